@@ -1,0 +1,135 @@
+//! Everything that goes into a [`Host`](super::Host), and everything that comes out.
+
+use bytes::Bytes;
+use spareline_protocol::{
+    Chore, Digest, Down, Ending, Identity, Incarnation, Inventory, Mark, Model, Peer, PeerMessage,
+    RunId, RunSpec, ShardId, Share, Slot, Source, Step, Up,
+};
+
+use super::{Done, Snapshot, Task};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub identity: Identity,
+    pub model: Model,
+    /// The run and the mark that the host's folder remembers.
+    pub remembered: Option<(RunId, Mark)>,
+}
+
+/// A connection towards the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Route {
+    /// By its place in the list of coordinators.
+    Coordinator(usize),
+    Captain(Peer),
+}
+
+/// A connection from a member of this captain's crew. The runtime numbers them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MemberId(pub u64);
+
+/// Pairs an [`Effect::Snapshot`] with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SnapshotId(pub u64);
+
+#[derive(Debug)]
+pub enum Event {
+    /// The time that [`Host::wake_at`](super::Host::wake_at) named has come.
+    Wake,
+    RouteOpened(Route),
+    RouteClosed(Route),
+    Down(Route, Down),
+    FromMember(MemberId, Up),
+    MemberClosed(MemberId),
+    FromPeer {
+        peer: Peer,
+        message: PeerMessage,
+        payload: Bytes,
+    },
+    /// A connection to this peer broke or could not be made. Frames to it may have been lost.
+    PeerLost(Incarnation),
+    Done(Done),
+    /// `None` if the trainer could not take it.
+    Snapshot(SnapshotId, Option<Snapshot>),
+    /// The verified bytes of a shard, or `None` if no holder gave them.
+    Fetched(ShardId, Option<Bytes>),
+    Inventory(Inventory),
+    /// The process was asked to stop.
+    Leave,
+}
+
+/// To be carried out in order: a record must be written before the message that depends on it.
+#[derive(Debug)]
+pub enum Effect {
+    /// From now on keep exactly these routes open, dialling again when one closes.
+    Dial {
+        coordinators: bool,
+        captain: Option<Peer>,
+    },
+    /// The leader's list of coordinator addresses, which may be newer than the host's own.
+    Coordinators(Vec<String>),
+    Up(Route, Up),
+    /// The same message to each of these members.
+    ToMembers(Vec<MemberId>, Down),
+    CloseMember(MemberId),
+    ToPeer {
+        peer: Peer,
+        message: PeerMessage,
+        payload: Bytes,
+    },
+    /// The round was aborted: `Part` and `Summed` frames that still wait need not be sent.
+    Abandon,
+    /// While this is true, bulk traffic waits.
+    Exchanging(bool),
+    Task(Task),
+    /// The running task's result is no longer wanted. It must still be answered.
+    Cancel,
+    /// Copy a share of the state on another thread.
+    Snapshot(SnapshotId, Share),
+    /// Have the keeper make this shard durable.
+    Store(ShardId, Snapshot),
+    /// Have the keeper get this shard, from its own disk or from a holder.
+    Fetch(Source),
+    Chore(Chore),
+    /// The host belongs to this run. Comes before any other use of the folder.
+    Joined(RunId, Box<RunSpec>),
+    /// Keep this mark on disk. One host of each group also syncs it, in the background.
+    Remember {
+        mark: Mark,
+        sync: bool,
+    },
+    Record(Mark, Record),
+    End(Ending),
+}
+
+/// A line of the host's history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    Applied {
+        step: Step,
+        slot: Slot,
+        digest: Digest,
+        contributed: bool,
+    },
+    Resynced {
+        step: Step,
+        slot: Slot,
+        digest: Digest,
+        bytes: u64,
+    },
+    Restored {
+        step: Step,
+        slot: Slot,
+        digest: Digest,
+    },
+    /// The state was dropped, and must be fetched again.
+    Discarded {
+        step: Step,
+        why: &'static str,
+    },
+    Rejected {
+        from: Incarnation,
+        step: Step,
+        why: &'static str,
+    },
+}

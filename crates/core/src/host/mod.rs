@@ -1,0 +1,5 @@
+mod io;
+mod task;
+
+pub use io::*;
+pub use task::*;

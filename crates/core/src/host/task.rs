@@ -1,0 +1,114 @@
+//! What a host asks of its *trainer*: the simulated worker, PyTorch, or anything else.
+//!
+//! A trainer does one [`Task`] at a time, on its own thread, and answers each with a [`Done`].
+//! Beside that it lets another thread take a [`Snapshot`] of any share of its state. Snapshots
+//! overlap only with tasks that leave the state alone.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use spareline_protocol::{Digest, GroupId, Part, Peer, Round, RunSpec, Slot, Step};
+
+#[derive(Clone, Debug)]
+pub enum Task {
+    /// Make room for the slice of `slot.rank`. Its content may be anything. Gives `Prepared`.
+    Prepare { slot: Slot, spec: Box<RunSpec> },
+    /// Set the state to step 0: the seed, or the run's origin. Gives `Changed`.
+    Seed,
+    /// Overwrite the state in these snapshots, in order. Gives `Changed`.
+    Install(Vec<Bytes>),
+    /// Gives `Digest`.
+    Digest,
+    /// Get ready to compute with this crew, so that nobody waits for that later. Gives `Warm`.
+    Warm(Crew),
+    /// Compute one part, leaving the state as it is. Gives `Computed`, or `Failed`.
+    Compute { step: Step, part: Part, crew: Crew },
+    /// Only with [`Layout::own_exchange`]: add up the round's parts in ascending group order with
+    /// the rest of the roster. Gives `Exchanged`, or `Failed`.
+    Exchange { round: Round, lane: Vec<Option<Peer>>, parts: Vec<(GroupId, Bytes)> },
+    /// Only with [`Layout::measures_sum`]: find this rank's share of the squared norm of the
+    /// averaged gradient. Gives `Measured`.
+    Measure(Sum),
+    /// Apply a settled step. Gives `Applied`.
+    ///
+    /// A joiner applies steps to a state of which it has only some shares (`whole` is false), so
+    /// the update of a share may depend only on that share, on share 0 and on this task.
+    Apply { step: Step, sum: Sum, norm_squared: f64, whole: bool },
+}
+
+#[derive(Clone, Debug)]
+pub enum Done {
+    Prepared(Layout),
+    Changed,
+    Digest(Digest),
+    /// The trainer can compute once `after` has passed.
+    Warm {
+        after: Duration,
+    },
+    Computed {
+        /// Laid out as the [`Layout`] says.
+        gradient: Bytes,
+        finite: bool,
+        /// Taken *after* the gradient, so that damage which reached the gradient shows in it.
+        digest: Digest,
+        loss: Option<f32>,
+    },
+    Exchanged(Bytes),
+    Measured(f64),
+    /// The digests matter only for a whole state. `before` closes the window between the vote
+    /// and the update; without it, damage in that window waits for the next vote.
+    Applied {
+        before: Option<Digest>,
+        after: Digest,
+    },
+    /// The task was cancelled, or broke without harm to the state.
+    Failed,
+}
+
+/// The hosts of a group, by rank, and this host's place among them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Crew {
+    pub slot: Slot,
+    /// The same on all of them, and never used for other hosts or another attempt.
+    pub version: u64,
+    pub peers: Vec<Peer>,
+}
+
+/// The sizes of one rank's data, the same on every host of its lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Layout {
+    /// A gradient begins with this many bytes of little-endian f32, which are added up.
+    pub summed_bytes: usize,
+    /// It ends with this many bytes that are taken from the lowest group, such as the
+    /// statistics of a batch norm.
+    pub carried_bytes: usize,
+    /// Roughly. It decides into how many shares a resync is cut.
+    pub state_bytes: u64,
+    /// The most shares that the state can usefully be cut into.
+    pub shares_max: u32,
+    /// The trainer moves gradients between groups itself, as over NCCL.
+    pub own_exchange: bool,
+    /// The update needs the norm of the gradient across all ranks.
+    pub measures_sum: bool,
+}
+
+/// The sum of a step's gradients, not yet divided.
+#[derive(Clone, Debug)]
+pub struct Sum {
+    /// Joined, these are laid out like a gradient. Each summed block holds whole floats.
+    pub blocks: Vec<Bytes>,
+    /// The number of groups in it.
+    pub count: u32,
+}
+
+/// An immutable copy of one share of the state.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    /// A safetensors file that says by itself where its tensors belong.
+    pub bytes: Bytes,
+    /// The parameters in it, as indices into the whole model.
+    pub start: u64,
+    pub stop: u64,
+    /// Taken from the copy, not from the live state.
+    pub digest: Digest,
+}

@@ -1,0 +1,7 @@
+//! Every decision that Spareline makes, without I/O, threads, clocks or randomness.
+//!
+//! Time arrives as an argument and actions leave as values, so the real runtimes, the simulator
+//! and the planner all drive the same code.
+
+pub mod host;
+pub mod placement;

@@ -1,0 +1,255 @@
+//! The control plane: what hosts and coordinators say to each other.
+//!
+//! A host keeps a connection to every coordinator and follows the one that leads in the highest
+//! term. In a large run it connects to its group's captain instead, which carries the same
+//! [`Up`] and [`Down`] messages for the whole crew.
+
+use std::{net::SocketAddr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, Duty, Epoch, Incarnation, Inventory, Mark, Model, Rank, Refusal, RestoreId, Round,
+    RunId, RunSpec, Slot, Step, StepRecord,
+};
+
+/// Sent towards a coordinator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Up {
+    /// The first message on a connection to a coordinator.
+    Testimony(Testimony),
+    /// The sender has heard from no leader for a while.
+    Adrift,
+    /// Requests to the leader, of one host or of a captain's crew.
+    Requests(Vec<(Incarnation, Request)>),
+    /// A captain's connection to this host has closed.
+    Gone(Incarnation),
+}
+
+/// Sent towards a host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Down {
+    /// A leader has taken office, and wants a [`Hello`] from everyone behind this connection.
+    Lead {
+        term: u64,
+        coordinators: Vec<String>,
+    },
+    /// Proof of life, with the longest silence that is normal in this cluster at present.
+    Beat {
+        patience: Duration,
+    },
+    To(Incarnation, Notice),
+    All(Notice),
+}
+
+/// What a host knows of the log. Coordinators that cannot trust their disks go by this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    pub name: String,
+    pub run: Option<RunId>,
+    /// The latest log entry that the host has acted on.
+    pub mark: Mark,
+}
+
+/// From a host to the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Hello(Box<Hello>),
+    /// Also the heartbeat.
+    Report(Report),
+    Vote(Vote),
+    Inventory(Box<Inventory>),
+}
+
+/// Opens a session: at the start, with each new leader, and on each new route.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub identity: Identity,
+    pub testimony: Testimony,
+    /// Left out once this incarnation has been welcomed, as it can be large.
+    pub model: Option<Model>,
+    /// Whether this comes through a captain.
+    pub relayed: bool,
+    /// The last step that the host has heard of.
+    pub heard: (RestoreId, Step),
+    /// The version of the [`Lane`] that the host has, or 0.
+    pub lane_version: u64,
+    pub report: Report,
+}
+
+/// What a host is told about itself when it is started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: String,
+    pub domain: String,
+    /// The name of the run that the host is meant for, if it was given one.
+    pub run_name: Option<String>,
+    pub peer: Peer,
+    pub wish: Wish,
+    /// The run stops cleanly after this step.
+    pub last_step: Option<Step>,
+}
+
+/// Where a host would like to start. After the first step, any host takes any slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    #[default]
+    Any,
+    Slot(Slot),
+    Spare,
+}
+
+/// How to reach a host process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub incarnation: Incarnation,
+    pub address: SocketAddr,
+    /// A port of the trainer's own at that address, such as a torch.distributed store. Or 0.
+    pub trainer_port: u16,
+}
+
+/// A host's whole condition. Each report replaces the last, so none needs to be acknowledged.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The restore that `holding` and `computed` belong to.
+    pub restore: RestoreId,
+    pub holding: Option<Holding>,
+    /// The [`Seat::crew_version`] that the host is ready to compute with.
+    pub warm_for: Option<u64>,
+    pub computed: Option<Computed>,
+    /// How much of its slice a host without `holding` has gathered, in thousandths.
+    pub gathered_permille: u16,
+    /// The donor of the latest piece of a resync.
+    pub donor: Option<Incarnation>,
+    pub trouble: Option<Trouble>,
+    /// The host was asked to stop, and waits to be relieved.
+    pub leaving: bool,
+}
+
+/// A whole, verified slice of the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub rank: Rank,
+    pub step: Step,
+    pub digest: Digest,
+    /// The step that the host can get to without help, by the sums that it holds.
+    pub reach: Step,
+}
+
+/// The host has its gradient for a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Computed {
+    pub step: Step,
+    /// From being asked for it until having it.
+    pub took: Duration,
+}
+
+/// Why a host cannot finish the round of `epoch`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trouble {
+    pub epoch: Epoch,
+    pub kind: TroubleKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TroubleKind {
+    /// Its state changed without a step. It has dropped the state.
+    Corrupt,
+    /// Its gradient holds a NaN or an infinity.
+    NonFinite,
+    /// Finite gradients added up to an infinity.
+    Overflow,
+    /// The trainer gave up, as when a collective inside its group broke.
+    Failed,
+    /// These peers do not answer, while `heard` others do.
+    Unreachable { peers: Vec<Incarnation>, heard: u32 },
+}
+
+/// The host holds the whole sum of this round, and will apply it if the step commits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vote {
+    pub epoch: Epoch,
+    pub step: Step,
+    /// The state that the host computed from.
+    pub digest: Digest,
+    pub norm_squared: f64,
+    /// For display only.
+    pub loss: Option<f32>,
+    pub took: Duration,
+}
+
+/// From the leader to a host. Notices arrive in order and say only what the log holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Notice {
+    /// Answers a [`Hello`]. The host's seat and the steps that it missed follow.
+    Welcome {
+        run: RunId,
+        spec: Box<RunSpec>,
+        mark: Mark,
+    },
+    Refused(Refusal),
+    /// `None` makes the host a spare.
+    Seat(Option<Seat>),
+    Lane(Lane),
+    /// The steps settled since the last such notice, and the round now in flight. They travel
+    /// together, so that an abort cannot overtake the commit before it.
+    Advance {
+        mark: Mark,
+        records: Vec<StepRecord>,
+        round: Round,
+    },
+    /// The host's state at this step lost the digest vote.
+    Discard {
+        step: Step,
+        digest: Digest,
+    },
+    Duty(Duty),
+    End(Ending),
+}
+
+/// A host's place in the run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub slot: Slot,
+    /// The first epoch in which the host may work in this slot. `None` for an *understudy*,
+    /// which keeps up with the run until it relieves the slot's holder.
+    pub since: Option<Epoch>,
+    /// The hosts of the group by rank, or nothing while one is missing.
+    pub crew: Vec<Peer>,
+    /// Changes whenever the crew does.
+    pub crew_version: u64,
+}
+
+/// The hosts of one rank, by group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lane {
+    pub rank: Rank,
+    pub version: u64,
+    pub peers: Vec<Option<Peer>>,
+}
+
+/// Why a host has no more work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// The run stopped cleanly after this step.
+    Stopped(Step),
+    /// The host was drained, and the run goes on without it.
+    Relieved,
+    /// The run cannot go on, or cannot go on with this host.
+    Failed(Refusal),
+}
+
+/// What an operator can ask of the leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Pause after this step, or after the one in flight.
+    Hold { after: Option<Step> },
+    /// Finish the step in flight, save, and send the hosts home.
+    Stop,
+    /// Undo a hold, a stop or a halt.
+    Resume,
+    /// Save a checkpoint now.
+    Save,
+    /// Hand this host's slot to a spare, then let it go.
+    Drain { host: String },
+}

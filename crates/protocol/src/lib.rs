@@ -1,0 +1,27 @@
+//! Spareline's vocabulary: identifiers, the shape of a run, and every message that nodes send.
+//!
+//! This crate decides nothing and does no I/O. `docs/ARCHITECTURE.md` explains the words.
+
+mod archive;
+mod control;
+mod group_set;
+mod ids;
+mod peer;
+mod round;
+mod spec;
+
+pub use archive::*;
+pub use control::*;
+pub use group_set::*;
+pub use ids::*;
+pub use peer::*;
+pub use round::*;
+pub use spec::*;
+
+/// Nodes that differ in this number refuse each other.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// A reading of one node's monotonic clock: the time since that node started.
+///
+/// Readings of different nodes are never compared, and none ever decides what is safe.
+pub type Now = std::time::Duration;

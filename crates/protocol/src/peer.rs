@@ -1,0 +1,68 @@
+//! The data plane: what the hosts of one lane say to each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Epoch, GroupId, Rank, RestoreId, Share, Step};
+
+/// The header of a frame between hosts. Some kinds come with a payload of raw bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// With one block of one group's gradient, to the host that adds up that block.
+    Part {
+        epoch: Epoch,
+        step: Step,
+        block: u32,
+        group: GroupId,
+    },
+    /// With one block of the sum, to the rest of the roster.
+    Summed {
+        epoch: Epoch,
+        step: Step,
+        block: u32,
+    },
+    /// Tells a slow peer from a broken link.
+    Ping,
+    Pong,
+    /// A host that was not in a step asks for blocks of its committed sum.
+    WantSum {
+        at: StateId,
+        blocks: Vec<u32>,
+    },
+    /// With one block of a committed sum.
+    Sum {
+        at: StateId,
+        block: u32,
+    },
+    NoSum {
+        at: StateId,
+    },
+    /// A joiner asks for a share of the state, as of `at` or any later step.
+    WantState {
+        at: StateId,
+        share: Share,
+    },
+    /// With that share. `digest` is that of the donor's whole slice.
+    State {
+        at: StateId,
+        share: Share,
+        digest: Digest,
+    },
+    NoState {
+        share: Share,
+    },
+}
+
+/// Names the state of one slice after one step, and the sum that led to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateId {
+    pub restore: RestoreId,
+    pub rank: Rank,
+    pub step: Step,
+}
+
+impl PeerMessage {
+    /// Whether the frame must yield to gradients, on a connection of its own.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::State { .. })
+    }
+}

@@ -1,0 +1,85 @@
+//! The step in flight and the steps behind it, as hosts hear of them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Epoch, GroupId, GroupSet, RestoreId, Step};
+
+/// One attempt at one step.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    pub restore: RestoreId,
+    pub epoch: Epoch,
+    /// The step to compute. The run's state is at the step before it.
+    pub step: Step,
+    /// The groups that do the work. Empty while the run is paused.
+    pub roster: GroupSet,
+    /// The groups whose batches make up the sum: the roster, or in a replay the logged groups.
+    pub groups: GroupSet,
+    /// For each of `groups`, how many earlier steps do not list it. These are smaller on the wire
+    /// than the batch numbers that follow from them.
+    pub absences: Vec<u64>,
+    /// Set until the first step after a start or a restore: the state is then to be had from
+    /// the seed (step 0) or from a checkpoint, not from peers.
+    pub loading: bool,
+}
+
+/// One group's contribution to a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub group: GroupId,
+    /// The number of earlier steps that list the group. The log alone thus decides the data.
+    pub batch: u64,
+}
+
+impl Round {
+    /// Every part of the sum in ascending order, each with the group that computes it.
+    ///
+    /// A group computes its own part. In a replay, the parts of absent groups are dealt out to
+    /// the roster, first to those with none of their own.
+    pub fn parts(&self) -> impl Iterator<Item = (Part, GroupId)> + '_ {
+        let idle = self.roster.iter().filter(|&group| !self.groups.contains(group));
+        let mut stand_ins = idle.chain(self.roster.iter().cycle());
+        self.groups.iter().zip(&self.absences).filter_map(move |(group, absences)| {
+            let part = Part { group, batch: self.step.previous().0.saturating_sub(*absences) };
+            let worker = if self.roster.contains(group) { group } else { stand_ins.next()? };
+            Some((part, worker))
+        })
+    }
+}
+
+/// A step that the log has settled: committed, or replayed after a restore.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StepRecord {
+    pub restore: RestoreId,
+    pub step: Step,
+    /// Only a sum staged in this epoch may be applied.
+    pub epoch: Epoch,
+    /// The groups that voted. They hold the sum.
+    pub roster: GroupSet,
+    /// The groups whose batches are in the sum.
+    pub groups: GroupSet,
+    /// For each rank, the digest of the state *before* this step.
+    pub digests: Vec<Digest>,
+    /// What the ranks measured of the sum, added up: the squared norm that clipping needs.
+    pub norm_squared: f64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replay_deals_absent_parts_to_idle_groups_first() {
+        let set = |groups: &[u32]| groups.iter().copied().map(GroupId).collect();
+        let round = Round {
+            step: Step(10),
+            roster: set(&[0, 4]),
+            groups: set(&[0, 1, 2, 3]),
+            absences: vec![0, 2, 0, 0],
+            ..Round::default()
+        };
+        let dealt: Vec<_> =
+            round.parts().map(|(part, by)| (part.group.0, part.batch, by.0)).collect();
+        assert_eq!(dealt, [(0, 9, 0), (1, 7, 4), (2, 9, 0), (3, 9, 4)]);
+    }
+}

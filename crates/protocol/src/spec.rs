@@ -1,0 +1,197 @@
+//! What a run is: its shape, its policies and its model.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, Rank, RunId, Slot, Step, is_valid_name};
+
+/// The shape and the policies of a run. The log's first entry holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RunSpec {
+    pub name: String,
+    pub seed: u64,
+    pub groups: u32,
+    pub hosts_per_group: u32,
+    /// Active hosts in one failure domain. Divides `hosts_per_group`.
+    pub hosts_per_domain: u32,
+    /// Below this many groups, training pauses.
+    pub min_groups: u32,
+    /// Whether a domain whose spares are used up may take another's.
+    pub borrow_spares: bool,
+    /// If set, a host whose model has another size is refused. Else the first host decides.
+    pub parameters: Option<u64>,
+    /// 0: save only on request and at a clean stop.
+    pub checkpoint_every_steps: u64,
+    /// The durable tier: a folder or an `s3://` URL.
+    pub store: Option<String>,
+    /// What one host may send, all traffic together. 0: no cap.
+    pub link_mbit: u64,
+    /// The state that one joiner may receive. 0: no cap.
+    pub resync_mbit: u64,
+    /// What all hosts together may move to and from the store. 0: no cap.
+    pub store_mbit: u64,
+    /// Whether a replay may go on from a state that differs from the logged one.
+    pub accept_divergence: bool,
+    /// Whether hosts reach the leader through their group's captain. Unset: in large runs only.
+    pub captains: Option<bool>,
+    /// The checkpoint of another run that is this run's step 0.
+    pub origin: Option<Origin>,
+}
+
+/// A checkpoint in the store that a new run starts from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub store: String,
+    pub run: RunId,
+    pub step: Step,
+}
+
+impl Default for RunSpec {
+    fn default() -> Self {
+        Self {
+            name: "run".into(),
+            seed: 0,
+            groups: 1,
+            hosts_per_group: 1,
+            hosts_per_domain: 1,
+            min_groups: 1,
+            borrow_spares: true,
+            parameters: None,
+            checkpoint_every_steps: 100,
+            store: None,
+            link_mbit: 0,
+            resync_mbit: 0,
+            store_mbit: 0,
+            accept_divergence: false,
+            captains: None,
+            origin: None,
+        }
+    }
+}
+
+/// Why something was turned down, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{cause}\n\nhint: {hint}")]
+pub struct Refusal {
+    pub cause: String,
+    pub hint: String,
+}
+
+impl Refusal {
+    pub fn new(cause: impl Into<String>, hint: impl Into<String>) -> Self {
+        Self { cause: cause.into(), hint: hint.into() }
+    }
+}
+
+impl RunSpec {
+    /// Up to this many slots, the leader talks to every host itself.
+    const SLOTS_WITHOUT_CAPTAINS_MAX: usize = 1024;
+    const SLOTS_MAX: u64 = 1 << 20;
+
+    /// Refuses a run that could never start.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        let Self { groups, hosts_per_group, hosts_per_domain, min_groups, .. } = *self;
+        let slots = u64::from(groups) * u64::from(hosts_per_group);
+        let (cause, hint) = if !is_valid_name(&self.name) {
+            (
+                format!("{:?} cannot be the name of a run", self.name),
+                "use letters, digits, `-`, `_` and `.`".into(),
+            )
+        } else if !(1..=Self::SLOTS_MAX).contains(&slots) {
+            (
+                format!(
+                    "groups = {groups} and hosts_per_group = {hosts_per_group} make {slots} slots"
+                ),
+                format!("choose them so that there are 1 to {} slots", Self::SLOTS_MAX),
+            )
+        } else if !(1..=groups).contains(&min_groups) {
+            (
+                format!("min_groups is {min_groups}, but groups = {groups}"),
+                format!("set min_groups between 1 and {groups}, or add groups"),
+            )
+        } else if !hosts_per_group.is_multiple_of(hosts_per_domain) {
+            (
+                format!(
+                    "hosts_per_domain is {hosts_per_domain}, but hosts_per_group = {hosts_per_group}"
+                ),
+                format!("set hosts_per_domain to a divisor of {hosts_per_group}"),
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Refusal { cause, hint })
+    }
+
+    pub fn group_ids(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {
+        (0..self.groups).map(GroupId)
+    }
+
+    pub fn ranks(&self) -> impl Iterator<Item = Rank> + Clone + use<> {
+        (0..self.hosts_per_group).map(Rank)
+    }
+
+    /// The slots of one group, by rank.
+    pub fn crew(&self, group: GroupId) -> impl Iterator<Item = Slot> + Clone + use<> {
+        self.ranks().map(move |rank| Slot { group, rank })
+    }
+
+    /// The slots of one rank, by group.
+    pub fn lane(&self, rank: Rank) -> impl Iterator<Item = Slot> + Clone + use<> {
+        self.group_ids().map(move |group| Slot { group, rank })
+    }
+
+    /// Every slot, in the order of [`Self::slot_index`].
+    pub fn slots(&self) -> impl Iterator<Item = Slot> + Clone + use<> {
+        let ranks = self.hosts_per_group;
+        (0..self.groups * ranks)
+            .map(move |i| Slot { group: GroupId(i / ranks), rank: Rank(i % ranks) })
+    }
+
+    pub fn slot_count(&self) -> usize {
+        self.groups as usize * self.hosts_per_group as usize
+    }
+
+    pub fn slot_index(&self, slot: Slot) -> usize {
+        slot.group.index() * self.hosts_per_group as usize + slot.rank.index()
+    }
+
+    pub fn has_slot(&self, slot: Slot) -> bool {
+        slot.group.0 < self.groups && slot.rank.0 < self.hosts_per_group
+    }
+
+    pub fn uses_captains(&self) -> bool {
+        self.hosts_per_group > 1
+            && self.captains.unwrap_or(self.slot_count() > Self::SLOTS_WITHOUT_CAPTAINS_MAX)
+    }
+}
+
+/// What a host trains, described so that a difference between hosts can be named.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Model {
+    pub parameters: u64,
+    /// Named facts that all hosts must share, such as a tensor's name with its shape.
+    pub facts: Vec<(String, String)>,
+}
+
+impl Model {
+    /// The first way in which this model differs from the run's.
+    pub fn difference(&self, run: &Self) -> Option<String> {
+        let facts = |model: &Self| -> std::collections::BTreeMap<_, _> {
+            model.facts.iter().cloned().collect()
+        };
+        let (ours, theirs) = (facts(self), facts(run));
+        let differs = |name: &&String| ours.get(*name) != theirs.get(*name);
+        if let Some(name) = self.facts.iter().chain(&run.facts).map(|(name, _)| name).find(differs)
+        {
+            let show = |fact: Option<&String>| fact.cloned().unwrap_or_else(|| "missing".into());
+            let (here, there) = (show(ours.get(name)), show(theirs.get(name)));
+            return Some(format!("`{name}` is {here} on this host, but {there} in the run"));
+        }
+        (self.parameters != run.parameters).then(|| {
+            format!(
+                "this host has {} parameters, but the run has {}",
+                self.parameters, run.parameters
+            )
+        })
+    }
+}
