@@ -1,0 +1,43 @@
+//! The file that describes a run: `run.toml`.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{Refusal, RunSpec};
+
+/// What all the nodes and operators of one run have in common.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConfigFile {
+    pub run: Option<RunSpec>,
+    /// Each coordinator's `host:port`, by name.
+    pub coordinators: BTreeMap<String, String>,
+}
+
+impl ConfigFile {
+    pub fn read(path: &Path) -> Result<Self, Refusal> {
+        let text = fs::read_to_string(path).map_err(|error| {
+            let cause = format!("cannot read {}: {error}", path.display());
+            Refusal::new(cause, "check the path given to --config")
+        })?;
+        let file: Self = toml::from_str(&text).map_err(|error| {
+            let cause = format!("in {}: {}", path.display(), error.to_string().trim_end());
+            Refusal::new(cause, "docs/CONFIGURATION.md lists every key")
+        })?;
+        file.coordinators.values().try_for_each(|address| check_address(address))?;
+        Ok(file)
+    }
+}
+
+/// Refuses what is not `host:port`. The name is looked up at each dial, as it may appear later.
+pub fn check_address(address: &str) -> Result<(), Refusal> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|p| p > 0) => {
+            Ok(())
+        }
+        _ => Err(Refusal::new(
+            format!("`{address}` is not a coordinator's address"),
+            "write a host and a port, as in 10.0.0.1:7400",
+        )),
+    }
+}

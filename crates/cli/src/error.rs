@@ -1,0 +1,62 @@
+//! How an error reaches the user: what happened, why, and what to do.
+
+use std::io;
+
+use console::style;
+use spareline_protocol::Refusal;
+
+pub const FAILURE: u8 = 1;
+pub const BAD_INPUT: u8 = 2;
+
+/// Prints the error, and returns the exit code that it calls for.
+pub fn report(error: &anyhow::Error) -> u8 {
+    // As in `spareline log | head`: the reader has all that it wants.
+    let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    if error.chain().count() == 1 && error.downcast_ref().is_some_and(closed) {
+        return 0;
+    }
+    eprintln!("{}", render(error));
+    if refusal(error).is_some() { BAD_INPUT } else { FAILURE }
+}
+
+fn refusal(error: &anyhow::Error) -> Option<&Refusal> {
+    error.downcast_ref().or_else(|| error.chain().find_map(|link| link.downcast_ref()))
+}
+
+fn render(error: &anyhow::Error) -> String {
+    // A refusal displays its hint too, also through the errors that wrap it. The hint goes last.
+    let mut hint = None;
+    let mut lines = Vec::new();
+    for link in error.chain() {
+        let text = link.to_string();
+        let (cause, its_hint) = text.split_once("\n\nhint: ").unzip();
+        hint = hint.or(its_hint.map(str::to_owned));
+        let cause = cause.unwrap_or(&text).trim_end();
+        lines.push(if lines.is_empty() {
+            format!("{} {cause}", style("error:").for_stderr().red().bold())
+        } else {
+            format!("  cause: {cause}")
+        });
+    }
+    let label = style("hint:").for_stderr().cyan().bold();
+    lines.extend(hint.map(|hint| format!("\n{label} {hint}")));
+    lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrapped_refusal_is_bad_input_and_ends_with_its_hint() {
+        let refusal = Refusal::new("min_groups is 9, but groups = 8", "lower min_groups");
+        let error = anyhow::Error::new(refusal).context("this run could never start");
+        assert!(super::refusal(&error).is_some());
+        insta::assert_snapshot!(console::strip_ansi_codes(&render(&error)), @r"
+        error: this run could never start
+          cause: min_groups is 9, but groups = 8
+
+        hint: lower min_groups
+        ");
+    }
+}

@@ -1,0 +1,58 @@
+//! The `spareline` command, as a library so that the Python package can ship it too.
+//!
+//! Data goes to stdout and diagnostics to stderr. The exit code is 0 for success, 1 for a failure
+//! and 2 for bad input, which is any error that is or wraps a [`spareline_protocol::Refusal`].
+
+mod commands;
+pub mod config;
+mod error;
+mod logging;
+pub mod options;
+pub mod runtime;
+
+use std::{ffi::OsString, process::ExitCode};
+
+use clap::Parser;
+
+/// Keep a synchronous training run going while its machines fail.
+#[derive(Parser)]
+#[command(name = "spareline", bin_name = "spareline", version, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    logging: logging::Options,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  spareline demo                          Watch a small cluster survive its faults
+  spareline status --config run.toml      See how a run is doing
+  spareline help coordinator              Read how to start a run by hand";
+
+/// Runs a command line, whose first element is the program's name, and returns the exit code.
+pub fn main(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
+    let cli = match Cli::try_parse_from(args) {
+        Ok(cli) => cli,
+        Err(usage) => {
+            // If the terminal is gone, there is nowhere to say so.
+            let _ = usage.print();
+            return if usage.use_stderr() { error::BAD_INPUT } else { 0 };
+        }
+    };
+    match cli.logging.install().and_then(|()| cli.command.run()) {
+        // `ExitCode` does not give its number back, but it can be compared.
+        Ok(code) => (0..=u8::MAX).find(|&n| ExitCode::from(n) == code).unwrap_or(error::FAILURE),
+        Err(error) => error::report(&error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn the_arguments_are_consistent() {
+        super::Cli::command().debug_assert();
+    }
+}

@@ -1,0 +1,93 @@
+//! Groups of arguments that several commands share.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use spareline_protocol::Refusal;
+
+use crate::config::{ConfigFile, check_address};
+
+/// Which run a command is about, and how to get in.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Cluster {
+    /// The run's file, with its [run] and [coordinators] tables
+    #[arg(long, env = "SPARELINE_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// The coordinators, in place of the file's: each HOST:PORT or NAME=HOST:PORT
+    #[arg(long, env = "SPARELINE_COORDINATORS", value_delimiter = ',', value_name = "A,B,C")]
+    pub coordinators: Vec<String>,
+    /// The folder with this node's or operator's credentials, from `spareline credentials`
+    #[arg(long, env = "SPARELINE_CREDENTIALS", value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
+}
+
+/// What every long-running node takes.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Node {
+    /// This node's name, which it keeps across restarts
+    #[arg(long, env = "SPARELINE_NAME")]
+    pub name: String,
+    /// This node's data folder
+    #[arg(long, env = "SPARELINE_DIR", value_name = "DIR")]
+    pub dir: PathBuf,
+    /// Append this node's events to a file, for `spareline audit`
+    #[arg(long, env = "SPARELINE_HISTORY", value_name = "FILE")]
+    pub history: Option<PathBuf>,
+    /// Listen beyond loopback without credentials: whoever reaches the port controls the run
+    #[arg(long, env = "SPARELINE_INSECURE_NETWORK")]
+    pub insecure_network: bool,
+    /// Take faults from the drill behind this socket
+    #[arg(long, hide = true, value_name = "SOCKET")]
+    pub hooks: Option<PathBuf>,
+}
+
+impl Cluster {
+    /// The file's contents with the flags laid over them. It names at least one coordinator.
+    pub fn resolve(&self) -> Result<ConfigFile, Refusal> {
+        let mut file =
+            self.config.as_deref().map(ConfigFile::read).transpose()?.unwrap_or_default();
+        if !self.coordinators.is_empty() {
+            file.coordinators = named(&self.coordinators)?;
+        }
+        if file.coordinators.is_empty() {
+            return Err(Refusal::new(
+                "no coordinators are given",
+                "pass --coordinators HOST:PORT,... or --config with a [coordinators] table",
+            ));
+        }
+        Ok(file)
+    }
+
+    /// Each coordinator's `host:port`.
+    pub fn addresses(&self) -> Result<Vec<String>, Refusal> {
+        Ok(self.resolve()?.coordinators.into_values().collect())
+    }
+}
+
+/// An address without a name is named by its position: c0, c1 and so on.
+fn named(entries: &[String]) -> Result<BTreeMap<String, String>, Refusal> {
+    let mut coordinators = BTreeMap::new();
+    for (position, entry) in entries.iter().enumerate() {
+        let (name, address) = match entry.split_once('=') {
+            Some((name, address)) => (name.to_owned(), address),
+            None => (format!("c{position}"), entry.as_str()),
+        };
+        check_address(address)?;
+        if coordinators.insert(name.clone(), address.to_owned()).is_some() {
+            let cause = format!("--coordinators names {name} twice");
+            return Err(Refusal::new(cause, "give each coordinator a name of its own"));
+        }
+    }
+    Ok(coordinators)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unnamed_coordinators_are_named_by_position() {
+        let named = named(&["a:1".into(), "east=b:2".into(), "[::1]:3".into()]).unwrap();
+        assert_eq!(named.keys().collect::<Vec<_>>(), ["c0", "c2", "east"]);
+        assert!(super::named(&["no-port".into()]).is_err());
+    }
+}
