@@ -1,0 +1,202 @@
+//! A node's data folder.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::{Mutex, PoisonError},
+};
+
+use rustix::{
+    fs::{FlockOperation, fcntl_lock},
+    io::Errno,
+};
+use spareline_protocol::Refusal;
+
+const LOCK: &str = "spareline.lock";
+/// The owner is in the name of an empty file, which neither a crash nor a bad sector can garble.
+const OWNER_PREFIX: &str = "spareline-owner.";
+
+/// The folders that this process has open.
+///
+/// We use a record lock because forked children, such as a data loader's workers, do not inherit
+/// it and so cannot keep a dead host's folder locked. But it does not exclude its own process.
+static OPEN: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+/// Whom a folder belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role<'a> {
+    /// With its name: a coordinator on another's disk would take over the other's votes.
+    Coordinator(&'a str),
+    Host,
+}
+
+/// A folder that only this value's owner writes to, until it is dropped.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    lock: Option<File>,
+}
+
+impl Folder {
+    /// Creates the folder if need be, and locks it.
+    ///
+    /// Refuses one that is in use, belongs to another role, or holds files that are not ours.
+    pub fn open(path: &Path, role: Role) -> Result<Self, Refusal> {
+        let unusable = |error: io::Error| {
+            Refusal::new(
+                format!("cannot use {} as a data folder: {error}", path.display()),
+                "pass a folder that this user may write to as --dir",
+            )
+        };
+        fs::create_dir_all(path).map_err(unusable)?;
+        let absolute = path.canonicalize().map_err(unusable)?;
+        if is_foreign(&absolute).map_err(unusable)? {
+            return Err(Refusal::new(
+                format!("{} holds files that are not a Spareline node's", path.display()),
+                "pass a new or empty folder as --dir",
+            ));
+        }
+        let Some(folder) = Self::lock(absolute).map_err(unusable)? else {
+            return Err(Refusal::new(
+                format!("the data folder {} is in use by another node", path.display()),
+                "stop that node, or give each node a --dir of its own",
+            ));
+        };
+        let ours = match role {
+            Role::Coordinator(name) => format!("coordinator-{name}"),
+            Role::Host => "host".to_owned(),
+        };
+        match folder.claim(&ours).map_err(unusable)? {
+            owner if owner == ours => Ok(folder),
+            owner => Err(Refusal::new(
+                format!(
+                    "the data folder {} belongs to a {}, and this is a {}",
+                    path.display(),
+                    owner.replacen('-', " named ", 1),
+                    ours.replacen('-', " named ", 1),
+                ),
+                "give each node a --dir of its own",
+            )),
+        }
+    }
+
+    /// The absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn lock(path: PathBuf) -> io::Result<Option<Self>> {
+        if !OPEN.lock().unwrap_or_else(PoisonError::into_inner).insert(path.clone()) {
+            return Ok(None);
+        }
+        let mut folder = Self { path, lock: None };
+        let file = File::options().create(true).append(true).open(folder.path.join(LOCK))?;
+        match fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
+            Err(Errno::AGAIN | Errno::ACCESS) => return Ok(None),
+            locked => locked?,
+        }
+        folder.lock = Some(file);
+        Ok(Some(folder))
+    }
+
+    /// Returns the folder's owner, which is `claimant` if it had none.
+    fn claim(&self, claimant: &str) -> io::Result<String> {
+        let names = file_names(&self.path)?;
+        if let Some(owner) = names.iter().find_map(|name| name.strip_prefix(OWNER_PREFIX)) {
+            return Ok(owner.to_owned());
+        }
+        File::create(self.path.join(format!("{OWNER_PREFIX}{claimant}")))?;
+        // Files synced later are of no use if a power cut takes the folder itself.
+        for folder in self.path.ancestors().take(2) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(claimant.to_owned())
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        // Closing our file later would release the lock of whoever opens the folder next.
+        self.lock = None;
+        OPEN.lock().unwrap_or_else(PoisonError::into_inner).remove(&self.path);
+    }
+}
+
+fn file_names(folder: &Path) -> io::Result<Vec<String>> {
+    let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+    fs::read_dir(folder)?.map(|entry| entry.map(name)).collect()
+}
+
+fn is_foreign(folder: &Path) -> io::Result<bool> {
+    let names = file_names(folder)?;
+    let is_ours = names.iter().any(|name| name == LOCK || name.starts_with(OWNER_PREFIX));
+    // A freshly formatted volume is as good as empty.
+    Ok(!is_ours && names.iter().any(|name| name != "lost+found"))
+}
+
+/// Replaces a file so that a crash or a power cut leaves either the old bytes or the new ones.
+///
+/// Blocks until they are durable. A crash can leave a file ending in `.partial` beside `path`.
+/// Two writers must not write the same path at once.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let partial = path.with_added_extension("partial");
+    let written = File::create(&partial).and_then(|mut file| {
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(&partial, path)
+    });
+    if written.is_err() {
+        // Most likely the disk is full, and this gives the space back.
+        let _ = fs::remove_file(&partial);
+    }
+    written?;
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(path: &Path, role: Role) -> String {
+        Folder::open(path, role).unwrap_err().cause
+    }
+
+    #[test]
+    fn a_folder_serves_one_node_at_a_time() {
+        let temp = tempfile::tempdir().unwrap();
+        let first = Folder::open(temp.path(), Role::Host).unwrap();
+        assert!(refusal(temp.path(), Role::Host).contains("in use"));
+        drop(first);
+        Folder::open(temp.path(), Role::Host).unwrap();
+    }
+
+    #[test]
+    fn a_folder_keeps_its_owner() {
+        let temp = tempfile::tempdir().unwrap();
+        Folder::open(temp.path(), Role::Coordinator("c0")).unwrap();
+        assert!(refusal(temp.path(), Role::Host).contains("belongs to a coordinator named c0"));
+        assert!(refusal(temp.path(), Role::Coordinator("c1")).contains("named c1"));
+        Folder::open(temp.path(), Role::Coordinator("c0")).unwrap();
+    }
+
+    #[test]
+    fn a_folder_with_other_files_is_left_untouched() {
+        let temp = tempfile::tempdir().unwrap();
+        fs::write(temp.path().join("thesis.tex"), "").unwrap();
+        assert!(refusal(temp.path(), Role::Host).contains("not a Spareline node's"));
+        assert_eq!(file_names(temp.path()).unwrap(), ["thesis.tex"]);
+    }
+
+    #[test]
+    fn an_atomic_write_replaces_the_file_and_leaves_no_other() {
+        let temp = tempfile::tempdir().unwrap();
+        let path = temp.path().join("mark");
+        write_atomically(&path, b"old").unwrap();
+        write_atomically(&path, b"new").unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        assert_eq!(file_names(temp.path()).unwrap(), ["mark"]);
+    }
+}

@@ -1,0 +1,226 @@
+//! A node's history: what it did, one JSON object a line, for the audit. No node ever reads it.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use serde::{Serialize, Serializer};
+use spareline_protocol::{Digest, GroupId, GroupSet, Rank, Refusal, RestoreId, Step};
+
+/// A line of a history. `docs/DRILLS.md` says when each is written.
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event<'a> {
+    Committed {
+        step: Step,
+        #[serde(serialize_with = "as_list")]
+        groups: &'a GroupSet,
+    },
+    /// The checkpoint is complete on the hosts' disks.
+    Checkpoint {
+        step: Step,
+        shards: Vec<ShardCopies>,
+    },
+    /// The checkpoint is whole in the durable store, manifest included.
+    Durable {
+        step: Step,
+    },
+    Restore {
+        id: RestoreId,
+        step: Step,
+    },
+    Applied {
+        step: Step,
+        group: GroupId,
+        rank: Rank,
+        #[serde(serialize_with = "as_hex")]
+        digest: Digest,
+        contributed: bool,
+    },
+    Resynced {
+        step: Step,
+        group: GroupId,
+        rank: Rank,
+        #[serde(serialize_with = "as_hex")]
+        digest: Digest,
+        bytes: u64,
+    },
+    Restored {
+        step: Step,
+        group: GroupId,
+        rank: Rank,
+        #[serde(serialize_with = "as_hex")]
+        digest: Digest,
+    },
+    /// The host dropped its state, and must fetch it again.
+    Discarded {
+        step: Step,
+        why: &'a str,
+    },
+    Stored {
+        step: Step,
+        start: u64,
+        stop: u64,
+        path: &'a Path,
+    },
+    Rejected {
+        from: &'a str,
+        step: Step,
+        why: &'a str,
+    },
+}
+
+/// A shard's parameters, and the names of the hosts that store it.
+#[derive(Clone, Debug, Serialize)]
+pub struct ShardCopies {
+    pub start: u64,
+    pub stop: u64,
+    pub nodes: Vec<String>,
+}
+
+/// Appends to a history file. Clones share it. The default one writes nothing.
+#[derive(Clone, Debug, Default)]
+pub struct History(Option<Arc<Appender>>);
+
+#[derive(Debug)]
+struct Appender {
+    file: File,
+    /// The file may end in half a line: the last life was killed, or the last write failed.
+    torn: AtomicBool,
+}
+
+#[derive(Serialize)]
+struct Line<E> {
+    t: f64,
+    index: u64,
+    #[serde(flatten)]
+    event: E,
+}
+
+impl History {
+    /// Opens the file for appending, creating it and its folder if need be.
+    pub fn open(path: Option<&Path>) -> Result<Self, Refusal> {
+        let Some(path) = path else { return Ok(Self::default()) };
+        let appender = Appender::open(path).map_err(|error| {
+            Refusal::new(
+                format!("cannot append to the history {}: {error}", path.display()),
+                "pass a file that this user may write to as --history",
+            )
+        })?;
+        Ok(Self(Some(Arc::new(appender))))
+    }
+
+    /// Whether anything is written, so that a caller can skip building a large event.
+    pub fn is_kept(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Writes an event that follows from the log entry at `index`.
+    ///
+    /// When this returns the line is with the kernel, and outlives a SIGKILL. Call it *before*
+    /// sending any vote or acknowledgement that depends on the event.
+    pub fn record(&self, index: u64, event: Event) {
+        self.append(index, event);
+    }
+
+    /// Writes a line that no promise depends on. `fields` must serialize as a map or a struct.
+    pub fn note(&self, index: u64, event: &str, fields: impl Serialize) {
+        #[derive(Serialize)]
+        struct Note<'a, F> {
+            event: &'a str,
+            #[serde(flatten)]
+            fields: F,
+        }
+        self.append(index, Note { event, fields });
+    }
+
+    fn append(&self, index: u64, event: impl Serialize) {
+        let Some(appender) = &self.0 else { return };
+        let was_torn = appender.torn.swap(false, Ordering::Relaxed);
+        let mut line = if was_torn { vec![b'\n'] } else { Vec::new() };
+        let written = serde_json::to_writer(&mut line, &Line { t: unix_seconds(), index, event })
+            .map_err(io::Error::from)
+            .and_then(|()| {
+                line.push(b'\n');
+                (&appender.file).write_all(&line)
+            });
+        // A history is evidence, not state: a run is not stopped for the sake of it.
+        if let Err(error) = written {
+            appender.torn.store(true, Ordering::Relaxed);
+            if !was_torn {
+                tracing::warn!(%error, "the history is losing events");
+            }
+        }
+    }
+}
+
+impl Appender {
+    fn open(path: &Path) -> io::Result<Self> {
+        if let Some(parent) = path.parent() {
+            fs::create_dir_all(parent)?;
+        }
+        let file = File::options().create(true).read(true).append(true).open(path)?;
+        let mut last = *b"\n";
+        if let Some(offset) = file.metadata()?.len().checked_sub(1) {
+            file.read_exact_at(&mut last, offset)?;
+        }
+        Ok(Self { file, torn: AtomicBool::new(last != *b"\n") })
+    }
+}
+
+/// The wall clock, as the record of a run gives it.
+pub fn unix_seconds() -> f64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+}
+
+fn as_hex<S: Serializer>(digest: &Digest, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(digest)
+}
+
+fn as_list<S: Serializer>(groups: &&GroupSet, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(groups.iter())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn events_start_on_a_new_line_after_a_torn_one() {
+        let temp = tempfile::tempdir().unwrap();
+        let path = temp.path().join("h0.jsonl");
+        fs::write(&path, r#"{"t":1.5,"eve"#).unwrap();
+
+        let history = History::open(Some(&path)).unwrap();
+        let (step, group, rank) = (Step(3), GroupId(2), Rank(1));
+        history.record(9, Event::Committed { step, groups: &[group].into_iter().collect() });
+        history.record(9, Event::Restored { step, group, rank, digest: Digest(255) });
+        history.note(10, "fenced", json!({"group": 2}));
+
+        let without_time = |line| {
+            let mut event: Value = serde_json::from_str(line).unwrap();
+            assert!(event.as_object_mut().unwrap().remove("t").unwrap().is_f64());
+            event
+        };
+        let text = fs::read_to_string(&path).unwrap();
+        assert_eq!(
+            text.lines().skip(1).map(without_time).collect::<Vec<_>>(),
+            [
+                json!({"index": 9, "event": "committed", "step": 3, "groups": [2]}),
+                json!({"index": 9, "event": "restored", "step": 3, "group": 2, "rank": 1,
+                       "digest": "00000000000000ff"}),
+                json!({"index": 10, "event": "fenced", "group": 2}),
+            ]
+        );
+    }
+}

@@ -1,0 +1,117 @@
+//! What a drill and its nodes say to each other: JSON lines on a Unix socket.
+//!
+//! A node opens one connection for life, says [`Call::Hello`], and gets [`Switches`] whenever they
+//! change. To report a moment it opens another, says [`Call::Reached`], and waits for one answer.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{Incarnation, Peer};
+
+/// The name under which a drill connects to nodes. No cut applies to it, so that it sees it all.
+pub const OBSERVER: &str = "drill";
+
+/// From a node to the drill.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Call {
+    Hello { name: String, peer: Option<Peer> },
+    Reached { name: String, moment: Moment, donor: Option<Incarnation> },
+}
+
+/// A delicate point in the protocol, at which a drill may want to strike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Moment {
+    /// A host is about to write gradient frames.
+    Exchange,
+    /// The leader has a step in the log, and has told only some hosts.
+    Commit,
+    /// A host has stored its share of a new checkpoint, and not yet said so.
+    Checkpoint,
+    /// A joiner has received a share of the state, and not yet taken it in.
+    Resync,
+    /// A host is loading its slice after a fall back to a checkpoint.
+    Restore,
+}
+
+/// Everything that a drill wants of one node. Each replaces the last.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Switches {
+    /// Rises with each change. Switches come by two connections, so they can overtake each other.
+    pub version: u64,
+    /// Training work does not finish, even when it is cancelled.
+    pub hang: bool,
+    /// Computing takes this many times as long.
+    pub slow: Option<f64>,
+    /// Gradients hold a NaN.
+    pub nan: bool,
+    /// One random number for each bit that is to flip in this life of the process.
+    pub flips: Vec<u64>,
+    /// Writes to the data folder fail with ENOSPC.
+    pub disk_full: bool,
+    pub store_down: bool,
+    pub cuts: Vec<Cut>,
+    /// The moments that the node must report.
+    pub armed: BTreeSet<Moment>,
+}
+
+/// Packets that vanish between this node and others. Only this node knows, so it must hold back
+/// both what it would write and what it would read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The names on the other side, or `None` for everything, the store included.
+    pub from: Option<BTreeSet<String>>,
+    /// Only what this node sends vanishes.
+    pub one_way: bool,
+}
+
+impl Cut {
+    fn separates(&self, peer: &str) -> bool {
+        peer != OBSERVER && self.from.as_ref().is_none_or(|names| names.contains(peer))
+    }
+}
+
+impl Switches {
+    /// Whether bytes get from this node to the one named `peer`.
+    pub fn can_send(&self, peer: &str) -> bool {
+        !self.cuts.iter().any(|cut| cut.separates(peer))
+    }
+
+    /// Whether bytes get from the node named `peer` to this one.
+    pub fn can_receive(&self, peer: &str) -> bool {
+        !self.cuts.iter().any(|cut| !cut.one_way && cut.separates(peer))
+    }
+
+    pub fn can_reach_store(&self) -> bool {
+        !self.store_down && self.cuts.iter().all(|cut| cut.from.is_some())
+    }
+}
+
+/// One message as it goes on the socket.
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    let mut line = serde_json::to_vec(message).expect("hook messages have no maps or odd floats");
+    line.push(b'\n');
+    line
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_one_way_cut_drops_only_what_is_sent_to_the_named() {
+        let cut = Cut { from: Some(["h1".to_owned()].into()), one_way: true };
+        let switches = Switches { cuts: vec![cut], ..Switches::default() };
+        assert!(!switches.can_send("h1"));
+        assert!(switches.can_receive("h1") && switches.can_send("h2"));
+        assert!(switches.can_reach_store());
+    }
+
+    #[test]
+    fn a_whole_cut_spares_only_the_drill() {
+        let switches = Switches { cuts: vec![Cut::default()], ..Switches::default() };
+        assert!(!switches.can_send("c0") && !switches.can_receive("c0"));
+        assert!(!switches.can_reach_store());
+        assert!(switches.can_send(OBSERVER));
+    }
+}

@@ -1,0 +1,27 @@
+//! What every Spareline process has, be it a coordinator or a host.
+//!
+//! - A [`Folder`] that it alone may write to.
+//! - A [`History`] of what it did, for the audit.
+//! - A log for people: see [`logging`].
+//! - [`Hooks`], through which a drill inflicts faults. They are off outside drills.
+
+mod folder;
+mod history;
+pub mod hooks;
+pub mod logging;
+
+pub use folder::{Folder, Role, write_atomically};
+pub use history::{Event, History, ShardCopies, unix_seconds};
+pub use hooks::{Hooks, Moment, Switches};
+
+/// Lets this process open as many files and sockets as the system allows it.
+///
+/// The usual soft limit of 1,024 is too low for a leader or a drill with that many hosts.
+pub fn raise_open_files_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "the limit on open files stays as it is");
+    }
+}
