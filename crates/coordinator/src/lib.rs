@@ -1,0 +1,3 @@
+//! A coordinator's runtime: its disk, its connections, its admin API and its status page.
+
+pub mod status;

@@ -1,0 +1,206 @@
+//! How a run is doing, as `spareline status`, the page and the metrics tell it.
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{Epoch, GroupId, Slot, Step};
+
+/// One coordinator's picture of the run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The coordinator that drew this picture.
+    pub coordinator: String,
+    /// Whether it leads, with a majority behind it. If not, all else here may be out of date.
+    pub current: bool,
+    pub run: String,
+    /// 16 hex digits, once the log has begun.
+    pub run_id: Option<String>,
+    pub state: State,
+    /// The state in one line, with its reason or its progress.
+    pub summary: String,
+    /// What an operator should do, if anything.
+    pub advice: Option<String>,
+    /// The last committed step.
+    pub step: Step,
+    pub epoch: Epoch,
+    /// How often the run has fallen back to a checkpoint.
+    pub restores: u64,
+    pub restore: Option<RestoreProgress>,
+    pub groups: u32,
+    pub min_groups: u32,
+    pub hosts_per_group: u32,
+    pub hosts_per_domain: u32,
+    /// The groups at work on the step in flight.
+    pub roster: Vec<GroupId>,
+    pub loss: Option<f32>,
+    /// The median time between recent commits.
+    pub step_s: Option<f64>,
+    pub since_commit_s: Option<f64>,
+    pub leader: Option<String>,
+    pub term: u64,
+    /// The last log entry that this coordinator has applied.
+    pub index: u64,
+    pub coordinators: Vec<CoordinatorStatus>,
+    pub census: Census,
+    /// Every host that has ever joined. Empty at [`Detail::Summary`].
+    pub hosts: Vec<HostStatus>,
+    pub resyncs: Vec<Resync>,
+    pub checkpoints: Checkpoints,
+    pub warnings: Vec<String>,
+}
+
+/// How much of a [`Status`] to ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    /// All but the list of hosts, so that its size does not grow with the cluster.
+    Summary,
+    Hosts,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// No step has committed yet.
+    #[default]
+    Starting,
+    /// Every group is at work.
+    Training,
+    /// Training goes on without some groups.
+    Reduced,
+    /// Training waits for groups or for coordinators, and resumes by itself.
+    Paused,
+    /// Loading a checkpoint, or replaying the log after it.
+    Restoring,
+    /// An operator has paused the run, and no step is in flight.
+    Held,
+    /// The run has ended cleanly.
+    Stopped,
+    /// The run cannot go on until an operator steps in.
+    Halted,
+}
+
+impl State {
+    pub const ALL: [Self; 8] = [
+        Self::Starting,
+        Self::Training,
+        Self::Reduced,
+        Self::Paused,
+        Self::Restoring,
+        Self::Held,
+        Self::Stopped,
+        Self::Halted,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::Training => "training",
+            Self::Reduced => "reduced",
+            Self::Paused => "paused",
+            Self::Restoring => "restoring",
+            Self::Held => "held",
+            Self::Stopped => "stopped",
+            Self::Halted => "halted",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestoreProgress {
+    /// The step of the checkpoint, or 0 for the seed.
+    pub from: Step,
+    /// How far the replay has come. It ends at [`Status::step`].
+    pub at: Step,
+    /// The share of the checkpoint that hosts have loaded, from 0 to 1.
+    pub loaded: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinatorStatus {
+    pub name: String,
+    pub address: String,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Leader,
+    Follower,
+    /// It has restarted, and may not vote until it is sure that it has forgotten nothing.
+    Gated,
+    Unreachable,
+}
+
+/// How many hosts there are of each kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    pub training: u32,
+    pub following: u32,
+    pub resyncing: u32,
+    pub loading: u32,
+    pub spare: u32,
+    pub benched: u32,
+    pub down: u32,
+    /// Slots without a live host.
+    pub vacant_slots: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub name: String,
+    pub domain: String,
+    /// The slot that it holds. An understudy holds none yet.
+    pub slot: Option<Slot>,
+    pub condition: Condition,
+    /// Where its peers reach it.
+    pub address: Option<std::net::SocketAddr>,
+    /// Its process's [`spareline_protocol::Incarnation`], as 16 hex digits.
+    pub incarnation: Option<String>,
+    /// The step of the whole slice that it holds.
+    pub step: Option<Step>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// Its group is in the roster.
+    Training,
+    /// It holds its slice, while its group is out or the run is paused.
+    Following,
+    /// It gathers its slice from peers.
+    Resyncing,
+    /// It gets its slice from the seed or from a checkpoint.
+    Loading,
+    /// It is ready to take a slot.
+    Spare,
+    /// It is alive, but has failed too recently to be given work.
+    Benched,
+    /// It is dead, silent or gone.
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resync {
+    pub host: String,
+    pub slot: Slot,
+    /// From 0 to 1.
+    pub progress: f32,
+    /// The host that gave the latest share.
+    pub donor: Option<String>,
+}
+
+/// The newest complete checkpoint of each tier.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoints {
+    /// 0: only on request.
+    pub every_steps: u64,
+    pub disks: Tier,
+    /// `None` if the run has no store.
+    pub store: Option<Tier>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tier {
+    pub step: Option<Step>,
+    /// The steps that a restore from this tier would replay.
+    pub age_steps: u64,
+}
