@@ -1,6 +1,24 @@
 //! Which host takes which slot.
+//!
+//! A *block* is `hosts_per_domain` consecutive ranks of a group, which normally share a domain.
+//! A slot is *open* if it is vacant or its occupant has failed, and a group is *broken* if it is
+//! outside the roster and has an open slot.
+//!
+//! Once the run has gathered, hosts move only to leave a group without an open slot, and never out
+//! of such a group. So every move is paid for by one more whole group, and none can be undone
+//! without a new fault.
+
+mod borrow;
+mod gather;
+mod pool;
+mod repack;
+mod survey;
+#[cfg(test)]
+mod tests;
 
 use spareline_protocol::{DomainId, GroupSet, HostId, Rank, RunSpec, Slot, Wish};
+
+use self::pool::Pool;
 
 /// The hosts of a run as placement sees them.
 pub struct Floor<'a> {
@@ -51,13 +69,47 @@ pub struct Move {
 }
 
 impl Floor<'_> {
-    /// The moves that complete as many groups as possible.
+    /// The moves that complete as many groups as possible, to be made in order.
+    ///
+    /// Spares that could not complete a group stay idle, ready for a fault that they can mend.
     pub fn fill(&self) -> Vec<Move> {
-        Vec::new()
+        let broken = self.broken_groups();
+        if broken.is_empty() {
+            Vec::new()
+        } else if self.gathering {
+            gather::fill(self, &broken)
+        } else if self.spec.borrow_spares {
+            borrow::fill(self, broken)
+        } else {
+            repack::fill(self, broken)
+        }
     }
 
     /// The spare that is best placed to relieve the holder of a slot.
-    pub fn understudy(&self, _slot: Slot) -> Option<HostId> {
-        None
+    pub fn understudy(&self, slot: Slot) -> Option<HostId> {
+        if !self.spec.has_slot(slot) {
+            return None;
+        }
+        let mut pool = Pool::new(self.spares.iter().map(Into::into));
+        let own = self.home(self.block_of(slot)).and_then(|home| {
+            pool.take_holder(slot.rank, Some(home)).or_else(|| pool.take_from(home))
+        });
+        if own.is_some() || !self.spec.borrow_spares {
+            return own;
+        }
+        pool.take_holder(slot.rank, None).or_else(|| pool.take_borrowed().map(|(host, _)| host))
     }
+}
+
+/// Offers each open slot to `find`, and keeps those for which it has no host.
+fn assign(
+    open: &mut Vec<survey::Opening>,
+    moves: &mut Vec<Move>,
+    mut find: impl FnMut(&survey::Opening) -> Option<HostId>,
+) {
+    open.retain(|opening| {
+        let found = find(opening);
+        moves.extend(found.map(|host| Move { host, slot: opening.slot }));
+        found.is_none()
+    });
 }

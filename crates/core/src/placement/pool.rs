@@ -1,0 +1,143 @@
+//! The hosts that may be given a slot, indexed so that thousands of slots fill in one pass.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
+
+use spareline_protocol::{DomainId, HostId, Rank};
+
+use super::Spare;
+
+/// A host in the pool. The order is by domain, and within a domain from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Candidate {
+    pub domain: DomainId,
+    /// It has a slot in a broken block, and would give up its state by taking another rank.
+    pub seated: bool,
+    pub strikes: u32,
+    pub holds: Option<Rank>,
+    pub host: HostId,
+}
+
+impl From<&Spare> for Candidate {
+    fn from(&Spare { host, domain, holds, strikes, .. }: &Spare) -> Self {
+        Self { domain, seated: false, strikes, holds, host }
+    }
+}
+
+/// One domain's part of the pool.
+struct Shelf {
+    domain: DomainId,
+    /// Indices of its candidates. The first is not taken yet.
+    range: Range<usize>,
+    left: usize,
+}
+
+/// How gladly a shelf lends: by its best host's strikes, then by how many hosts it has left.
+type Offer = (Reverse<u32>, usize, Reverse<usize>);
+
+pub(super) struct Pool {
+    candidates: Vec<Candidate>,
+    taken: Vec<bool>,
+    shelves: Vec<Shelf>,
+    holders: BTreeMap<Rank, Vec<usize>>,
+    /// Built at the first loan. An entry may be stale, but never understates its shelf.
+    offers: Option<BinaryHeap<Offer>>,
+}
+
+impl Pool {
+    pub fn new(candidates: impl Iterator<Item = Candidate>) -> Self {
+        let mut candidates: Vec<_> = candidates.collect();
+        candidates.sort();
+        let mut start = 0;
+        let shelve = |same: &[Candidate]| {
+            start += same.len();
+            Shelf { domain: same[0].domain, range: start - same.len()..start, left: same.len() }
+        };
+        let shelves = candidates.chunk_by(|a, b| a.domain == b.domain).map(shelve).collect();
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        for (index, candidate) in candidates.iter().enumerate() {
+            if let Some(rank) = candidate.holds {
+                holders.entry(rank).or_default().push(index);
+            }
+        }
+        Self { taken: vec![false; candidates.len()], candidates, shelves, holders, offers: None }
+    }
+
+    /// How many hosts each domain has left, in the order of the domains.
+    pub fn stock(&self) -> impl Iterator<Item = (DomainId, usize)> {
+        self.shelves.iter().map(|shelf| (shelf.domain, shelf.left))
+    }
+
+    pub fn left_in(&self, domain: DomainId) -> usize {
+        self.shelf(domain).map_or(0, |shelf| self.shelves[shelf].left)
+    }
+
+    /// The hosts that have not been taken.
+    pub fn rest(&self) -> impl Iterator<Item = Candidate> {
+        let entries = self.candidates.iter().zip(&self.taken);
+        entries.filter(|&(_, &taken)| !taken).map(|(&candidate, _)| candidate)
+    }
+
+    /// Takes the best host of one domain.
+    pub fn take_from(&mut self, domain: DomainId) -> Option<HostId> {
+        let index = self.shelves[self.shelf(domain)?].range.clone().next()?;
+        Some(self.take(index))
+    }
+
+    /// Takes the best host that holds a rank's state, from one domain or from any.
+    pub fn take_holder(&mut self, rank: Rank, domain: Option<DomainId>) -> Option<HostId> {
+        self.take_holder_if(rank, |holder| domain.is_none_or(|domain| holder.domain == domain))
+    }
+
+    pub fn take_holder_if(
+        &mut self,
+        rank: Rank,
+        fits: impl Fn(&Candidate) -> bool,
+    ) -> Option<HostId> {
+        let holders = self.holders.get(&rank)?.iter().copied();
+        let fit = holders.filter(|&index| !self.taken[index] && fits(&self.candidates[index]));
+        let best = fit.min_by_key(|&index| self.candidates[index].strikes)?;
+        Some(self.take(best))
+    }
+
+    /// Takes a host from the domain that can best afford to lend one.
+    pub fn take_borrowed(&mut self) -> Option<(HostId, DomainId)> {
+        let mut offers = self.offers.take().unwrap_or_else(|| {
+            (0..self.shelves.len()).filter_map(|shelf| self.offer(shelf)).collect()
+        });
+        let loan = loop {
+            let offer @ (_, _, Reverse(shelf)) = offers.pop()?;
+            let current = self.offer(shelf);
+            offers.extend(current);
+            if current == Some(offer) {
+                let Shelf { domain, ref range, .. } = self.shelves[shelf];
+                break (self.take(range.start), domain);
+            }
+        };
+        self.offers = Some(offers);
+        Some(loan)
+    }
+
+    fn offer(&self, index: usize) -> Option<Offer> {
+        let shelf = &self.shelves[index];
+        let best = self.candidates[shelf.range.clone()].first()?;
+        Some((Reverse(best.strikes), shelf.left, Reverse(index)))
+    }
+
+    fn shelf(&self, domain: DomainId) -> Option<usize> {
+        self.shelves.binary_search_by_key(&domain, |shelf| shelf.domain).ok()
+    }
+
+    fn take(&mut self, index: usize) -> HostId {
+        let Candidate { host, domain, .. } = self.candidates[index];
+        self.taken[index] = true;
+        let shelf = self.shelf(domain).expect("every candidate is on a shelf");
+        let shelf = &mut self.shelves[shelf];
+        shelf.left -= 1;
+        while !shelf.range.is_empty() && self.taken[shelf.range.start] {
+            shelf.range.start += 1;
+        }
+        host
+    }
+}

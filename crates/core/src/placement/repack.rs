@@ -1,0 +1,144 @@
+//! Completing groups when a block must stay within one domain.
+//!
+//! A group is mended with its own domains' spares if it can be. The groups that remain are then
+//! treated as a heap of blocks, from which as many whole groups are built as possible:
+//!
+//! ```text
+//! g0  [ok] [broken]        g0  [ok] [ok, from g1]
+//! g1  [broken] [ok]   =>   g1  [broken] [vacant]
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spareline_protocol::{DomainId, GroupId, Slot};
+
+use super::pool::{Candidate, Pool};
+use super::survey::{Block, Broken, Opening};
+use super::{Floor, Move, assign};
+
+pub(super) fn fill(floor: &Floor, mut broken: Vec<Broken>) -> Vec<Move> {
+    let mut pool = Pool::new(floor.spares.iter().map(Into::into));
+    let mut moves = Vec::new();
+    broken.retain(|group| !mend(floor, group.group, &mut pool, &mut moves) && !group.unsettled);
+    let repacked = repack(floor, broken.iter().map(|group| group.group).collect(), &pool);
+    if keeps_every_lane(floor, &repacked) {
+        moves.extend(repacked);
+    }
+    moves
+}
+
+/// Completes a group with the spares of its own domains, if there are enough.
+fn mend(floor: &Floor, group: GroupId, pool: &mut Pool, moves: &mut Vec<Move>) -> bool {
+    let mut open: Vec<_> = floor.openings(group).collect();
+    let mut wanted = BTreeMap::<_, usize>::new();
+    for opening in &open {
+        *wanted.entry(opening.home).or_default() += 1;
+    }
+    let enough = wanted.iter().all(|(home, &n)| home.is_some_and(|home| pool.left_in(home) >= n));
+    if enough {
+        seat_from_home(pool, &mut open, moves);
+    }
+    enough
+}
+
+fn seat_from_home(pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Move>) {
+    assign(open, moves, |open| pool.take_holder(open.slot.rank, Some(open.home?)));
+    assign(open, moves, |open| pool.take_from(open.home?));
+    assert!(open.is_empty(), "a domain is chosen only if it has the hosts");
+}
+
+fn repack(floor: &Floor, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move> {
+    let blocks = |groups: &[GroupId], whole: bool| -> Vec<Block> {
+        let all = groups.iter().flat_map(|&group| floor.blocks(group));
+        all.filter(|&block| floor.is_whole(block) == whole).collect()
+    };
+    if groups.is_empty() {
+        return Vec::new();
+    }
+    let loose = blocks(&groups, false).into_iter().flat_map(|block| floor.slots(block));
+    let mut pool = Pool::new(spares.rest().chain(loose.filter_map(|slot| unseat(floor, slot))));
+    // How many blocks each domain could form from its spares and the hosts of broken blocks.
+    let mut capacity: BTreeMap<DomainId, usize> = (pool.stock())
+        .map(|(domain, hosts)| (domain, hosts / floor.block_size()))
+        .filter(|&(_, blocks)| blocks > 0)
+        .collect();
+    let supply = blocks(&groups, true).len() + capacity.values().sum::<usize>();
+
+    groups.sort_by_cached_key(|&group| blocks(&[group], false).len());
+    let (chosen, given_up) = groups.split_at(groups.len().min(supply / floor.blocks_per_group()));
+    let (mut gaps, mut salvage) = (blocks(chosen, false), blocks(given_up, true));
+
+    // From the cheapest to the dearest: most hosts stay, all keep their state, all resync.
+    let (mut rebuilt, mut moves) = (Vec::new(), Vec::new());
+    gaps.retain(|&gap| {
+        let home = floor.home(gap).filter(|&home| claim(&mut capacity, home));
+        rebuilt.extend(home.map(|home| (gap, home)));
+        home.is_none()
+    });
+    gaps.retain(|&gap| {
+        let twin = salvage.iter().rposition(|block| block.position == gap.position);
+        twin.map(|twin| moves.extend(shift(floor, salvage.remove(twin), gap))).is_none()
+    });
+    let mut roomy = capacity.into_iter().flat_map(|(domain, n)| std::iter::repeat_n(domain, n));
+    for gap in gaps {
+        if let Some(domain) = roomy.next() {
+            rebuilt.push((gap, domain));
+        } else {
+            let block = salvage.pop().expect("groups are chosen by the blocks that there are");
+            moves.extend(shift(floor, block, gap));
+        }
+    }
+    rebuild(floor, &rebuilt, &mut pool, &mut moves);
+    moves
+}
+
+fn unseat(floor: &Floor, slot: Slot) -> Option<Candidate> {
+    let seated = floor.sound(slot)?;
+    let (host, domain) = (seated.host, seated.domain);
+    Some(Candidate { domain, seated: true, strikes: 0, holds: Some(slot.rank), host })
+}
+
+fn claim(capacity: &mut BTreeMap<DomainId, usize>, domain: DomainId) -> bool {
+    capacity.get_mut(&domain).filter(|blocks| **blocks > 0).map(|blocks| *blocks -= 1).is_some()
+}
+
+/// Moves a whole block.
+fn shift(floor: &Floor, from: Block, to: Block) -> impl Iterator<Item = Move> {
+    let hosts = floor.slots(from).filter_map(|slot| floor.occupant(slot));
+    hosts.zip(floor.slots(to)).map(|(seated, slot)| Move { host: seated.host, slot })
+}
+
+/// Fills each block from its domain. Hosts that are in the right place already stay.
+fn rebuild(floor: &Floor, blocks: &[(Block, DomainId)], pool: &mut Pool, moves: &mut Vec<Move>) {
+    let mut open = Vec::new();
+    for &(block, domain) in blocks {
+        for slot in floor.slots(block) {
+            let stays =
+                floor.sound(slot).filter(|seated| seated.domain == domain).and_then(|seated| {
+                    pool.take_holder_if(slot.rank, |holder| holder.host == seated.host)
+                });
+            if stays.is_none() {
+                open.push(Opening { slot, home: Some(domain) });
+            }
+        }
+    }
+    seat_from_home(pool, &mut open, moves);
+}
+
+/// Whether each lane keeps a host that it has now. Waiting for a repair beats forcing a restore,
+/// unless a restore is due anyway.
+fn keeps_every_lane(floor: &Floor, moves: &[Move]) -> bool {
+    let spec = floor.spec;
+    let new_rank: BTreeMap<_, _> = moves.iter().map(|to| (to.host, to.slot.rank)).collect();
+    let refilled: BTreeSet<_> = moves.iter().map(|to| to.slot).collect();
+    let restore_due = spec.ranks().any(|rank| spec.lane(rank).all(|slot| floor.is_open(slot)));
+    spec.ranks().all(|rank| {
+        let mut sound =
+            spec.lane(rank).filter_map(|slot| Some((slot, floor.sound(slot)?.host))).peekable();
+        sound.peek().is_none()
+            || sound.any(|(slot, host)| match new_rank.get(&host) {
+                Some(&new_rank) => new_rank == rank,
+                None => restore_due || !refilled.contains(&slot),
+            })
+    })
+}

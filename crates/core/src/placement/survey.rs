@@ -1,0 +1,105 @@
+//! Reading the floor: blocks, their homes, and what each group lacks.
+
+use std::cmp::Reverse;
+
+use spareline_protocol::{DomainId, GroupId, Rank, Slot};
+
+use super::{Floor, Health, Occupant};
+
+/// The ranks of one group that belong in one domain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Block {
+    pub group: GroupId,
+    /// Blocks at one position hold the same ranks.
+    pub position: u32,
+}
+
+/// A slot that needs a host, and the domain that the host should come from.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Opening {
+    pub slot: Slot,
+    pub home: Option<DomainId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Broken {
+    pub group: GroupId,
+    pub open: usize,
+    /// It has a doubtful occupant: it may need more than it seems to, and nobody may leave it.
+    pub unsettled: bool,
+}
+
+impl Floor<'_> {
+    /// The broken groups, those that are easiest to complete first.
+    pub(super) fn broken_groups(&self) -> Vec<Broken> {
+        let survey = |group| Broken {
+            group,
+            open: self.spec.crew(group).filter(|&slot| self.is_open(slot)).count(),
+            unsettled: self.spec.crew(group).any(|slot| {
+                self.occupant(slot).is_some_and(|seated| seated.health == Health::Doubtful)
+            }),
+        };
+        let out = self.spec.group_ids().filter(|&group| !self.training.contains(group));
+        let mut broken: Vec<_> = out.map(survey).filter(|group| group.open > 0).collect();
+        broken.sort_by_key(|group| (group.unsettled, group.open));
+        broken
+    }
+
+    pub(super) fn occupant(&self, slot: Slot) -> Option<Occupant> {
+        self.seats[self.spec.slot_index(slot)]
+    }
+
+    pub(super) fn sound(&self, slot: Slot) -> Option<Occupant> {
+        self.occupant(slot).filter(|seated| seated.health == Health::Sound)
+    }
+
+    pub(super) fn is_open(&self, slot: Slot) -> bool {
+        self.occupant(slot).is_none_or(|seated| seated.health == Health::Failed)
+    }
+
+    pub(super) fn block_size(&self) -> usize {
+        self.spec.hosts_per_domain as usize
+    }
+
+    pub(super) fn blocks_per_group(&self) -> usize {
+        self.spec.hosts_per_group as usize / self.block_size()
+    }
+
+    pub(super) fn block_of(&self, slot: Slot) -> Block {
+        Block { group: slot.group, position: slot.rank.0 / self.spec.hosts_per_domain }
+    }
+
+    pub(super) fn blocks(&self, group: GroupId) -> impl Iterator<Item = Block> + use<> {
+        (0..self.blocks_per_group() as u32).map(move |position| Block { group, position })
+    }
+
+    pub(super) fn slots(&self, block: Block) -> impl Iterator<Item = Slot> + Clone + use<> {
+        let size = self.spec.hosts_per_domain;
+        let ranks = block.position * size..(block.position + 1) * size;
+        ranks.map(move |rank| Slot { group: block.group, rank: Rank(rank) })
+    }
+
+    pub(super) fn is_whole(&self, block: Block) -> bool {
+        !self.slots(block).any(|slot| self.is_open(slot))
+    }
+
+    /// The domain that most of a block's live hosts are in, or else most of its failed ones.
+    pub(super) fn home(&self, block: Block) -> Option<DomainId> {
+        let occupants = self.slots(block).filter_map(|slot| self.occupant(slot));
+        let mut votes: Vec<_> =
+            occupants.map(|seated| (seated.health != Health::Failed, seated.domain)).collect();
+        votes.sort_unstable();
+        let tallies = votes.chunk_by(PartialEq::eq).map(|same| (same[0], same.len()));
+        let winner = tallies.max_by_key(|&((live, domain), count)| (live, count, Reverse(domain)));
+        winner.map(|((_, domain), _)| domain)
+    }
+
+    /// The open slots of a group, by rank.
+    pub(super) fn openings(&self, group: GroupId) -> impl Iterator<Item = Opening> {
+        self.blocks(group).filter(|&block| !self.is_whole(block)).flat_map(|block| {
+            let home = self.home(block);
+            let open = self.slots(block).filter(|&slot| self.is_open(slot));
+            open.map(move |slot| Opening { slot, home })
+        })
+    }
+}
