@@ -1,0 +1,155 @@
+//! A run's credentials: a folder with `ca.pem`, and for each role a certificate with its key.
+//!
+//! A machine needs only `ca.pem` and its own role's file. The authority's key is never written,
+//! so nobody can mint more.
+
+use std::{
+    fmt, fs,
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::Path,
+    sync::Arc,
+};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+use rustls::{
+    ClientConfig, ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use spareline_protocol::Refusal;
+
+use crate::tls;
+
+const AUTHORITY_FILE: &str = "ca.pem";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Coordinator,
+    Host,
+    Operator,
+}
+
+impl Role {
+    pub const ALL: [Self; 3] = [Self::Coordinator, Self::Host, Self::Operator];
+
+    /// Certificates name a role where they would usually name a machine.
+    pub(crate) fn certified_name(self) -> String {
+        format!("{self}.spareline")
+    }
+
+    pub fn file_name(self) -> String {
+        format!("{self}.pem")
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Coordinator => "coordinator",
+            Self::Host => "host",
+            Self::Operator => "operator",
+        })
+    }
+}
+
+/// One role's credentials, ready for use.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    pub(crate) client: Arc<ClientConfig>,
+    pub(crate) server: Arc<ServerConfig>,
+    pub(crate) http: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    /// Makes a new set in `dir`, overwriting nothing. Browsers will accept the coordinators'
+    /// status page under `page_names` (host names or IP addresses) and on loopback.
+    pub fn create(dir: &Path, page_names: &[String]) -> Result<(), Refusal> {
+        let reserved = |name: &&String| name.to_lowercase().ends_with(".spareline");
+        if let Some(name) = page_names.iter().find(reserved) {
+            let cause = format!("{name} is reserved for a role");
+            return Err(Refusal::new(cause, "give the coordinators' real host names"));
+        }
+        let files = mint(page_names).map_err(|error| {
+            Refusal::new(format!("cannot make certificates: {error}"), "give plain host names")
+        })?;
+        if let Some((name, _)) = files.iter().find(|(name, _)| dir.join(name).exists()) {
+            let cause = format!("{} exists already", dir.join(name).display());
+            return Err(Refusal::new(cause, "choose an empty folder, or go on using this set"));
+        }
+        write_private(dir, &files).map_err(|error| {
+            let cause = format!("cannot write credentials to {}: {error}", dir.display());
+            Refusal::new(cause, "choose a folder that you may write to")
+        })
+    }
+
+    pub fn load(dir: &Path, role: Role) -> Result<Self, Refusal> {
+        let unusable = |path: &Path, why: &dyn fmt::Display| {
+            Refusal::new(
+                format!("cannot use {} as credentials: {why}", path.display()),
+                format!(
+                    "copy {AUTHORITY_FILE} and {} from the folder that `spareline credentials` made",
+                    role.file_name()
+                ),
+            )
+        };
+        let (ca_path, path) = (dir.join(AUTHORITY_FILE), dir.join(role.file_name()));
+        let ca = CertificateDer::from_pem_file(&ca_path).map_err(|e| unusable(&ca_path, &e))?;
+        let certificate = CertificateDer::from_pem_file(&path).map_err(|e| unusable(&path, &e))?;
+        let key = PrivateKeyDer::from_pem_file(&path).map_err(|e| unusable(&path, &e))?;
+        if tls::role_of(&certificate) != Some(role) {
+            return Err(unusable(&path, &format!("it is not for the role of {role}")));
+        }
+        tls::configure(ca, certificate, key).map_err(|error| unusable(&path, &error))
+    }
+
+    /// For a coordinator's status page. It demands an operator's or a coordinator's certificate.
+    pub fn http_server_config(&self) -> Arc<ServerConfig> {
+        self.http.clone()
+    }
+
+    /// For clients of that page, which must ask for the name `coordinator.spareline`.
+    pub fn http_client_config(&self) -> Arc<ClientConfig> {
+        self.client.clone()
+    }
+}
+
+/// The name and the text of each file.
+fn mint(page_names: &[String]) -> Result<Vec<(String, String)>, rcgen::Error> {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Spareline run");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+
+    let mut files = vec![(AUTHORITY_FILE.to_owned(), authority.pem())];
+    for role in Role::ALL {
+        let mut names = vec![role.certified_name()];
+        if role == Role::Coordinator {
+            names.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
+            names.extend_from_slice(page_names);
+        }
+        let mut params = CertificateParams::new(names)?;
+        params.distinguished_name.push(DnType::CommonName, format!("Spareline {role}"));
+        params.use_authority_key_identifier_extension = true;
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &authority)?;
+        files.push((role.file_name(), certificate.pem() + &key.serialize_pem()));
+    }
+    Ok(files)
+}
+
+fn write_private(dir: &Path, files: &[(String, String)]) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    for (name, text) in files {
+        let mut file =
+            fs::File::options().write(true).create_new(true).mode(0o600).open(dir.join(name))?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! The unit on the wire.
+//!
+//! ```text
+//! header length: u32 | payload length: u64 | CRC-32: u32 | header (postcard) | payload (raw)
+//! ```
+//!
+//! Integers are little-endian. The checksum covers everything else in the frame.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::Serialize;
+
+const LENGTHS_BYTES: usize = 12;
+pub(crate) const PREFIX_BYTES: usize = LENGTHS_BYTES + 4;
+
+/// A message, encoded and checksummed. Clones share their bytes, so a broadcast encodes once.
+#[derive(Clone, Debug)]
+pub struct Frame {
+    /// The prefix and the header.
+    pub(crate) head: Bytes,
+    pub(crate) payload: Bytes,
+    pub(crate) perishable: bool,
+}
+
+impl Frame {
+    pub fn new(header: &impl Serialize) -> Self {
+        Self::with_payload(header, Bytes::new())
+    }
+
+    /// The payload is never copied.
+    pub fn with_payload(header: &impl Serialize, payload: Bytes) -> Self {
+        let mut head = Vec::with_capacity(64);
+        head.resize(PREFIX_BYTES, 0);
+        let mut head = postcard::to_extend(header, head).expect("messages have known lengths");
+        let header = &head[PREFIX_BYTES..];
+        let mut prefix = Prefix {
+            header_bytes: u32::try_from(header.len()).expect("large data goes in the payload"),
+            payload_bytes: payload.len() as u64,
+            checksum: 0,
+        };
+        let mut hasher = prefix.hasher();
+        hasher.update(header);
+        hasher.update(&payload);
+        prefix.checksum = hasher.finalize();
+        head[..PREFIX_BYTES].copy_from_slice(&prefix.encode());
+        Self { head: head.into(), payload, perishable: false }
+    }
+
+    /// Marks the frame as one that [`Outbox::abandon`](crate::Outbox::abandon) may drop.
+    #[must_use]
+    pub fn perishable(self) -> Self {
+        Self { perishable: true, ..self }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.head.len() + self.payload.len()
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Prefix {
+    pub header_bytes: u32,
+    pub payload_bytes: u64,
+    pub checksum: u32,
+}
+
+impl Prefix {
+    pub fn decode(mut bytes: &[u8]) -> Self {
+        Self {
+            header_bytes: bytes.get_u32_le(),
+            payload_bytes: bytes.get_u64_le(),
+            checksum: bytes.get_u32_le(),
+        }
+    }
+
+    fn encode(self) -> [u8; PREFIX_BYTES] {
+        let mut bytes = [0; PREFIX_BYTES];
+        let mut rest = &mut bytes[..];
+        rest.put_u32_le(self.header_bytes);
+        rest.put_u64_le(self.payload_bytes);
+        rest.put_u32_le(self.checksum);
+        bytes
+    }
+
+    /// A checksum that has taken in the lengths.
+    pub fn hasher(self) -> crc32fast::Hasher {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&self.encode()[..LENGTHS_BYTES]);
+        hasher
+    }
+}
+
+/// The largest frame that a connection accepts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    pub header_bytes_max: u32,
+    pub payload_bytes_max: u64,
+}
+
+impl Limits {
+    pub fn check(self, prefix: Prefix) -> io::Result<()> {
+        let Prefix { header_bytes, payload_bytes, .. } = prefix;
+        if header_bytes > self.header_bytes_max || payload_bytes > self.payload_bytes_max {
+            return Err(malformed(format!(
+                "a frame of {header_bytes} + {payload_bytes} bytes is too large"
+            )));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn malformed(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
+}

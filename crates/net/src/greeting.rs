@@ -1,0 +1,142 @@
+//! The first two frames of a connection.
+//!
+//! The dialler's frame has the protocol version as its header and a [`Greeting`] as its payload,
+//! so that any later version can still be told why it is refused. An [`Answer`] comes back.
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{Incarnation, PROTOCOL_VERSION, Peer, Refusal, RunId, is_valid_name};
+
+use crate::{Frame, Role, frame::Limits, pacer::Priority};
+
+/// All that a stranger can make a node hold.
+pub(crate) const STRANGER_LIMITS: Limits =
+    Limits { header_bytes_max: 4 << 10, payload_bytes_max: 4 << 10 };
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// The dialler's.
+    pub name: String,
+    pub purpose: Purpose,
+}
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// From a host to a coordinator: `Up` and `Down`.
+    Control,
+    /// Between coordinators.
+    Raft,
+    /// From an operator to a coordinator.
+    Admin,
+    /// From a member of a crew to its captain: `Up` and `Down`.
+    Relay(Introduction),
+    /// Gradients and small requests, one way.
+    Lane(Introduction),
+    /// Shares of the state for a joiner, one way.
+    Bulk(Introduction),
+    /// To a host's keeper.
+    Shards,
+    /// From an operator, who reads a host's live state.
+    Inspect,
+}
+
+/// Who calls whom. An address alone could by now belong to another process, or another run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Introduction {
+    pub run: RunId,
+    pub from: Peer,
+    pub to: Incarnation,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Welcome { name: String },
+    Incompatible(Refusal),
+    Refused(Refusal),
+}
+
+impl Purpose {
+    /// The role of the node that listens.
+    pub fn served_by(self) -> Role {
+        match self {
+            Self::Control | Self::Raft | Self::Admin => Role::Coordinator,
+            Self::Relay(_) | Self::Lane(_) | Self::Bulk(_) | Self::Shards | Self::Inspect => {
+                Role::Host
+            }
+        }
+    }
+
+    /// Whether a dialler with this role may open such a connection.
+    pub fn admits(self, role: Role) -> bool {
+        match self {
+            Self::Control | Self::Relay(_) | Self::Lane(_) | Self::Bulk(_) => role == Role::Host,
+            Self::Raft => role == Role::Coordinator,
+            Self::Admin => role != Role::Host,
+            Self::Inspect => role == Role::Operator,
+            Self::Shards => true,
+        }
+    }
+
+    pub(crate) fn priority(self) -> Priority {
+        match self {
+            Self::Control | Self::Raft | Self::Admin | Self::Relay(_) => Priority::Control,
+            Self::Lane(_) => Priority::Lane,
+            Self::Bulk(_) | Self::Shards | Self::Inspect => Priority::Bulk,
+        }
+    }
+
+    pub(crate) fn limits(self) -> Limits {
+        const MIB: u32 = 1 << 20;
+        const GIB: u64 = 1 << 30;
+        let (header_bytes_max, payload_bytes_max) = match self {
+            Self::Control | Self::Relay(_) => (64 * MIB, 0),
+            Self::Raft | Self::Admin => (1024 * MIB, GIB),
+            // A trainer's own exchange leaves the sum in one block, which followers then fetch.
+            Self::Lane(_) => (4 * MIB, 64 * GIB),
+            // A share is as large as the trainer's largest tensor, or larger.
+            Self::Bulk(_) | Self::Shards | Self::Inspect => (4 * MIB, 1024 * GIB),
+        };
+        Limits { header_bytes_max, payload_bytes_max }
+    }
+}
+
+impl Greeting {
+    pub(crate) fn encode(&self) -> Frame {
+        let payload = postcard::to_stdvec(self).expect("a greeting has a known length");
+        Frame::with_payload(&PROTOCOL_VERSION, payload.into())
+    }
+
+    pub(crate) fn decode(version: u32, payload: &[u8]) -> Result<Self, Refusal> {
+        const HINT: &str = "run the same release of Spareline on every machine";
+        if version != PROTOCOL_VERSION {
+            let cause = format!(
+                "the caller speaks protocol version {version}, but the node speaks {PROTOCOL_VERSION}"
+            );
+            return Err(Refusal::new(cause, HINT));
+        }
+        let greeting: Self = postcard::from_bytes(payload)
+            .map_err(|error| Refusal::new(format!("the greeting is malformed: {error}"), HINT))?;
+        if !is_valid_name(&greeting.name) {
+            let cause = format!("{:?} cannot be the name of a node", greeting.name);
+            return Err(Refusal::new(cause, "use letters, digits, `-`, `_` and `.`"));
+        }
+        Ok(greeting)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_version_is_refused_by_number_whatever_follows() {
+        let refusal = Greeting::decode(PROTOCOL_VERSION + 1, b"a future format").unwrap_err();
+        assert!(refusal.cause.contains(&format!("version {}", PROTOCOL_VERSION + 1)));
+    }
+
+    #[test]
+    fn a_path_is_no_name() {
+        let frame = Greeting { name: "../etc".into(), purpose: Purpose::Control }.encode();
+        assert!(Greeting::decode(PROTOCOL_VERSION, &frame.payload).is_err());
+    }
+}

@@ -1,0 +1,31 @@
+//! Spareline's connections.
+//!
+//! Each node has one [`Network`]. A connection made through it starts with a [`Greeting`] that
+//! names its [`Purpose`], and then carries checksummed [`Frame`]s. The purpose decides who may
+//! open it, how large its frames may be, and its priority on a capped link.
+
+mod credentials;
+mod frame;
+mod greeting;
+mod isolation;
+mod listener;
+mod network;
+mod outbox;
+mod pacer;
+mod reader;
+mod tls;
+mod writer;
+
+pub use credentials::{Credentials, Role};
+pub use frame::Frame;
+pub use greeting::{Greeting, Introduction, Purpose};
+pub use listener::Listener;
+pub use network::{Connection, DialError, Network, Security};
+pub use outbox::{Backlog, Outbox, SendError};
+pub use reader::FrameReader;
+pub use writer::FrameWriter;
+
+/// Locks a mutex whose data is sound even if a holder panicked.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -1,0 +1,214 @@
+//! The listening side of a connection. Until it has greeted, a caller is a stranger who gets
+//! little memory, little time and no attention from the node.
+
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use spareline_protocol::Refusal;
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    task::{AbortHandle, JoinSet},
+    time::{Instant, sleep_until, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{
+    Connection, FrameReader, FrameWriter, Greeting, Network, Role,
+    greeting::Answer,
+    network::{HANDSHAKE_TIMEOUT, tune},
+    tls,
+};
+
+/// Room for a whole cluster that starts at once. The kernel may lower it.
+const BACKLOG: u32 = 1 << 15;
+const STRANGERS_MAX: usize = 1024;
+/// When strangers crowd in, the oldest makes way, but only after this long. Idle connections
+/// thus cannot lock the door, and a rush of honest ones cannot push each other out.
+const STRANGER_GRACE: Duration = Duration::from_millis(500);
+const ACCEPT_RETRY: Duration = Duration::from_millis(10);
+
+type Vet = Box<dyn Fn(&Greeting) -> Result<(), Refusal> + Send + Sync>;
+
+pub struct Listener {
+    socket: TcpListener,
+    address: SocketAddr,
+    door: Arc<Door>,
+    handshakes: JoinSet<(u64, io::Result<Connection>)>,
+    /// By order of arrival.
+    strangers: BTreeMap<u64, (Instant, AbortHandle)>,
+    arrivals: u64,
+    retry_at: Option<Instant>,
+}
+
+/// What every handshake needs.
+struct Door {
+    network: Network,
+    role: Role,
+    vet: Vet,
+}
+
+impl Listener {
+    pub(crate) fn bind(
+        network: Network,
+        address: SocketAddr,
+        role: Role,
+        vet: Vet,
+    ) -> Result<Self, Refusal> {
+        let bind = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            io::Result::Ok((socket.local_addr()?, socket.listen(BACKLOG)?))
+        };
+        let (address, socket) = bind().map_err(|error| {
+            let hint = match error.kind() {
+                io::ErrorKind::AddrInUse => {
+                    "stop the program that has this port, or choose another"
+                }
+                _ => "choose an address of this machine, with a port above 1023",
+            };
+            Refusal::new(format!("cannot listen on {address}: {error}"), hint)
+        })?;
+        Ok(Self {
+            socket,
+            address,
+            door: Arc::new(Door { network, role, vet }),
+            handshakes: JoinSet::new(),
+            strangers: BTreeMap::new(),
+            arrivals: 0,
+            retry_at: None,
+        })
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The next connection that has greeted and was welcomed. Cancel-safe, and it never fails.
+    pub async fn accept(&mut self) -> Connection {
+        loop {
+            tokio::select! {
+                biased;
+                Some(finished) = self.handshakes.join_next() => {
+                    let Ok((arrival, result)) = finished else { continue };
+                    self.strangers.remove(&arrival);
+                    match result {
+                        Ok(connection) => return connection,
+                        Err(error) => tracing::debug!(%error, "turned a caller away"),
+                    }
+                }
+                () = async { sleep_until(self.retry_at.unwrap_or_else(Instant::now)).await },
+                    if self.retry_at.is_some() => self.retry_at = None,
+                accepted = self.socket.accept(), if self.retry_at.is_none() => match accepted {
+                    Ok((socket, _)) => self.start_handshake(socket),
+                    Err(error) => {
+                        // Most likely out of descriptors, which strangers may be holding.
+                        tracing::debug!(%error, "cannot accept a connection");
+                        self.make_way();
+                        self.retry_at = Some(Instant::now() + ACCEPT_RETRY);
+                    }
+                },
+            }
+        }
+    }
+
+    fn start_handshake(&mut self, socket: TcpStream) {
+        self.arrivals += 1;
+        let (door, arrival) = (self.door.clone(), self.arrivals);
+        let task = self.handshakes.spawn(async move {
+            let result = timeout(HANDSHAKE_TIMEOUT, door.admit(socket)).await;
+            (arrival, result.unwrap_or_else(|elapsed| Err(elapsed.into())))
+        });
+        self.strangers.insert(arrival, (Instant::now(), task));
+        if self.strangers.len() >= STRANGERS_MAX {
+            self.make_way();
+        }
+        if self.strangers.len() >= STRANGERS_MAX {
+            self.retry_at = Some(Instant::now() + ACCEPT_RETRY);
+        }
+    }
+
+    fn make_way(&mut self) {
+        while let Some(oldest) = self.strangers.first_entry()
+            && oldest.get().0.elapsed() >= STRANGER_GRACE
+        {
+            oldest.remove().1.abort();
+        }
+    }
+}
+
+impl Door {
+    async fn admit(&self, socket: TcpStream) -> io::Result<Connection> {
+        tune(&socket)?;
+        let local_address = socket.local_addr()?;
+        let (mut reader, writer, role) = self.secure(socket).await?;
+        let (version, payload) = reader.recv_with_payload().await?;
+        let verdict = Greeting::decode(version, &payload)
+            .map_err(Answer::Incompatible)
+            .and_then(|greeting| self.judge(&greeting, role).map(|()| greeting));
+        let Greeting { name: peer_name, purpose } = match verdict {
+            Ok(greeting) => greeting,
+            Err(answer) => return Err(turn_away(writer, answer).await),
+        };
+        let connection = Connection { peer_name, purpose, local_address, reader, writer };
+        let mut connection = connection.establish(self.network.hooks()).await;
+        connection
+            .writer
+            .send_urgently(&Answer::Welcome { name: self.network.name().into() })
+            .await?;
+        Ok(connection)
+    }
+
+    /// Runs the TLS handshake if this node has credentials, and finds the caller's role.
+    async fn secure(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(FrameReader, FrameWriter, Option<Role>)> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        match (self.network.security().credentials(), first == [tls::HANDSHAKE_RECORD]) {
+            (Some(credentials), true) => {
+                let acceptor = TlsAcceptor::from(credentials.server.clone());
+                let stream = Box::pin(acceptor.accept(socket)).await?;
+                let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+                let role = certificate.and_then(tls::role_of);
+                let (reader, writer) = self.network.halves(stream);
+                Ok((reader, writer, role))
+            }
+            (None, true) => {
+                let (mut reader, writer) = self.network.halves(socket);
+                // Closing a socket with unread bytes would reset it, and lose the answer.
+                let _ = reader.recv::<()>().await;
+                let refusal = Refusal::new("the node has no credentials", "pass none either");
+                Err(turn_away(writer, Answer::Incompatible(refusal)).await)
+            }
+            (_, false) => {
+                let (reader, writer) = self.network.halves(socket);
+                Ok((reader, writer, None))
+            }
+        }
+    }
+
+    fn judge(&self, greeting: &Greeting, role: Option<Role>) -> Result<(), Answer> {
+        let purpose = greeting.purpose;
+        if self.network.security().credentials().is_some() {
+            let hint = "pass --credentials with the run's ca.pem and the file for your role";
+            let refuse = |cause: String| Answer::Incompatible(Refusal::new(cause, hint));
+            let role = role.ok_or_else(|| refuse("the node demands credentials".into()))?;
+            if !purpose.admits(role) {
+                return Err(refuse(format!("the role of {role} does not allow this request")));
+            }
+        }
+        if purpose.served_by() != self.role {
+            let cause = format!("the node is a {}, not a {}", self.role, purpose.served_by());
+            return Err(Answer::Refused(Refusal::new(cause, "check the address")));
+        }
+        (self.vet)(greeting).map_err(Answer::Refused)
+    }
+}
+
+async fn turn_away(mut writer: FrameWriter, answer: Answer) -> io::Error {
+    match writer.send(&answer).await {
+        Ok(()) => io::Error::new(io::ErrorKind::PermissionDenied, format!("{answer:?}")),
+        Err(error) => error,
+    }
+}

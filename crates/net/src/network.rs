@@ -1,0 +1,259 @@
+//! A node's access to the network, and the dialling side of a connection.
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use rustls::CertificateError;
+use socket2::{SockRef, TcpKeepalive};
+use spareline_node::Hooks;
+use spareline_protocol::Refusal;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::TlsConnector;
+
+use crate::{
+    Credentials, FrameReader, FrameWriter, Greeting, Listener, Purpose, Role,
+    greeting::{Answer, STRANGER_LIMITS},
+    isolation::Line,
+    pacer::Pacer,
+    tls,
+};
+
+/// Short, since the kernel's own retries back off and would miss a healed network by seconds.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(5);
+/// A connection breaks when the peer's *kernel* stays silent this long. A paused process keeps
+/// its connections, unless so much is sent to it that they stay full.
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(8);
+
+/// Who may talk to a node.
+#[derive(Clone, Debug, Default)]
+pub enum Security {
+    /// Anyone on this machine.
+    #[default]
+    Loopback,
+    /// Anyone who can reach it.
+    Insecure,
+    /// Holders of the run's credentials, over TLS.
+    Credentials(Credentials),
+}
+
+impl Security {
+    /// What the flags `--credentials` and `--insecure-network` ask for.
+    pub fn from_flags(dir: Option<&Path>, role: Role, insecure: bool) -> Result<Self, Refusal> {
+        Ok(match dir {
+            Some(dir) => Self::Credentials(Credentials::load(dir, role)?),
+            None if insecure => Self::Insecure,
+            None => Self::Loopback,
+        })
+    }
+
+    /// Refuses to let a node listen where strangers could command it.
+    pub fn check_listen(&self, address: SocketAddr) -> Result<(), Refusal> {
+        if matches!(self, Self::Loopback) && !address.ip().is_loopback() {
+            return Err(Refusal::new(
+                format!(
+                    "{address} can be reached from other machines, and there are no credentials"
+                ),
+                "make some with `spareline credentials DIR` and pass --credentials DIR; \
+                 or, on a network where you trust everyone, pass --insecure-network",
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn credentials(&self) -> Option<&Credentials> {
+        match self {
+            Self::Credentials(credentials) => Some(credentials),
+            Self::Loopback | Self::Insecure => None,
+        }
+    }
+}
+
+/// A connection whose greeting was accepted. Its socket closes when both halves are dropped.
+pub struct Connection {
+    /// The name of the node at the other end.
+    pub peer_name: String,
+    pub purpose: Purpose,
+    pub local_address: SocketAddr,
+    pub reader: FrameReader,
+    pub writer: FrameWriter,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DialError {
+    /// Nobody answered. That may change.
+    #[error(transparent)]
+    Unreachable(#[from] io::Error),
+    /// The node there is not the one that was meant, or is not ready. That may change too.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// The versions or the credentials do not match, which only a person can mend.
+    #[error(transparent)]
+    Incompatible(Refusal),
+}
+
+/// One node's view of the network. Clones share the link and its cap.
+#[derive(Clone)]
+pub struct Network(Arc<Shared>);
+
+struct Shared {
+    name: String,
+    security: Security,
+    pacer: Arc<Pacer>,
+    hooks: OnceLock<Hooks>,
+}
+
+impl Network {
+    pub fn new(name: impl Into<String>, security: Security) -> Self {
+        let (pacer, hooks) = (Arc::new(Pacer::new()), OnceLock::new());
+        Self(Arc::new(Shared { name: name.into(), security, pacer, hooks }))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    pub fn security(&self) -> &Security {
+        &self.0.security
+    }
+
+    /// Caps all that this node sends. 0: no cap.
+    pub fn set_link_mbit(&self, mbit: u64) {
+        self.0.pacer.set_mbit(mbit);
+    }
+
+    /// While held, bulk traffic is cut to a trickle.
+    pub fn hold_bulk(&self, held: bool) {
+        self.0.pacer.hold_bulk(held);
+    }
+
+    /// Subjects later connections to a drill's partitions. Only the first call counts.
+    pub fn obey(&self, hooks: &Hooks) {
+        self.0.hooks.get_or_init(|| hooks.clone());
+    }
+
+    /// Listens as a node of this role. `vet` may refuse a greeting that is otherwise in order.
+    ///
+    /// Must be called inside a Tokio runtime.
+    pub fn listen(
+        &self,
+        address: SocketAddr,
+        role: Role,
+        vet: impl Fn(&Greeting) -> Result<(), Refusal> + Send + Sync + 'static,
+    ) -> Result<Listener, Refusal> {
+        self.0.security.check_listen(address)?;
+        Listener::bind(self.clone(), address, role, Box::new(vet))
+    }
+
+    /// Connects to `host:port` and greets. Gives up by itself after some seconds.
+    pub async fn dial(&self, address: &str, purpose: Purpose) -> Result<Connection, DialError> {
+        // Boxed, or every long-lived task that dials would carry the handshake's state for good.
+        let dialling = Box::pin(self.dial_patiently(address, purpose));
+        timeout(HANDSHAKE_TIMEOUT, dialling).await.map_err(io::Error::from)?
+    }
+
+    async fn dial_patiently(
+        &self,
+        address: &str,
+        purpose: Purpose,
+    ) -> Result<Connection, DialError> {
+        Line { hooks: self.hooks(), peer: String::new() }.can_speak().await;
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
+            .await
+            .map_err(io::Error::from)??;
+        let local_address = socket.local_addr()?;
+        if local_address == socket.peer_addr()? {
+            // Dialling a free local port for long enough connects a socket to itself.
+            return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
+        }
+        tune(&socket)?;
+        let explain = |error| explain_tls(error, address, purpose);
+        let (mut reader, mut writer) = match self.0.security.credentials() {
+            None => self.halves(socket),
+            Some(credentials) => {
+                let connector = TlsConnector::from(credentials.client.clone());
+                let name = tls::server_name(purpose.served_by());
+                self.halves(connector.connect(name, socket).await.map_err(explain)?)
+            }
+        };
+        writer.send_frames(&[Greeting { name: self.0.name.clone(), purpose }.encode()]).await?;
+        let at =
+            |Refusal { cause, hint }| Refusal::new(format!("{address} refused: {cause}"), hint);
+        let peer_name = match reader.recv().await.map_err(explain)? {
+            Answer::Welcome { name } => name,
+            Answer::Refused(refusal) => return Err(DialError::Refused(at(refusal))),
+            Answer::Incompatible(refusal) => return Err(DialError::Incompatible(at(refusal))),
+        };
+        Ok(Connection { peer_name, purpose, local_address, reader, writer }
+            .establish(self.hooks())
+            .await)
+    }
+
+    pub(crate) fn hooks(&self) -> Hooks {
+        self.0.hooks.get().cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn halves(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static,
+    ) -> (FrameReader, FrameWriter) {
+        let (source, sink) = tokio::io::split(stream);
+        (
+            FrameReader::new(source, STRANGER_LIMITS, Line::default()),
+            FrameWriter::new(sink, self.0.pacer.clone(), Line::default()),
+        )
+    }
+}
+
+impl Connection {
+    /// Gives the halves what follows from the greeting.
+    pub(crate) async fn establish(mut self, hooks: Hooks) -> Self {
+        self.reader.limits = self.purpose.limits();
+        self.writer.priority = self.purpose.priority();
+        self.reader.line = Line { hooks, peer: self.peer_name.clone() };
+        self.writer.line = self.reader.line.clone();
+        self.writer.line.can_speak().await;
+        self
+    }
+}
+
+pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = SockRef::from(socket);
+    let probes = TcpKeepalive::new().with_time(KEEPALIVE_IDLE);
+    socket.set_tcp_keepalive(&probes.with_interval(Duration::from_secs(1)))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
+    Ok(())
+}
+
+fn explain_tls(error: io::Error, address: &str, purpose: Purpose) -> DialError {
+    use CertificateError::{NotValidForName, NotValidForNameContext};
+    match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
+        None => DialError::Unreachable(error),
+        Some(rustls::Error::InvalidCertificate(
+            NotValidForName | NotValidForNameContext { .. },
+        )) => {
+            let cause = format!("the node at {address} is not a {}", purpose.served_by());
+            DialError::Refused(Refusal::new(cause, "check the address"))
+        }
+        Some(rustls::Error::InvalidMessage(_)) => DialError::Incompatible(Refusal::new(
+            format!("the node at {address} runs without credentials"),
+            "pass --credentials to every node of the run, or to none",
+        )),
+        Some(error) => DialError::Incompatible(Refusal::new(
+            format!("the node at {address} has other credentials ({error})"),
+            "give every node a copy of the same set, from one `spareline credentials`",
+        )),
+    }
+}

@@ -1,0 +1,238 @@
+//! Shares a node's link between its connections.
+//!
+//! The link is modelled by the instant at which it will have sent all that was admitted. Senders
+//! are admitted a millisecond's worth at a time, so a gradient never waits long behind bulk.
+
+use std::{
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
+
+use crate::lock;
+
+const QUANTUM_BYTES_MIN: usize = 1 << 10;
+const QUANTUM_BYTES_MAX: usize = 256 << 10;
+/// Timers fire late. A busy link may make up for this much, or it would fall short of its cap.
+const CATCH_UP_MAX: Duration = Duration::from_millis(50);
+/// After this long without a sender the link was idle, and an idle link saves up nothing.
+const IDLE: Duration = Duration::from_millis(2);
+/// Bulk that has to yield still gets a quantum this often, so that it never starves.
+const TRICKLE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// Counts against the cap, but never waits.
+    Control,
+    Lane,
+    Bulk,
+}
+
+pub(crate) struct Pacer {
+    link: Mutex<Link>,
+    /// Tokio's mutexes are fair, so the senders of one priority take turns.
+    lane_turn: tokio::sync::Mutex<()>,
+    bulk_turn: tokio::sync::Mutex<()>,
+    lane_senders: AtomicUsize,
+    bulk_released: Notify,
+}
+
+struct Link {
+    /// 0: no cap.
+    mbit: u64,
+    free_at: Instant,
+    used_at: Instant,
+    bulk_held: bool,
+}
+
+impl Link {
+    fn quantum_bytes(&self) -> usize {
+        match self.mbit {
+            0 => QUANTUM_BYTES_MAX,
+            mbit => (mbit.saturating_mul(125) as usize).clamp(QUANTUM_BYTES_MIN, QUANTUM_BYTES_MAX),
+        }
+    }
+
+    fn charge(&mut self, bytes: usize) {
+        if let Some(nanos) = (bytes as u64).saturating_mul(8000).checked_div(self.mbit) {
+            self.free_at += Duration::from_nanos(nanos);
+        }
+    }
+
+    /// Takes one quantum at most, of a link that is free.
+    fn grant(&mut self, now: Instant, wanted: usize) -> usize {
+        if now.saturating_duration_since(self.free_at) > CATCH_UP_MAX {
+            self.free_at = now - CATCH_UP_MAX;
+        }
+        let granted = wanted.min(self.quantum_bytes());
+        self.charge(granted);
+        self.used_at = now;
+        granted
+    }
+
+    fn forget_idle_time(&mut self, now: Instant) {
+        if now.saturating_duration_since(self.used_at) > IDLE {
+            self.free_at = self.free_at.max(now);
+        }
+    }
+}
+
+/// Counts a lane sender for as long as it waits, even if it is cancelled.
+struct Counted<'a>(&'a AtomicUsize);
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Pacer {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            link: Mutex::new(Link { mbit: 0, free_at: now, used_at: now, bulk_held: false }),
+            lane_turn: Default::default(),
+            bulk_turn: Default::default(),
+            lane_senders: AtomicUsize::new(0),
+            bulk_released: Notify::new(),
+        }
+    }
+
+    pub fn set_mbit(&self, mbit: u64) {
+        lock(&self.link).mbit = mbit;
+    }
+
+    pub fn hold_bulk(&self, held: bool) {
+        lock(&self.link).bulk_held = held;
+        if !held {
+            self.bulk_released.notify_waiters();
+        }
+    }
+
+    /// Waits for the link, and returns how many of the `wanted` bytes may be sent now.
+    pub async fn admit(&self, priority: Priority, wanted: usize) -> usize {
+        match priority {
+            Priority::Control => {
+                lock(&self.link).charge(wanted);
+                wanted
+            }
+            Priority::Lane if lock(&self.link).mbit == 0 => wanted,
+            Priority::Lane => self.admit_lane(wanted).await,
+            Priority::Bulk => self.admit_bulk(wanted).await,
+        }
+    }
+
+    async fn admit_lane(&self, wanted: usize) -> usize {
+        let alone = self.lane_senders.fetch_add(1, Relaxed) == 0;
+        let _counted = Counted(&self.lane_senders);
+        if alone {
+            lock(&self.link).forget_idle_time(Instant::now());
+        }
+        let _turn = self.lane_turn.lock().await;
+        self.until_free().await;
+        lock(&self.link).grant(Instant::now(), wanted)
+    }
+
+    async fn admit_bulk(&self, wanted: usize) -> usize {
+        let _turn = self.bulk_turn.lock().await;
+        // A socket that always has room would otherwise keep the thread from gradients.
+        tokio::task::yield_now().await;
+        let trickle_at = Instant::now() + TRICKLE;
+        let mut yielded = true;
+        loop {
+            let released = self.bulk_released.notified();
+            let wake_at = {
+                let (mut link, now) = (lock(&self.link), Instant::now());
+                let contended = self.lane_senders.load(Relaxed) > 0;
+                if yielded && !contended {
+                    link.forget_idle_time(now);
+                }
+                yielded = (contended || link.bulk_held) && now < trickle_at;
+                if yielded {
+                    if link.bulk_held { trickle_at } else { link.free_at.max(now + IDLE) }
+                } else if contended || link.free_at <= now {
+                    // A trickle goes ahead of the lane, whose senders then wait that much longer.
+                    return link.grant(now, wanted);
+                } else {
+                    link.free_at
+                }
+            };
+            tokio::select! {
+                () = sleep_until(wake_at) => {}
+                () = released => {}
+            }
+        }
+    }
+
+    async fn until_free(&self) {
+        loop {
+            let free_at = lock(&self.link).free_at;
+            if free_at <= Instant::now() {
+                return;
+            }
+            sleep_until(free_at).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn capped(mbit: u64) -> Pacer {
+        let pacer = Pacer::new();
+        pacer.set_mbit(mbit);
+        pacer
+    }
+
+    /// Returns the seconds of virtual time that it took.
+    async fn send(pacer: &Pacer, priority: Priority, mut bytes: usize) -> f64 {
+        let start = Instant::now();
+        while bytes > 0 {
+            bytes -= pacer.admit(priority, bytes).await;
+        }
+        start.elapsed().as_secs_f64()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_reaches_its_cap_and_saves_nothing_up_while_idle() {
+        for mbit in [3, 800, 25_000] {
+            for priority in [Priority::Lane, Priority::Bulk] {
+                let pacer = capped(mbit);
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                let half = mbit as usize * 125_000 / 2;
+                let (a, b) =
+                    tokio::join!(send(&pacer, priority, half), send(&pacer, priority, half));
+                assert!((0.99..1.01).contains(&a.max(b)), "{mbit} {priority:?}: {a} {b}");
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bulk_yields_to_the_lane_and_both_to_control() {
+        let pacer = capped(80);
+        let (bulk, lane, control) = tokio::join!(
+            send(&pacer, Priority::Bulk, 10_000_000),
+            send(&pacer, Priority::Lane, 10_000_000),
+            send(&pacer, Priority::Control, 1000),
+        );
+        assert_eq!(control, 0.0);
+        assert!(lane < 1.03 && (1.98..2.02).contains(&bulk), "{lane} {bulk}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn held_bulk_trickles() {
+        let pacer = Pacer::new();
+        pacer.hold_bulk(true);
+        assert!(send(&pacer, Priority::Bulk, 4 * QUANTUM_BYTES_MAX).await >= 0.2);
+        pacer.hold_bulk(false);
+        assert_eq!(send(&pacer, Priority::Bulk, 4 * QUANTUM_BYTES_MAX).await, 0.0);
+    }
+}

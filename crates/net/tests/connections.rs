@@ -1,0 +1,175 @@
+//! Real sockets: credentials, strangers and partitions.
+
+use std::{net::SocketAddr, path::Path, time::Duration};
+
+use spareline_net::{Connection, Credentials, DialError, Frame, Network, Purpose, Role, Security};
+use spareline_node::{
+    Hooks, Switches,
+    hooks::{Cut, encode},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpStream, UnixListener},
+    sync::mpsc,
+    time::timeout,
+};
+
+/// Long enough for loopback to deliver anything that is not held back.
+const A_WHILE: Duration = Duration::from_millis(200);
+
+fn serve(network: &Network, role: Role) -> (String, mpsc::Receiver<Connection>) {
+    let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+    let mut listener = network.listen(any_port, role, |_| Ok(())).unwrap();
+    let address = listener.local_address().to_string();
+    let (sender, accepted) = mpsc::channel(16);
+    tokio::spawn(async move { while sender.send(listener.accept().await).await.is_ok() {} });
+    (address, accepted)
+}
+
+fn plain(name: &str) -> Network {
+    Network::new(name, Security::Loopback)
+}
+
+fn certified(dir: &Path, role: Role) -> Network {
+    Network::new(role.to_string(), Security::from_flags(Some(dir), role, false).unwrap())
+}
+
+fn new_credentials() -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    Credentials::create(dir.path(), &[]).unwrap();
+    dir
+}
+
+async fn incompatibility(network: &Network, address: &str, purpose: Purpose) -> String {
+    match network.dial(address, purpose).await.err() {
+        Some(DialError::Incompatible(refusal)) => refusal.cause,
+        other => panic!("expected a refusal, but got {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn large_payloads_cross_with_and_without_tls() {
+    let dir = new_credentials();
+    for network in [plain("host"), certified(dir.path(), Role::Host)] {
+        let (address, mut accepted) = serve(&network, Role::Host);
+        let near = network.dial(&address, Purpose::Shards).await.unwrap();
+        let payload: bytes::Bytes = (0..20_000_003u32).map(|i| (i % 251) as u8).collect();
+        let outbox = near.writer.spawn(1);
+        outbox.send(Frame::with_payload(&7u32, payload.clone())).unwrap();
+        drop(outbox);
+        let mut far = accepted.recv().await.unwrap();
+        assert!(far.reader.recv_with_payload().await.unwrap() == (7u32, payload));
+        assert!(far.reader.recv::<u32>().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_role_allows_only_its_own_purposes() {
+    let dir = new_credentials();
+    let [coordinator, host, operator] = Role::ALL.map(|role| certified(dir.path(), role));
+    let (address, _accepted) = serve(&coordinator, Role::Coordinator);
+    host.dial(&address, Purpose::Control).await.unwrap();
+    operator.dial(&address, Purpose::Admin).await.unwrap();
+    coordinator.dial(&address, Purpose::Raft).await.unwrap();
+    for (network, purpose) in [
+        (&host, Purpose::Admin),
+        (&host, Purpose::Raft),
+        (&operator, Purpose::Raft),
+        (&operator, Purpose::Control),
+    ] {
+        assert!(incompatibility(network, &address, purpose).await.contains("does not allow"));
+    }
+}
+
+#[tokio::test]
+async fn a_host_cannot_pose_as_a_coordinator() {
+    let dir = new_credentials();
+    let host = certified(dir.path(), Role::Host);
+    let (address, _accepted) = serve(&host, Role::Coordinator);
+    let error = host.dial(&address, Purpose::Control).await.err().unwrap();
+    assert!(error.to_string().contains("is not a coordinator"), "{error}");
+
+    std::fs::copy(dir.path().join("host.pem"), dir.path().join("operator.pem")).unwrap();
+    assert!(Credentials::load(dir.path(), Role::Operator).is_err());
+}
+
+#[tokio::test]
+async fn mismatched_credentials_are_explained() {
+    let (ours, theirs) = (new_credentials(), new_credentials());
+    let (secured, _a) = serve(&certified(ours.path(), Role::Coordinator), Role::Coordinator);
+    let (open, _b) = serve(&plain("c0"), Role::Coordinator);
+    let foreigner = certified(theirs.path(), Role::Host);
+    for (network, address, cause) in [
+        (&plain("h0"), &secured, "demands credentials"),
+        (&foreigner, &secured, "other credentials"),
+        (&foreigner, &open, "without credentials"),
+    ] {
+        let given = incompatibility(network, address, Purpose::Control).await;
+        assert!(given.contains(cause), "{given}");
+    }
+    assert!(Credentials::create(ours.path(), &[]).unwrap_err().cause.contains("exists already"));
+}
+
+#[tokio::test]
+async fn without_credentials_a_node_listens_on_loopback_only() {
+    let everywhere = SocketAddr::from(([0, 0, 0, 0], 0));
+    let refusal = plain("c0").listen(everywhere, Role::Coordinator, |_| Ok(())).err().unwrap();
+    assert!(refusal.hint.contains("--insecure-network"));
+    assert!(Security::Insecure.check_listen(everywhere).is_ok());
+}
+
+#[tokio::test]
+async fn strangers_neither_get_in_nor_lock_the_door() {
+    spareline_node::raise_open_files_limit();
+    let (address, mut accepted) = serve(&plain("c0"), Role::Coordinator);
+    for garbage in [&b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"[..], &[0xff; 64], &[0; 64]] {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket.write_all(garbage).await.unwrap();
+        // Returns only once the node has hung up.
+        let _ = socket.read_to_end(&mut Vec::new()).await;
+    }
+    let mut idle = Vec::new();
+    for _ in 0..1100 {
+        idle.push(TcpStream::connect(&address).await.unwrap());
+    }
+    plain("h0").dial(&address, Purpose::Control).await.unwrap();
+    assert_eq!(accepted.recv().await.unwrap().peer_name, "h0");
+}
+
+#[tokio::test]
+async fn a_partition_stalls_everything_and_loses_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("hooks");
+    let drill = UnixListener::bind(&path).unwrap();
+    let (hooks, mut drill) = tokio::join!(Hooks::connect(Some(&path), "h0", None), async {
+        let (mut socket, _) = drill.accept().await.unwrap();
+        socket.write_all(&encode(&Switches::default())).await.unwrap();
+        socket
+    });
+    let hooks = hooks.unwrap();
+    let mut switch = async |version, cuts| {
+        drill.write_all(&encode(&Switches { version, cuts, ..Switches::default() })).await.unwrap();
+        hooks.watch().wait_for(|switches| switches.version == version).await.unwrap();
+    };
+    let host = plain("h0");
+    host.obey(&hooks);
+    let (address, mut accepted) = serve(&plain("c0"), Role::Coordinator);
+    let Connection { mut reader, writer, .. } =
+        host.dial(&address, Purpose::Control).await.unwrap();
+    let mut far = accepted.recv().await.unwrap();
+
+    switch(1, vec![Cut::default()]).await;
+    writer.spawn(100).send(Frame::new(&1u8)).unwrap();
+    far.writer.send(&2u8).await.unwrap();
+    assert!(timeout(A_WHILE, reader.recv::<u8>()).await.is_err());
+    assert!(timeout(A_WHILE, host.dial(&address, Purpose::Control)).await.is_err());
+
+    switch(2, vec![Cut { from: Some(["c0".into()].into()), one_way: true }]).await;
+    assert_eq!(reader.recv::<u8>().await.unwrap(), 2);
+    drop(reader);
+    assert!(timeout(A_WHILE, far.reader.recv::<u8>()).await.is_err());
+
+    switch(3, Vec::new()).await;
+    assert_eq!(far.reader.recv::<u8>().await.unwrap(), 1);
+    assert!(far.reader.recv::<u8>().await.is_err());
+}
