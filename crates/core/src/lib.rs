@@ -3,5 +3,6 @@
 //! Time arrives as an argument and actions leave as values, so the real runtimes, the simulator
 //! and the planner all drive the same code.
 
+pub mod archive;
 pub mod host;
 pub mod placement;

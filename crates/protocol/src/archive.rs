@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Peer, Rank, RestoreId, Step};
+use crate::{Digest, GroupSet, Origin, Peer, Rank, RestoreId, RunId, Step};
 
 /// One of `of` near-equal pieces of a slice. The trainer decides where to cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub struct ShardId {
 }
 
 /// A safetensors file that holds one share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Shard {
     pub id: ShardId,
     /// The parameters in it, as indices into the whole model.
@@ -51,11 +51,55 @@ pub enum Duty {
     Chore(Chore),
 }
 
-/// Work for a host's *keeper*, which looks after the shards on its disk.
+/// An order for a host's *keeper*, which looks after the shards on its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Chore {
+    /// All the jobs that the keeper should have. It starts the new ones and drops the rest, so a
+    /// repeated list does no harm, and a new leader inherits no work that it does not know of.
+    Jobs(Vec<(Ticket, Job)>),
+    /// Remove these shards from the disk.
+    Remove(Vec<ShardId>),
+    /// Send the inventory again.
+    TakeStock,
+}
+
+/// Names one attempt at a [`Job`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket {
+    /// Tells one leader's tickets from another's.
+    pub office: u64,
+    pub serial: u64,
+}
+
+/// Work that takes a while, and whose [`Outcome`] the leader waits for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Job {
     /// Make a copy on this disk.
     Copy(Source),
+    /// Read this step's shards back, and remove those that have gone bad.
+    Verify(Step),
+    /// Put a shard from this disk in the store. A rate of 0 is no limit.
+    Upload { shard: Shard, bytes_per_s: u64 },
+    /// Bring a shard from the store to this disk.
+    Download { shard: Shard, bytes_per_s: u64 },
+    /// Write the manifest, if the store has every shard that it lists.
+    Publish(Box<Manifest>),
+    /// See whether the store has this step's manifest, and every shard that it lists.
+    Probe(Step),
+    /// Clear the store of steps before the last of these, except for these.
+    Sweep { keep: Vec<Step> },
+}
+
+/// How a [`Job`] ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    /// The bytes are missing or wrong where they were looked for. Trying again will not help.
+    Damaged(String),
+    /// The store did not answer, or refused.
+    StoreFailed(String),
+    /// This host's disk or network failed.
+    Failed(String),
 }
 
 /// What a keeper has on disk. Each inventory replaces the last.
@@ -63,4 +107,27 @@ pub enum Chore {
 pub struct Inventory {
     /// Durable, and sound when last read.
     pub shards: Vec<Shard>,
+    /// The latest [`Chore::Jobs`], with the outcomes of those that have ended.
+    pub jobs: Vec<(Ticket, Option<Outcome>)>,
+    /// Why the disk takes no writes at present.
+    pub disk_trouble: Option<String>,
+    /// How many shards this process has found damaged, and removed.
+    pub damaged_count: u64,
+}
+
+/// Describes a checkpoint in the store. It is written last: shards without one are a torn upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub run: RunId,
+    pub run_name: String,
+    pub origin: Option<Origin>,
+    pub step: Step,
+    pub seed: u64,
+    pub groups: u32,
+    pub ranks: u32,
+    pub parameters: u64,
+    /// By rank, then by share.
+    pub shards: Vec<Shard>,
+    /// The step log up to `step`: each first step of a span, with the groups of that span.
+    pub step_log: Vec<(Step, GroupSet)>,
 }

@@ -1,0 +1,150 @@
+//! The ledger's record of complete checkpoints.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{HostId, Shard, ShardId, Step};
+
+/// Every checkpoint that a restore may use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    checkpoints: BTreeMap<Step, Checkpoint>,
+}
+
+/// The whole state after one step, in at least one [`Tier`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub step: Step,
+    /// In the order of their ids. Shared, as a large run has thousands and the ledger is cloned.
+    pub shards: Arc<Vec<Placed>>,
+    pub on_disks: bool,
+    pub in_store: bool,
+}
+
+/// A shard, and the hosts that were last recorded as having it on disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placed {
+    pub shard: Shard,
+    pub holders: Vec<HostId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Tier {
+    Disks,
+    Store,
+}
+
+/// A change to the catalog, as the log holds it. Applying one twice changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatalogEntry {
+    /// The manifest of a checkpoint whose copies are all durable.
+    Complete { step: Step, shards: Vec<Placed> },
+    /// The store has the checkpoint's shards and manifest.
+    Durable { step: Step },
+    /// Copies were made again, on other hosts.
+    Moved { step: Step, holders: Vec<(ShardId, Vec<HostId>)> },
+    /// No file is removed before the log holds this, so the catalog never lists what was cleared.
+    Retire { step: Step, tier: Tier },
+}
+
+/// What a coordinator writes in its history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CatalogChange {
+    Complete { step: Step, shards: Arc<Vec<Placed>> },
+    Durable { step: Step },
+}
+
+impl Catalog {
+    pub fn apply(&mut self, entry: CatalogEntry) -> Option<CatalogChange> {
+        match entry {
+            CatalogEntry::Complete { step, mut shards } => {
+                let of_step = shards.iter().all(|placed| placed.shard.id.step == step);
+                if shards.is_empty() || !of_step || self.checkpoints.contains_key(&step) {
+                    return None;
+                }
+                shards.sort_by_key(|placed| placed.shard.id);
+                let shards = Arc::new(shards);
+                let checkpoint =
+                    Checkpoint { step, shards: shards.clone(), on_disks: true, in_store: false };
+                self.checkpoints.insert(step, checkpoint);
+                Some(CatalogChange::Complete { step, shards })
+            }
+            CatalogEntry::Durable { step } => {
+                let checkpoint = self.checkpoints.get_mut(&step)?;
+                let was_durable = std::mem::replace(&mut checkpoint.in_store, true);
+                (!was_durable).then_some(CatalogChange::Durable { step })
+            }
+            CatalogEntry::Moved { step, holders } => {
+                let shards = Arc::make_mut(&mut self.checkpoints.get_mut(&step)?.shards);
+                for (id, holders) in holders {
+                    if let Ok(at) = shards.binary_search_by_key(&id, |placed| placed.shard.id) {
+                        shards[at].holders = holders;
+                    }
+                }
+                None
+            }
+            CatalogEntry::Retire { step, tier } => {
+                let checkpoint = self.checkpoints.get_mut(&step)?;
+                match tier {
+                    Tier::Disks => checkpoint.on_disks = false,
+                    Tier::Store => checkpoint.in_store = false,
+                }
+                if !checkpoint.on_disks && !checkpoint.in_store {
+                    self.checkpoints.remove(&step);
+                }
+                None
+            }
+        }
+    }
+
+    /// Drops the checkpoints that a diverged replay has made false.
+    pub fn forget_after(&mut self, step: Step) {
+        self.checkpoints.retain(|&kept, _| kept <= step);
+    }
+
+    pub fn oldest_step(&self) -> Option<Step> {
+        self.checkpoints.keys().next().copied()
+    }
+
+    /// The newest complete checkpoint, whichever tier has it.
+    pub fn newest_step(&self) -> Option<Step> {
+        self.checkpoints.keys().next_back().copied()
+    }
+
+    pub fn newest_in(&self, tier: Tier) -> Option<Step> {
+        self.in_tier(tier).next_back().map(|checkpoint| checkpoint.step)
+    }
+
+    pub fn get(&self, step: Step) -> Option<&Checkpoint> {
+        self.checkpoints.get(&step)
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Checkpoint> {
+        self.checkpoints.values()
+    }
+
+    /// Oldest first.
+    pub fn in_tier(&self, tier: Tier) -> impl DoubleEndedIterator<Item = &Checkpoint> {
+        self.iter().filter(move |checkpoint| checkpoint.is_in(tier))
+    }
+}
+
+impl Checkpoint {
+    pub fn is_in(&self, tier: Tier) -> bool {
+        match tier {
+            Tier::Disks => self.on_disks,
+            Tier::Store => self.in_store,
+        }
+    }
+
+    /// Of one copy.
+    pub fn size_bytes(&self) -> u64 {
+        self.shards.iter().map(|placed| placed.shard.size_bytes).sum()
+    }
+
+    pub fn shard(&self, id: ShardId) -> Option<&Placed> {
+        let at = self.shards.binary_search_by_key(&id, |placed| placed.shard.id).ok()?;
+        Some(&self.shards[at])
+    }
+}

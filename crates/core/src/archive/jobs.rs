@@ -1,0 +1,153 @@
+//! The jobs that keepers have been given, and the store's budget that some of them draw on.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{Chore, Duty, HostId, Job, Now, Outcome, Shard, Ticket};
+
+use super::{Order, Scene};
+
+/// Transfers to and from the store that the whole cluster has open at once.
+const TRANSFERS_MAX: usize = 64;
+/// A job is given up when it takes this long, beside the time that its bytes may need.
+const OVERDUE_AFTER: Duration = Duration::from_secs(60);
+/// The rate that is expected of a transfer that has no limit.
+const CRAWL_BYTES_PER_S: u64 = 4 << 20;
+
+pub struct Jobs {
+    next: Ticket,
+    open: BTreeMap<HostId, BTreeMap<Ticket, Open>>,
+    /// Hosts whose list differs from the one they last heard.
+    unsent: BTreeSet<HostId>,
+}
+
+struct Open {
+    job: Job,
+    deadline: Now,
+    outcome: Option<Outcome>,
+}
+
+/// A job that is over.
+pub struct Ended {
+    pub host: HostId,
+    pub job: Job,
+    /// `None` if its host went away.
+    pub outcome: Option<Outcome>,
+}
+
+impl Jobs {
+    pub fn new(now: Now) -> Self {
+        let next = Ticket { office: now.as_nanos() as u64, serial: 0 };
+        Self { next, open: BTreeMap::new(), unsent: BTreeSet::new() }
+    }
+
+    pub fn assign(&mut self, now: Now, host: HostId, job: Job) {
+        let (size_bytes, bytes_per_s) = match &job {
+            Job::Copy(source) => (source.shard.size_bytes, 0),
+            Job::Upload { shard, bytes_per_s } | Job::Download { shard, bytes_per_s } => {
+                (shard.size_bytes, *bytes_per_s)
+            }
+            _ => (0, 0),
+        };
+        let slowest = if bytes_per_s == 0 { u64::MAX } else { bytes_per_s.div_ceil(4) };
+        let allowed_s = (size_bytes / slowest.min(CRAWL_BYTES_PER_S)).min(u32::MAX.into());
+        let deadline = now + OVERDUE_AFTER + Duration::from_secs(allowed_s);
+        self.next.serial += 1;
+        self.open.entry(host).or_default().insert(self.next, Open { job, deadline, outcome: None });
+        self.unsent.insert(host);
+    }
+
+    pub fn cancel(&mut self, mut unwanted: impl FnMut(HostId, &Job) -> bool) {
+        self.open.retain(|&host, jobs| {
+            let before = jobs.len();
+            jobs.retain(|_, open| !unwanted(host, &open.job));
+            if jobs.len() < before {
+                self.unsent.insert(host);
+            }
+            !jobs.is_empty()
+        });
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (HostId, &Job)> {
+        self.open.iter().flat_map(|(&host, jobs)| jobs.values().map(move |open| (host, &open.job)))
+    }
+
+    pub fn count_on(&self, host: HostId) -> usize {
+        self.open.get(&host).map_or(0, BTreeMap::len)
+    }
+
+    pub fn resend(&mut self, host: HostId) {
+        if self.open.contains_key(&host) {
+            self.unsent.insert(host);
+        }
+    }
+
+    pub fn on_progress(&mut self, host: HostId, progress: Vec<(Ticket, Option<Outcome>)>) {
+        for (ticket, outcome) in progress {
+            match self.open.get_mut(&host).and_then(|jobs| jobs.get_mut(&ticket)) {
+                Some(open) => open.outcome = outcome.or(open.outcome.take()),
+                // An earlier leader's upload would spend a budget that is being handed out again.
+                None if outcome.is_none() => _ = self.unsent.insert(host),
+                None => {}
+            }
+        }
+    }
+
+    pub fn take_ended(&mut self, now: Now, scene: &Scene) -> Vec<Ended> {
+        let mut ended = Vec::new();
+        self.open.retain(|&host, jobs| {
+            let alive = scene.is_alive(host);
+            let is_over = |open: &Open| open.outcome.is_some() || !alive || now >= open.deadline;
+            for (_, Open { job, outcome, .. }) in jobs.extract_if(.., |_, open| is_over(open)) {
+                if outcome.is_none() {
+                    self.unsent.insert(host);
+                }
+                let overdue = || alive.then(|| Outcome::Failed("it took too long".into()));
+                ended.push(Ended { host, job, outcome: outcome.or_else(overdue) });
+            }
+            !jobs.is_empty()
+        });
+        ended
+    }
+
+    pub fn send(&mut self, scene: &Scene, orders: &mut Vec<Order>) {
+        for host in self.unsent.extract_if(.., |&host| scene.is_alive(host)) {
+            let jobs = self.open.get(&host).into_iter().flatten();
+            let list = jobs.map(|(&ticket, open)| (ticket, open.job.clone())).collect();
+            orders.push(Order::Tell(host, Duty::Chore(Chore::Jobs(list))));
+        }
+    }
+
+    /// The shards that are on their way to or from the store, each with its rate.
+    pub fn transfers(&self) -> impl Iterator<Item = (&Shard, u64)> {
+        self.iter().filter_map(|(_, job)| match job {
+            Job::Upload { shard, bytes_per_s } | Job::Download { shard, bytes_per_s } => {
+                Some((shard, *bytes_per_s))
+            }
+            _ => None,
+        })
+    }
+
+    /// How many of `waiting` transfers may begin, and at what rate each.
+    ///
+    /// A transfer keeps its rate to the end, so that no message is needed to stay in the budget.
+    /// What is unspent goes to those that begin, so the last few shards of a checkpoint go fast.
+    pub fn allowance(&self, scene: &Scene, waiting: usize) -> (usize, u64) {
+        let (open, spent) =
+            self.transfers().fold((0, 0), |(open, spent), (_, rate)| (open + 1, spent + rate));
+        let free = TRANSFERS_MAX.saturating_sub(open);
+        let budget = scene.spec.store_mbit.saturating_mul(125_000);
+        if budget == 0 {
+            return (waiting.min(free), 0);
+        }
+        let unspent = budget.saturating_sub(spent);
+        // Crumbs of the budget would make a transfer that outlasts all the others.
+        let affordable = (unspent / (budget / TRANSFERS_MAX as u64)) as usize;
+        match waiting.min(free).min(affordable) {
+            0 => (0, 0),
+            count => (count, unspent / count as u64),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Telling each host where the shards of its slice are, while a checkpoint is loading.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spareline_protocol::{Duty, HostId, Job, Now, Peer, Rank, Shard, Source};
+
+use super::{Archivist, Checkpoint, HostView, Order, Scene};
+
+/// What has been said in the present restore.
+#[derive(Default)]
+pub struct Directions {
+    lanes: BTreeMap<Rank, Lane>,
+}
+
+#[derive(Default)]
+struct Lane {
+    holders: Vec<(Shard, Vec<(HostId, Peer)>)>,
+    told: BTreeSet<HostId>,
+}
+
+impl Directions {
+    pub fn forget(&mut self, host: HostId) {
+        self.lanes.values_mut().for_each(|lane| _ = lane.told.remove(&host));
+    }
+}
+
+impl Archivist {
+    pub(super) fn tend_load(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
+        let Some(checkpoint) = scene.loading.and_then(|step| scene.catalog.get(step)) else {
+            return;
+        };
+        self.download_missing(now, scene, checkpoint);
+        for shards in checkpoint.shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank) {
+            let holders_of = |shard| {
+                let hosts = self.stock.holders(scene, &shard);
+                (shard, hosts.iter().copied().zip(scene.peers(&hosts)).collect())
+            };
+            let holders: Vec<_> = shards.iter().map(|placed| holders_of(placed.shard)).collect();
+            let lane = self.directions.lanes.entry(shards[0].shard.id.rank).or_default();
+            if lane.holders != holders {
+                *lane = Lane { holders, told: BTreeSet::new() };
+            }
+        }
+        for (host, view) in scene.living() {
+            let rank = view.slot.filter(|_| view.needs_state).map(|slot| slot.rank);
+            let Some(lane) = rank.and_then(|rank| self.directions.lanes.get_mut(&rank)) else {
+                continue;
+            };
+            if lane.told.insert(host) {
+                let sources = lane.holders.iter().map(|(shard, holders)| Source {
+                    shard: *shard,
+                    holders: nearest_first(scene, host, view, holders),
+                });
+                let duty = Duty::Load { restore: scene.restore, sources: sources.collect() };
+                orders.push(Order::Tell(host, duty));
+            }
+        }
+    }
+
+    /// One host reads each missing shard from the store, and then serves it like any holder.
+    fn download_missing(&mut self, now: Now, scene: &Scene, checkpoint: &Checkpoint) {
+        if !checkpoint.in_store || !self.store.may_try(now) {
+            return;
+        }
+        let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| *shard).collect();
+        let waiting = checkpoint.shards.iter().filter(|placed| {
+            let id = placed.shard.id;
+            !self.stock.is_held(scene, &placed.shard)
+                && !moving.contains(&placed.shard)
+                && !self.damaged_in_store.contains(&(id.step, Some(id)))
+                && self.expected_back(scene, placed).is_empty()
+        });
+        let waiting: Vec<_> = waiting.map(|placed| placed.shard).collect();
+        if waiting.is_empty() {
+            return;
+        }
+        self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. }));
+        let (count, bytes_per_s) = self.jobs.allowance(scene, waiting.len());
+        for shard in waiting.into_iter().take(count) {
+            let able = scene
+                .living()
+                .filter(|&(host, _)| self.stock.has_reported(host) && self.stock.can_write(host));
+            // A host of the shard's own lane needs the bytes anyway.
+            let best = able.min_by_key(|&(host, view)| {
+                let elsewhere = view.slot.is_none_or(|slot| slot.rank != shard.id.rank);
+                (self.stock.is_benched(now, host), elsewhere, self.jobs.count_on(host))
+            });
+            if let Some((host, _)) = best {
+                self.jobs.assign(now, host, Job::Download { shard, bytes_per_s });
+            }
+        }
+    }
+}
+
+/// The host itself, then its domain. Equally near holders take turns, to share the load.
+fn nearest_first(
+    scene: &Scene,
+    host: HostId,
+    view: &HostView,
+    holders: &[(HostId, Peer)],
+) -> Vec<Peer> {
+    let mut holders = holders.to_vec();
+    let turn = view.slot.map_or(0, |slot| slot.group.index());
+    let first = turn.checked_rem(holders.len()).unwrap_or(0);
+    holders.rotate_left(first);
+    holders.sort_by_key(|&(holder, _)| {
+        (holder != host, scene.host(holder).is_none_or(|other| other.domain != view.domain))
+    });
+    holders.into_iter().map(|(_, peer)| peer).collect()
+}

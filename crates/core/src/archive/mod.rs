@@ -1,0 +1,285 @@
+//! Checkpoints: the [`Catalog`] in the ledger, and the [`Archivist`] that directs the keepers.
+//!
+//! `docs/CHECKPOINTS.md` tells the story. The archivist keeps nothing that matters: a new leader's
+//! starts from the catalog and the keepers' inventories, and at worst repeats a save.
+
+mod catalog;
+mod jobs;
+mod load;
+mod proposals;
+mod restore;
+mod save;
+mod scene;
+mod spread;
+mod stock;
+mod upkeep;
+mod upload;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{
+    Chore, Duty, HostId, Inventory, Job, Now, Outcome, RestoreId, ShardId, Step,
+};
+
+pub use self::{
+    catalog::{Catalog, CatalogChange, CatalogEntry, Checkpoint, Placed, Tier},
+    scene::{HostView, Order, Scene},
+};
+use self::{
+    jobs::{Ended, Jobs},
+    load::Directions,
+    proposals::Proposals,
+    restore::Inquiry,
+    save::Save,
+    spread::Rota,
+    stock::Stock,
+    upload::{StoreHealth, Upload},
+};
+
+/// The second is for when the newest turns out to be damaged.
+const KEPT_PER_TIER: usize = 2;
+/// Each look at the cluster walks every shard, so a larger one is looked at less often.
+const LOOK_GAP_PER_HOST: Duration = Duration::from_micros(20);
+/// With no news from any keeper, only hosts coming and going can call for work.
+const IDLE_GAP_PER_HOST: Duration = Duration::from_micros(200);
+const ASK_FOR_INVENTORY_AFTER: Duration = Duration::from_secs(1);
+const INCIDENT_SHOWN_FOR: Duration = Duration::from_secs(300);
+const WARNINGS_OF_A_KIND_MAX: usize = 8;
+
+/// Decides what is saved, copied, uploaded, removed and restored.
+pub struct Archivist {
+    stock: Stock,
+    jobs: Jobs,
+    proposals: Proposals,
+    rota: Rota,
+    restore: Option<RestoreId>,
+    last_look: Option<Now>,
+    has_news: bool,
+    welcomed: BTreeSet<HostId>,
+    unreported: BTreeMap<HostId, Unreported>,
+    /// Since when enough hosts have been alive to make a quorum.
+    quorate_since: Option<Now>,
+
+    /// At most two, oldest first; and then the older is late.
+    saves: Vec<Save>,
+    save_requested: bool,
+    /// A request is met by a checkpoint of this step or a later one.
+    wanted: Option<Step>,
+    saves_overtaken: u32,
+    /// Paces the attempts of a paused run, which has no next step to wait for.
+    retry_at: Now,
+    /// Checkpoints that a restore could not use as things stand.
+    out_of_reach: BTreeSet<Step>,
+
+    upload: Option<Upload>,
+    store: StoreHealth,
+    swept: Vec<Step>,
+
+    inquiry: Option<Inquiry>,
+    directions: Directions,
+    /// Kept in both tiers until a newer one is on the disks, for a fault during the replay.
+    last_loaded: Option<Step>,
+    store_down_since: Option<Now>,
+    /// Without a shard, the manifest itself is bad.
+    damaged_in_store: BTreeSet<(Step, Option<ShardId>)>,
+
+    save_trouble: Option<String>,
+    short_of_copies: usize,
+    incidents: Vec<(Now, String)>,
+}
+
+/// A host that has a session, and has sent no inventory in it.
+struct Unreported {
+    since: Now,
+    last_asked: Now,
+}
+
+impl Archivist {
+    pub fn new(now: Now) -> Self {
+        Self {
+            stock: Stock::default(),
+            jobs: Jobs::new(now),
+            proposals: Proposals::default(),
+            rota: Rota::default(),
+            restore: None,
+            last_look: None,
+            has_news: true,
+            welcomed: BTreeSet::new(),
+            unreported: BTreeMap::new(),
+            quorate_since: None,
+            saves: Vec::new(),
+            save_requested: false,
+            wanted: None,
+            saves_overtaken: 0,
+            retry_at: now,
+            out_of_reach: BTreeSet::new(),
+            upload: None,
+            store: StoreHealth::default(),
+            swept: Vec::new(),
+            inquiry: None,
+            directions: Directions::default(),
+            last_loaded: None,
+            store_down_since: None,
+            damaged_in_store: BTreeSet::new(),
+            save_trouble: None,
+            short_of_copies: 0,
+            incidents: Vec::new(),
+        }
+    }
+
+    pub fn on_inventory(&mut self, now: Now, host: HostId, inventory: Inventory) {
+        self.has_news = true;
+        self.unreported.remove(&host);
+        if self.stock.update(host, &inventory) {
+            self.report(now, format!("{host} found a damaged shard on its disk"));
+        }
+        if inventory.disk_trouble.is_some() {
+            // A disk that is nearly full passes the keeper's small test writes.
+            self.stock.bench(now, host);
+        }
+        self.jobs.on_progress(host, inventory.jobs);
+    }
+
+    /// The host has a new session, perhaps with a new disk, and may have missed orders.
+    pub fn on_welcome(&mut self, host: HostId) {
+        self.has_news = true;
+        self.stock.forget(host);
+        self.jobs.resend(host);
+        self.directions.forget(host);
+        self.welcomed.insert(host);
+    }
+
+    /// Asks for a checkpoint of the present state or a later one.
+    pub fn request_save(&mut self) {
+        self.has_news = true;
+        self.save_requested = true;
+    }
+
+    /// To be called right after a step is announced, while hosts still have its state.
+    pub fn on_step(&mut self, now: Now, scene: &Scene) -> Vec<Order> {
+        self.follow(now, scene);
+        self.inquiry = None;
+        let mut orders = Vec::new();
+        if !self.saves.is_empty() {
+            // The step that just committed brings the digests that the last save waits for.
+            self.look(now, scene, &mut orders);
+        }
+        self.begin_save(now, scene, &mut orders);
+        orders
+    }
+
+    /// To be called every few tens of milliseconds.
+    pub fn poll(&mut self, now: Now, scene: &Scene) -> Vec<Order> {
+        self.follow(now, scene);
+        let busy = self.has_news || !self.saves.is_empty() || self.is_restoring(scene);
+        let gap = if busy { LOOK_GAP_PER_HOST } else { IDLE_GAP_PER_HOST };
+        let mut orders = Vec::new();
+        if self.last_look.is_none_or(|last| now >= last + gap * scene.hosts.len() as u32) {
+            self.look(now, scene, &mut orders);
+            if scene.paused && now >= self.retry_at {
+                self.begin_save(now, scene, &mut orders);
+            }
+        }
+        orders
+    }
+
+    /// Whether a stop would lose nothing: the present state is in every tier that the run has.
+    pub fn is_saved(&self, scene: &Scene) -> bool {
+        let is_kept = |checkpoint: &Checkpoint| checkpoint.in_store || scene.spec.store.is_none();
+        scene.position == Step(0) || scene.catalog.get(scene.position).is_some_and(is_kept)
+    }
+
+    /// What an operator should know, a sentence each.
+    pub fn warnings(&self) -> Vec<String> {
+        let store = self.store.trouble.iter().map(|why| format!("the store is failing: {why}"));
+        let disks = self.stock.troubles().iter().take(WARNINGS_OF_A_KIND_MAX);
+        let disks = disks.map(|(host, why)| format!("{host} cannot write to its disk: {why}"));
+        let short = self.short_of_copies;
+        let short = (short > 0).then(|| format!("shards that lack a second copy: {short}"));
+        let incidents = self.incidents.iter().map(|(_, incident)| incident.clone());
+        self.save_trouble
+            .clone()
+            .into_iter()
+            .chain(store)
+            .chain(disks)
+            .chain(short)
+            .chain(incidents)
+            .collect()
+    }
+
+    /// Catches up with what the log has settled.
+    fn follow(&mut self, now: Now, scene: &Scene) {
+        self.proposals.settle(scene.catalog);
+        if self.restore.replace(scene.restore) != Some(scene.restore) {
+            self.saves.clear();
+            self.directions = Directions::default();
+            self.jobs.cancel(|_, job| matches!(job, Job::Download { .. } | Job::Copy(_)));
+            self.has_news = true;
+        }
+        self.last_loaded = scene.loading.or(self.last_loaded);
+        self.drop_lapsed_inquiry(now, scene);
+    }
+
+    fn look(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
+        (self.last_look, self.has_news) = (Some(now), false);
+        let quorum = scene.spec.min_groups as usize * scene.spec.hosts_per_group as usize;
+        let is_quorate = scene.living().count() >= quorum;
+        self.quorate_since = is_quorate.then(|| self.quorate_since.unwrap_or(now));
+        self.incidents.retain(|(at, _)| now < *at + INCIDENT_SHOWN_FOR);
+        for ended in self.jobs.take_ended(now, scene) {
+            self.on_ended(now, ended);
+        }
+        self.catch_up_sessions(now, scene, orders);
+        self.tend_saves(now, scene);
+        self.tend_load(now, scene, orders);
+        self.retire_damaged(scene);
+        self.survey(now, scene, orders);
+        self.tend_upload(now, scene);
+        self.jobs.send(scene, orders);
+        self.proposals.send(now, orders);
+    }
+
+    fn catch_up_sessions(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
+        for host in std::mem::take(&mut self.welcomed) {
+            let present = self.saves.iter().find(|save| save.step == scene.position);
+            orders
+                .extend(present.and_then(|save| save.duty_of(host)).map(|d| Order::Tell(host, d)));
+            if !self.stock.has_reported(host) {
+                self.unreported.insert(host, Unreported { since: now, last_asked: now });
+            }
+        }
+        for (&host, waiting) in &mut self.unreported {
+            if now >= waiting.last_asked + ASK_FOR_INVENTORY_AFTER && scene.is_alive(host) {
+                waiting.last_asked = now;
+                orders.push(Order::Tell(host, Duty::Chore(Chore::TakeStock)));
+            }
+        }
+    }
+
+    fn on_ended(&mut self, now: Now, Ended { host, job, outcome }: Ended) {
+        let Some(outcome) = outcome else { return };
+        if matches!(outcome, Outcome::Failed(_)) {
+            self.stock.bench(now, host);
+        }
+        if !matches!(job, Job::Copy(_) | Job::Verify(_)) {
+            self.store.note(now, &outcome);
+        }
+        match (&job, &outcome) {
+            (Job::Upload { shard, .. }, Outcome::Done) => self.on_uploaded(shard.id),
+            (Job::Publish(manifest), _) => self.on_published(manifest.step, &outcome),
+            (Job::Sweep { keep }, Outcome::Done) => self.swept.clone_from(keep),
+            _ => self.on_store_read(now, &job, &outcome),
+        }
+    }
+
+    fn report(&mut self, now: Now, incident: String) {
+        self.incidents.retain(|(_, earlier)| *earlier != incident);
+        if self.incidents.len() == WARNINGS_OF_A_KIND_MAX {
+            self.incidents.remove(0);
+        }
+        self.incidents.push((now, incident));
+    }
+}

@@ -1,0 +1,72 @@
+//! What the archivist sees of the run, and what it asks for.
+
+use std::time::Duration;
+
+use spareline_protocol::{
+    Digest, DomainId, Duty, GroupSet, HostId, Peer, RestoreId, RunId, RunSpec, Slot, Step,
+};
+
+use super::{Catalog, CatalogEntry};
+
+/// The run as the leader sees it at one moment.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub spec: &'a RunSpec,
+    pub run: RunId,
+    /// The size of the model.
+    pub parameters: u64,
+    pub catalog: &'a Catalog,
+    pub restore: RestoreId,
+    /// The step that the state is at. In a replay it is behind the log.
+    pub position: Step,
+    /// The checkpoint that hosts are loading. Step 0 is the seed.
+    pub loading: Option<Step>,
+    pub paused: bool,
+    pub step_time: Duration,
+    /// By [`HostId`].
+    pub hosts: &'a [HostView],
+    /// The logged digest of each rank's state after a step. It is known once the next step has
+    /// committed, or the run is held.
+    pub digests: &'a dyn Fn(Step) -> Option<&'a [Digest]>,
+    /// The step log up to a step: each first step of a span, with the groups of that span.
+    pub step_log: &'a dyn Fn(Step) -> Vec<(Step, GroupSet)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostView {
+    pub peer: Peer,
+    pub domain: DomainId,
+    pub slot: Option<Slot>,
+    pub alive: bool,
+    /// Since the leader last heard of it, or took office.
+    pub absent_for: Duration,
+    /// It is in the roster, or holds the state at [`Scene::position`].
+    pub current: bool,
+    /// It has a slot, and not yet the state that goes with it.
+    pub needs_state: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Order {
+    Tell(HostId, Duty),
+    /// It may be lost or delayed; the archivist asks again until the catalog shows it.
+    Propose(CatalogEntry),
+}
+
+impl Scene<'_> {
+    pub(super) fn host(&self, host: HostId) -> Option<&HostView> {
+        self.hosts.get(host.index())
+    }
+
+    pub(super) fn is_alive(&self, host: HostId) -> bool {
+        self.host(host).is_some_and(|view| view.alive)
+    }
+
+    pub(super) fn living(&self) -> impl Iterator<Item = (HostId, &HostView)> {
+        (0..).map(HostId).zip(self.hosts).filter(|(_, view)| view.alive)
+    }
+
+    pub(super) fn peers(&self, hosts: &[HostId]) -> Vec<Peer> {
+        hosts.iter().filter_map(|&host| Some(self.host(host)?.peer)).collect()
+    }
+}

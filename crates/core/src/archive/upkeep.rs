@@ -1,0 +1,133 @@
+//! Looking after the disks' tier: making lost copies again, and clearing what is not needed.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{Chore, Duty, HostId, Job, Now, Shard, Source, Step};
+
+use super::{
+    Archivist, CatalogEntry, Checkpoint, KEPT_PER_TIER, Order, Placed, Scene, Tier,
+    spread::Distance,
+};
+
+/// A holder that is away for less than this is expected back, with its disk.
+pub(super) const BRIEF_ABSENCE: Duration = Duration::from_secs(2);
+/// Repairs share the network with training, so a large loss is mended a little at a time.
+const REPAIRS_MAX: usize = 256;
+
+impl Archivist {
+    /// The shards of which a copy is being made, each with the host that makes it.
+    pub(super) fn copying(&self) -> BTreeMap<Shard, HostId> {
+        let copies = self.jobs.iter().filter_map(|(host, job)| match job {
+            Job::Copy(source) => Some((source.shard, host)),
+            _ => None,
+        });
+        copies.collect()
+    }
+
+    /// Orders one more copy. Returns false if no host is fit for it.
+    pub(super) fn copy(
+        &mut self,
+        now: Now,
+        scene: &Scene,
+        distance: Distance,
+        shard: Shard,
+        holders: &[HostId],
+    ) -> bool {
+        let Some(host) = self.rota.next(now, scene, &self.stock, distance, holders) else {
+            return false;
+        };
+        self.jobs.assign(now, host, Job::Copy(Source { shard, holders: scene.peers(holders) }));
+        true
+    }
+
+    pub(super) fn is_on_live_disks(&self, scene: &Scene, checkpoint: &Checkpoint) -> bool {
+        checkpoint.shards.iter().all(|placed| self.stock.is_held(scene, &placed.shard))
+    }
+
+    /// The recorded holders that are silent, but probably not for long.
+    pub(super) fn expected_back(&self, scene: &Scene, placed: &Placed) -> Vec<HostId> {
+        let is_expected = |&host: &HostId| {
+            scene.host(host).is_some_and(|view| view.alive || view.absent_for < BRIEF_ABSENCE)
+        };
+        self.stock.silent(scene, placed).filter(is_expected).collect()
+    }
+
+    /// Goes through the checkpoints on disks, newest first.
+    pub(super) fn survey(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
+        // A restore needs the network, and whatever it might fall back to.
+        if self.is_restoring(scene) {
+            return;
+        }
+        self.out_of_reach.clear();
+        self.short_of_copies = 0;
+        let mut whole_count = 0;
+        for checkpoint in scene.catalog.in_tier(Tier::Disks).rev() {
+            let step = checkpoint.step;
+            let missing = checkpoint.shards.iter();
+            let missing: Vec<_> =
+                missing.filter(|p| !self.stock.is_held(scene, &p.shard)).collect();
+            let gone = missing.iter().any(|p| self.stock.silent(scene, p).next().is_none());
+            let in_use = self.upload.as_ref().is_some_and(|upload| upload.step == step);
+            if gone || (whole_count >= KEPT_PER_TIER && !in_use) {
+                self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
+            } else if whole_count < KEPT_PER_TIER && missing.is_empty() {
+                self.repair(now, scene, checkpoint);
+            }
+            whole_count += usize::from(missing.is_empty());
+            if !checkpoint.in_store
+                && missing.iter().any(|p| self.expected_back(scene, p).is_empty())
+            {
+                self.out_of_reach.insert(step);
+            }
+            if missing.is_empty() && step <= scene.position {
+                self.last_loaded = self.last_loaded.filter(|&loaded| loaded >= step);
+            }
+        }
+        self.clear_disks(scene, orders);
+    }
+
+    fn repair(&mut self, now: Now, scene: &Scene, checkpoint: &Checkpoint) {
+        let distance = Distance::of(scene);
+        let copying = self.copying();
+        let mut allowed = REPAIRS_MAX.saturating_sub(copying.len());
+        let mut moved = Vec::new();
+        for placed in checkpoint.shards.iter() {
+            let holders = self.stock.holders(scene, &placed.shard);
+            let hoped = [holders.clone(), self.expected_back(scene, placed)].concat();
+            let recorded: Vec<_> =
+                placed.holders.iter().copied().filter(|host| hoped.contains(host)).collect();
+            if distance.pair(scene, &recorded).is_some() {
+                continue;
+            }
+            if let Some(pair) = distance.pair(scene, &holders) {
+                moved.push((placed.shard.id, pair));
+                continue;
+            }
+            self.short_of_copies += 1;
+            if allowed > 0 && !copying.contains_key(&placed.shard) {
+                allowed -= 1;
+                self.copy(now, scene, distance, placed.shard, &holders);
+            }
+        }
+        if !moved.is_empty() && !self.proposals.is_moving() {
+            self.proposals.add(CatalogEntry::Moved { step: checkpoint.step, holders: moved });
+        }
+    }
+
+    /// Removes retired checkpoints and torn saves.
+    fn clear_disks(&mut self, scene: &Scene, orders: &mut Vec<Order>) {
+        let listed = scene.catalog.in_tier(Tier::Disks).map(|checkpoint| checkpoint.step);
+        let mut wanted: Vec<Step> = listed.chain(self.last_loaded).collect();
+        wanted.extend(self.proposals.completing().chain(self.saves.iter().map(|save| save.step)));
+        self.jobs.cancel(
+            |_, job| matches!(job, Job::Copy(source) if !wanted.contains(&source.shard.id.step)),
+        );
+        // A step that the run has not passed may be saved again, and a removal still on its way
+        // could then take a shard that was just counted.
+        let unwanted =
+            |shard: &Shard| shard.id.step < scene.position && !wanted.contains(&shard.id.step);
+        for (host, ids) in self.stock.take_unwanted(scene, unwanted) {
+            orders.push(Order::Tell(host, Duty::Chore(Chore::Remove(ids))));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Feeding the store from the disks, one checkpoint at a time.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, ShardId, Step};
+
+use super::{Archivist, CatalogEntry, Checkpoint, KEPT_PER_TIER, Scene, Tier};
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+pub struct Upload {
+    pub step: Step,
+    sent: BTreeSet<ShardId>,
+}
+
+/// How the store has been answering.
+#[derive(Default)]
+pub struct StoreHealth {
+    pub trouble: Option<String>,
+    retry_at: Now,
+    /// Picks the host for the next attempt, since it may be one host that cannot reach the store.
+    pub failure_count: usize,
+}
+
+impl StoreHealth {
+    pub fn note(&mut self, now: Now, outcome: &Outcome) {
+        match outcome {
+            Outcome::Done => self.trouble = None,
+            Outcome::Damaged(_) => {}
+            Outcome::StoreFailed(why) | Outcome::Failed(why) => {
+                self.trouble = Some(why.clone());
+                self.retry_at = now + RETRY_AFTER;
+                self.failure_count += 1;
+            }
+        }
+    }
+
+    pub fn may_try(&self, now: Now) -> bool {
+        now >= self.retry_at
+    }
+}
+
+impl Archivist {
+    pub(super) fn tend_upload(&mut self, now: Now, scene: &Scene) {
+        if scene.spec.store.is_none() || self.is_restoring(scene) || !self.store.may_try(now) {
+            return;
+        }
+        self.retire_from_store(now, scene);
+        let Some(checkpoint) = self.choose_upload(scene) else { return };
+        let Some(upload) = &self.upload else { return };
+        let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| shard.id).collect();
+        let unsent = checkpoint.shards.iter().map(|placed| placed.shard);
+        let unsent: Vec<_> = unsent.filter(|shard| !upload.sent.contains(&shard.id)).collect();
+        if unsent.is_empty() {
+            if !self.jobs.iter().any(|(_, job)| matches!(job, Job::Publish(_))) {
+                self.run_errand(now, scene, Job::Publish(Box::new(manifest(scene, checkpoint))));
+            }
+            return;
+        }
+        let ready = |shard: &_| self.stock.is_held(scene, shard);
+        let waiting: Vec<_> = unsent
+            .into_iter()
+            .filter(|shard| !moving.contains(&shard.id) && ready(shard))
+            .collect();
+        let (count, bytes_per_s) = self.jobs.allowance(scene, waiting.len());
+        for shard in waiting.into_iter().take(count) {
+            let load =
+                |&host: &HostId| (self.stock.is_benched(now, host), self.jobs.count_on(host));
+            let mut holders = self.stock.holders(scene, &shard);
+            let first = self.store.failure_count % holders.len();
+            holders.rotate_left(first);
+            if let Some(host) = holders.into_iter().min_by_key(load) {
+                self.jobs.assign(now, host, Job::Upload { shard, bytes_per_s });
+            }
+        }
+    }
+
+    /// Finishes the upload that has begun, and then skips to the newest checkpoint.
+    ///
+    /// A queue would fall ever further behind a slow store, and always dropping the old upload
+    /// for the new would never finish one.
+    fn choose_upload<'a>(&mut self, scene: &Scene<'a>) -> Option<&'a Checkpoint> {
+        if self.proposals.is_publishing() {
+            return None;
+        }
+        let newest_durable = scene.catalog.newest_in(Tier::Store);
+        let is_candidate = |checkpoint: &&Checkpoint| {
+            Some(checkpoint.step) > newest_durable
+                && !self.proposals.is_retiring(checkpoint.step, Tier::Disks)
+        };
+        let mut candidates = scene.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
+        let begun = self.upload.as_ref().and_then(|upload| {
+            let checkpoint = scene.catalog.get(upload.step).filter(is_candidate)?;
+            let mut unsent =
+                checkpoint.shards.iter().filter(|p| !upload.sent.contains(&p.shard.id));
+            let can_finish = unsent.all(|placed| self.stock.is_held(scene, &placed.shard));
+            let under_way = !upload.sent.is_empty() || self.jobs.transfers().next().is_some();
+            Some((checkpoint, can_finish && under_way))
+        });
+        let chosen = match begun {
+            Some((checkpoint, true)) => Some(checkpoint),
+            _ => candidates
+                .find(|checkpoint| self.is_on_live_disks(scene, checkpoint))
+                .filter(|newest| begun.is_none_or(|(begun, _)| newest.step > begun.step))
+                .or(begun.map(|(checkpoint, _)| checkpoint)),
+        };
+        let step = chosen.map(|checkpoint| checkpoint.step);
+        if step != self.upload.as_ref().map(|upload| upload.step) {
+            self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. } | Job::Publish(_)));
+            self.upload = step.map(|step| Upload { step, sent: BTreeSet::new() });
+        }
+        chosen
+    }
+
+    pub(super) fn on_uploaded(&mut self, id: ShardId) {
+        if let Some(upload) = self.upload.as_mut().filter(|upload| upload.step == id.step) {
+            upload.sent.insert(id);
+        }
+    }
+
+    pub(super) fn on_published(&mut self, step: Step, outcome: &Outcome) {
+        match outcome {
+            Outcome::Done => self.proposals.add(CatalogEntry::Durable { step }),
+            // The store has lost a shard since. Those that it still has are not sent twice.
+            Outcome::Damaged(_) => {}
+            Outcome::StoreFailed(_) | Outcome::Failed(_) => return,
+        }
+        self.upload = None;
+    }
+
+    fn retire_from_store(&mut self, now: Now, scene: &Scene) {
+        let keep: Vec<_> = scene.catalog.in_tier(Tier::Store).map(|c| c.step).collect();
+        for &step in keep.iter().rev().skip(KEPT_PER_TIER) {
+            if self.last_loaded != Some(step) {
+                self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Store });
+            }
+        }
+        let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
+        if keep != self.swept && !sweeping && !self.proposals.is_unsettled() {
+            self.run_errand(now, scene, Job::Sweep { keep });
+        }
+    }
+
+    /// Gives a job that needs only the store to some live host.
+    pub(super) fn run_errand(&mut self, now: Now, scene: &Scene, job: Job) {
+        let able = scene.living().map(|(host, _)| host);
+        let able: Vec<_> = able.filter(|&host| self.stock.has_reported(host)).collect();
+        if let Some(turn) = self.store.failure_count.checked_rem(able.len()) {
+            self.jobs.assign(now, able[turn], job);
+        }
+    }
+}
+
+fn manifest(scene: &Scene, checkpoint: &Checkpoint) -> Manifest {
+    Manifest {
+        run: scene.run,
+        run_name: scene.spec.name.clone(),
+        origin: scene.spec.origin.clone(),
+        step: checkpoint.step,
+        seed: scene.spec.seed,
+        groups: scene.spec.groups,
+        ranks: scene.spec.hosts_per_group,
+        parameters: scene.parameters,
+        shards: checkpoint.shards.iter().map(|placed| placed.shard).collect(),
+        step_log: (scene.step_log)(checkpoint.step),
+    }
+}
