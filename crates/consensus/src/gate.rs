@@ -1,0 +1,135 @@
+//! The rejoin gate: when a replica that cannot trust its disk may take part again.
+//!
+//! An earlier life may have voted in terms, and acknowledged entries, that the disk does not show.
+//! So a replica first asks the others. Their answers give it a term, in and before which it never
+//! votes, and a [`Floor`], a log at least as good as any that it may have vouched for. From then on
+//! it follows a leader, but votes as if it held the floor. Once it does hold it, it is trusted.
+//!
+//! The answers suffice in one of three cases:
+//!
+//! 1. A majority of trusted replicas answered. One of them was in every quorum that we were in.
+//! 2. Every replica answered, every log is empty, and no host has seen an entry: a first start.
+//! 3. A majority answered, counting ourselves and others as doubtful, and enough hosts testify
+//!    that they acted on nothing beyond the best of these logs.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::Mark;
+
+use crate::{Gated, ReplicaId, Testimony, outline::Outline};
+
+/// The time that hosts get to reconnect before their silence is taken for an answer.
+const WAIT_FOR_HOSTS: Duration = Duration::from_millis(500);
+/// The time that a replica gets to answer before the rest go on without it.
+const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(1);
+
+/// What one replica knows, as told to one that is gated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub trusted: bool,
+    pub term: u64,
+    pub commit: Mark,
+    pub log: Outline,
+    pub testimony: Testimony,
+    pub loss_accepted: bool,
+}
+
+/// The least that a log must hold before its owner may lead, or get a gated replica's vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Floor {
+    pub last: Mark,
+    pub committed: Mark,
+}
+
+impl Floor {
+    pub fn is_met_by(&self, log: &Outline) -> bool {
+        log.last() >= self.last && log.holds(self.committed)
+    }
+}
+
+/// The answers that a gated replica has at one moment.
+pub(crate) struct Survey<'a> {
+    pub own: &'a Report,
+    pub others: Vec<&'a Report>,
+    pub absent: Vec<ReplicaId>,
+    /// What absent replicas said was committed, before they fell silent.
+    pub remembered: Vec<Mark>,
+    pub majority: usize,
+    pub waited: Duration,
+}
+
+impl Survey<'_> {
+    pub fn judge(&self) -> Result<Floor, Gated> {
+        let floor = self.floor();
+        if self.others.iter().filter(|report| report.trusted).count() >= self.majority {
+            let patient = self.absent.is_empty() || self.waited >= WAIT_FOR_REPLICAS;
+            return if patient { Ok(floor) } else { Err(Gated::Asking) };
+        }
+        if self.waited < if self.absent.is_empty() { WAIT_FOR_HOSTS } else { WAIT_FOR_REPLICAS } {
+            return Err(Gated::Asking);
+        }
+        let blank = self.present().all(|report| report.log.last() == Mark::default());
+        if blank && !self.absent.is_empty() && !self.loss_accepted() {
+            return Err(Gated::FirstStart { absent: self.absent.clone() });
+        }
+        if self.present().count() < self.majority {
+            return Err(Gated::NoMajority { absent: self.absent.clone() });
+        }
+        if self.loss_accepted() {
+            return Ok(floor);
+        }
+        if let Some(committed) = self.missing_entry() {
+            return Err(Gated::EntriesMissing { committed, best: floor.last });
+        }
+        if blank || self.has_enough_witnesses() { Ok(floor) } else { Err(Gated::TooFewWitnesses) }
+    }
+
+    /// Whether some term may have been used that no answer shows.
+    pub fn needs_fresh_term(&self) -> bool {
+        !self.absent.is_empty() || self.loss_accepted()
+    }
+
+    pub fn witnessed(&self) -> Mark {
+        self.present().map(|report| report.testimony.highest).max().unwrap_or_default()
+    }
+
+    fn present(&self) -> impl Iterator<Item = &Report> {
+        self.others.iter().copied().chain([self.own])
+    }
+
+    fn loss_accepted(&self) -> bool {
+        self.present().any(|report| report.loss_accepted)
+    }
+
+    /// The best log is usually the one with the highest last entry. But a leader that was elected
+    /// with a vote since forgotten can have a higher one, and lack what was committed without it.
+    fn floor(&self) -> Floor {
+        let witnessed = self.witnessed();
+        let mut logs: Vec<&Report> = self.present().collect();
+        if logs.iter().any(|report| report.log.holds(witnessed)) {
+            logs.retain(|report| !report.log.contradicts(witnessed));
+        }
+        let known = logs.iter().map(|report| report.commit).chain([witnessed]);
+        let committed = known
+            .filter(|mark| logs.iter().any(|report| report.log.holds(*mark)))
+            .max()
+            .unwrap_or_default();
+        logs.retain(|report| report.log.holds(committed));
+        let last = logs.iter().map(|report| report.log.last()).max().unwrap_or_default();
+        Floor { last, committed }
+    }
+
+    fn missing_entry(&self) -> Option<Mark> {
+        let committed = self.remembered.iter().copied().chain([self.witnessed()]);
+        committed.filter(|mark| !self.present().any(|report| report.log.holds(*mark))).max()
+    }
+
+    /// Our own witnesses spoke after our start, so their word is fresh. But an old ledger may know
+    /// too few seats to count them by, so the replica with the newest one must be satisfied too.
+    fn has_enough_witnesses(&self) -> bool {
+        let newest = self.present().map(|report| report.commit).max();
+        self.own.testimony.enough
+            && self.present().any(|report| Some(report.commit) == newest && report.testimony.enough)
+    }
+}

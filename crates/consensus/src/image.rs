@@ -1,0 +1,100 @@
+//! What a replica keeps on disk, and the changes to it.
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::Mark;
+
+use crate::ReplicaId;
+
+/// No honest term or index comes near this, and arithmetic below it cannot overflow.
+pub(crate) const COUNTER_MAX: u64 = 1 << 62;
+
+/// Raft's durable variables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    pub term: u64,
+    pub vote: Option<ReplicaId>,
+    /// May lag: it rides along with other writes, so that an entry costs one sync and not two.
+    pub commit: u64,
+}
+
+/// One entry of the log. Raft's own have no data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub mark: Mark,
+    pub data: Vec<u8>,
+}
+
+/// The state machine as of `mark`. The default stands for none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub mark: Mark,
+    pub data: Vec<u8>,
+}
+
+/// Everything on a replica's disk. The default is an empty disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    pub state: HardState,
+    pub snapshot: Snapshot,
+    /// The entries after the snapshot, in order.
+    pub entries: Vec<Entry>,
+}
+
+/// One atomic change to an [`Image`]. Its fields take effect in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub state: HardState,
+    /// Replaces the snapshot, and deletes the entries up to and including its index.
+    pub snapshot: Option<Snapshot>,
+    /// Deletes the entries from this index on.
+    pub truncate_from: Option<u64>,
+    pub entries: Vec<Entry>,
+}
+
+impl Write {
+    /// Forgets everything but the term.
+    pub(crate) fn erase(term: u64) -> Self {
+        Self {
+            state: HardState { term, ..HardState::default() },
+            snapshot: Some(Snapshot::default()),
+            truncate_from: Some(0),
+            entries: Vec::new(),
+        }
+    }
+}
+
+impl Image {
+    pub fn apply(&mut self, write: &Write) {
+        self.state = write.state;
+        if let Some(snapshot) = &write.snapshot {
+            self.entries.retain(|entry| entry.mark.index > snapshot.mark.index);
+            self.snapshot = snapshot.clone();
+        }
+        if let Some(from) = write.truncate_from {
+            self.entries.truncate(self.entries.partition_point(|entry| entry.mark.index < from));
+        }
+        self.entries.extend_from_slice(&write.entries);
+    }
+
+    pub fn last(&self) -> Mark {
+        self.entries.last().map_or(self.snapshot.mark, |entry| entry.mark)
+    }
+
+    /// Whether a replica could have written this. One that is handed anything else erases it.
+    pub fn is_well_formed(&self) -> bool {
+        let marks = self.entries.iter().map(|entry| entry.mark);
+        is_log(self.snapshot.mark, marks, self.state.term)
+            && (self.snapshot.mark.index..=self.last().index).contains(&self.state.commit)
+    }
+}
+
+/// Whether `marks` can follow `before` in the log of a replica that has reached `term`.
+pub(crate) fn is_log(before: Mark, mut marks: impl Iterator<Item = Mark>, term: u64) -> bool {
+    let follow = |last: Mark, next: Mark| {
+        (next.index == last.index + 1 && next.term >= last.term.max(1)).then_some(next)
+    };
+    term < COUNTER_MAX
+        && before.index < COUNTER_MAX
+        && (before.index == 0) == (before.term == 0)
+        && marks.try_fold(before, follow).is_some_and(|last| last.term <= term)
+}

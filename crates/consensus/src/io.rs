@@ -1,0 +1,103 @@
+//! What goes into a replica and what comes out.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::Mark;
+
+use crate::{Message, Write};
+
+/// A replica's place in the list of coordinators, from 0. A replacement machine inherits it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct ReplicaId(pub u32);
+
+impl ReplicaId {
+    /// The `raft` crate keeps 0 for "nobody".
+    pub(crate) fn to_raft(self) -> u64 {
+        u64::from(self.0) + 1
+    }
+
+    pub(crate) fn from_raft(id: u64) -> Option<Self> {
+        u32::try_from(id.checked_sub(1)?).ok().map(Self)
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "c{}", self.0)
+    }
+}
+
+/// Which replica this is.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Config {
+    pub me: ReplicaId,
+    pub replicas: u32,
+    /// Must differ at every start, and must not come from the disk: it tells lives apart.
+    pub seed: u64,
+    /// Trust the disk, as stock Raft does. This loses commits.
+    #[cfg(any(test, feature = "sabotage"))]
+    pub without_gate: bool,
+}
+
+impl Config {
+    pub fn new(me: ReplicaId, replicas: u32, seed: u64) -> Self {
+        Self {
+            me,
+            replicas,
+            seed,
+            #[cfg(any(test, feature = "sabotage"))]
+            without_gate: false,
+        }
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.replicas as usize / 2 + 1
+    }
+}
+
+/// What the hosts that are connected to this replica say of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// Hosts of enough groups to intersect any roster have answered, or the run has no seats yet.
+    pub enough: bool,
+    /// The highest entry that any of them has acted on.
+    pub highest: Mark,
+}
+
+/// Something for the driver to do. The order matters.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// Must be on disk, atomically and synced, before any later output is carried out.
+    Persist(Write),
+    /// May be lost, delayed, repeated or reordered.
+    Send { to: ReplicaId, message: Message },
+    /// The next entry to apply. Indices have gaps, where Raft wrote an entry of its own. After a
+    /// start, the entries since the snapshot come again.
+    Committed { mark: Mark, data: Vec<u8> },
+    /// Replace the state machine with this one.
+    Snapshot { mark: Mark, data: Vec<u8> },
+    /// Empty the state machine: it holds entries that the majority lost and went on without.
+    Reset,
+    /// This replica may propose. Every entry of an earlier term has been handed out.
+    Leading { term: u64 },
+    /// Ends a `Leading`. Proposals that are still open may or may not commit.
+    Following,
+}
+
+/// Why a request to a replica had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Declined {
+    #[error("this coordinator is not the leader")]
+    NotLeading,
+    #[error("an entry cannot be empty")]
+    EmptyEntry,
+    #[error("no such coordinator is ready to lead")]
+    NoSuccessor,
+    #[error("this coordinator is not waiting for lost entries or for witnesses")]
+    NothingToAccept,
+}

@@ -1,0 +1,169 @@
+//! What replicas send each other.
+//!
+//! Raft's messages have a form of our own here. It cannot express the requests that the `raft`
+//! crate takes only from its owner, and is checked for everything that the crate would panic on.
+
+use std::time::Duration;
+
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+use spareline_protocol::Mark;
+
+use crate::{
+    Entry, Image, Snapshot,
+    gate::Report,
+    image::{COUNTER_MAX, is_log},
+    outline::Outline,
+    peer::Ticket,
+};
+
+/// From one replica to another. It may carry a whole snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) ticket: Ticket,
+    /// The latest ticket that the sender has from the receiver.
+    pub(crate) echo: Option<Ticket>,
+    pub(crate) term: u64,
+    /// Whether the sender has passed the gate.
+    pub(crate) trusted: bool,
+    /// How long the sender's disk or scheduler has lately held it up.
+    pub(crate) stall: Duration,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Answers a message that echoed no valid ticket, in order to hand one over.
+    Challenge,
+    /// Answers a life whose place a later one has taken.
+    Superseded,
+    Ask,
+    Report(Report),
+    Raft {
+        term: u64,
+        rpc: Rpc,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Rpc {
+    Append { before: Mark, entries: Vec<Entry>, commit: u64 },
+    Install(Snapshot),
+    Appended { index: u64 },
+    Rejected { index: u64, hint: Mark },
+    Heartbeat { commit: u64 },
+    Alive,
+    Canvass { pre_vote: bool, log: Outline },
+    Vote { pre_vote: bool, granted: bool },
+    TakeOver,
+}
+
+impl Message {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.term < COUNTER_MAX
+            && match &self.body {
+                Body::Raft { term, rpc } => {
+                    (1..COUNTER_MAX).contains(term) && rpc.is_well_formed(*term)
+                }
+                _ => true,
+            }
+    }
+}
+
+impl Rpc {
+    fn is_well_formed(&self, term: u64) -> bool {
+        match self {
+            Self::Append { before, entries, .. } => {
+                is_log(*before, entries.iter().map(|entry| entry.mark), term)
+            }
+            Self::Install(Snapshot { mark, .. }) => {
+                mark.index > 0 && is_log(*mark, std::iter::empty(), term)
+            }
+            Self::Rejected { hint, .. } => hint.index < COUNTER_MAX,
+            _ => true,
+        }
+    }
+
+    /// The entries that the sender, a leader, claims to have.
+    pub fn marks(&self) -> impl Iterator<Item = Mark> {
+        let (first, entries) = match self {
+            Self::Append { before, entries, .. } => (Some(*before), entries.as_slice()),
+            Self::Install(snapshot) => (Some(snapshot.mark), [].as_slice()),
+            _ => (None, [].as_slice()),
+        };
+        first.into_iter().chain(entries.iter().map(|entry| entry.mark))
+    }
+
+    pub fn from_raft(message: &eraftpb::Message, image: &Image) -> Self {
+        let &eraftpb::Message { index, log_term, commit, reject, reject_hint, .. } = message;
+        match message.msg_type {
+            MessageType::MsgAppend => Self::Append {
+                before: Mark { term: log_term, index },
+                entries: message.entries.iter().map(Entry::from_raft).collect(),
+                commit,
+            },
+            MessageType::MsgSnapshot => Self::Install(Snapshot::from_raft(message.get_snapshot())),
+            MessageType::MsgAppendResponse if reject => {
+                Self::Rejected { index, hint: Mark { term: log_term, index: reject_hint } }
+            }
+            MessageType::MsgAppendResponse => Self::Appended { index },
+            MessageType::MsgHeartbeat => Self::Heartbeat { commit },
+            MessageType::MsgHeartbeatResponse => Self::Alive,
+            kind @ (MessageType::MsgRequestPreVote | MessageType::MsgRequestVote) => {
+                let pre_vote = kind == MessageType::MsgRequestPreVote;
+                Self::Canvass { pre_vote, log: Outline::of(image) }
+            }
+            MessageType::MsgRequestPreVoteResponse => {
+                Self::Vote { pre_vote: true, granted: !reject }
+            }
+            MessageType::MsgRequestVoteResponse => Self::Vote { pre_vote: false, granted: !reject },
+            MessageType::MsgTimeoutNow => Self::TakeOver,
+            other => unreachable!("we ask Raft for nothing that sends {other:?}"),
+        }
+    }
+
+    /// The caller fills in the term and the addresses.
+    pub fn into_raft(self, replicas: u32) -> eraftpb::Message {
+        let mut message = eraftpb::Message::default();
+        message.msg_type = match self {
+            Self::Append { before, entries, commit } => {
+                (message.log_term, message.index) = (before.term, before.index);
+                message.entries = entries.into_iter().map(Entry::into_raft).collect();
+                message.commit = commit;
+                MessageType::MsgAppend
+            }
+            Self::Install(snapshot) => {
+                message.set_snapshot(snapshot.into_raft(replicas));
+                MessageType::MsgSnapshot
+            }
+            Self::Appended { index } => {
+                message.index = index;
+                MessageType::MsgAppendResponse
+            }
+            Self::Rejected { index, hint } => {
+                (message.reject, message.index) = (true, index);
+                (message.log_term, message.reject_hint) = (hint.term, hint.index);
+                MessageType::MsgAppendResponse
+            }
+            Self::Heartbeat { commit } => {
+                message.commit = commit;
+                MessageType::MsgHeartbeat
+            }
+            Self::Alive => MessageType::MsgHeartbeatResponse,
+            Self::Canvass { pre_vote, log } => {
+                (message.log_term, message.index) = (log.last().term, log.last().index);
+                if pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
+            }
+            Self::Vote { pre_vote: true, granted } => {
+                message.reject = !granted;
+                MessageType::MsgRequestPreVoteResponse
+            }
+            Self::Vote { pre_vote: false, granted } => {
+                message.reject = !granted;
+                MessageType::MsgRequestVoteResponse
+            }
+            Self::TakeOver => MessageType::MsgTimeoutNow,
+        };
+        message
+    }
+}

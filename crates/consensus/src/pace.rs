@@ -1,0 +1,55 @@
+//! Time as a replica lives it. None of this decides what is safe.
+//!
+//! A sync holds up the driver, and so does a busy machine. Timeouts therefore stretch with the
+//! stalls that replicas measure in themselves, and a replica does not count its own stall as
+//! another's silence.
+
+use std::time::Duration;
+
+use spareline_protocol::Now;
+
+/// How often a replica wants its `tick`.
+pub const TICK: Duration = Duration::from_millis(25);
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(50);
+
+const PATIENCE_MIN: Duration = Duration::from_millis(300);
+const PATIENCE_PER_STALL: u32 = 3;
+/// No gap between two calls counts for more.
+const STRIDE_MAX: Duration = Duration::from_millis(100);
+/// One long stall is a pause. It takes several, each doubling the estimate, to show a slow disk.
+const FIRST_STALL_MAX: Duration = Duration::from_millis(400);
+const STALL_MAX: Duration = Duration::from_secs(5);
+/// Several training steps, so that a slow disk is remembered from one commit to the next.
+const STALL_MEMORY: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Default)]
+pub(crate) struct Pace {
+    called_at: Option<Now>,
+    /// The time since the start, less the stalls. All timers run on this.
+    pub now: Now,
+    /// The longest recent gap between two calls, fading.
+    pub stall: Duration,
+}
+
+impl Pace {
+    pub fn advance(&mut self, now: Now) {
+        let gap = now.saturating_sub(self.called_at.replace(now).unwrap_or(now));
+        let stride = gap.min(STRIDE_MAX);
+        self.now += stride;
+        let faded = self.stall.mul_f64(1.0 - stride.div_duration_f64(STALL_MEMORY));
+        self.stall = faded.max(gap.min((2 * self.stall).clamp(FIRST_STALL_MAX, STALL_MAX)));
+    }
+
+    pub fn since(&self, then: Now) -> Duration {
+        self.now.saturating_sub(then)
+    }
+
+    pub fn next_tick(&self) -> Now {
+        self.called_at.map_or(Now::ZERO, |at| at + TICK)
+    }
+}
+
+/// How long to wait for a replica that stalls this long.
+pub(crate) fn patience(stall: Duration) -> Duration {
+    PATIENCE_MIN.max(stall.min(STALL_MAX) * PATIENCE_PER_STALL)
+}

@@ -1,0 +1,241 @@
+//! One replica of the log.
+
+mod inbound;
+mod outbound;
+mod rejoin;
+mod timers;
+
+use std::collections::BTreeMap;
+
+use raft::{RawNode, StateRole};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use spareline_protocol::{Incarnation, Mark, Now};
+
+use self::{rejoin::Standing, timers::Timers};
+use crate::{
+    Config, Declined, Gated, Image, Output, PeerStatus, ReplicaId, Role, Snapshot, Status,
+    Testimony, Write, pace::Pace, peer::Peer, store::Store,
+};
+
+const APPEND_BYTES_MAX: u64 = 1 << 20;
+const APPENDS_IN_FLIGHT_MAX: usize = 64;
+
+/// A member of a Raft group of fixed size, which survives the loss or rollback of its disk.
+///
+/// Call [`Replica::drain`] after any other call, or after a batch of them to share one sync.
+pub struct Replica {
+    config: Config,
+    node: RawNode<Store>,
+    life: Incarnation,
+    peers: BTreeMap<ReplicaId, Peer>,
+    standing: Standing,
+    testimony: Testimony,
+    loss_accepted: bool,
+    /// The term of a leader whose log contradicts what was committed here.
+    forked_in: Option<u64>,
+    /// The term of the `Leading` that no `Following` has ended yet.
+    leading: Option<u64>,
+    pace: Pace,
+    timers: Timers,
+    rng: Xoshiro256PlusPlus,
+    outputs: Vec<Output>,
+}
+
+impl Replica {
+    /// Starts gated. The first outputs are the disk's snapshot and its known committed entries.
+    ///
+    /// # Panics
+    /// If `config.me` is not one of `config.replicas`.
+    pub fn new(config: Config, mut image: Image) -> Self {
+        assert!(config.me.0 < config.replicas, "a replica is a member of its group");
+        let mut outputs = Vec::new();
+        if !image.is_well_formed() {
+            image = Image::default();
+            outputs.push(Output::Persist(Write::erase(0)));
+        }
+        if image.snapshot.mark.index > 0 {
+            let Snapshot { mark, data } = image.snapshot.clone();
+            outputs.push(Output::Snapshot { mark, data });
+        }
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
+        let others = (0..config.replicas).map(ReplicaId).filter(|id| *id != config.me);
+        let standing = Standing::closed(Now::ZERO);
+        #[cfg(any(test, feature = "sabotage"))]
+        let standing = if config.without_gate { Standing::Trusted } else { standing };
+        Self {
+            node: start_raft(&config, image),
+            life: Incarnation(rng.random()),
+            peers: others.map(|id| (id, Peer::default())).collect(),
+            standing,
+            testimony: Testimony::default(),
+            loss_accepted: false,
+            forked_in: None,
+            leading: None,
+            pace: Pace::default(),
+            timers: Timers::default(),
+            config,
+            rng,
+            outputs,
+        }
+    }
+
+    /// What the driver must now do, in order.
+    #[must_use]
+    pub fn drain(&mut self) -> Vec<Output> {
+        self.settle();
+        self.try_gate();
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Appends an entry, and returns the mark that it will have if it commits.
+    pub fn propose(&mut self, data: Vec<u8>) -> Result<Mark, Declined> {
+        if data.is_empty() {
+            return Err(Declined::EmptyEntry);
+        }
+        if !self.is_leading() {
+            return Err(Declined::NotLeading);
+        }
+        self.node.propose(Vec::new(), data).map_err(|_| Declined::NotLeading)?;
+        Ok(self.last())
+    }
+
+    /// Replaces the log up to `index` by `data`, the state machine as of that entry. Does nothing
+    /// unless the entry has been handed out and is newer than the last snapshot.
+    pub fn compact(&mut self, index: u64, data: Vec<u8>) {
+        self.settle();
+        if index > self.image().snapshot.mark.index && index <= self.node.raft.raft_log.applied {
+            let snapshot = Some(Snapshot { mark: self.mark_at(index), data });
+            self.persist(Write { state: self.hard_state(), snapshot, ..Write::default() });
+        }
+    }
+
+    /// Stops leading in favour of `to`, or of the replica that is furthest along, and names it.
+    /// `Following` comes at once. Should the successor fail, an ordinary election follows.
+    pub fn hand_over(&mut self, to: Option<ReplicaId>) -> Result<ReplicaId, Declined> {
+        if !self.is_leading() {
+            return Err(Declined::NotLeading);
+        }
+        let fit = self.peers.iter().filter(|(id, peer)| {
+            let alive = peer.heard_at.is_some_and(|at| self.pace.since(at) < self.patience());
+            alive && peer.trusted && to.is_none_or(|to| to == **id)
+        });
+        let best = fit.map(|(id, _)| *id).max_by_key(|id| self.matched(*id));
+        let successor = best.ok_or(Declined::NoSuccessor)?;
+        self.node.transfer_leader(successor.to_raft());
+        self.restart_election_timer();
+        Ok(successor)
+    }
+
+    /// Replaces the hosts' testimony. Keep it current in every role: a gated peer relies on it.
+    pub fn testify(&mut self, testimony: Testimony) {
+        self.testimony = testimony;
+    }
+
+    /// The operator's override: go on from the best log in reach, whatever the hosts have seen.
+    /// One call serves all the replicas that are waiting together.
+    pub fn accept_loss(&mut self) -> Result<(), Declined> {
+        if !self.gated().is_some_and(|why| why.can_be_overridden()) {
+            return Err(Declined::NothingToAccept);
+        }
+        self.loss_accepted = true;
+        Ok(())
+    }
+
+    /// Why this replica takes no full part, if it does not.
+    pub fn gated(&self) -> Option<Gated> {
+        match &self.standing {
+            Standing::Superseded => Some(Gated::Superseded),
+            _ if self.is_forked() => Some(Gated::Forked),
+            Standing::Closed { why, .. } => Some(why.clone()),
+            Standing::CatchingUp { floor, .. } => Some(Gated::CatchingUp { to: floor.last }),
+            Standing::Trusted => None,
+        }
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        ReplicaId::from_raft(self.node.raft.leader_id)
+    }
+
+    pub fn status(&self) -> Status {
+        let gated = self.gated();
+        let role = match self.node.raft.state {
+            _ if gated.is_some() => Role::Gated,
+            StateRole::Follower => Role::Follower,
+            StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
+            StateRole::Leader => Role::Leader,
+        };
+        let peers = self.peers.iter().map(|(&id, peer)| PeerStatus {
+            id,
+            silent_ms: peer.heard_at.map(|at| self.pace.since(at).as_millis() as u64),
+            trusted: peer.trusted,
+            matched: self.matched(id),
+        });
+        Status {
+            me: self.config.me,
+            role,
+            leader: self.leader(),
+            term: self.term(),
+            commit: self.commit(),
+            last: self.last(),
+            snapshot: self.image().snapshot.mark,
+            peers: peers.collect(),
+            gated,
+        }
+    }
+
+    fn image(&self) -> &Image {
+        &self.node.store().image
+    }
+
+    fn term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    fn mark_at(&self, index: u64) -> Mark {
+        Mark { term: self.node.raft.raft_log.term(index).unwrap_or_default(), index }
+    }
+
+    fn commit(&self) -> Mark {
+        self.mark_at(self.node.raft.raft_log.committed)
+    }
+
+    fn last(&self) -> Mark {
+        self.mark_at(self.node.raft.raft_log.last_index())
+    }
+
+    fn matched(&self, id: ReplicaId) -> Option<u64> {
+        let progress = self.node.raft.prs().get(id.to_raft())?;
+        self.is_elected().then_some(progress.matched)
+    }
+
+    fn is_elected(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    fn holds_office(&self) -> bool {
+        self.is_elected() && self.node.raft.lead_transferee.is_none()
+    }
+
+    fn is_leading(&self) -> bool {
+        self.holds_office() && self.leading == Some(self.term())
+    }
+
+    fn is_forked(&self) -> bool {
+        self.forked_in == Some(self.term())
+    }
+}
+
+fn start_raft(config: &Config, image: Image) -> RawNode<Store> {
+    let settings = raft::Config {
+        id: config.me.to_raft(),
+        applied: image.snapshot.mark.index,
+        pre_vote: true,
+        check_quorum: true,
+        max_size_per_msg: APPEND_BYTES_MAX,
+        max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+        ..raft::Config::default()
+    };
+    let store = Store { image, replicas: config.replicas };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&settings, store, &logger).expect("the settings are valid and the image is sound")
+}

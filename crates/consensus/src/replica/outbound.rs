@@ -1,0 +1,106 @@
+//! Turns Raft's pending work into outputs, in an order that is safe to carry out one by one.
+
+use raft::{Ready, eraftpb};
+
+use super::{Replica, Standing};
+use crate::{
+    Entry, HardState, Message, Output, ReplicaId, Snapshot, Write,
+    message::{Body, Rpc},
+    peer::Ticket,
+};
+
+impl Replica {
+    /// Afterwards the image is all that Raft knows. Raft is told at once that a write is durable,
+    /// which is true for every output that follows it.
+    pub(super) fn settle(&mut self) {
+        if !self.is_leading() && self.leading.take().is_some() {
+            self.outputs.push(Output::Following);
+        }
+        while self.node.has_ready() {
+            let mut ready = self.node.ready();
+            // Only a leader has these. Sending first lets its sync overlap its followers'.
+            self.send_rpcs(ready.take_messages());
+            self.hand_out(ready.take_committed_entries());
+            if ready.must_sync() {
+                self.save(&ready);
+            }
+            self.send_rpcs(ready.take_persisted_messages());
+            let mut rest = self.node.advance(ready);
+            self.send_rpcs(rest.take_messages());
+            self.hand_out(rest.take_committed_entries());
+            self.node.advance_apply();
+        }
+        let applied = self.mark_at(self.node.raft.raft_log.applied);
+        if self.leading.is_none() && self.holds_office() && applied.term == self.term() {
+            self.leading = Some(self.term());
+            self.outputs.push(Output::Leading { term: self.term() });
+        }
+    }
+
+    fn save(&mut self, ready: &Ready) {
+        let snapshot = Some(ready.snapshot()).filter(|snapshot| !snapshot.is_empty());
+        let snapshot = snapshot.map(Snapshot::from_raft);
+        let entries: Vec<_> = ready.entries().iter().map(Entry::from_raft).collect();
+        let truncate_from = match &snapshot {
+            Some(snapshot) => Some(snapshot.mark.index + 1),
+            None => entries.first().map(|entry| entry.mark.index),
+        };
+        let install =
+            snapshot.clone().map(|Snapshot { mark, data }| Output::Snapshot { mark, data });
+        let truncate_from = truncate_from.filter(|from| *from <= self.image().last().index);
+        self.persist(Write { state: self.hard_state(), snapshot, truncate_from, entries });
+        self.outputs.extend(install);
+    }
+
+    pub(super) fn persist(&mut self, write: Write) {
+        self.node.mut_store().image.apply(&write);
+        self.outputs.push(Output::Persist(write));
+    }
+
+    pub(super) fn hard_state(&self) -> HardState {
+        let raft = &self.node.raft;
+        let vote = ReplicaId::from_raft(raft.vote);
+        HardState { term: raft.term, vote, commit: raft.raft_log.committed }
+    }
+
+    fn hand_out(&mut self, entries: Vec<eraftpb::Entry>) {
+        for entry in entries.iter().filter(|entry| !entry.data.is_empty()) {
+            let Entry { mark, data } = Entry::from_raft(entry);
+            self.outputs.push(Output::Committed { mark, data });
+        }
+    }
+
+    fn send_rpcs(&mut self, messages: Vec<eraftpb::Message>) {
+        for message in messages {
+            let Some(to) = ReplicaId::from_raft(message.to) else { continue };
+            let rpc = Rpc::from_raft(&message, self.image());
+            match (&rpc, self.peers.get_mut(&to)) {
+                (Rpc::Install(_), Some(peer)) => peer.snapshot_sent_at = self.pace.now,
+                // The log changed after the campaign began, so the outline would misstate it.
+                (Rpc::Canvass { log, .. }, _)
+                    if (log.last().term, log.last().index) != (message.log_term, message.index) =>
+                {
+                    continue;
+                }
+                _ => {}
+            }
+            self.send(to, Body::Raft { term: message.term, rpc });
+        }
+    }
+
+    pub(super) fn send(&mut self, to: ReplicaId, body: Body) {
+        self.send_to_life(to, self.peers[&to].ticket, body);
+    }
+
+    pub(super) fn send_to_life(&mut self, to: ReplicaId, echo: Option<Ticket>, body: Body) {
+        let message = Message {
+            ticket: self.peers[&to].issue(self.life),
+            echo,
+            term: self.term(),
+            trusted: matches!(self.standing, Standing::Trusted),
+            stall: self.pace.stall,
+            body,
+        };
+        self.outputs.push(Output::Send { to, message });
+    }
+}

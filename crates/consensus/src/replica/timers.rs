@@ -1,0 +1,120 @@
+//! Heartbeats, elections and retries.
+//!
+//! The `raft` crate draws its election timeout from the thread's generator, and reads it only in
+//! its own `tick`. We never call that and keep the timers here, so a run replays from its seed.
+
+use std::time::Duration;
+
+use raft::{
+    INVALID_ID, ProgressState, SnapshotStatus, StateRole,
+    eraftpb::{self, MessageType},
+};
+use rand::RngExt;
+use spareline_protocol::Now;
+
+use super::{Replica, Standing};
+use crate::pace::{HEARTBEAT, patience};
+
+const SNAPSHOT_RETRY: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(super) struct Timers {
+    pub heartbeat_at: Now,
+    pub ask_at: Now,
+    /// When the wait began: for a leader's next word, for votes, or for a majority's answers.
+    pub waiting_since: Now,
+    /// A share of the patience that is added to it, so that candidates seldom collide.
+    jitter: f64,
+}
+
+impl Replica {
+    /// Call this every [`crate::TICK`], or at [`Replica::wake_at`].
+    pub fn tick(&mut self, now: Now) {
+        self.pace.advance(now);
+        self.tick_gate();
+        if self.is_elected() {
+            self.tick_leader();
+        } else if matches!(self.standing, Standing::Trusted) && self.is_election_due() {
+            self.settle();
+            self.restart_election_timer();
+            self.node.campaign().expect("a voter may campaign");
+        }
+    }
+
+    /// When the next [`Replica::tick`] is due.
+    pub fn wake_at(&self) -> Now {
+        self.pace.next_tick()
+    }
+
+    fn tick_leader(&mut self) {
+        if self.pace.now >= self.timers.heartbeat_at {
+            self.timers.heartbeat_at = self.pace.now + HEARTBEAT;
+            self.node.ping();
+            self.retry_snapshots();
+        }
+        if self.pace.since(self.timers.waiting_since) < 2 * self.patience() {
+            return;
+        }
+        if self.node.raft.lead_transferee.is_some() {
+            self.stand_down(self.term());
+        } else {
+            self.restart_election_timer();
+            let check =
+                eraftpb::Message { msg_type: MessageType::MsgCheckQuorum, ..Default::default() };
+            self.node.raft.step(check).expect("a leader may count its followers");
+        }
+    }
+
+    /// Raft sends nothing more to a follower until it is told what became of its snapshot.
+    fn retry_snapshots(&mut self) {
+        for (id, peer) in &self.peers {
+            let state = self.node.raft.prs().get(id.to_raft()).map(|progress| progress.state);
+            if state == Some(ProgressState::Snapshot)
+                && self.pace.since(peer.snapshot_sent_at) >= SNAPSHOT_RETRY
+            {
+                self.node.report_snapshot(id.to_raft(), SnapshotStatus::Failure);
+            }
+        }
+    }
+
+    fn is_election_due(&self) -> bool {
+        let timeout = self.patience().mul_f64(1.0 + self.timers.jitter);
+        self.peers.is_empty() || self.pace.since(self.timers.waiting_since) >= timeout
+    }
+
+    /// A follower waits for its leader. Everyone else waits for the slowest of a majority.
+    pub(super) fn patience(&self) -> Duration {
+        let leader = self.leader().and_then(|leader| self.peers.get(&leader));
+        if let Some(leader) = leader {
+            return patience(leader.stall);
+        }
+        let mut stalls: Vec<_> = self.peers.values().map(|peer| peer.stall).collect();
+        stalls.sort_unstable();
+        patience(stalls.into_iter().take(self.config.majority()).max().unwrap_or_default())
+    }
+
+    pub(super) fn restart_election_timer(&mut self) {
+        self.timers.waiting_since = self.pace.now;
+        self.timers.jitter = self.rng.random_range(0.0..0.7);
+    }
+
+    pub(super) fn stand_down(&mut self, term: u64) {
+        self.node.raft.become_follower(term, INVALID_ID);
+        self.restart_election_timer();
+    }
+
+    /// Hands Raft a peer's message, translating between its count of ticks and our timers.
+    pub(super) fn step(&mut self, message: eraftpb::Message) {
+        // Raft ignores a pre-vote while its count says that the leader spoke lately, and zeroes
+        // the count whenever the wait should start again.
+        let lease = self.patience() - HEARTBEAT;
+        let raft = &mut self.node.raft;
+        let content =
+            raft.state == StateRole::Leader || self.pace.since(self.timers.waiting_since) < lease;
+        raft.election_elapsed = if content { 1 } else { raft.election_timeout() };
+        raft.step(message).expect("only proposals can fail");
+        if raft.election_elapsed == 0 {
+            self.restart_election_timer();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! A replica as an operator sees it.
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::Mark;
+
+use crate::ReplicaId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub me: ReplicaId,
+    pub role: Role,
+    pub leader: Option<ReplicaId>,
+    pub term: u64,
+    pub commit: Mark,
+    pub last: Mark,
+    pub snapshot: Mark,
+    pub peers: Vec<PeerStatus>,
+    /// Present exactly when the role is [`Role::Gated`].
+    pub gated: Option<Gated>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Gated,
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub id: ReplicaId,
+    /// `None` if it was never heard. Followers do not talk to each other.
+    pub silent_ms: Option<u64>,
+    /// Whether it had passed the gate when it was last heard.
+    pub trusted: bool,
+    /// How far its log matches ours. Only a leader knows.
+    pub matched: Option<u64>,
+}
+
+/// Why a replica takes no full part. `Display` gives the cause, and [`Gated::hint`] the remedy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Gated {
+    #[error("it has just started, and is asking the others what its disk may have missed")]
+    Asking,
+    #[error("no majority of the coordinators answers; missing: {}", list(.absent))]
+    NoMajority { absent: Vec<ReplicaId> },
+    #[error("its log is empty, and a run begins only with every coordinator; missing: {}", list(.absent))]
+    FirstStart { absent: Vec<ReplicaId> },
+    #[error("too few hosts have answered to show that the coordinators' disks are up to date")]
+    TooFewWitnesses,
+    #[error(
+        "entry {} of term {} was committed, but the best log in reach ends at entry {} of term {}",
+        .committed.index, .committed.term, .best.index, .best.term
+    )]
+    EntriesMissing { committed: Mark, best: Mark },
+    #[error("it is catching up to entry {}", .to.index)]
+    CatchingUp { to: Mark },
+    #[error("the leader's log contradicts entries that were committed here")]
+    Forked,
+    #[error("another process has taken this coordinator's place")]
+    Superseded,
+}
+
+impl Gated {
+    pub fn hint(&self) -> &'static str {
+        match self {
+            Self::Asking | Self::CatchingUp { .. } => "wait: this ends by itself",
+            Self::NoMajority { .. } => {
+                "start the missing coordinators; where a machine is gone, use an empty folder"
+            }
+            Self::FirstStart { .. } => "start the missing coordinators",
+            Self::TooFewWitnesses => {
+                "start the run's hosts; if they are gone for good, accept the possible loss"
+            }
+            Self::EntriesMissing { .. } => {
+                "start a coordinator whose disk is newer; if there is none, accept the loss"
+            }
+            Self::Forked => "start every coordinator; the log that a majority holds will stand",
+            Self::Superseded => "stop one of the two for good, then restart the other",
+        }
+    }
+
+    /// Whether [`crate::Replica::accept_loss`] would end this wait.
+    pub fn can_be_overridden(&self) -> bool {
+        matches!(self, Self::TooFewWitnesses | Self::EntriesMissing { .. })
+    }
+}
+
+fn list(replicas: &[ReplicaId]) -> String {
+    replicas.iter().map(ReplicaId::to_string).collect::<Vec<_>>().join(", ")
+}

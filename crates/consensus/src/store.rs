@@ -1,0 +1,103 @@
+//! The `raft` crate's view of an [`Image`].
+
+use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
+use spareline_protocol::Mark;
+
+use crate::{Entry, Image, ReplicaId, Snapshot};
+
+/// A copy of the disk in memory. Compaction keeps it small.
+pub(crate) struct Store {
+    pub image: Image,
+    pub replicas: u32,
+}
+
+impl Store {
+    /// The entries from index `low` up to, but without, `high`.
+    fn slice(&self, low: u64, high: u64) -> Result<&[Entry], StorageError> {
+        let first = self.image.snapshot.mark.index + 1;
+        let start = low.checked_sub(first).ok_or(StorageError::Compacted)?;
+        let range = start as usize..high.saturating_sub(first) as usize;
+        self.image.entries.get(range).ok_or(StorageError::Unavailable)
+    }
+}
+
+impl raft::Storage for Store {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let state = self.image.state;
+        let hard_state = eraftpb::HardState {
+            term: state.term,
+            vote: state.vote.map_or(raft::INVALID_ID, ReplicaId::to_raft),
+            commit: state.commit,
+            ..Default::default()
+        };
+        Ok(RaftState::new(hard_state, voters(self.replicas)))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let bytes_max = max_size.into().unwrap_or(u64::MAX);
+        let mut bytes = 0;
+        let fitting = self.slice(low, high)?.iter().enumerate().take_while(|(position, entry)| {
+            bytes += (size_of::<Mark>() + entry.data.len()) as u64;
+            *position == 0 || bytes <= bytes_max
+        });
+        Ok(fitting.map(|(_, entry)| entry.clone().into_raft()).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index == self.image.snapshot.mark.index {
+            return Ok(self.image.snapshot.mark.term);
+        }
+        Ok(self.slice(index, index + 1)?[0].mark.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.image.snapshot.mark.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.image.last().index)
+    }
+
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
+        Ok(self.image.snapshot.clone().into_raft(self.replicas))
+    }
+}
+
+/// Membership never changes: a new machine takes over the place of an old one.
+fn voters(replicas: u32) -> eraftpb::ConfState {
+    eraftpb::ConfState { voters: (1..=u64::from(replicas)).collect(), ..Default::default() }
+}
+
+impl Entry {
+    pub(crate) fn from_raft(entry: &eraftpb::Entry) -> Self {
+        Self { mark: Mark { term: entry.term, index: entry.index }, data: entry.data.to_vec() }
+    }
+
+    pub(crate) fn into_raft(self) -> eraftpb::Entry {
+        let Mark { term, index } = self.mark;
+        eraftpb::Entry { term, index, data: self.data.into(), ..Default::default() }
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn from_raft(snapshot: &eraftpb::Snapshot) -> Self {
+        let metadata = snapshot.get_metadata();
+        let mark = Mark { term: metadata.term, index: metadata.index };
+        Self { mark, data: snapshot.data.to_vec() }
+    }
+
+    pub(crate) fn into_raft(self, replicas: u32) -> eraftpb::Snapshot {
+        let mut snapshot = eraftpb::Snapshot { data: self.data.into(), ..Default::default() };
+        let metadata = snapshot.mut_metadata();
+        metadata.term = self.mark.term;
+        metadata.index = self.mark.index;
+        metadata.set_conf_state(voters(replicas));
+        snapshot
+    }
+}
