@@ -1,0 +1,147 @@
+//! The replicated log, pieced together from what the coordinators wrote.
+//!
+//! Where accounts differ the first one stands here, and the checks report the difference.
+
+use std::collections::BTreeMap;
+
+use crate::record::{Event, Group, Index, Kind, Record, Shard, Step};
+
+#[derive(Default)]
+pub struct Log<'a> {
+    pub commits: BTreeMap<Step, Commit>,
+    /// Each complete checkpoint as it was first announced.
+    pub checkpoints: BTreeMap<Step, (Seen, &'a [Shard])>,
+    /// The checkpoints that reached the durable store.
+    pub durable: BTreeMap<Step, Seen>,
+    /// In the order of the log.
+    pub restores: Vec<Restore>,
+}
+
+/// The earliest account of an entry.
+#[derive(Clone, Copy)]
+pub struct Seen {
+    pub index: Index,
+    pub t: f64,
+}
+
+pub struct Commit {
+    /// Ascending.
+    pub groups: Vec<Group>,
+    /// `None` for a step that only `steps.jsonl` has.
+    pub seen: Option<Seen>,
+}
+
+pub struct Restore {
+    pub id: String,
+    pub step: Step,
+    pub seen: Seen,
+    /// The last step committed before it: the end of its replay.
+    pub head: Step,
+}
+
+impl Seen {
+    fn of(event: &Event) -> Seen {
+        Seen { index: event.index, t: event.t }
+    }
+
+    fn merge(&mut self, other: Seen) {
+        self.t = self.t.min(other.t);
+        if other.index.is_before(self.index) {
+            self.index = other.index;
+        }
+    }
+
+    /// By index. Only a record without indices falls back on clocks.
+    pub fn precedes(self, other: Seen) -> bool {
+        match (self.index.0, other.index.0) {
+            (Some(this), Some(other)) => this < other,
+            _ => self.t < other.t,
+        }
+    }
+}
+
+impl Commit {
+    pub fn index(&self) -> Index {
+        self.seen.map(|seen| seen.index).unwrap_or_default()
+    }
+
+    pub fn lists(&self, group: Group) -> bool {
+        self.groups.binary_search(&group).is_ok()
+    }
+}
+
+impl<'a> Log<'a> {
+    pub fn new(record: &'a Record) -> Log<'a> {
+        let mut log = Log::default();
+        for (_, event) in record.events() {
+            log.learn(event);
+        }
+        for logged in record.steps.iter().flatten() {
+            log.commit(logged.step, &logged.groups);
+        }
+        log.restores.sort_by(|a, b| {
+            a.seen.index.0.cmp(&b.seen.index.0).then(a.seen.t.total_cmp(&b.seen.t))
+        });
+        for restore in &mut log.restores {
+            let before = |commit: &Commit| commit.seen.is_some_and(|at| at.precedes(restore.seen));
+            let head = log.commits.iter().rfind(|(_, commit)| before(commit));
+            restore.head = head.map_or(0, |(&step, _)| step);
+        }
+        log
+    }
+
+    fn learn(&mut self, event: &'a Event) {
+        let seen = Seen::of(event);
+        match &event.kind {
+            Kind::Committed { step, groups } => {
+                self.commit(*step, groups).seen.get_or_insert(seen).merge(seen);
+            }
+            Kind::Checkpoint { step, shards } => {
+                let first = self.checkpoints.entry(*step).or_insert((seen, shards));
+                if seen.index.is_before(first.0.index) {
+                    first.1 = shards;
+                }
+                first.0.merge(seen);
+            }
+            Kind::Durable { step } => self.durable.entry(*step).or_insert(seen).merge(seen),
+            Kind::Restore { id, step } => {
+                let id = id.to_string();
+                match self.restores.iter_mut().find(|restore| restore.id == id) {
+                    Some(restore) => restore.seen.merge(seen),
+                    None => self.restores.push(Restore { id, step: *step, seen, head: 0 }),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn commit(&mut self, step: Step, groups: &[Group]) -> &mut Commit {
+        self.commits.entry(step).or_insert_with(|| Commit { groups: sorted(groups), seen: None })
+    }
+
+    pub fn head(&self) -> Step {
+        self.commits.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// The groups of steps 1, 2, ... up to the first gap.
+    pub fn unbroken(&self) -> Vec<&[Group]> {
+        let commits = (1..).map_while(|step| self.commits.get(&step));
+        commits.map(|commit| commit.groups.as_slice()).collect()
+    }
+
+    /// Whether `step` was in the log by `index`. Step 0 always is.
+    pub fn had_committed(&self, step: Step, index: Index) -> bool {
+        step == 0 || self.commits.get(&step).is_some_and(|commit| !index.is_before(commit.index()))
+    }
+
+    /// The restore in force when a host wrote `event`, if there has been one.
+    pub fn restore_at(&self, event: &Event) -> Option<&Restore> {
+        self.restores.iter().rfind(|restore| !Seen::of(event).precedes(restore.seen))
+    }
+}
+
+pub fn sorted(groups: &[Group]) -> Vec<Group> {
+    let mut groups = groups.to_vec();
+    groups.sort_unstable();
+    groups
+}

@@ -1,0 +1,69 @@
+//! The faults that a drill inflicted.
+
+use serde::Deserialize;
+
+/// A line of `faults.jsonl`, or once paired, a fault with the time at which it was undone.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Fault {
+    pub t: f64,
+    #[serde(rename = "do")]
+    pub action: String,
+    #[serde(default)]
+    pub nodes: Vec<String>,
+    #[serde(default)]
+    undo: bool,
+    /// What a killed node finds on its return: `kept`, `empty` or `old`.
+    pub disk: Option<String>,
+    /// The slots that the struck hosts held, such as `g3r1`.
+    pub slots: Option<Vec<String>>,
+    #[serde(skip)]
+    pub undone_t: Option<f64>,
+}
+
+impl Fault {
+    /// Folds each line that undoes a fault into that fault.
+    pub fn pair(lines: Vec<Fault>) -> Vec<Fault> {
+        let mut faults: Vec<Fault> = Vec::new();
+        for line in lines {
+            if !line.undo {
+                faults.push(line);
+                continue;
+            }
+            // A fault on many nodes may be undone node by node, and lasts until the last is.
+            let undone = faults.iter_mut().rev().filter(|fault| fault.is_undone_by(&line));
+            if let Some(fault) = undone.min_by_key(|fault| fault.undone_t.is_some()) {
+                fault.undone_t = Some(line.t);
+                fault.disk = line.disk.or(fault.disk.take());
+            }
+        }
+        faults
+    }
+
+    fn is_undone_by(&self, line: &Fault) -> bool {
+        self.action == line.action && line.nodes.iter().all(|node| self.struck(node))
+    }
+
+    pub fn struck(&self, node: &str) -> bool {
+        self.nodes.iter().any(|name| name == node)
+    }
+
+    /// Whether it was in force at any moment from `from_t` to `to_t`.
+    pub fn overlaps(&self, from_t: f64, to_t: f64) -> bool {
+        self.t <= to_t && self.undone_t.is_none_or(|undone_t| undone_t >= from_t)
+    }
+
+    /// Whether the struck nodes run no code while it lasts.
+    pub fn stops(&self) -> bool {
+        matches!(self.action.as_str(), "kill" | "pause")
+    }
+
+    /// Whether others may fail to reach the struck nodes while it lasts.
+    pub fn hides(&self) -> bool {
+        self.stops() || matches!(self.action.as_str(), "isolate" | "drain")
+    }
+
+    /// Whether files on the struck nodes may be gone or damaged for good.
+    pub fn destroys(&self) -> bool {
+        self.action == "corrupt" || (self.action == "kill" && self.disk.as_deref() != Some("kept"))
+    }
+}
