@@ -1,0 +1,108 @@
+//! Faults, and drawing them from rates.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use spareline_protocol::{DomainId, GroupId, HostId, Rank, Refusal, Slot};
+
+use crate::{DAY_S, HOUR_S, Plan, Rates};
+
+/// Bounds the time and the memory that a projection takes.
+const FAULTS_MAX: f64 = 1e6;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    pub at_s: f64,
+    pub kind: Kind,
+    pub targets: Vec<Target>,
+    /// Infinite if it is never repaired.
+    pub for_s: f64,
+}
+
+/// How a fault shows itself, which decides how soon it is noticed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Crash,
+    Silence,
+    Hang,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// Machines are numbered domain by domain, each domain's spares last.
+    Machine(HostId),
+    Slot(Slot),
+    Group(GroupId),
+    Lane(Rank),
+    Domain(DomainId),
+    AnySlot,
+    AnySpare,
+    AnyDomain,
+    AllHosts,
+    Leader,
+    /// A majority of the coordinators: nothing commits until they are back.
+    Coordinators,
+    /// All hosts lose their state and restart at once.
+    Blackout,
+}
+
+/// Endless times with exponential gaps.
+fn poisson_times(seed: u64, mean_gap_s: f64) -> impl Iterator<Item = f64> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let next = move |at_s: &f64| Some(at_s + exponential(&mut rng, mean_gap_s));
+    std::iter::successors(Some(0.0), next).skip(1)
+}
+
+fn exponential(rng: &mut StdRng, mean: f64) -> f64 {
+    -mean * (1.0 - rng.random::<f64>()).ln()
+}
+
+pub(crate) fn check_count(faults: f64) -> Result<(), Refusal> {
+    if faults <= FAULTS_MAX {
+        return Ok(());
+    }
+    let cause = format!("this run would have about {faults:.0} faults");
+    Err(Refusal::new(cause, format!("plan fewer days, for at most {FAULTS_MAX} faults")))
+}
+
+impl Rates {
+    pub(crate) fn draw_kind(&self, rng: &mut StdRng) -> Kind {
+        match rng.random::<f64>() {
+            draw if draw < self.silent_share => Kind::Silence,
+            draw if draw < self.silent_share + self.hung_share => Kind::Hang,
+            _ => Kind::Crash,
+        }
+    }
+}
+
+impl Plan {
+    /// Draws faults at the plan's rates. Those of single hosts all strike hosts that have a slot.
+    pub fn draw_faults(&self) -> Result<Vec<Fault>, Refusal> {
+        self.validate()?;
+        let rates = &self.faults;
+        let streams = [
+            (Target::AnySlot, rates.hosts_per_day),
+            (Target::AnyDomain, rates.domains_per_day),
+            (Target::Leader, rates.leaders_per_day),
+            (Target::Blackout, rates.blackouts_per_day),
+        ];
+        check_count(streams.iter().map(|(_, per_day)| per_day * self.days).sum())?;
+        let mut seeds = StdRng::seed_from_u64(self.seed);
+        let mut faults = Vec::new();
+        for (target, per_day) in streams {
+            let mut rng = StdRng::seed_from_u64(seeds.random());
+            let times = poisson_times(rng.random(), DAY_S / per_day.abs());
+            faults.extend(times.take_while(|&at_s| at_s < self.days * DAY_S).map(|at_s| Fault {
+                at_s,
+                // A domain loses its power or its switch, so its sockets stay open.
+                kind: if target == Target::AnySlot {
+                    rates.draw_kind(&mut rng)
+                } else {
+                    Kind::Silence
+                },
+                targets: vec![target],
+                for_s: exponential(&mut rng, rates.repair_hours * HOUR_S),
+            }));
+        }
+        Ok(faults)
+    }
+}

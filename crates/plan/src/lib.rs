@@ -1,0 +1,25 @@
+//! Projects the goodput of a run that is too large or too long to try.
+//!
+//! Faults are played against the coordinator's own placement. What each one costs comes from a
+//! table of [`Costs`], so the result is a projection and not a measurement. `docs/PLANNING.md`
+//! describes the model and how it compares with drills.
+
+mod costs;
+mod faults;
+mod losses;
+mod plan;
+mod projection;
+mod render;
+mod rollback;
+mod run;
+mod trace;
+
+pub use costs::{Costs, Restore, Restores};
+pub use faults::{Fault, Kind, Target};
+pub use losses::Loss;
+pub use plan::{Cluster, Plan, Rates, Rollback};
+pub use projection::{Outcome, Policy, Projection, Tally};
+pub use trace::Trace;
+
+const HOUR_S: f64 = 3600.0;
+const DAY_S: f64 = 24.0 * HOUR_S;

@@ -1,0 +1,81 @@
+//! Where throughput goes, in total and over time.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    Stalls,
+    Rejoining,
+    NoSpare,
+    Paused,
+    Restores,
+    Saves,
+    LostWork,
+}
+
+impl Loss {
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Stalls => "all groups wait for a fence or a leader",
+            Self::Rejoining => "a group resyncs and rejoins",
+            Self::NoSpare => "a group has no spare to use",
+            Self::Paused => "the run is paused without a quorum",
+            Self::Restores => "the run restarts from a checkpoint",
+            Self::Saves => "the run stands still to save",
+            Self::LostWork => "work since the last save is lost",
+        }
+    }
+}
+
+/// The means of a quantity over equal parts of the run.
+pub(crate) struct Series {
+    part_s: f64,
+    means: Vec<f64>,
+}
+
+impl Series {
+    /// Six weeks in parts of four hours.
+    const PARTS: usize = 252;
+
+    pub fn new(run_s: f64) -> Self {
+        Self { part_s: run_s / Self::PARTS as f64, means: vec![0.0; Self::PARTS] }
+    }
+
+    pub fn add(&mut self, from_s: f64, to_s: f64, value: f64) {
+        let (from, to) = (from_s / self.part_s, to_s / self.part_s);
+        for part in from as usize..(to.ceil() as usize).min(Self::PARTS) {
+            let overlap = to.min(part as f64 + 1.0) - from.max(part as f64);
+            self.means[part] += value * overlap.max(0.0);
+        }
+    }
+
+    pub fn into_means(self) -> Vec<f64> {
+        self.means
+    }
+}
+
+/// Adds up lost throughput, as shares of a run without faults.
+pub(crate) struct Meter {
+    run_s: f64,
+    pub losses: BTreeMap<Loss, f64>,
+    pub goodput: Series,
+}
+
+impl Meter {
+    pub fn new(run_s: f64) -> Self {
+        let mut goodput = Series::new(run_s);
+        goodput.add(0.0, run_s, 1.0);
+        Self { run_s, losses: BTreeMap::new(), goodput }
+    }
+
+    /// Books the loss of a share of the throughput between two times.
+    pub fn lose(&mut self, loss: Loss, from_s: f64, to_s: f64, share: f64) {
+        if share > 0.0 && to_s > from_s {
+            *self.losses.entry(loss).or_default() += share * (to_s - from_s) / self.run_s;
+            self.goodput.add(from_s, to_s, -share);
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! The question: a cluster, how often it breaks, and for how long it must run.
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{Refusal, RunSpec};
+
+use crate::Costs;
+
+/// A plan file. Whatever it leaves out is as at Kestrel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Plan {
+    pub name: String,
+    pub seed: u64,
+    pub days: f64,
+    pub cluster: Cluster,
+    pub faults: Rates,
+    pub costs: Costs,
+    pub rollback: Rollback,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cluster {
+    pub groups: u32,
+    pub hosts_per_group: u32,
+    pub hosts_per_domain: u32,
+    pub spares_per_domain: u32,
+    pub min_groups: u32,
+    pub borrow_spares: bool,
+    /// Parameters and optimizer state of the whole model. A gradient is a third of this.
+    pub state_gb: f64,
+    /// A step without Spareline's overhead.
+    pub step_s: f64,
+    pub checkpoint_every_steps: u64,
+    /// From power or a crash until the trainers' processes are up.
+    pub start_s: f64,
+    /// How long a host needs before it can compute in a new slot.
+    pub spare_warmup_s: f64,
+    /// One host's link, in Gbit/s.
+    pub link_gbit: f64,
+    /// One host's disk, in GB/s.
+    pub disk_gb_s: f64,
+    /// The object store, for all hosts together, in GB/s.
+    pub store_gb_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rates {
+    pub hosts_per_day: f64,
+    /// Of the hosts' faults, the shares that are silent and that are hangs. The rest are crashes.
+    pub silent_share: f64,
+    pub hung_share: f64,
+    pub domains_per_day: f64,
+    pub leaders_per_day: f64,
+    /// Faults that lose every live copy of some slice, and so call for a restore.
+    pub blackouts_per_day: f64,
+    /// The mean of an exponential distribution.
+    pub repair_hours: f64,
+}
+
+/// The alternative: every fault restarts the whole run from its last checkpoint.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rollback {
+    /// How long training stands still for a save.
+    pub save_s: f64,
+    pub restart_s: f64,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self {
+            name: "Kestrel".into(),
+            seed: 7,
+            days: 42.0,
+            cluster: Cluster::default(),
+            faults: Rates::default(),
+            costs: Costs::default(),
+            rollback: Rollback::default(),
+        }
+    }
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self {
+            groups: 48,
+            hosts_per_group: 64,
+            hosts_per_domain: 8,
+            spares_per_domain: 1,
+            min_groups: 32,
+            borrow_spares: true,
+            state_gb: 6000.0,
+            step_s: 5.0,
+            checkpoint_every_steps: 10,
+            // Kestrel's description gives none of the following; they are assumptions.
+            start_s: 60.0,
+            spare_warmup_s: 0.0,
+            link_gbit: 400.0,
+            disk_gb_s: 2.0,
+            store_gb_s: 50.0,
+        }
+    }
+}
+
+impl Default for Rates {
+    fn default() -> Self {
+        Self {
+            hosts_per_day: 40.0,
+            repair_hours: 24.0,
+            // Assumptions: the mix of the main benchmark, a domain and a leader about once a week,
+            // and about one blackout in six weeks.
+            silent_share: 0.3,
+            hung_share: 0.15,
+            domains_per_day: 0.15,
+            leaders_per_day: 0.15,
+            blackouts_per_day: 0.025,
+        }
+    }
+}
+
+impl Default for Rollback {
+    fn default() -> Self {
+        Self { save_s: 120.0, restart_s: 600.0 }
+    }
+}
+
+impl Cluster {
+    pub fn spec(&self) -> RunSpec {
+        RunSpec {
+            groups: self.groups,
+            hosts_per_group: self.hosts_per_group,
+            hosts_per_domain: self.hosts_per_domain,
+            min_groups: self.min_groups,
+            borrow_spares: self.borrow_spares,
+            ..RunSpec::default()
+        }
+    }
+
+    pub fn slots(&self) -> usize {
+        self.groups as usize * self.hosts_per_group as usize
+    }
+
+    pub fn domains(&self) -> usize {
+        self.slots() / self.hosts_per_domain as usize
+    }
+
+    pub fn spares(&self) -> usize {
+        self.domains() * self.spares_per_domain as usize
+    }
+
+    pub fn machines(&self) -> usize {
+        self.slots() + self.spares()
+    }
+
+    pub fn slice_gb(&self) -> f64 {
+        self.state_gb / f64::from(self.hosts_per_group)
+    }
+}
+
+impl Plan {
+    const MACHINES_MAX: usize = 1 << 21;
+    /// Keeps every time that is worked out from a plan finite.
+    const FIGURES: std::ops::RangeInclusive<f64> = 1e-12..=1e12;
+
+    pub fn parse(text: &str) -> Result<Self, Refusal> {
+        let plan: Self = toml::from_str(text).map_err(|error| {
+            let hint = "`spareline plan --print-plan` prints every key";
+            Refusal::new(error.to_string().trim_end(), hint)
+        })?;
+        plan.validate().map(|()| plan)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a plan is made of plain tables")
+    }
+
+    /// The same model on `times` as many groups, with as many more faults of hosts and domains.
+    pub fn scale(&mut self, times: u32) {
+        self.name = format!("{} x{times}", self.name);
+        self.cluster.groups = self.cluster.groups.saturating_mul(times);
+        self.cluster.min_groups = self.cluster.min_groups.saturating_mul(times);
+        self.faults.hosts_per_day *= f64::from(times);
+        self.faults.domains_per_day *= f64::from(times);
+    }
+
+    pub fn validate(&self) -> Result<(), Refusal> {
+        let Self { cluster, faults, costs, rollback, .. } = self;
+        cluster.spec().validate()?;
+        if cluster.machines() > Self::MACHINES_MAX {
+            let cause = format!("the cluster has {} machines", cluster.machines());
+            return Err(Refusal::new(cause, format!("plan at most {}", Self::MACHINES_MAX)));
+        }
+        let positive = [
+            ("days", self.days),
+            ("state_gb", cluster.state_gb),
+            ("step_s", cluster.step_s),
+            ("link_gbit", cluster.link_gbit),
+            ("disk_gb_s", cluster.disk_gb_s),
+            ("store_gb_s", cluster.store_gb_s),
+            ("bulk_gb_s", costs.bulk_gb_s),
+            ("bulk_share", costs.bulk_share),
+            ("save_s", rollback.save_s),
+        ];
+        let zero_or_positive = [
+            ("start_s", cluster.start_s),
+            ("spare_warmup_s", cluster.spare_warmup_s),
+            ("hosts_per_day", faults.hosts_per_day),
+            ("silent_share", faults.silent_share),
+            ("hung_share", faults.hung_share),
+            ("domains_per_day", faults.domains_per_day),
+            ("leaders_per_day", faults.leaders_per_day),
+            ("blackouts_per_day", faults.blackouts_per_day),
+            ("repair_hours", faults.repair_hours),
+            ("silence_s", costs.silence_s),
+            ("hang_s", costs.hang_s),
+            ("hang_steps", costs.hang_steps),
+            ("failover_s", costs.failover_s),
+            ("rejoin_steps", costs.rejoin_steps),
+            ("step_overhead_s", costs.step_overhead_s.unwrap_or_default()),
+            ("restart_s", rollback.restart_s),
+        ];
+        let nonzero = zero_or_positive.into_iter().filter(|&(_, value)| value != 0.0);
+        let mut figures = positive.into_iter().chain(nonzero);
+        if let Some((key, value)) = figures.find(|(_, value)| !Self::FIGURES.contains(value)) {
+            let hint = format!("set {key} to a positive number below {:e}", Self::FIGURES.end());
+            return Err(Refusal::new(format!("{key} is {value}"), hint));
+        }
+        if faults.silent_share + faults.hung_share > 1.0 {
+            let cause = "silent_share and hung_share add up to more than 1";
+            return Err(Refusal::new(cause, "lower them; the rest of the faults are crashes"));
+        }
+        Ok(())
+    }
+}

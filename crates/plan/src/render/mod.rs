@@ -1,0 +1,88 @@
+//! A projection for people: in a terminal, and as a page with plots. Both say the same things.
+
+mod page;
+mod terminal;
+
+use std::collections::BTreeSet;
+
+use crate::{DAY_S, HOUR_S, Loss, Outcome, Projection, Tally};
+
+const CAVEAT: &str = "This is a projection, not a measurement: the placement of spares is the \
+                      real one,\nbut each fault's cost comes from a table (see --print-plan).";
+
+/// A title, and rows with a label and a figure for each policy.
+struct Table {
+    title: &'static str,
+    rows: Vec<(&'static str, Vec<String>)>,
+}
+
+impl Projection {
+    fn setting(&self) -> String {
+        let cluster = &self.plan.cluster;
+        format!(
+            "{} groups of {} hosts, {} spares in {} domains; {} faults in {}",
+            cluster.groups,
+            cluster.hosts_per_group,
+            cluster.spares(),
+            cluster.domains(),
+            self.faults,
+            time(self.plan.days * DAY_S),
+        )
+    }
+
+    fn headlines(&self) -> [(&'static str, String); 5] {
+        let restore = |restore: crate::Restore| {
+            let [total, start, load, replay] =
+                [restore.total_s, restore.start_s, restore.load_s, restore.replay_s].map(time);
+            format!("{total} at worst: start {start}, load {load}, replay {replay}")
+        };
+        let (goodput, of_ideal) = (percent(self.goodput), percent(self.goodput_of_ideal));
+        let (overhead, step) = (time(self.step_overhead_s), time(self.plan.cluster.step_s));
+        [
+            ("Goodput", format!("{goodput} of fault-free, with {}", self.policy.describe())),
+            ("Overhead", format!("{overhead} on a step of {step}; counting that too, {of_ideal}")),
+            ("Resync", time(self.resync_s)),
+            ("Restore, disks", restore(self.restore.from_disks)),
+            ("Restore, store", restore(self.restore.from_store)),
+        ]
+    }
+
+    fn tables(&self) -> [Table; 2] {
+        [
+            self.table("With Spareline", |outcome| &outcome.spareline),
+            self.table("With rollback to checkpoints", |outcome| &outcome.rollback),
+        ]
+    }
+
+    fn table(&self, title: &'static str, tally: fn(&Outcome) -> &Tally) -> Table {
+        let tallies = || self.outcomes.iter().map(tally);
+        let losses: BTreeSet<Loss> = tallies().flat_map(|t| t.losses.keys().copied()).collect();
+        let mut rows = vec![("goodput", tallies().map(|tally| percent(tally.goodput)).collect())];
+        for loss in losses {
+            let lost = |tally: &Tally| tally.losses.get(&loss).map_or("-".into(), |&l| percent(l));
+            rows.push((loss.describe(), tallies().map(lost).collect()));
+        }
+        Table { title, rows }
+    }
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.3}%", share * 100.0)
+}
+
+fn time(seconds: f64) -> String {
+    match seconds {
+        s if s >= 2.0 * DAY_S => format!("{:.0} days", s / DAY_S),
+        s if s >= 2.0 * HOUR_S => format!("{:.1} h", s / HOUR_S),
+        s if s >= 120.0 => format!("{:.1} min", s / 60.0),
+        s if s >= 10.0 || s == 0.0 => format!("{s:.0} s"),
+        s if s >= 1.0 => format!("{s:.1} s"),
+        s => format!("{:.0} ms", s * 1000.0),
+    }
+}
+
+/// The least and the greatest value.
+fn extent<'a>(values: impl IntoIterator<Item = &'a f64>) -> (f64, f64) {
+    let widen = |(low, high): (f64, f64), &value: &f64| (low.min(value), high.max(value));
+    values.into_iter().fold((f64::INFINITY, f64::NEG_INFINITY), widen)
+}

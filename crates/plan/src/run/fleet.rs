@@ -1,0 +1,199 @@
+//! The machines, and the floor through which the real placement sees them.
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use spareline_core::placement::{Floor, Health, Move, Occupant, Spare};
+use spareline_protocol::{DomainId, GroupId, HostId, Rank, RunSpec, Slot, Wish};
+
+use crate::{Cluster, Policy, Target};
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Machine {
+    pub seat: Option<Slot>,
+    /// How many faults it is suffering from.
+    pub faults: u32,
+    /// The rank whose state it has, or will have at `ready_s`.
+    pub holds: Option<Rank>,
+    pub ready_s: f64,
+}
+
+pub(super) struct Fleet<'a> {
+    /// Its spares are kept in the order of their ids.
+    pub floor: Floor<'a>,
+    pub machines: Vec<Machine>,
+    machines_per_domain: u32,
+    /// What placement is told about a working host.
+    working: Health,
+}
+
+impl<'a> Fleet<'a> {
+    /// A cluster in which every group trains and every spare is idle.
+    pub fn new(spec: &'a RunSpec, cluster: &Cluster, policy: Policy) -> Self {
+        let mut fleet = Self {
+            floor: Floor {
+                spec,
+                seats: vec![None; spec.slot_count()],
+                spares: Vec::new(),
+                training: spec.group_ids().collect(),
+                gathering: false,
+            },
+            machines: vec![Machine::default(); cluster.machines()],
+            machines_per_domain: cluster.hosts_per_domain + cluster.spares_per_domain,
+            // Placement never moves a doubtful host, which is all that it takes not to repack.
+            working: if policy == Policy::OwnDomain { Health::Doubtful } else { Health::Sound },
+        };
+        let mut slots = spec.slots();
+        for host in fleet.hosts() {
+            let active = host.0 % fleet.machines_per_domain < spec.hosts_per_domain;
+            match active.then(|| slots.next()).flatten() {
+                Some(slot) => {
+                    fleet.seat(host, slot);
+                    fleet.machines[host.index()].holds = Some(slot.rank);
+                }
+                None => fleet.pool(host),
+            }
+        }
+        fleet
+    }
+
+    /// The hosts that a fault strikes. A target that does not exist has none.
+    pub fn resolve(&self, target: Target, dice: &mut StdRng) -> Vec<HostId> {
+        let spec = self.floor.spec;
+        let host = |slot| self.floor.seats[spec.slot_index(slot)].map(|seated| seated.host);
+        let seated = |slots: &mut dyn Iterator<Item = Slot>| {
+            slots.filter(|&slot| spec.has_slot(slot)).filter_map(host).collect()
+        };
+        match target {
+            Target::Machine(host) => {
+                self.machines.get(host.index()).map(|_| host).into_iter().collect()
+            }
+            Target::Slot(slot) => seated(&mut std::iter::once(slot)),
+            Target::Group(group) => seated(&mut spec.crew(group)),
+            Target::Lane(rank) => seated(&mut spec.lane(rank)),
+            Target::Domain(domain) => self.hosts().filter(|&h| self.domain(h) == domain).collect(),
+            Target::AnySlot => {
+                let seat = self.floor.seats[dice.random_range(0..spec.slot_count())];
+                seat.map(|seated| seated.host).into_iter().collect()
+            }
+            Target::AnySpare if !self.floor.spares.is_empty() => {
+                vec![self.floor.spares[dice.random_range(0..self.floor.spares.len())].host]
+            }
+            Target::AnyDomain => {
+                let member = HostId(dice.random_range(0..self.machines.len() as u32));
+                self.resolve(Target::Domain(self.domain(member)), dice)
+            }
+            Target::AllHosts => self.hosts().collect(),
+            Target::AnySpare | Target::Leader | Target::Coordinators | Target::Blackout => {
+                Vec::new()
+            }
+        }
+    }
+
+    /// Returns the slot that the host had, unless it was down already.
+    pub fn strike(&mut self, host: HostId) -> Option<Slot> {
+        let machine = &mut self.machines[host.index()];
+        machine.faults += 1;
+        let slot = machine.seat.filter(|_| machine.faults == 1);
+        self.unpool(host);
+        slot.inspect(|_| self.set_health(host, Health::Doubtful))
+    }
+
+    /// The leader has noticed the host's fault.
+    pub fn condemn(&mut self, host: HostId) {
+        if self.machines[host.index()].faults > 0 {
+            self.set_health(host, Health::Failed);
+        }
+    }
+
+    /// Ends one fault of a host. Returns its slot if it works again and has not been replaced.
+    pub fn repair(&mut self, host: HostId) -> Option<Slot> {
+        let machine = &mut self.machines[host.index()];
+        machine.faults -= 1;
+        let Machine { seat, faults: 0, .. } = *machine else { return None };
+        match seat {
+            Some(_) => self.set_health(host, self.working),
+            None => self.pool(host),
+        }
+        seat
+    }
+
+    /// Makes a move, and returns the slot that falls vacant by it.
+    pub fn apply(&mut self, Move { host, slot }: Move) -> Option<Slot> {
+        let spec = self.floor.spec;
+        let vacated = self.machines[host.index()].seat;
+        match vacated {
+            Some(vacated) => self.floor.seats[spec.slot_index(vacated)] = None,
+            None => self.unpool(host),
+        }
+        if let Some(former) = self.floor.seats[spec.slot_index(slot)] {
+            let machine = &mut self.machines[former.host.index()];
+            (machine.seat, machine.holds) = (None, None);
+            if machine.faults == 0 {
+                self.pool(former.host);
+            }
+        }
+        self.seat(host, slot);
+        vacated
+    }
+
+    /// Whether a group has a slot that placement would like to fill.
+    pub fn is_broken(&self, group: GroupId) -> bool {
+        let mut seats = self.floor.spec.crew(group).map(|slot| self.occupant(slot));
+        seats.any(|seat| seat.is_none_or(|seated| seated.health == Health::Failed))
+    }
+
+    /// When the last host of a group has its state, if all its hosts work.
+    pub fn ready_s(&self, group: GroupId) -> Option<f64> {
+        self.floor.spec.crew(group).try_fold(0.0, |latest: f64, slot| {
+            let machine = self.machines[self.occupant(slot)?.host.index()];
+            (machine.faults == 0).then_some(latest.max(machine.ready_s))
+        })
+    }
+
+    /// Whether no host has the state of some lane.
+    pub fn lacks_a_slice(&self, now_s: f64) -> bool {
+        let spec = self.floor.spec;
+        let has_state = |slot: Slot| {
+            let machine = self.occupant(slot).map(|seated| self.machines[seated.host.index()]);
+            machine.is_some_and(|host| host.holds == Some(slot.rank) && host.ready_s <= now_s)
+        };
+        spec.ranks().any(|rank| !spec.lane(rank).any(has_state))
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = HostId> + use<> {
+        (0..self.machines.len() as u32).map(HostId)
+    }
+
+    fn domain(&self, host: HostId) -> DomainId {
+        DomainId(host.0 / self.machines_per_domain)
+    }
+
+    fn occupant(&self, slot: Slot) -> Option<Occupant> {
+        self.floor.seats[self.floor.spec.slot_index(slot)]
+    }
+
+    fn seat(&mut self, host: HostId, slot: Slot) {
+        self.machines[host.index()].seat = Some(slot);
+        self.set_health(host, self.working);
+    }
+
+    fn set_health(&mut self, host: HostId, health: Health) {
+        if let Some(slot) = self.machines[host.index()].seat {
+            let occupant = Occupant { host, domain: self.domain(host), health };
+            self.floor.seats[self.floor.spec.slot_index(slot)] = Some(occupant);
+        }
+    }
+
+    fn pool(&mut self, host: HostId) {
+        let at = self.floor.spares.partition_point(|spare| spare.host < host);
+        let domain = self.domain(host);
+        let spare = Spare { host, domain, wish: Wish::Any, holds: None, strikes: 0 };
+        self.floor.spares.insert(at, spare);
+    }
+
+    fn unpool(&mut self, host: HostId) {
+        if let Ok(at) = self.floor.spares.binary_search_by_key(&host, |spare| spare.host) {
+            self.floor.spares.remove(at);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The planner against sums that can be done by hand, and against bad input.
+
+use proptest::prelude::*;
+use spareline_plan::{Fault, Kind, Loss, Plan, Policy, Projection, Target, Trace};
+use spareline_protocol::{DomainId, Rank};
+
+const DAY_S: f64 = 86_400.0;
+
+/// Four groups of two domains of two hosts, for 1,000 steps. Bytes take no time to move.
+fn small() -> Plan {
+    let text = "
+        cluster = { groups = 4, hosts_per_group = 4, hosts_per_domain = 2, min_groups = 2, \
+                    state_gb = 1e-9, step_s = 1 }
+        costs = { step_overhead_s = 0, rejoin_steps = 2 }";
+    Plan { days: 1000.0 / DAY_S, ..Plan::parse(text).unwrap() }
+}
+
+fn crash(at_s: f64, target: Target, for_s: f64) -> Fault {
+    Fault { at_s, kind: Kind::Crash, targets: vec![target], for_s }
+}
+
+fn project(plan: Plan) -> Projection {
+    let faults = plan.draw_faults().unwrap();
+    Projection::new(plan, &faults).unwrap()
+}
+
+#[track_caller]
+fn assert_near(value: f64, expected: f64, tolerance: f64) {
+    assert!((value - expected).abs() <= tolerance, "{value} is not {expected} ± {tolerance}");
+}
+
+fn trace_json(events: &[(&str, f64, &str)]) -> Vec<u8> {
+    let event = |&(node, day, edge): &(&str, f64, &str)| serde_json::json!({"node_id": node, "event_time": day, "event_type": format!("fault_{edge}")});
+    serde_json::to_vec(&events.iter().map(event).collect::<Vec<_>>()).unwrap()
+}
+
+#[test]
+fn a_crash_with_a_spare_costs_its_group_the_steps_to_rejoin() {
+    let faults = [crash(10.0, Target::Slot("g1r2".parse().unwrap()), 100.0)];
+    let projection = Projection::new(small(), &faults).unwrap();
+    assert_near(projection.goodput, 1.0 - 2.0 / 4.0 / 1000.0, 1e-8);
+    assert_eq!(projection.outcome(Policy::Borrow).spares_min, 7);
+}
+
+#[test]
+fn two_lost_domains_cost_no_group_one_group_or_two() {
+    let faults = [0, 3].map(|domain| crash(0.0, Target::Domain(DomainId(domain)), f64::INFINITY));
+    let projection = Projection::new(small(), &faults).unwrap();
+    assert_eq!(Policy::ALL.map(|policy| projection.outcome(policy).groups_at_end), [4, 3, 2]);
+    assert_near(projection.outcome(Policy::OwnDomain).spareline.goodput, 0.5, 1e-6);
+}
+
+#[test]
+fn the_run_pauses_below_quorum_and_restores_a_lost_lane() {
+    let mut plan = small();
+    plan.cluster.spares_per_domain = 0;
+    let projection = Projection::new(plan, &[crash(10.0, Target::Lane(Rank(0)), 100.0)]).unwrap();
+    let losses = &projection.outcome(Policy::OwnDomain).spareline.losses;
+    assert_near(losses[&Loss::Paused], 0.1, 1e-6);
+    assert_near(losses[&Loss::Restores], (60.0 + 5.0) / 1000.0, 1e-6);
+}
+
+#[test]
+fn kestrel_agrees_with_queueing_theory_and_with_young() {
+    let mut plan = Plan { days: 400.0, ..Plan::default() };
+    plan.faults.domains_per_day = 0.0;
+    let projection = project(plan);
+
+    // Faults reach a domain as a Poisson stream, and it is broken while two are under repair.
+    let load: f64 = 40.0 / 384.0;
+    let sound = (-load).exp() * (1.0 + load);
+    assert_near(projection.outcome(Policy::OwnDomain).spareline.goodput, sound.powi(8), 0.006);
+    // Little's law: 40 faults a day that last a day each keep 40 machines out of the pool.
+    let borrow = projection.outcome(Policy::Borrow);
+    let spares = borrow.spares_over_time.iter().sum::<f64>() / borrow.spares_over_time.len() as f64;
+    assert_near(spares, 384.0 - 40.0, 1.5);
+    // Cycles of 720 s of work and 120 s of saving, after a restart of 600 s, every 2,160 s.
+    let cycles = f64::exp(-600.0 / 2160.0) / f64::exp_m1(840.0 / 2160.0);
+    assert_near(borrow.rollback.goodput, cycles * 720.0 / 2160.0, 0.01);
+}
+
+#[test]
+fn a_projection_repeats_and_says_what_it_is() {
+    let plan = Plan { name: "<b>".into(), days: 3.0, ..Plan::default() };
+    assert_eq!(Plan::parse(&plan.to_toml()).unwrap(), plan);
+    let (first, second) = (project(plan.clone()), project(plan));
+    assert_eq!(first.to_html(), second.to_html());
+    assert!(first.to_string().contains("not a measurement"));
+    assert!(first.to_html().contains("not a measurement") && !first.to_html().contains("<b>"));
+}
+
+#[test]
+fn a_trace_is_scaled_to_the_rate_and_keeps_its_repairs() {
+    let events = [("a", 1.0, "start"), ("a", 3.0, "end"), ("b", 11.0, "end"), ("b", 11.0, "start")];
+    let trace = Trace::parse(&trace_json(&events), 10).unwrap();
+    assert_near(trace.faults_per_day(100), 2.0, 1e-9);
+
+    let faults = trace.draw_faults(&Plan::default()).unwrap();
+    let of_hosts = faults.iter().filter(|fault| matches!(fault.targets[..], [Target::Machine(_)]));
+    assert_near(of_hosts.clone().count() as f64, 40.0 * 42.0, 40.0);
+    assert!(of_hosts.clone().all(|fault| [0.0, 2.0 * DAY_S].contains(&fault.for_s)));
+}
+
+#[test]
+fn bad_input_is_refused_by_name() {
+    for (text, name) in [
+        ("[cluster]\ngroup = 3", "group"),
+        ("[cluster]\ngroups = 3", "min_groups"),
+        ("[cluster]\nhosts_per_domain = 0", "hosts_per_domain"),
+        ("[cluster]\nstep_s = nan", "step_s"),
+        ("[faults]\nrepair_hours = -1", "repair_hours"),
+        ("days = 1e9", "faults"),
+    ] {
+        let refusal = Plan::parse(text).and_then(|plan| plan.draw_faults()).unwrap_err();
+        assert!(refusal.cause.contains(name), "{refusal}");
+    }
+    let unbegun = trace_json(&[("a", 0.0, "start"), ("b", 5.0, "end")]);
+    assert!(Trace::parse(&unbegun, 2).unwrap_err().cause.contains("never began"));
+}
+
+proptest! {
+    #[test]
+    fn every_second_is_accounted_for(
+        seed: u64,
+        (groups, blocks, size, spares) in (1..5u32, 1..4u32, 1..4u32, 0..3u32),
+        faults_per_day in 0.0..20_000.0,
+        state_gb in 0.1..100.0,
+    ) {
+        let mut plan = Plan { seed, ..small() };
+        let cluster = &mut plan.cluster;
+        (cluster.groups, cluster.min_groups) = (groups, groups.div_ceil(2));
+        (cluster.hosts_per_group, cluster.hosts_per_domain) = (blocks * size, size);
+        (cluster.spares_per_domain, cluster.state_gb) = (spares, state_gb);
+        (plan.faults.hosts_per_day, plan.faults.domains_per_day) = (faults_per_day, 300.0);
+        plan.faults.repair_hours = 0.01;
+        let projection = project(plan);
+        for tally in projection.outcomes.iter().flat_map(|o| [&o.spareline, &o.rollback]) {
+            let over_time = &tally.goodput_over_time;
+            assert_near(over_time.iter().sum::<f64>() / over_time.len() as f64, tally.goodput, 1e-6);
+            prop_assert!(over_time.iter().all(|share| (-1e-6..1.0 + 1e-6).contains(share)));
+        }
+        prop_assert!(!projection.to_string().contains("NaN") && !projection.to_html().contains("NaN"));
+    }
+
+    #[test]
+    fn damaged_files_never_panic(garbage: Vec<u8>, at: prop::sample::Index, byte: u8) {
+        let damage = |mut bytes: Vec<u8>| {
+            let at = at.index(bytes.len());
+            bytes[at] = byte;
+            [bytes, garbage.clone()]
+        };
+        for bytes in damage(small().to_toml().into_bytes()) {
+            _ = Plan::parse(&String::from_utf8_lossy(&bytes));
+        }
+        for bytes in damage(trace_json(&[("a", 1.5, "start"), ("a", 30.25, "end")])) {
+            _ = Trace::parse(&bytes, 4).and_then(|trace| trace.draw_faults(&small()));
+        }
+    }
+}
