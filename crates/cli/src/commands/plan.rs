@@ -1,0 +1,118 @@
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::Context;
+use spareline_plan::{Fault, Plan, Projection, Trace};
+use spareline_protocol::Refusal;
+
+/// Project the goodput of a long run under each spare policy, and against rollback
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  spareline plan                          Kestrel: 3,456 hosts for six weeks
+  spareline plan --scale 10 --html plan.html
+  spareline plan --print-plan > ours.toml && $EDITOR ours.toml && spareline plan ours.toml
+  spareline plan --trace faults.json --trace-servers 400 --faults-per-day 40")]
+pub struct Args {
+    /// A cluster, its faults and their costs. What it leaves out is as at Kestrel
+    #[arg(value_name = "PLAN.toml")]
+    file: Option<PathBuf>,
+    /// Multiply the groups, and the faults with them
+    #[arg(long, value_name = "TIMES", value_parser = clap::value_parser!(u32).range(1..))]
+    scale: Option<u32>,
+    /// The length of the run
+    #[arg(long)]
+    days: Option<f64>,
+    /// Faults of single hosts, before --scale. With --trace, the default is the trace's own rate
+    #[arg(long, value_name = "N")]
+    faults_per_day: Option<f64>,
+    /// The mean time to repair a host or a domain
+    #[arg(long, value_name = "HOURS")]
+    repair_hours: Option<f64>,
+    /// Idle hosts in each failure domain
+    #[arg(long, value_name = "N")]
+    spares_per_domain: Option<u32>,
+    /// Fixes every random draw
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Take the hosts' faults and repairs from a JSON array of {node_id, event_time, event_type}
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
+    /// How many servers the trace covers, with those that never failed
+    #[arg(long, value_name = "N", default_value_t = 400, requires = "trace")]
+    trace_servers: u32,
+    /// Also write a page with plots, to a file that does not exist yet
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// Print the plan with every key, and project nothing
+    #[arg(long, conflicts_with_all = ["json", "html"])]
+    print_plan: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (plan, faults) = args.question()?;
+    let mut out = io::stdout().lock();
+    if args.print_plan {
+        write!(out, "{}", plan.to_toml())?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let projection = Projection::new(plan, &faults)?;
+    if let Some(path) = &args.html {
+        write_new(path, &projection.to_html())?;
+    }
+    if args.json {
+        writeln!(out, "{}", serde_json::to_string(&projection)?)?;
+    } else {
+        write!(out, "{projection}")?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn question(&self) -> anyhow::Result<(Plan, Vec<Fault>)> {
+        let mut plan = match &self.file {
+            Some(path) => Plan::parse(&read(path)?)
+                .with_context(|| format!("{} is not a sound plan", path.display()))?,
+            None => Plan::default(),
+        };
+        let trace = self.trace.as_deref().map(|path| {
+            Trace::parse(read(path)?.as_bytes(), self.trace_servers as usize)
+                .with_context(|| format!("{} is not a sound trace", path.display()))
+        });
+        let trace = trace.transpose()?;
+
+        let Plan { seed, days, cluster, faults, .. } = &mut plan;
+        *seed = self.seed.unwrap_or(*seed);
+        *days = self.days.unwrap_or(*days);
+        cluster.spares_per_domain = self.spares_per_domain.unwrap_or(cluster.spares_per_domain);
+        faults.repair_hours = self.repair_hours.unwrap_or(faults.repair_hours);
+        let traced = trace.as_ref().map(|trace| trace.faults_per_day(cluster.machines()));
+        faults.hosts_per_day = self.faults_per_day.or(traced).unwrap_or(faults.hosts_per_day);
+        if let Some(times) = self.scale {
+            plan.scale(times);
+        }
+        let faults = trace.map_or_else(|| plan.draw_faults(), |trace| trace.draw_faults(&plan))?;
+        Ok((plan, faults))
+    }
+}
+
+fn read(path: &Path) -> Result<String, Refusal> {
+    fs::read_to_string(path).map_err(|error| {
+        Refusal::new(format!("cannot read {}: {error}", path.display()), "check the path")
+    })
+}
+
+fn write_new(path: &Path, text: &str) -> Result<(), Refusal> {
+    let written = fs::File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes()));
+    written.map_err(|error| {
+        let cause = format!("cannot create {}: {error}", path.display());
+        Refusal::new(cause, "give --html a new file in a folder that exists")
+    })
+}
