@@ -60,7 +60,23 @@ pub struct StateId {
     pub step: Step,
 }
 
+/// What an operator who asks a host for a [`Share`] of its live state gets, with the snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inspected {
+    pub rank: Rank,
+    pub step: Step,
+    /// The parameters in it, as indices into the whole model.
+    pub start: u64,
+    pub stop: u64,
+    pub digest: Digest,
+}
+
 impl PeerMessage {
+    /// Whether the frame belongs to a round, and is of no use once that is aborted.
+    pub fn is_of_round(&self) -> bool {
+        matches!(self, Self::Part { .. } | Self::Summed { .. })
+    }
+
     /// Whether the frame must yield to gradients, on a connection of its own.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::State { .. })

@@ -1,0 +1,126 @@
+//! Where the runtime leaves things for the trainer's thread.
+
+use std::{
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use spareline_core::host::Task;
+use spareline_protocol::Ending;
+
+/// What a trainer is to do next.
+#[derive(Debug)]
+pub enum Next {
+    /// Must be answered with [`Host::finish`](crate::Host::finish), even if it is cancelled.
+    Task(Task),
+    /// Nothing came within the timeout.
+    Idle,
+    /// There will be no more tasks.
+    End(Ending),
+}
+
+#[derive(Default)]
+pub(crate) struct Desk {
+    tray: Mutex<Tray>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct Tray {
+    task: Option<Task>,
+    /// Of the latest task, whether or not the trainer has taken it.
+    cancelled: bool,
+    ending: Option<Ending>,
+}
+
+impl Tray {
+    fn is_cancelled(&self) -> bool {
+        self.cancelled || self.ending.is_some()
+    }
+}
+
+impl Desk {
+    pub fn assign(&self, task: Task, cancelled: bool) {
+        self.change(|tray| {
+            assert!(tray.task.is_none(), "a trainer gets one task at a time");
+            tray.task = Some(task);
+            tray.cancelled = cancelled;
+        });
+    }
+
+    pub fn cancel(&self) {
+        self.change(|tray| tray.cancelled = true);
+    }
+
+    /// The first ending stands.
+    pub fn end(&self, ending: Ending) {
+        self.change(|tray| tray.ending = tray.ending.take().or(Some(ending)));
+    }
+
+    pub fn ending(&self) -> Option<Ending> {
+        self.tray().ending.clone()
+    }
+
+    pub fn next(&self, timeout: Duration) -> Next {
+        let mut tray = self.wait(timeout, |tray| tray.task.is_some() || tray.ending.is_some());
+        match tray.ending.clone() {
+            Some(ending) => Next::End(ending),
+            None => tray.task.take().map_or(Next::Idle, Next::Task),
+        }
+    }
+
+    fn tray(&self) -> MutexGuard<'_, Tray> {
+        self.tray.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Tray)) {
+        change(&mut self.tray());
+        self.changed.notify_all();
+    }
+
+    fn wait(&self, timeout: Duration, done: impl Fn(&Tray) -> bool) -> MutexGuard<'_, Tray> {
+        let waited = self.changed.wait_timeout_while(self.tray(), timeout, |tray| !done(tray));
+        waited.unwrap_or_else(PoisonError::into_inner).0
+    }
+}
+
+/// Says whether the task in hand is still wanted. One token serves for all tasks, on any thread.
+#[derive(Clone, Default)]
+pub struct Cancel(pub(crate) Arc<Desk>);
+
+impl Cancel {
+    pub fn is_cancelled(&self) -> bool {
+        self.0.tray().is_cancelled()
+    }
+
+    /// Sleeps for the duration or until the task is cancelled, and returns whether it was.
+    pub fn sleep(&self, duration: Duration) -> bool {
+        self.0.wait(duration, Tray::is_cancelled).is_cancelled()
+    }
+
+    /// Whether the host has ended, and not just this task.
+    pub fn is_final(&self) -> bool {
+        self.0.tray().ending.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancellation_wakes_a_sleeper_and_spares_the_next_task() {
+        let cancel = Cancel::default();
+        let desk = cancel.0.clone();
+        desk.assign(Task::Seed, false);
+        assert!(matches!(desk.next(Duration::MAX), Next::Task(Task::Seed)));
+        std::thread::scope(|scope| {
+            scope.spawn(|| desk.cancel());
+            assert!(cancel.sleep(Duration::MAX));
+        });
+        desk.assign(Task::Digest, false);
+        assert!(!cancel.is_cancelled());
+        desk.end(Ending::Relieved);
+        assert!(matches!(desk.next(Duration::ZERO), Next::End(Ending::Relieved)));
+    }
+}

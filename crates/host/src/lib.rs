@@ -1,0 +1,33 @@
+//! The library that makes a trainer a host of a run.
+//!
+//! [`Host::start`] runs the protocol on a thread of its own, so heartbeats, gradients and resyncs
+//! go on while the trainer computes. The trainer's thread takes [`Task`]s and answers them:
+//!
+//! ```no_run
+//! # use std::time::Duration;
+//! # use spareline_host::{Done, Host, Next, Task};
+//! # fn train(host: Host, mut perform: impl FnMut(Task) -> Done) {
+//! let ending = loop {
+//!     match host.next_task(Duration::from_secs(1)) {
+//!         Next::Task(task) => host.finish(perform(task)),
+//!         Next::Idle => {}
+//!         Next::End(ending) => break ending,
+//!     }
+//! };
+//! # }
+//! ```
+//!
+//! All decisions are made by [`spareline_core::host::Host`]. This crate only carries them out.
+
+mod allocator;
+mod desk;
+mod finite;
+mod handle;
+mod options;
+mod runtime;
+
+pub use desk::{Cancel, Next};
+pub use finite::all_finite;
+pub use handle::{Host, Snapshotter};
+pub use options::Options;
+pub use spareline_core::host::{Crew, Done, Layout, Snapshot, Sum, Task};

@@ -1,0 +1,85 @@
+//! What the runtime does with each effect, and what it notes of each event.
+
+use spareline_core::host::{Done, Effect, Event, Record, Task};
+use spareline_net::Frame;
+use spareline_node::Moment;
+use spareline_protocol::{Mark, PeerMessage, RunId, RunSpec};
+
+use super::{Runtime, records};
+
+impl Runtime {
+    /// Returns whether the state machine is to hear of the event.
+    pub(super) fn observe(&mut self, event: &Event) -> bool {
+        match event {
+            Event::Done(done) => {
+                if let Done::Prepared(layout) = done {
+                    self.peers.fit(layout);
+                }
+                self.trainer.finished();
+            }
+            Event::FromPeer { peer, message: PeerMessage::State { .. }, .. } => {
+                self.context.hooks.reach_resync(peer.incarnation);
+            }
+            // Its last messages may have been in the inbox when it was closed.
+            Event::FromMember(member, _) => return self.callers.has_member(*member),
+            Event::MemberClosed(member) => return self.callers.close_member(*member),
+            _ => {}
+        }
+        true
+    }
+
+    pub(super) fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Dial { coordinators, captain } => self.routes.keep(coordinators, captain),
+            Effect::Coordinators(addresses) => self.pending.extend(self.routes.learn(addresses)),
+            Effect::Up(route, up) => self.pending.extend(self.routes.send(route, &up)),
+            Effect::ToMembers(members, down) => {
+                let frame = Frame::new(&down);
+                let lost = members.into_iter().filter(|&m| !self.callers.send(m, frame.clone()));
+                self.pending.extend(lost.map(Event::MemberClosed));
+            }
+            Effect::CloseMember(member) => drop(self.callers.close_member(member)),
+            Effect::ToPeer { peer, message, payload } => {
+                if message.is_of_round() {
+                    self.context.hooks.reach(Moment::Exchange);
+                }
+                if !self.peers.send(peer, message, payload) {
+                    self.pending.push_back(Event::PeerLost(peer.incarnation));
+                }
+            }
+            Effect::Abandon => self.peers.abandon(),
+            Effect::Exchanging(exchanging) => self.context.network.hold_bulk(exchanging),
+            Effect::Task(task) => {
+                if matches!(task, Task::Exchange { .. }) {
+                    self.context.hooks.reach(Moment::Exchange);
+                }
+                self.trainer.assign(task);
+            }
+            Effect::Cancel => self.trainer.cancel(),
+            Effect::Snapshot(id, share) => self.trainer.snapshot(id, share),
+            Effect::Store(..) | Effect::Chore(_) => {}
+            Effect::Fetch(_) => self.context.hooks.reach(Moment::Restore),
+            Effect::Joined(run, spec) => self.join(run, &spec),
+            Effect::Remember { mark, sync } => self.memory.remember(mark, sync),
+            Effect::Record(mark, record) => self.record(mark, &record),
+            Effect::End(ending) => self.desk.end(ending),
+        }
+    }
+
+    fn join(&mut self, run: RunId, spec: &RunSpec) {
+        if self.context.run.set(run).is_ok() {
+            tracing::info!(name = spec.name, %run, "joined the run");
+            self.context.network.set_link_mbit(spec.link_mbit);
+            self.peers.set_groups(spec.groups);
+            self.memory.join(run);
+        }
+    }
+
+    fn record(&mut self, mark: Mark, record: &Record) {
+        if matches!(record, Record::Restored { .. }) {
+            self.context.hooks.reach(Moment::Restore);
+        }
+        self.trainer.note(record);
+        records::write(&self.history, mark, record, |peer| self.callers.name_of(peer));
+    }
+}

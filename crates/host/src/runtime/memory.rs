@@ -1,0 +1,145 @@
+//! What a host's folder remembers: its run, and the latest log entry that it acted on.
+//!
+//! Coordinators that cannot trust their own disks go by these marks. The record is far smaller
+//! than a sector and is overwritten in place, so a step pays one `pwrite` and never an `fsync`.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Buf;
+use spareline_node::Hooks;
+use spareline_protocol::{Mark, Refusal, RunId};
+use tokio::sync::Notify;
+
+use super::OwnedTask;
+
+const FILE_NAME: &str = "mark";
+const RECORD_BYTES: usize = 32;
+
+pub(super) struct Memory {
+    file: Arc<File>,
+    hooks: Hooks,
+    remembered: Option<(RunId, Mark)>,
+    failing: bool,
+    sync_wanted: Arc<Notify>,
+    _syncer: OwnedTask,
+}
+
+impl Memory {
+    pub fn open(dir: &Path, hooks: Hooks) -> Result<Self, Refusal> {
+        let path = dir.join(FILE_NAME);
+        let opened =
+            File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        let file = Arc::new(opened.map_err(|error| {
+            let cause = format!("cannot open {}: {error}", path.display());
+            Refusal::new(cause, "pass a folder that this user may write to as --dir")
+        })?);
+        let mut record = [0; RECORD_BYTES];
+        let remembered = file.read_exact_at(&mut record, 0).ok().and_then(|()| {
+            decode(record).or_else(|| {
+                tracing::warn!(path = %path.display(), "ignoring a damaged file");
+                None
+            })
+        });
+        let sync_wanted = Arc::new(Notify::new());
+        let syncer = OwnedTask::spawn(keep_synced(file.clone(), dir.into(), sync_wanted.clone()));
+        Ok(Self { file, hooks, remembered, failing: false, sync_wanted, _syncer: syncer })
+    }
+
+    pub fn remembered(&self) -> Option<(RunId, Mark)> {
+        self.remembered
+    }
+
+    pub fn join(&mut self, run: RunId) {
+        if self.remembered.is_none_or(|(known, _)| known != run) {
+            self.write(run, Mark::default(), true);
+        }
+    }
+
+    pub fn remember(&mut self, mark: Mark, sync: bool) {
+        if let Some((run, _)) = self.remembered {
+            self.write(run, mark, sync);
+        }
+    }
+
+    /// A host with a bad disk is a poorer witness, but it can still train.
+    fn write(&mut self, run: RunId, mark: Mark, sync: bool) {
+        self.remembered = Some((run, mark));
+        let written =
+            self.hooks.check_disk().and_then(|()| self.file.write_all_at(&encode(run, mark), 0));
+        match &written {
+            Ok(()) if sync => self.sync_wanted.notify_one(),
+            Err(error) if !self.failing => {
+                tracing::warn!(%error, "cannot write to the data folder")
+            }
+            _ => {}
+        }
+        self.failing = written.is_err();
+    }
+}
+
+/// One sync at a time, which covers all the writes before it.
+async fn keep_synced(file: Arc<File>, dir: PathBuf, wanted: Arc<Notify>) {
+    let mut unsynced_dir = Some(dir);
+    loop {
+        wanted.notified().await;
+        let (file, dir) = (file.clone(), unsynced_dir.take());
+        let sync = move || -> io::Result<()> {
+            file.sync_data()?;
+            dir.map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+        };
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(sync).await {
+            tracing::warn!(%error, "cannot sync the data folder");
+        }
+    }
+}
+
+fn encode(run: RunId, mark: Mark) -> [u8; RECORD_BYTES] {
+    let fields = [run.0, mark.term, mark.index].map(u64::to_le_bytes);
+    let checksum = u64::from(crc32fast::hash(fields.as_flattened()));
+    let mut record = [0; RECORD_BYTES];
+    record[..24].copy_from_slice(fields.as_flattened());
+    record[24..].copy_from_slice(&checksum.to_le_bytes());
+    record
+}
+
+fn decode(record: [u8; RECORD_BYTES]) -> Option<(RunId, Mark)> {
+    let mut fields = &record[..];
+    let run = RunId(fields.get_u64_le());
+    let mark = Mark { term: fields.get_u64_le(), index: fields.get_u64_le() };
+    (encode(run, mark) == record).then_some((run, mark))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MARK: Mark = Mark { term: 3, index: 70 };
+
+    #[tokio::test]
+    async fn the_mark_outlives_a_restart_and_a_rejoin() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Memory::open(dir.path(), Hooks::default()).unwrap();
+        let mut memory = open();
+        assert_eq!(memory.remembered(), None);
+        memory.join(RunId(9));
+        memory.remember(MARK, false);
+        open().join(RunId(9));
+        assert_eq!(open().remembered(), Some((RunId(9), MARK)));
+    }
+
+    #[test]
+    fn a_damaged_record_is_not_believed() {
+        assert_eq!(decode([0; RECORD_BYTES]), None);
+        for bit in 0..RECORD_BYTES * 8 {
+            let mut record = encode(RunId(9), MARK);
+            record[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(decode(record), None);
+        }
+    }
+}

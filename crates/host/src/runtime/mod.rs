@@ -1,0 +1,253 @@
+//! The network thread: it feeds the host's state machine, and carries out what that decides.
+
+mod callers;
+mod effects;
+mod memory;
+mod peers;
+mod records;
+mod routes;
+mod trainer;
+
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    pin::pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use spareline_core::host::{Config, Event};
+use spareline_net::{Listener, Network, Role, Security};
+use spareline_node::{Folder, History, Hooks};
+use spareline_protocol::{Ending, Identity, Incarnation, Model, Peer, Refusal, RunId};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
+    task::AbortHandle,
+    time::{Instant, sleep_until, timeout},
+};
+
+use self::{
+    callers::Callers,
+    memory::Memory,
+    peers::{LinkKey, Peers},
+    routes::{RouteNews, Routes},
+    trainer::{Inspection, Trainer},
+};
+use crate::{Options, Snapshotter, desk::Desk, handle::no_resources};
+use machine::Machine;
+mod machine;
+
+/// When this many inputs wait, connections are no longer read.
+const INBOX_MAX: usize = 64;
+/// How long a host that is dropped tries to get its last words out.
+const FAREWELL_MAX: Duration = Duration::from_millis(500);
+
+/// From the tasks that serve connections.
+enum Input {
+    Event(Event),
+    Route(RouteNews),
+    LinkLost(LinkKey, u64),
+    Inspect(Inspection),
+}
+
+/// From this process's other threads. Each answers something that the runtime asked for, or is
+/// the last, so their queue needs no bound of its own.
+pub(crate) enum Local {
+    Event(Event),
+    /// A snapshot that was taken for an operator has been handed over.
+    Inspected,
+    Shutdown,
+}
+
+pub(crate) struct Setup {
+    pub options: Options,
+    pub model: Model,
+    pub snapshotter: Arc<dyn Snapshotter>,
+    pub desk: Arc<Desk>,
+    pub local: UnboundedSender<Local>,
+    pub local_inbox: UnboundedReceiver<Local>,
+}
+
+/// What every part of the runtime knows.
+#[derive(Clone)]
+struct Context {
+    network: Network,
+    hooks: Hooks,
+    peer: Peer,
+    /// Set when the host has joined.
+    run: Arc<OnceLock<RunId>>,
+    inputs: mpsc::Sender<Input>,
+}
+
+impl Context {
+    async fn send(&self, input: Input) {
+        // This fails only while the runtime shuts down, and ends the sender with it.
+        let _ = self.inputs.send(input).await;
+    }
+}
+
+/// A task that ends with its owner.
+struct OwnedTask(AbortHandle);
+
+impl OwnedTask {
+    fn spawn(task: impl Future<Output = ()> + Send + 'static) -> Self {
+        Self(tokio::spawn(task).abort_handle())
+    }
+}
+
+impl Drop for OwnedTask {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+pub(crate) struct Runtime {
+    machine: Machine,
+    started: Instant,
+    /// Events that arose while effects were carried out.
+    pending: VecDeque<Event>,
+    context: Context,
+    inbox: mpsc::Receiver<Input>,
+    local_inbox: UnboundedReceiver<Local>,
+    listener: Listener,
+    routes: Routes,
+    peers: Peers,
+    callers: Callers,
+    trainer: Trainer,
+    desk: Arc<Desk>,
+    history: History,
+    memory: Memory,
+    _folder: Folder,
+}
+
+impl Runtime {
+    pub async fn start(setup: Setup) -> Result<Self, Refusal> {
+        let Setup { options, model, snapshotter, desk, local, local_inbox } = setup;
+        let credentials = options.credentials.as_deref();
+        let security = Security::from_flags(credentials, Role::Host, options.insecure_network)?;
+        let network = Network::new(&options.name, security);
+        let (incarnation, run) = (Incarnation(rand::random()), Arc::new(OnceLock::new()));
+        let (listen, advertised) = options.addresses()?;
+        let listener =
+            network.listen(listen, Role::Host, callers::vet(incarnation, run.clone()))?;
+        let address = SocketAddr::new(advertised, listener.local_address().port());
+        let peer = Peer { incarnation, address, trainer_port: options.trainer_port };
+
+        let folder = Folder::open(&options.dir, spareline_node::Role::Host)?;
+        let history = History::open(options.history.as_deref())?;
+        if options.leave_on_sigterm {
+            leave_on_sigterm(local.clone(), desk.clone()).map_err(no_resources)?;
+        }
+        let hooks = Hooks::connect(options.hooks.as_deref(), &options.name, Some(peer)).await?;
+        network.obey(&hooks);
+        let memory = Memory::open(folder.path(), hooks.clone())?;
+
+        let Options { name, domain, run_name, wish, last_step, coordinators, .. } = options;
+        tracing::info!(name, domain, %address, "looking for the leader");
+        let identity = Identity { name, domain, run_name, peer, wish, last_step };
+        let (inputs, inbox) = mpsc::channel(INBOX_MAX);
+        let context = Context { network, hooks, peer, run, inputs };
+        Ok(Self {
+            machine: Machine::new(Config { identity, model, remembered: memory.remembered() }),
+            started: Instant::now(),
+            pending: VecDeque::new(),
+            routes: Routes::new(context.clone(), coordinators),
+            peers: Peers::new(context.clone()),
+            callers: Callers::new(context.clone()),
+            trainer: Trainer::new(desk.clone(), snapshotter, local),
+            context,
+            inbox,
+            local_inbox,
+            listener,
+            desk,
+            history,
+            memory,
+            _folder: folder,
+        })
+    }
+
+    pub fn peer(&self) -> Peer {
+        self.context.peer
+    }
+
+    pub fn hooks(&self) -> &Hooks {
+        &self.context.hooks
+    }
+
+    pub async fn run(mut self) {
+        self.handle(Event::Wake);
+        let mut alarm = pin!(sleep_until(self.wake_at()));
+        loop {
+            if alarm.deadline() != self.wake_at() || alarm.is_elapsed() {
+                alarm.as_mut().reset(self.wake_at());
+            }
+            tokio::select! {
+                Some(local) = self.local_inbox.recv() => match local {
+                    Local::Event(event) => self.handle(event),
+                    Local::Inspected => self.trainer.inspected(),
+                    Local::Shutdown => break,
+                },
+                Some(input) = self.inbox.recv() => self.take(input),
+                connection = self.listener.accept() => self.callers.admit(connection),
+                () = &mut alarm => {
+                    self.peers.close_idle();
+                    self.handle(Event::Wake);
+                }
+            }
+        }
+        let farewell = async {
+            self.routes.flushed().await;
+            self.callers.flushed().await;
+        };
+        // Whoever has not heard by then learns as much from the closed socket.
+        let _ = timeout(FAREWELL_MAX, farewell).await;
+    }
+
+    fn wake_at(&self) -> Instant {
+        const FAR_OFF: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+        self.started + self.machine.wake_at().min(FAR_OFF)
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Event(event) => self.handle(event),
+            Input::Route(news) => match self.routes.hear(news) {
+                Ok(Some(event)) => self.handle(event),
+                Ok(None) => {}
+                Err(refusal) => self.desk.end(Ending::Failed(refusal)),
+            },
+            Input::LinkLost(key, serial) => {
+                if self.peers.lose(key, serial) {
+                    self.handle(Event::PeerLost(key.incarnation));
+                }
+            }
+            Input::Inspect(inspection) => self.trainer.inspect(inspection),
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.pending.push_back(event);
+        while let Some(event) = self.pending.pop_front() {
+            if self.observe(&event) {
+                for effect in self.machine.handle(self.started.elapsed(), event) {
+                    self.carry_out(effect);
+                }
+            }
+        }
+        self.peers.forget_encoded();
+        self.trainer.serve_inspections();
+    }
+}
+
+fn leave_on_sigterm(local: UnboundedSender<Local>, desk: Arc<Desk>) -> std::io::Result<()> {
+    let mut sigterm = signal(SignalKind::terminate())?;
+    tokio::spawn(async move {
+        sigterm.recv().await;
+        tracing::info!("asked to stop: handing over to a spare first (a second signal skips that)");
+        let _ = local.send(Local::Event(Event::Leave));
+        sigterm.recv().await;
+        desk.end(Ending::Relieved);
+    });
+    Ok(())
+}
