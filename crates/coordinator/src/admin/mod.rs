@@ -1,0 +1,63 @@
+//! What operators can ask of the coordinators, over their main port.
+
+mod client;
+
+pub use client::{Client, Error};
+use serde::{Deserialize, Serialize};
+use spareline_core::archive::Catalog;
+use spareline_protocol::{Command, GroupId, Refusal, Step};
+
+use crate::status::{Detail, Status};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Status(Detail),
+    Log,
+    Catalog,
+    Command(Command),
+    AcceptLoss,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Status(Box<Status>),
+    Log(Vec<Span>),
+    Catalog(Box<Catalog>),
+    Done,
+    Refused(Refusal),
+    /// Only the leader can answer, and this coordinator is not sure to be it.
+    NotLeader,
+}
+
+/// Consecutive steps of the log that list the same groups.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub first: Step,
+    pub last: Step,
+    pub groups: Vec<GroupId>,
+}
+
+impl Span {
+    pub fn steps(&self) -> impl Iterator<Item = Step> + use<> {
+        (self.first.0..=self.last.0).map(Step)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn no_bytes_make_a_decoder_panic(noise: Vec<u8>, at: prop::sample::Index, byte: u8) {
+            let mut mutated = postcard::to_stdvec(&Reply::Status(Box::default())).unwrap();
+            *at.get_mut(&mut mutated) = byte;
+            for bytes in [noise, mutated] {
+                let _ = postcard::from_bytes::<Request>(&bytes);
+                let _ = postcard::from_bytes::<Reply>(&bytes);
+            }
+        }
+    }
+}
