@@ -23,7 +23,7 @@ use crate::{
     Credentials, FrameReader, FrameWriter, Greeting, Listener, Purpose, Role,
     greeting::{Answer, STRANGER_LIMITS},
     isolation::Line,
-    pacer::Pacer,
+    pacer::{Pacer, Priority},
     tls,
 };
 
@@ -135,6 +135,13 @@ impl Network {
     /// While held, bulk traffic is cut to a trickle.
     pub fn hold_bulk(&self, held: bool) {
         self.0.pacer.hold_bulk(held);
+    }
+
+    /// Waits until the link has had room for bulk bytes that leave by another way, as to a store.
+    pub async fn admit_bulk(&self, mut bytes: usize) {
+        while bytes > 0 {
+            bytes -= self.0.pacer.admit(Priority::Bulk, bytes).await;
+        }
     }
 
     /// Subjects later connections to a drill's partitions. Only the first call counts.

@@ -84,8 +84,6 @@ pub enum Job {
     Download { shard: Shard, bytes_per_s: u64 },
     /// Write the manifest, if the store has every shard that it lists.
     Publish(Box<Manifest>),
-    /// See whether the store has this step's manifest, and every shard that it lists.
-    Probe(Step),
     /// Clear the store of steps before the last of these, except for these.
     Sweep { keep: Vec<Step> },
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{Duty, HostId, Job, Now, Peer, Rank, Shard, Source};
 
-use super::{Archivist, Checkpoint, HostView, Order, Scene};
+use super::{Archivist, HostView, Order, Placed, Scene};
 
 /// What has been said in the present restore.
 #[derive(Default)]
@@ -25,11 +25,10 @@ impl Directions {
 }
 
 impl Archivist {
-    pub(super) fn tend_load(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
+    pub(super) fn tend_load(&mut self, scene: &Scene, orders: &mut Vec<Order>) {
         let Some(checkpoint) = scene.loading.and_then(|step| scene.catalog.get(step)) else {
             return;
         };
-        self.download_missing(now, scene, checkpoint);
         for shards in checkpoint.shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank) {
             let holders_of = |shard| {
                 let hosts = self.stock.holders(scene, &shard);
@@ -58,23 +57,21 @@ impl Archivist {
     }
 
     /// One host reads each missing shard from the store, and then serves it like any holder.
-    fn download_missing(&mut self, now: Now, scene: &Scene, checkpoint: &Checkpoint) {
-        if !checkpoint.in_store || !self.store.may_try(now) {
-            return;
-        }
+    pub(super) fn download(&mut self, now: Now, scene: &Scene, missing: &[&Placed]) {
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| *shard).collect();
-        let waiting = checkpoint.shards.iter().filter(|placed| {
-            let id = placed.shard.id;
-            !self.stock.is_held(scene, &placed.shard)
-                && !moving.contains(&placed.shard)
-                && !self.damaged_in_store.contains(&(id.step, Some(id)))
-                && self.expected_back(scene, placed).is_empty()
+        let waiting = missing.iter().filter(|placed| {
+            !moving.contains(&placed.shard) && self.expected_back(scene, placed).is_empty()
         });
         let waiting: Vec<_> = waiting.map(|placed| placed.shard).collect();
-        if waiting.is_empty() {
+        let Some(step) = waiting.first().map(|shard| shard.id.step) else { return };
+        if !self.store.may_try(now) {
             return;
         }
-        self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. }));
+        // The run stands still for this, so it gets the whole budget.
+        self.jobs.cancel(|_, job| match job {
+            Job::Download { shard, .. } => shard.id.step != step,
+            _ => matches!(job, Job::Upload { .. }),
+        });
         let (count, bytes_per_s) = self.jobs.allowance(scene, waiting.len());
         for shard in waiting.into_iter().take(count) {
             let able = scene

@@ -83,8 +83,7 @@ pub struct Archivist {
     /// Kept in both tiers until a newer one is on the disks, for a fault during the replay.
     last_loaded: Option<Step>,
     store_down_since: Option<Now>,
-    /// Without a shard, the manifest itself is bad.
-    damaged_in_store: BTreeSet<(Step, Option<ShardId>)>,
+    damaged_in_store: BTreeSet<ShardId>,
 
     save_trouble: Option<String>,
     short_of_copies: usize,
@@ -234,7 +233,7 @@ impl Archivist {
         }
         self.catch_up_sessions(now, scene, orders);
         self.tend_saves(now, scene);
-        self.tend_load(now, scene, orders);
+        self.tend_load(scene, orders);
         self.retire_damaged(scene);
         self.survey(now, scene, orders);
         self.tend_upload(now, scene);
@@ -269,9 +268,10 @@ impl Archivist {
         }
         match (&job, &outcome) {
             (Job::Upload { shard, .. }, Outcome::Done) => self.on_uploaded(shard.id),
-            (Job::Publish(manifest), _) => self.on_published(manifest.step, &outcome),
+            (Job::Publish(manifest), _) => self.on_published(now, manifest.step, &outcome),
             (Job::Sweep { keep }, Outcome::Done) => self.swept.clone_from(keep),
-            _ => self.on_store_read(now, &job, &outcome),
+            (Job::Download { shard, .. }, _) => self.on_downloaded(now, shard.id, &outcome),
+            _ => {}
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{Job, Now, Outcome, Step};
+use spareline_protocol::{Job, Now, Outcome, ShardId, Step};
 
 use super::{Archivist, CatalogEntry, Checkpoint, Placed, Scene, Tier};
 
@@ -21,8 +21,6 @@ pub struct Inquiry {
     last_asked: Now,
     /// Checkpoints whose holders have been told to read them back.
     verified: BTreeSet<Step>,
-    /// Checkpoints that the store has just shown to have.
-    found: BTreeSet<Step>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -41,8 +39,7 @@ impl Archivist {
         self.follow(now, scene);
         // A save that completed after the choice would make it the wrong one.
         self.saves.clear();
-        let (verified, found) = Default::default();
-        let inquiry = Inquiry { began: now, last_asked: now, verified, found };
+        let inquiry = Inquiry { began: now, last_asked: now, verified: BTreeSet::new() };
         self.inquiry.get_or_insert(inquiry).last_asked = now;
         if self.proposals.is_unsettled() {
             return None;
@@ -58,6 +55,7 @@ impl Archivist {
                 }
             }
         }
+        self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
         Some(Step(0))
     }
 
@@ -75,16 +73,16 @@ impl Archivist {
     fn prospect(&mut self, now: Now, scene: &Scene, checkpoint: &Checkpoint) -> Prospect {
         let step = checkpoint.step;
         let missing = self.missing_for_restore(scene, checkpoint);
-        let patience = self.patience(scene, step);
-        let in_store = checkpoint.in_store && !self.is_damaged_in_store(step, &missing);
-        let found = self.inquiry.as_ref().is_some_and(|inquiry| inquiry.found.contains(&step));
-        let store_down_for = self.store_down_since.map(|since| now.saturating_sub(since));
-        if missing.is_empty() || (in_store && found && store_down_for.is_none()) {
+        if missing.is_empty() {
             return self.verify(now, scene, checkpoint);
         }
-        if in_store {
-            self.probe(now, scene, step);
-            if store_down_for.is_none_or(|down_for| down_for < patience) {
+        let patience = self.patience(scene, step);
+        let is_damaged = |placed: &&Placed| self.damaged_in_store.contains(&placed.shard.id);
+        if checkpoint.in_store && !missing.iter().any(is_damaged) {
+            // Downloads come before the choice, which so never rests on bytes that nobody has seen.
+            self.download(now, scene, &missing);
+            let down_for = self.store_down_since.map(|since| now.saturating_sub(since));
+            if down_for.is_none_or(|down_for| down_for < patience) || self.quorate_since.is_none() {
                 return Prospect::Undecided;
             }
         }
@@ -162,32 +160,13 @@ impl Archivist {
         if in_doubt { Prospect::Undecided } else { Prospect::Usable }
     }
 
-    fn probe(&mut self, now: Now, scene: &Scene, step: Step) {
-        if self.store.may_try(now) && !self.jobs.iter().any(|(_, job)| *job == Job::Probe(step)) {
-            self.run_errand(now, scene, Job::Probe(step));
-        }
-    }
-
-    fn is_damaged_in_store(&self, step: Step, needed: &[&Placed]) -> bool {
-        self.damaged_in_store.contains(&(step, None))
-            || needed.iter().any(|p| self.damaged_in_store.contains(&(step, Some(p.shard.id))))
-    }
-
-    /// Takes in what a probe or a download has shown of the store.
-    pub(super) fn on_store_read(&mut self, now: Now, job: &Job, outcome: &Outcome) {
-        let (step, shard) = match job {
-            Job::Download { shard, .. } => (shard.id.step, Some(shard.id)),
-            Job::Probe(step) => (*step, None),
-            _ => return,
-        };
+    pub(super) fn on_downloaded(&mut self, now: Now, id: ShardId, outcome: &Outcome) {
+        let step = id.step;
         match outcome {
-            Outcome::Done => {
-                self.store_down_since = None;
-                self.inquiry.iter_mut().for_each(|inquiry| _ = inquiry.found.insert(step));
-            }
+            Outcome::Done => self.store_down_since = None,
             Outcome::Damaged(why) => {
                 self.store_down_since = None;
-                self.damaged_in_store.insert((step, shard));
+                self.damaged_in_store.insert(id);
                 self.report(
                     now,
                     format!("the store's copy of checkpoint {step} is damaged: {why}"),
@@ -203,7 +182,8 @@ impl Archivist {
     pub(super) fn retire_damaged(&mut self, scene: &Scene) {
         if !self.is_restoring(scene) {
             self.store_down_since = None;
-            for (step, _) in std::mem::take(&mut self.damaged_in_store) {
+            self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
+            for ShardId { step, .. } in std::mem::take(&mut self.damaged_in_store) {
                 self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Store });
             }
         }

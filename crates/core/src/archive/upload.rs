@@ -19,7 +19,7 @@ pub struct StoreHealth {
     pub trouble: Option<String>,
     retry_at: Now,
     /// Picks the host for the next attempt, since it may be one host that cannot reach the store.
-    pub failure_count: usize,
+    failure_count: usize,
 }
 
 impl StoreHealth {
@@ -118,11 +118,14 @@ impl Archivist {
         }
     }
 
-    pub(super) fn on_published(&mut self, step: Step, outcome: &Outcome) {
+    pub(super) fn on_published(&mut self, now: Now, step: Step, outcome: &Outcome) {
         match outcome {
             Outcome::Done => self.proposals.add(CatalogEntry::Durable { step }),
             // The store has lost a shard since. Those that it still has are not sent twice.
-            Outcome::Damaged(_) => {}
+            Outcome::Damaged(why) => {
+                self.store.retry_at = now + RETRY_AFTER * 10;
+                self.report(now, format!("{why}; do all hosts see the same store?"));
+            }
             Outcome::StoreFailed(_) | Outcome::Failed(_) => return,
         }
         self.upload = None;
@@ -142,7 +145,7 @@ impl Archivist {
     }
 
     /// Gives a job that needs only the store to some live host.
-    pub(super) fn run_errand(&mut self, now: Now, scene: &Scene, job: Job) {
+    fn run_errand(&mut self, now: Now, scene: &Scene, job: Job) {
         let able = scene.living().map(|(host, _)| host);
         let able: Vec<_> = able.filter(|&host| self.stock.has_reported(host)).collect();
         if let Some(turn) = self.store.failure_count.checked_rem(able.len()) {

@@ -1,0 +1,190 @@
+//! A manifest as the store holds it: JSON that a person, or a program of theirs, can read.
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{
+    Digest, GroupId, Manifest, Origin, Rank, RunId, Shard, ShardId, Share, Step,
+};
+
+const FORMAT: u32 = 1;
+const GROUPS_MAX: u32 = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Document {
+    format: u32,
+    run: String,
+    run_name: String,
+    origin: Option<Origin>,
+    step: Step,
+    seed: u64,
+    groups: u32,
+    ranks: u32,
+    parameters: u64,
+    shards: Vec<Entry>,
+    step_log: Vec<Span>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    file: String,
+    rank: Rank,
+    share: Share,
+    start: u64,
+    stop: u64,
+    size_bytes: u64,
+    digest: String,
+    blake3: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Span {
+    first_step: Step,
+    groups: Vec<GroupId>,
+}
+
+/// The checksum is part of it, so that an object of this name never changes.
+pub fn object_name(shard: &Shard) -> String {
+    let ShardId { rank, share: Share { index, of }, .. } = shard.id;
+    let checksum = blake3::Hash::from_bytes(shard.checksum).to_hex();
+    format!("{rank}.{index}-of-{of}.{}.safetensors", &checksum[..16])
+}
+
+pub fn encode(manifest: &Manifest) -> Vec<u8> {
+    let entry = |shard: &Shard| Entry {
+        file: object_name(shard),
+        rank: shard.id.rank,
+        share: shard.id.share,
+        start: shard.start,
+        stop: shard.stop,
+        size_bytes: shard.size_bytes,
+        digest: shard.digest.to_string(),
+        blake3: blake3::Hash::from_bytes(shard.checksum).to_string(),
+    };
+    let spans = manifest.step_log.iter();
+    let spans =
+        spans.map(|(step, groups)| Span { first_step: *step, groups: groups.iter().collect() });
+    let document = Document {
+        format: FORMAT,
+        run: manifest.run.to_string(),
+        run_name: manifest.run_name.clone(),
+        origin: manifest.origin.clone(),
+        step: manifest.step,
+        seed: manifest.seed,
+        groups: manifest.groups,
+        ranks: manifest.ranks,
+        parameters: manifest.parameters,
+        shards: manifest.shards.iter().map(entry).collect(),
+        step_log: spans.collect(),
+    };
+    serde_json::to_vec(&document).expect("a manifest has only strings as keys")
+}
+
+pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        format: u32,
+    }
+    let Versioned { format } = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
+    if format != FORMAT {
+        return Err(format!("it has format {format}, and this release reads format {FORMAT}"));
+    }
+    let document: Document = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
+    let Document { step, groups, ranks, .. } = document;
+    let shards = document.shards.iter().map(|entry| decode_shard(step, entry));
+    let shards = shards.collect::<Option<Vec<_>>>().ok_or("a shard's checksum is malformed")?;
+    if !is_whole(&shards, ranks) {
+        return Err("its shards do not make up the whole state".into());
+    }
+    let mut listed = document.step_log.iter().flat_map(|span| &span.groups);
+    if listed.any(|group| group.0 >= groups.min(GROUPS_MAX)) {
+        return Err("its step log lists a group that the run does not have".into());
+    }
+    let spans = document.step_log.into_iter();
+    Ok(Manifest {
+        run: RunId(hex(&document.run).ok_or("its run id is malformed")?),
+        run_name: document.run_name,
+        origin: document.origin,
+        step,
+        seed: document.seed,
+        groups,
+        ranks,
+        parameters: document.parameters,
+        shards,
+        step_log: spans.map(|span| (span.first_step, span.groups.into_iter().collect())).collect(),
+    })
+}
+
+fn decode_shard(step: Step, entry: &Entry) -> Option<Shard> {
+    let Entry { rank, share, start, stop, size_bytes, .. } = *entry;
+    let digest = Digest(hex(&entry.digest)?);
+    let checksum = blake3::Hash::from_hex(&entry.blake3).ok()?.into();
+    Some(Shard { id: ShardId { step, rank, share }, start, stop, size_bytes, digest, checksum })
+}
+
+/// Whether every share of every rank is there once, in order.
+fn is_whole(shards: &[Shard], ranks: u32) -> bool {
+    let lanes: Vec<_> = shards.chunk_by(|a, b| a.id.rank == b.id.rank).collect();
+    let is_lane = |(rank, lane): (u32, &&[Shard])| {
+        let of = lane.len() as u32;
+        (0..).zip(*lane).all(|(index, s)| (s.id.rank.0, s.id.share) == (rank, Share { index, of }))
+    };
+    ranks > 0 && lanes.len() == ranks as usize && (0..).zip(&lanes).all(is_lane)
+}
+
+pub fn hex(text: &str) -> Option<u64> {
+    u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn sample() -> Manifest {
+        let shard = |rank, index| Shard {
+            id: ShardId { step: Step(9), rank: Rank(rank), share: Share { index, of: 2 } },
+            start: 10,
+            stop: 20,
+            size_bytes: 300,
+            digest: Digest(u64::MAX),
+            checksum: [7; 32],
+        };
+        Manifest {
+            run: RunId(u64::MAX),
+            run_name: "kestrel".into(),
+            origin: Some(Origin { store: "s3://old".into(), run: RunId(1), step: Step(2) }),
+            step: Step(9),
+            seed: 7,
+            groups: 3,
+            ranks: 2,
+            parameters: 40,
+            shards: vec![shard(0, 0), shard(0, 1), shard(1, 0), shard(1, 1)],
+            step_log: vec![(Step(1), [GroupId(0), GroupId(2)].into_iter().collect())],
+        }
+    }
+
+    #[test]
+    fn reads_back_only_when_every_shard_is_listed() {
+        assert_eq!(decode(&encode(&sample())), Ok(sample()));
+        for left_out in 0..4 {
+            let mut torn = sample();
+            torn.shards.remove(left_out);
+            assert!(decode(&encode(&torn)).is_err());
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn garbage_and_mutations_do_not_panic(
+            garbage: Vec<u8>,
+            changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+        ) {
+            prop_assert!(decode(&garbage).is_err());
+            let mut bytes = encode(&sample());
+            for (at, byte) in changes {
+                *at.get_mut(&mut bytes) = b'0' + byte % 64;
+            }
+            let _ = decode(&bytes);
+        }
+    }
+}

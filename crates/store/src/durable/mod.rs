@@ -1,0 +1,260 @@
+//! The durable tier.
+//!
+//! ```text
+//! RUN/step-000000000015/r0.0-of-6.CHECKSUM.safetensors
+//! RUN/step-000000000015/manifest.json        written last, removed first
+//! ```
+
+mod manifest;
+mod open;
+mod pace;
+
+use std::{collections::BTreeMap, ops::Range, path::PathBuf, sync::Arc};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
+use spareline_node::Hooks;
+use spareline_protocol::{Manifest, RunId, Shard, Step};
+
+pub use self::pace::Pace;
+use crate::{blocking, buffer_for, is_sound};
+
+const MANIFEST: &str = "manifest.json";
+/// A larger shard moves in parts. S3 wants 5 MiB or more in each, and at most 10,000 of them.
+const PART_BYTES: u64 = 8 << 20;
+const PARTS_MAX: u64 = 10_000;
+const PARTS_IN_FLIGHT: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The store answered, and does not have the right bytes. Trying again will not help.
+    #[error("{0}")]
+    Damaged(String),
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<object_store::Error> for StoreError {
+    fn from(error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { path, .. } => {
+                Self::Damaged(format!("the store lacks {path}"))
+            }
+            error => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+/// For requests in which "not found" means the bucket or the folder, and not a checkpoint.
+fn unavailable(error: impl ToString) -> StoreError {
+    StoreError::Unavailable(error.to_string())
+}
+
+/// A folder or a bucket that holds the checkpoints of any number of runs.
+#[derive(Clone)]
+pub struct Store {
+    objects: Arc<dyn ObjectStore>,
+    folder: Option<PathBuf>,
+    hooks: Hooks,
+}
+
+impl Store {
+    /// Subjects every request to a drill's faults.
+    #[must_use]
+    pub(crate) fn obeying(self, hooks: Hooks) -> Self {
+        Self { hooks, ..self }
+    }
+
+    fn reach(&self) -> Result<&dyn ObjectStore, StoreError> {
+        let is_up = self.hooks.switches().can_reach_store();
+        is_up.then_some(&*self.objects).ok_or_else(|| unavailable("it refuses requests"))
+    }
+
+    /// The runs that have anything here.
+    pub async fn runs(&self) -> Result<Vec<RunId>, StoreError> {
+        self.folders(None, |name| manifest::hex(name).map(RunId)).await
+    }
+
+    /// The steps of a run that have anything here, torn uploads included. Oldest first.
+    pub async fn steps(&self, run: RunId) -> Result<Vec<Step>, StoreError> {
+        let step_of = |name: &str| name.strip_prefix("step-")?.parse().ok().map(Step);
+        self.folders(Some(&Path::from(run.to_string())), step_of).await
+    }
+
+    async fn folders<T: Ord>(
+        &self,
+        parent: Option<&Path>,
+        parse: impl Fn(&str) -> Option<T>,
+    ) -> Result<Vec<T>, StoreError> {
+        let listing = self.reach()?.list_with_delimiter(parent).await.map_err(unavailable)?;
+        let names = listing.common_prefixes.iter().filter_map(Path::filename);
+        let mut parsed: Vec<_> = names.filter_map(parse).collect();
+        parsed.sort();
+        Ok(parsed)
+    }
+
+    pub async fn manifest(&self, run: RunId, step: Step) -> Result<Manifest, StoreError> {
+        let path = folder(run, step).join(MANIFEST);
+        let bytes = self.reach()?.get(&path).await?.bytes().await?;
+        let damaged = |why: String| StoreError::Damaged(format!("cannot read {path}: {why}"));
+        let manifest = manifest::decode(&bytes).map_err(damaged)?;
+        if (manifest.run, manifest.step) != (run, step) {
+            return Err(damaged(format!(
+                "it is of step {} of run {}",
+                manifest.step, manifest.run
+            )));
+        }
+        Ok(manifest)
+    }
+
+    /// Whether the upload of this step was finished, however its manifest may have fared since.
+    pub async fn is_published(&self, run: RunId, step: Step) -> Result<bool, StoreError> {
+        Ok(self.size_of(&folder(run, step).join(MANIFEST)).await?.is_some())
+    }
+
+    pub async fn has(&self, run: RunId, shard: &Shard) -> Result<bool, StoreError> {
+        Ok(self.size_of(&object(run, shard)).await? == Some(shard.size_bytes))
+    }
+
+    async fn size_of(&self, path: &Path) -> Result<Option<u64>, StoreError> {
+        match self.reach()?.head(path).await {
+            Ok(meta) => Ok(Some(meta.size)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+
+    pub async fn upload(
+        &self,
+        run: RunId,
+        shard: &Shard,
+        bytes: Bytes,
+        pace: &Pace,
+    ) -> Result<(), StoreError> {
+        let (path, size_bytes) = (object(run, shard), bytes.len() as u64);
+        if size_bytes <= PART_BYTES {
+            pace.admit(&(0..size_bytes)).await;
+            self.reach()?.put(&path, bytes.into()).await.map_err(unavailable)?;
+            return Ok(());
+        }
+        let upload = self.reach()?.put_multipart(&path).await.map_err(unavailable)?;
+        let mut unfinished = Unfinished(Some(upload));
+        let upload = unfinished.0.as_mut().expect("it was just set");
+        let sends = parts(size_bytes).map(|range| {
+            let send =
+                upload.put_part(bytes.slice(range.start as usize..range.end as usize).into());
+            async move {
+                pace.admit(&range).await;
+                self.reach()?;
+                send.await.map_err(unavailable)
+            }
+        });
+        stream::iter(sends).buffered(PARTS_IN_FLIGHT).try_collect::<()>().await?;
+        upload.complete().await.map_err(unavailable)?;
+        unfinished.0 = None;
+        Ok(())
+    }
+
+    /// The verified bytes of a shard.
+    pub async fn download(
+        &self,
+        run: RunId,
+        shard: &Shard,
+        pace: &Pace,
+    ) -> Result<Bytes, StoreError> {
+        let path = &object(run, shard);
+        if !self.has(run, shard).await? {
+            return Err(StoreError::Damaged(format!("{path} is missing or has the wrong size")));
+        }
+        let mut bytes = buffer_for(shard).map_err(unavailable)?;
+        let reads = parts(shard.size_bytes).map(|range| async move {
+            pace.admit(&range).await;
+            Ok::<_, StoreError>(self.reach()?.get_range(path, range).await?)
+        });
+        let mut reads = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
+        while let Some(part) = reads.try_next().await? {
+            bytes.extend_from_slice(&part);
+        }
+        let bytes = Bytes::from(bytes);
+        if !is_sound(shard, &bytes).await {
+            return Err(StoreError::Damaged(format!("{path} has the wrong checksum")));
+        }
+        Ok(bytes)
+    }
+
+    /// Writes the manifest, after seeing for itself that every shard is there.
+    pub async fn publish(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        let folder = folder(manifest.run, manifest.step);
+        let listing = self.reach()?.list(Some(&folder)).map_ok(|meta| (meta.location, meta.size));
+        let sizes: BTreeMap<_, _> = listing.try_collect().await.map_err(unavailable)?;
+        for shard in &manifest.shards {
+            let path = object(manifest.run, shard);
+            if sizes.get(&path) != Some(&shard.size_bytes) {
+                return Err(StoreError::Damaged(format!("the store lacks {path}")));
+            }
+        }
+        let document = manifest::encode(manifest).into();
+        self.reach()?.put(&folder.join(MANIFEST), document).await.map_err(unavailable)?;
+        Ok(())
+    }
+
+    /// Removes the run's steps before the last of `keep`, except for those in `keep`.
+    ///
+    /// Later steps are spared, so an order that arrives late cannot take a newer checkpoint. So is
+    /// everything, unless the last of `keep` is really here.
+    pub async fn sweep(&self, run: RunId, keep: &[Step]) -> Result<(), StoreError> {
+        let Some(&newest) = keep.iter().max() else { return Ok(()) };
+        if !self.is_published(run, newest).await? {
+            return Ok(());
+        }
+        for step in self.steps(run).await? {
+            if step < newest && !keep.contains(&step) {
+                self.remove(&folder(run, step)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn remove(&self, folder: &Path) -> Result<(), StoreError> {
+        let objects = self.reach()?;
+        match objects.delete(&folder.clone().join(MANIFEST)).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(unavailable(error)),
+        }
+        if let Some(root) = &self.folder {
+            // A listing hides the staging files that a killed upload leaves in a folder.
+            let path = root.join(folder.as_ref());
+            return blocking(|| std::fs::remove_dir_all(path)).await.map_err(unavailable);
+        }
+        let paths = objects.list(Some(folder)).map_ok(|meta| meta.location).boxed();
+        objects.delete_stream(paths).map_ok(drop).try_collect().await.map_err(unavailable)
+    }
+}
+
+/// Aborts an upload that failed or was cancelled, whose parts S3 would keep and charge for.
+struct Unfinished(Option<Box<dyn MultipartUpload>>);
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        if let (Some(mut upload), Ok(runtime)) =
+            (self.0.take(), tokio::runtime::Handle::try_current())
+        {
+            runtime.spawn(async move { upload.abort().await });
+        }
+    }
+}
+
+fn folder(run: RunId, step: Step) -> Path {
+    Path::from(format!("{run}/step-{:012}", step.0))
+}
+
+fn object(run: RunId, shard: &Shard) -> Path {
+    folder(run, shard.id.step).join(manifest::object_name(shard))
+}
+
+fn parts(size_bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let part_bytes = PART_BYTES.max(size_bytes.div_ceil(PARTS_MAX));
+    let starts = (0..size_bytes).step_by(part_bytes as usize);
+    starts.map(move |start| start..size_bytes.min(start + part_bytes))
+}

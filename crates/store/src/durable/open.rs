@@ -1,0 +1,80 @@
+//! From a store's location, as a user writes it, to a client.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use object_store::{
+    RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    local::LocalFileSystem,
+    prefix::PrefixStore,
+};
+use spareline_node::Hooks;
+use spareline_protocol::Refusal;
+
+use super::Store;
+
+const HINT: &str = "give a folder that all hosts share, or a URL such as s3://bucket/prefix";
+
+impl Store {
+    /// Opens a folder, or `s3://bucket/prefix` with the settings of the `AWS_` variables.
+    pub fn open(location: &str) -> Result<Self, Refusal> {
+        Self::open_with(location, &[])
+    }
+
+    /// Like [`Self::open`], but makes the folder if there is none.
+    pub fn create(location: &str) -> Result<Self, Refusal> {
+        if let Some(folder) = folder_of(location) {
+            std::fs::create_dir_all(folder).map_err(|error| refuse(location, &error))?;
+        }
+        Self::open(location)
+    }
+
+    /// Like [`Self::open`], with settings that take the place of the variables of their names.
+    pub fn open_with(location: &str, settings: &[(&str, &str)]) -> Result<Self, Refusal> {
+        if let Some(folder) = folder_of(location) {
+            let folder = folder.canonicalize().map_err(|error| refuse(location, &error))?;
+            let files = LocalFileSystem::new_with_prefix(&folder);
+            let objects =
+                Arc::new(files.map_err(|error| refuse(location, &error))?.with_fsync(true));
+            return Ok(Self { objects, folder: Some(folder), hooks: Hooks::default() });
+        }
+        let rest = location.strip_prefix("s3://");
+        let rest = rest.ok_or_else(|| refuse(location, &"only folders and s3:// are supported"))?;
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        if bucket.is_empty() {
+            return Err(refuse(location, &"it names no bucket"));
+        }
+        // It fails only if a provider is installed already, which does as well.
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let s3 = s3_builder(bucket, settings).and_then(AmazonS3Builder::build);
+        let objects = PrefixStore::new(s3.map_err(|error| refuse(location, &error))?, prefix);
+        Ok(Self { objects: Arc::new(objects), folder: None, hooks: Hooks::default() })
+    }
+}
+
+fn s3_builder(bucket: &str, settings: &[(&str, &str)]) -> object_store::Result<AmazonS3Builder> {
+    // The archivist retries too, on another host and with the newest checkpoint.
+    let retry = RetryConfig {
+        max_retries: 3,
+        retry_timeout: Duration::from_secs(10),
+        ..Default::default()
+    };
+    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    for (name, value) in settings {
+        builder = builder.with_config(name.to_ascii_lowercase().parse()?, *value);
+    }
+    // Whoever writes `http://` in the endpoint means it, as with the AWS tools.
+    let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+    let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
+    let is_plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));
+    Ok(if is_plain { builder.with_allow_http(true) } else { builder })
+}
+
+fn folder_of(location: &str) -> Option<&Path> {
+    let path = location.strip_prefix("file://").unwrap_or(location);
+    (!path.contains("://")).then(|| Path::new(path))
+}
+
+fn refuse(location: &str, why: &dyn std::fmt::Display) -> Refusal {
+    Refusal::new(format!("cannot use {location} as the store: {why}"), HINT)
+}

@@ -1,0 +1,134 @@
+//! Joining the shards of a checkpoint into one plain safetensors file.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, HashMap},
+    fs::{File, Permissions},
+    io::{self, Read, Seek, SeekFrom, Write},
+    os::unix::fs::{FileExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use safetensors::{
+    Dtype,
+    tensor::{Metadata, TensorInfo},
+};
+use tempfile::NamedTempFile;
+
+use crate::{Piece, pieces};
+
+const PRIVATE_PREFIXES: [&str; 2] = ["optimizer.", "spareline."];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Contents {
+    /// What a plain model loads.
+    Model,
+    /// The optimizer's state too.
+    Everything,
+}
+
+/// An export under way. It holds one shard in memory at a time, however large the model is.
+pub struct Export {
+    path: PathBuf,
+    contents: Contents,
+    /// The tensors in order of first sight, since the header is known only at the end.
+    scratch: File,
+    scratch_bytes: u64,
+    tensors: BTreeMap<String, Tensor>,
+}
+
+struct Tensor {
+    dtype: Dtype,
+    shape: Vec<usize>,
+    scratch_offset: u64,
+    size_bytes: usize,
+    /// The byte ranges that have arrived.
+    filled: BTreeSet<(usize, usize)>,
+}
+
+impl Export {
+    /// Nothing appears at `path` before [`Self::finish`], and nothing there is ever replaced.
+    pub fn begin(path: &Path, contents: Contents) -> io::Result<Self> {
+        if path.symlink_metadata().is_ok() {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        let path = std::path::absolute(path)?;
+        let scratch = tempfile::tempfile_in(folder_of(&path))?;
+        Ok(Self { path, contents, scratch, scratch_bytes: 0, tensors: BTreeMap::new() })
+    }
+
+    /// Of a piece that several shards have, the first counts.
+    pub fn add(&mut self, shard: &[u8]) -> anyhow::Result<()> {
+        for piece in pieces(shard)? {
+            let private = PRIVATE_PREFIXES.iter().any(|prefix| piece.name.starts_with(prefix));
+            if !private || self.contents == Contents::Everything {
+                self.place(&piece).with_context(|| format!("cannot export `{}`", piece.name))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn place(&mut self, piece: &Piece) -> anyhow::Result<()> {
+        let size_bytes = piece.whole_bytes().context("it is too large")?;
+        let scratch_offset = self.scratch_bytes;
+        let scratch_end =
+            scratch_offset.checked_add(size_bytes as u64).context("it is too large")?;
+        let tensor = self.tensors.entry(piece.name.clone()).or_insert_with(|| {
+            self.scratch_bytes = scratch_end;
+            let (dtype, shape, filled) = (piece.dtype, piece.shape.clone(), BTreeSet::new());
+            Tensor { dtype, shape, scratch_offset, size_bytes, filled }
+        });
+        ensure!(
+            (tensor.dtype, &tensor.shape) == (piece.dtype, &piece.shape),
+            "the shards disagree on its type or shape"
+        );
+        let start = piece.offset * piece.element_bytes();
+        if tensor.filled.insert((start, start + piece.data.len())) {
+            self.scratch.write_all_at(piece.data, tensor.scratch_offset + start as u64)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the file, and returns how many tensors it has.
+    pub fn finish(self, metadata: HashMap<String, String>) -> anyhow::Result<usize> {
+        let mut tensors: Vec<_> = self.tensors.into_iter().collect();
+        // Widest elements first, so that a reader which maps the file finds each tensor aligned.
+        tensors.sort_by_key(|(_, tensor)| Reverse(tensor.dtype.bitsize()));
+        let header = header(&tensors, metadata)?;
+        let mut file = NamedTempFile::new_in(folder_of(&self.path))?;
+        file.write_all(&(header.len() as u64).to_le_bytes())?;
+        file.write_all(&header)?;
+        for (_, tensor) in &tensors {
+            (&self.scratch).seek(SeekFrom::Start(tensor.scratch_offset))?;
+            io::copy(&mut (&self.scratch).take(tensor.size_bytes as u64), file.as_file_mut())?;
+        }
+        file.as_file().set_permissions(Permissions::from_mode(0o644))?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&self.path)?;
+        Ok(tensors.len())
+    }
+}
+
+fn header(
+    tensors: &[(String, Tensor)],
+    metadata: HashMap<String, String>,
+) -> anyhow::Result<Vec<u8>> {
+    let (mut infos, mut offset) = (Vec::new(), 0);
+    for (name, Tensor { dtype, shape, size_bytes, filled, .. }) in tensors {
+        let extend = |end: usize, &(start, stop)| if start <= end { end.max(stop) } else { end };
+        let covered = filled.iter().fold(0, extend);
+        ensure!(covered == *size_bytes, "no shard has byte {covered} of `{name}`");
+        let data_offsets = (offset, offset + size_bytes);
+        infos
+            .push((name.clone(), TensorInfo { dtype: *dtype, shape: shape.clone(), data_offsets }));
+        offset += size_bytes;
+    }
+    let mut header = serde_json::to_vec(&Metadata::new(Some(metadata), infos)?)?;
+    header.resize(header.len().next_multiple_of(8), b' ');
+    Ok(header)
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}

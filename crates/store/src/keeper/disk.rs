@@ -1,0 +1,264 @@
+//! The keeper's files: writing them durably, reading them back, and noticing when they go bad.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use spareline_node::{Event, Moment, write_atomically};
+use spareline_protocol::{Shard, ShardId};
+use tokio::time::sleep;
+
+use super::{Keeper, name};
+use crate::{blocking, buffer_for, lock};
+
+/// The most that one reader takes before others get a turn.
+pub(super) const READ_BYTES_MAX: u64 = 4 << 20;
+const SCRUB_BYTES_PER_S: f64 = 32e6;
+const SCRUB_REST: Duration = Duration::from_millis(1500);
+const TEST_WRITE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    Saved,
+    Copied,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Haste {
+    Now,
+    Scrub,
+}
+
+impl Keeper {
+    fn path_of(&self, shard: &Shard) -> PathBuf {
+        self.0.folder.join(name::file_name(shard))
+    }
+
+    /// The work runs to its end, and keeps the turn until then, even if the caller is cancelled.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        turn: &Arc<tokio::sync::Mutex<()>>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let (keeper, turn) = (self.clone(), turn.clone().lock_owned().await);
+        blocking(move || {
+            let _turn = turn;
+            work(&keeper)
+        })
+        .await
+    }
+
+    pub(super) async fn write(&self, shard: Shard, bytes: Bytes, cause: Cause) -> io::Result<()> {
+        self.in_turn(&self.0.writing, move |keeper| {
+            if let Err(error) = keeper.write_file(&keeper.path_of(&shard), &bytes) {
+                tracing::warn!(id = ?shard.id, %error, "cannot write a checkpoint shard");
+                keeper.change(|state| state.disk_trouble = Some(error.to_string()));
+                return Err(error);
+            }
+            keeper.record_stored(&shard);
+            if cause == Cause::Saved {
+                keeper.0.config.hooks.reach(Moment::Checkpoint);
+            }
+            let replaced = keeper.change(|state| {
+                state.disk_trouble = None;
+                state.shards.insert(shard.id, shard)
+            });
+            replaced.iter().for_each(|replaced| keeper.unlink(replaced));
+            Ok(())
+        })
+        .await
+    }
+
+    fn write_file(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        self.0.config.hooks.check_disk()?;
+        if !self.0.folder.exists() {
+            fs::create_dir_all(&self.0.folder)?;
+            // A power cut can take a new folder, and with it every synced file inside.
+            for parent in self.0.folder.ancestors().skip(1).take(2) {
+                File::open(parent)?.sync_all()?;
+            }
+        }
+        write_atomically(path, bytes)
+    }
+
+    fn record_stored(&self, shard: &Shard) {
+        let Shard { id: ShardId { step, .. }, start, stop, .. } = *shard;
+        let event = Event::Stored { step, start, stop, path: &self.path_of(shard) };
+        self.0.config.history.record(self.0.log_index.load(Relaxed), event);
+    }
+
+    pub(super) fn remove(&self, ids: &[ShardId]) {
+        let removed: Vec<_> =
+            self.change(|state| ids.iter().filter_map(|id| state.shards.remove(id)).collect());
+        let keeper = self.clone();
+        let unlink_all = move |keeper: &Self| removed.iter().for_each(|shard| keeper.unlink(shard));
+        tokio::spawn(async move { keeper.in_turn(&keeper.0.writing, unlink_all).await });
+    }
+
+    /// Needs the writing turn. It spares a shard that was written again in the meantime.
+    fn unlink(&self, shard: &Shard) {
+        if !self.has(shard)
+            && let Err(error) = fs::remove_file(self.path_of(shard))
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(id = ?shard.id, %error, "cannot remove a checkpoint shard");
+        }
+    }
+
+    /// The verified bytes, if this disk has them.
+    pub(super) async fn read(&self, shard: Shard) -> Option<Bytes> {
+        if !self.has(&shard) {
+            return None;
+        }
+        let read = move |keeper: &Self| {
+            let mut bytes = buffer_for(&shard).ok()?;
+            let file = File::open(keeper.path_of(&shard)).ok()?;
+            file.take(shard.size_bytes).read_to_end(&mut bytes).ok()?;
+            (blake3::hash(&bytes) == shard.checksum).then(|| Bytes::from(bytes))
+        };
+        let bytes = self.in_turn(&self.0.reading, read).await;
+        if bytes.is_none() {
+            self.check(shard, Haste::Now).await;
+        }
+        bytes
+    }
+
+    /// Up to [`READ_BYTES_MAX`] from `offset` on, given to `then` on the reading thread.
+    pub(super) async fn read_part<T: Send + 'static>(
+        &self,
+        shard: Shard,
+        offset: u64,
+        then: impl FnOnce(Vec<u8>) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        self.in_turn(&self.0.reading, move |keeper| {
+            let file = File::open(keeper.path_of(&shard))?;
+            if file.metadata()?.len() != shard.size_bytes {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "its size has changed"));
+            }
+            let mut bytes = vec![0; (shard.size_bytes - offset).min(READ_BYTES_MAX) as usize];
+            file.read_exact_at(&mut bytes, offset)?;
+            Ok(then(bytes))
+        })
+        .await
+    }
+
+    async fn read_back(&self, shard: Shard, haste: Haste) -> io::Result<()> {
+        let mut hasher = Box::new(blake3::Hasher::new());
+        while hasher.count() < shard.size_bytes {
+            let offset = hasher.count();
+            let hash = move |bytes: Vec<u8>| {
+                hasher.update(&bytes);
+                hasher
+            };
+            hasher = self.read_part(shard, offset, hash).await?;
+            if haste == Haste::Scrub {
+                let read_bytes = (hasher.count() - offset) as f64;
+                sleep(Duration::from_secs_f64(read_bytes / SCRUB_BYTES_PER_S)).await;
+            }
+        }
+        if hasher.finalize() == shard.checksum {
+            return Ok(());
+        }
+        Err(io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"))
+    }
+
+    /// Reads a shard back and removes it if it is damaged. Returns whether it is still listed.
+    pub(super) async fn check(&self, shard: Shard, haste: Haste) -> bool {
+        if self.has(&shard)
+            && let Err(error) = self.read_back(shard, haste).await
+            && is_damage(&error)
+            && self.has(&shard)
+        {
+            self.condemn(shard, &error).await;
+        }
+        self.has(&shard)
+    }
+
+    async fn condemn(&self, shard: Shard, error: &io::Error) {
+        tracing::warn!(path = %self.path_of(&shard).display(), %error, "removing a damaged shard");
+        let ShardId { step, rank, .. } = shard.id;
+        let fields = serde_json::json!({"step": step, "rank": rank, "why": error.to_string()});
+        self.0.config.history.note(self.0.log_index.load(Relaxed), "damaged", fields);
+        self.change(|state| {
+            state.damaged_count += 1;
+            state.shards.retain(|_, listed| *listed != shard);
+        });
+        self.in_turn(&self.0.writing, move |keeper| keeper.unlink(&shard)).await;
+    }
+
+    pub(super) async fn watch_disk(self) {
+        self.take_stock().await;
+        loop {
+            sleep(SCRUB_REST).await;
+            if lock(&self.0.state).disk_trouble.is_some() {
+                self.in_turn(&self.0.writing, Self::try_writing).await;
+            }
+            let shards: Vec<_> = lock(&self.0.state).shards.values().rev().copied().collect();
+            for shard in shards {
+                self.check(shard, Haste::Scrub).await;
+            }
+        }
+    }
+
+    /// Nobody gives work to a host with a full disk, so it has to find out for itself.
+    fn try_writing(&self) {
+        let path = self.0.folder.join("test.partial");
+        if self.write_file(&path, &vec![0; TEST_WRITE_BYTES]).is_ok() {
+            let _ = fs::remove_file(path);
+            self.change(|state| state.disk_trouble = None);
+        }
+    }
+
+    async fn take_stock(&self) {
+        let found = self.in_turn(&self.0.writing, |keeper| {
+            let found = scan(&keeper.0.folder).unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot list the checkpoint shards on this disk");
+                Vec::new()
+            });
+            for &shard in &found {
+                let replaced = keeper.change(|state| state.shards.insert(shard.id, shard));
+                replaced.iter().for_each(|replaced| keeper.unlink(replaced));
+            }
+            found
+        });
+        for shard in found.await {
+            // The last life may have ended between the rename and its line in the history.
+            if self.check(shard, Haste::Now).await {
+                self.record_stored(&shard);
+            }
+        }
+        self.change(|state| state.has_taken_stock = true);
+    }
+}
+
+/// Lists the shards in a folder, and clears it of half-written ones. Other files are left alone.
+fn scan(folder: &Path) -> io::Result<Vec<Shard>> {
+    let mut shards = Vec::new();
+    if !folder.exists() {
+        return Ok(shards);
+    }
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "partial") {
+            let _ = fs::remove_file(&path);
+        }
+        shards.extend(path.file_name().and_then(|name| name::parse(name.to_str()?)));
+    }
+    // The last life may also have ended between a rename and the sync of its folder.
+    File::open(folder)?.sync_all()?;
+    Ok(shards)
+}
+
+/// Running out of memory or of file handles says nothing about a shard, and must not cost one.
+fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, IsADirectory, NotFound, PermissionDenied, UnexpectedEof};
+    const EIO: i32 = 5;
+    matches!(error.kind(), InvalidData | IsADirectory | NotFound | PermissionDenied | UnexpectedEof)
+        || error.raw_os_error() == Some(EIO)
+}

@@ -1,0 +1,122 @@
+//! Carrying out the leader's list of jobs.
+
+use spareline_protocol::{Job, Outcome, Shard, Source, Step, Ticket};
+use tokio::task::AbortHandle;
+
+use super::{
+    Keeper,
+    disk::{Cause, Haste},
+};
+use crate::{Pace, Store, StoreError, blocking, lock};
+
+pub(super) struct Assigned {
+    job: Job,
+    task: AbortHandle,
+    outcome: Option<Outcome>,
+}
+
+impl Assigned {
+    pub fn outcome(&self) -> Option<Outcome> {
+        self.outcome.clone()
+    }
+}
+
+impl Drop for Assigned {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl From<StoreError> for Outcome {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Damaged(why) => Self::Damaged(why),
+            StoreError::Unavailable(why) => Self::StoreFailed(why),
+        }
+    }
+}
+
+fn failed(error: std::io::Error) -> Outcome {
+    Outcome::Failed(error.to_string())
+}
+
+impl Keeper {
+    pub(super) fn replace_jobs(&self, jobs: Vec<(Ticket, Job)>) {
+        self.change(|state| {
+            let mut before = std::mem::take(&mut state.jobs);
+            for (ticket, job) in jobs {
+                let known = before.remove(&ticket).filter(|known| known.job == job);
+                state.jobs.insert(ticket, known.unwrap_or_else(|| self.begin(ticket, job)));
+            }
+        });
+    }
+
+    fn begin(&self, ticket: Ticket, job: Job) -> Assigned {
+        let (keeper, work) = (self.clone(), job.clone());
+        let task = tokio::spawn(async move {
+            let outcome = keeper.run(work).await.err().unwrap_or(Outcome::Done);
+            if outcome != Outcome::Done {
+                tracing::debug!(?outcome, "a checkpoint job failed");
+            }
+            keeper.change(|state| {
+                state.jobs.entry(ticket).and_modify(|job| job.outcome = Some(outcome));
+            });
+        });
+        Assigned { job, task: task.abort_handle(), outcome: None }
+    }
+
+    async fn run(&self, job: Job) -> Result<(), Outcome> {
+        let run = self.0.config.run;
+        match job {
+            Job::Copy(source) => self.copy(source).await,
+            Job::Verify(step) => self.verify(step).await,
+            Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s).await,
+            Job::Download { shard, bytes_per_s } => {
+                let pace = Pace::at(bytes_per_s);
+                let bytes = self.durable().await?.download(run, &shard, &pace).await?;
+                self.write(shard, bytes, Cause::Copied).await.map_err(failed)
+            }
+            Job::Publish(manifest) => Ok(self.durable().await?.publish(&manifest).await?),
+            Job::Sweep { keep } => Ok(self.durable().await?.sweep(run, &keep).await?),
+        }
+    }
+
+    async fn copy(&self, source: Source) -> Result<(), Outcome> {
+        let _turn = self.0.fetches.acquire().await;
+        if self.has(&source.shard) {
+            return Ok(());
+        }
+        let bytes = self.fetch_from_holders(&source).await.map_err(failed)?;
+        self.write(source.shard, bytes, Cause::Copied).await.map_err(failed)
+    }
+
+    /// What it finds shows in the inventory.
+    async fn verify(&self, step: Step) -> Result<(), Outcome> {
+        let shards: Vec<_> = lock(&self.0.state).shards.values().copied().collect();
+        for shard in shards.into_iter().filter(|shard| shard.id.step == step) {
+            self.check(shard, Haste::Now).await;
+        }
+        Ok(())
+    }
+
+    async fn upload(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
+        let (run, store) = (self.0.config.run, self.durable().await?);
+        // An earlier leader may have got this far.
+        if store.has(run, &shard).await? {
+            return Ok(());
+        }
+        let pace = Pace::at(bytes_per_s).over(self.0.config.network.clone());
+        let bytes = self.read(shard).await;
+        let bytes = bytes.ok_or_else(|| Outcome::Failed("cannot read the shard".into()))?;
+        Ok(store.upload(run, &shard, bytes, &pace).await?)
+    }
+
+    async fn durable(&self) -> Result<&Store, Outcome> {
+        let open = async {
+            let location = self.0.config.store.clone().ok_or("the run has no store")?;
+            let store = blocking(move || Store::create(&location)).await;
+            Ok(store.map_err(|refusal| refusal.cause)?.obeying(self.0.config.hooks.clone()))
+        };
+        self.0.store.get_or_try_init(|| open).await.map_err(Outcome::StoreFailed)
+    }
+}

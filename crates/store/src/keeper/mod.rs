@@ -1,0 +1,173 @@
+//! The part of a host that looks after the shards on its disk.
+//!
+//! The keeper decides nothing. It stores, copies, uploads and removes as it is told, and reports
+//! what it has. A shard enters the inventory only after its file and its folder are synced and
+//! the history says so, and leaves it as soon as any reading shows damage.
+//!
+//! It runs as tasks on the host's runtime. Files and hashing go to the blocking pool.
+
+mod disk;
+mod jobs;
+mod name;
+mod serve;
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use spareline_core::host::Snapshot;
+use spareline_net::Network;
+use spareline_node::{History, Hooks};
+use spareline_protocol::{Chore, Inventory, RunId, Shard, ShardId, Source, Ticket};
+use tokio::sync::{OnceCell, Semaphore};
+
+use self::{disk::Cause, jobs::Assigned};
+use crate::{Store, blocking, fetch_remote, lock};
+
+/// Shards that a host has on their way in at once, each whole in memory.
+const FETCHES_MAX: usize = 4;
+
+pub struct Config {
+    pub run: RunId,
+    /// The durable tier: a folder or an `s3://` URL.
+    pub store: Option<String>,
+    /// The host's folder. Shards go in `shards/RUN` under it.
+    pub dir: PathBuf,
+    pub network: Network,
+    pub history: History,
+    pub hooks: Hooks,
+}
+
+#[derive(Debug)]
+pub enum KeeperEvent {
+    /// The verified bytes, or `None` if no holder gave them.
+    Fetched(ShardId, Option<Bytes>),
+    Inventory(Inventory),
+}
+
+/// A handle on the keeper. Its methods must be called inside the runtime, and never block.
+#[derive(Clone)]
+pub struct Keeper(Arc<Shared>);
+
+struct Shared {
+    config: Config,
+    folder: PathBuf,
+    on_event: Box<dyn Fn(KeeperEvent) + Send + Sync>,
+    state: Mutex<State>,
+    log_index: AtomicU64,
+    /// Built on first use: most hosts of a large run never touch the store.
+    store: OnceCell<Store>,
+    /// One thread changes files and one reads them, which bounds the threads that are used.
+    writing: Arc<tokio::sync::Mutex<()>>,
+    reading: Arc<tokio::sync::Mutex<()>>,
+    fetches: Semaphore,
+}
+
+#[derive(Default)]
+struct State {
+    /// Until the files of the last life are verified, an inventory would call them lost.
+    has_taken_stock: bool,
+    shards: BTreeMap<ShardId, Shard>,
+    jobs: BTreeMap<Ticket, Assigned>,
+    disk_trouble: Option<String>,
+    damaged_count: u64,
+}
+
+impl Keeper {
+    /// Verifies what is on the disk, sends a first inventory, and scrubs from then on.
+    ///
+    /// `on_event` is called from any thread. It must not block, or call the keeper.
+    pub fn start(config: Config, on_event: impl Fn(KeeperEvent) + Send + Sync + 'static) -> Self {
+        let keeper = Self(Arc::new(Shared {
+            folder: config.dir.join("shards").join(config.run.to_string()),
+            config,
+            on_event: Box::new(on_event),
+            state: Mutex::default(),
+            log_index: AtomicU64::new(0),
+            store: OnceCell::new(),
+            writing: Arc::default(),
+            reading: Arc::default(),
+            fetches: Semaphore::new(FETCHES_MAX),
+        }));
+        tokio::spawn(keeper.clone().watch_disk());
+        keeper
+    }
+
+    /// Sets the log entry that later lines of the history follow from.
+    pub fn note_log_index(&self, index: u64) {
+        self.0.log_index.fetch_max(index, Relaxed);
+    }
+
+    /// Makes a snapshot durable. Success and failure both show in the inventory.
+    pub fn store(&self, id: ShardId, snapshot: Snapshot) {
+        let keeper = self.clone();
+        tokio::spawn(async move {
+            let Snapshot { bytes, start, stop, digest } = snapshot;
+            // A replay passes a step again whose save was torn. Its copies may be counted on.
+            if keeper.find(id).is_some_and(|known| known.digest == digest) {
+                return;
+            }
+            let hashed = bytes.clone();
+            let checksum = blocking(move || blake3::hash(&hashed).into()).await;
+            let shard = Shard { id, start, stop, size_bytes: bytes.len() as u64, digest, checksum };
+            let _ = keeper.write(shard, bytes, Cause::Saved).await;
+        });
+    }
+
+    /// Gets a shard's bytes, from this disk if it can. Answers with [`KeeperEvent::Fetched`].
+    pub fn fetch(&self, source: Source) {
+        let keeper = self.clone();
+        tokio::spawn(async move {
+            let _turn = keeper.0.fetches.acquire().await;
+            let fetched = match keeper.read(source.shard).await {
+                Some(bytes) => Ok(bytes),
+                None => keeper.fetch_from_holders(&source).await,
+            };
+            let id = source.shard.id;
+            let bytes = fetched.inspect_err(|error| tracing::warn!(?id, %error, "no shard")).ok();
+            (keeper.0.on_event)(KeeperEvent::Fetched(id, bytes));
+        });
+    }
+
+    pub fn chore(&self, chore: Chore) {
+        match chore {
+            Chore::Jobs(jobs) => self.replace_jobs(jobs),
+            Chore::Remove(ids) => self.remove(&ids),
+            Chore::TakeStock => self.change(|_| {}),
+        }
+    }
+
+    async fn fetch_from_holders(&self, source: &Source) -> std::io::Result<Bytes> {
+        let holders: Vec<_> = source.holders.iter().map(|peer| peer.address).collect();
+        fetch_remote(&self.0.config.network, &source.shard, &holders).await
+    }
+
+    fn find(&self, id: ShardId) -> Option<Shard> {
+        lock(&self.0.state).shards.get(&id).copied()
+    }
+
+    fn has(&self, shard: &Shard) -> bool {
+        self.find(shard.id) == Some(*shard)
+    }
+
+    /// Changes the state and reports it under one lock, so that inventories stay in order.
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = lock(&self.0.state);
+        let result = change(&mut state);
+        if state.has_taken_stock {
+            (self.0.on_event)(KeeperEvent::Inventory(Inventory {
+                shards: state.shards.values().copied().collect(),
+                jobs: state.jobs.iter().map(|(&ticket, job)| (ticket, job.outcome())).collect(),
+                disk_trouble: state.disk_trouble.clone(),
+                damaged_count: state.damaged_count,
+            }));
+        }
+        result
+    }
+}

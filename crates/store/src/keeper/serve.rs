@@ -1,0 +1,51 @@
+//! Answering other keepers, and operators.
+
+use std::io;
+
+use bytes::Bytes;
+use spareline_net::{Connection, FrameWriter};
+use spareline_protocol::Shard;
+use tokio::time::timeout;
+
+use super::{Keeper, disk::Haste};
+use crate::transfer::{Answer, Request, SILENCE_MAX};
+
+/// Small enough that a slow link still shows the reader some progress every moment.
+const FRAME_BYTES: usize = 256 << 10;
+
+impl Keeper {
+    /// Serves a connection whose purpose is `Shards`, to its end.
+    pub async fn serve(&self, mut connection: Connection) {
+        match self.answer(&mut connection).await {
+            Ok(()) => connection.writer.close().await,
+            Err(error) => tracing::debug!(peer = connection.peer_name, %error, "shard not served"),
+        }
+    }
+
+    async fn answer(&self, connection: &mut Connection) -> io::Result<()> {
+        let writer = &mut connection.writer;
+        match timeout(SILENCE_MAX, connection.reader.recv()).await?? {
+            Request::Send(shard) if self.has(&shard) => self.send(shard, writer).await,
+            Request::Check(shard) if self.check(shard, Haste::Now).await => {
+                writer.send(&Answer::Sound).await
+            }
+            Request::Send(_) | Request::Check(_) => writer.send(&Answer::Missing).await,
+        }
+    }
+
+    async fn send(&self, shard: Shard, writer: &mut FrameWriter) -> io::Result<()> {
+        let mut offset = 0;
+        while offset < shard.size_bytes {
+            let Ok(mut part) = self.read_part(shard, offset, Bytes::from).await else {
+                self.check(shard, Haste::Now).await;
+                return writer.send(&Answer::Missing).await;
+            };
+            offset += part.len() as u64;
+            while !part.is_empty() {
+                let frame = part.split_to(part.len().min(FRAME_BYTES));
+                timeout(SILENCE_MAX, writer.send_with_payload(&Answer::Bytes, frame)).await??;
+            }
+        }
+        Ok(())
+    }
+}

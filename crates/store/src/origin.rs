@@ -1,0 +1,29 @@
+//! Reading the checkpoint of another run, which is this run's step 0.
+
+use anyhow::Context;
+use bytes::Bytes;
+use spareline_protocol::{Manifest, Origin, Shard};
+
+use crate::{Pace, Store};
+
+/// Hands each `wanted` shard of the origin to `each`, verified, in order of rank and share.
+///
+/// It blocks, and is meant for a trainer's own thread: not for one inside an async runtime.
+pub fn read_origin(
+    origin: &Origin,
+    wanted: impl Fn(&Shard) -> bool,
+    mut each: impl FnMut(&Shard, Bytes) -> anyhow::Result<()>,
+) -> anyhow::Result<Manifest> {
+    let Origin { store, run, step } = origin;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().max_blocking_threads(1).build()?;
+    let mut read = || {
+        let store = Store::open(store)?;
+        let manifest = runtime.block_on(store.manifest(*run, *step))?;
+        for shard in manifest.shards.iter().filter(|shard| wanted(shard)) {
+            each(shard, runtime.block_on(store.download(*run, shard, &Pace::unlimited()))?)?;
+        }
+        anyhow::Ok(manifest)
+    };
+    read().with_context(|| format!("cannot start from step {step} of run {run} in {store}"))
+}
