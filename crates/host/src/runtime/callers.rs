@@ -66,7 +66,11 @@ impl Callers {
                 self.members.insert(member, (outbox, task));
             }
             Purpose::Inspect => drop(tokio::spawn(serve_inspector(context, connection))),
-            Purpose::Shards => {}
+            Purpose::Shards => {
+                if let Some(keeper) = context.keeper.get().cloned() {
+                    tokio::spawn(async move { keeper.serve(connection).await });
+                }
+            }
             // The listener refuses these, which are for coordinators.
             Purpose::Control | Purpose::Raft | Purpose::Admin => {}
         }

@@ -4,8 +4,9 @@ use spareline_core::host::{Done, Effect, Event, Record, Task};
 use spareline_net::Frame;
 use spareline_node::Moment;
 use spareline_protocol::{Mark, PeerMessage, RunId, RunSpec};
+use spareline_store::{Keeper, KeeperEvent, keeper};
 
-use super::{Runtime, records};
+use super::{Local, Runtime, records};
 
 impl Runtime {
     /// Returns whether the state machine is to hear of the event.
@@ -57,10 +58,17 @@ impl Runtime {
             }
             Effect::Cancel => self.trainer.cancel(),
             Effect::Snapshot(id, share) => self.trainer.snapshot(id, share),
-            Effect::Store(..) | Effect::Chore(_) => {}
-            Effect::Fetch(_) => self.context.hooks.reach(Moment::Restore),
+            Effect::Store(id, snapshot) => self.keeper().store(id, snapshot),
+            Effect::Fetch(source) => {
+                self.context.hooks.reach(Moment::Restore);
+                self.keeper().fetch(source);
+            }
+            Effect::Chore(chore) => self.keeper().chore(chore),
             Effect::Joined(run, spec) => self.join(run, &spec),
-            Effect::Remember { mark, sync } => self.memory.remember(mark, sync),
+            Effect::Remember { mark, sync } => {
+                self.context.keeper.get().inspect(|keeper| keeper.note_log_index(mark.index));
+                self.memory.remember(mark, sync);
+            }
             Effect::Record(mark, record) => self.record(mark, &record),
             Effect::End(ending) => self.desk.end(ending),
         }
@@ -72,7 +80,31 @@ impl Runtime {
             self.context.network.set_link_mbit(spec.link_mbit);
             self.peers.set_groups(spec.groups);
             self.memory.join(run);
+            self.start_keeper(run, spec);
         }
+    }
+
+    fn start_keeper(&self, run: RunId, spec: &RunSpec) {
+        let config = keeper::Config {
+            run,
+            store: spec.store.clone(),
+            dir: self.folder.path().to_owned(),
+            network: self.context.network.clone(),
+            history: self.history.clone(),
+            hooks: self.context.hooks.clone(),
+        };
+        let local = self.local.clone();
+        let on_event = move |event| {
+            let _ = local.send(Local::Event(match event {
+                KeeperEvent::Fetched(id, bytes) => Event::Fetched(id, bytes),
+                KeeperEvent::Inventory(inventory) => Event::Inventory(inventory),
+            }));
+        };
+        self.context.keeper.get_or_init(|| Keeper::start(config, on_event));
+    }
+
+    fn keeper(&self) -> &Keeper {
+        self.context.keeper.get().expect("`Joined` comes before any other use of the folder")
     }
 
     fn record(&mut self, mark: Mark, record: &Record) {

@@ -20,6 +20,7 @@ use spareline_core::host::{Config, Event};
 use spareline_net::{Listener, Network, Role, Security};
 use spareline_node::{Folder, History, Hooks};
 use spareline_protocol::{Ending, Identity, Incarnation, Model, Peer, Refusal, RunId};
+use spareline_store::Keeper;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
@@ -77,6 +78,7 @@ struct Context {
     peer: Peer,
     /// Set when the host has joined.
     run: Arc<OnceLock<RunId>>,
+    keeper: Arc<OnceLock<Keeper>>,
     inputs: mpsc::Sender<Input>,
 }
 
@@ -109,6 +111,7 @@ pub(crate) struct Runtime {
     pending: VecDeque<Event>,
     context: Context,
     inbox: mpsc::Receiver<Input>,
+    local: UnboundedSender<Local>,
     local_inbox: UnboundedReceiver<Local>,
     listener: Listener,
     routes: Routes,
@@ -118,7 +121,7 @@ pub(crate) struct Runtime {
     desk: Arc<Desk>,
     history: History,
     memory: Memory,
-    _folder: Folder,
+    folder: Folder,
 }
 
 impl Runtime {
@@ -147,7 +150,7 @@ impl Runtime {
         tracing::info!(name, domain, %address, "looking for the leader");
         let identity = Identity { name, domain, run_name, peer, wish, last_step };
         let (inputs, inbox) = mpsc::channel(INBOX_MAX);
-        let context = Context { network, hooks, peer, run, inputs };
+        let context = Context { network, hooks, peer, run, keeper: Arc::default(), inputs };
         Ok(Self {
             machine: Machine::new(Config { identity, model, remembered: memory.remembered() }),
             started: Instant::now(),
@@ -155,15 +158,16 @@ impl Runtime {
             routes: Routes::new(context.clone(), coordinators),
             peers: Peers::new(context.clone()),
             callers: Callers::new(context.clone()),
-            trainer: Trainer::new(desk.clone(), snapshotter, local),
+            trainer: Trainer::new(desk.clone(), snapshotter, local.clone()),
             context,
             inbox,
+            local,
             local_inbox,
             listener,
             desk,
             history,
             memory,
-            _folder: folder,
+            folder,
         })
     }
 

@@ -5,6 +5,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use object_store::{
     RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    limit::LimitStore,
     local::LocalFileSystem,
     prefix::PrefixStore,
 };
@@ -34,8 +35,9 @@ impl Store {
         if let Some(folder) = folder_of(location) {
             let folder = folder.canonicalize().map_err(|error| refuse(location, &error))?;
             let files = LocalFileSystem::new_with_prefix(&folder);
-            let objects =
-                Arc::new(files.map_err(|error| refuse(location, &error))?.with_fsync(true));
+            let files = files.map_err(|error| refuse(location, &error))?.with_fsync(true);
+            // Each request takes a blocking thread. A slow mount must not get all that a host has.
+            let objects = Arc::new(LimitStore::new(files, 1));
             return Ok(Self { objects, folder: Some(folder), hooks: Hooks::default() });
         }
         let rest = location.strip_prefix("s3://");
@@ -45,6 +47,7 @@ impl Store {
             return Err(refuse(location, &"it names no bucket"));
         }
         // It fails only if a provider is installed already, which does as well.
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let s3 = s3_builder(bucket, settings).and_then(AmazonS3Builder::build);
         let objects = PrefixStore::new(s3.map_err(|error| refuse(location, &error))?, prefix);
