@@ -88,7 +88,7 @@ pub fn incidents(run: &Run, record: &Record, log: &Log, timeline: &Timeline) -> 
             lasted_s: fault.undone_t.map(|undone_t| undone_t - fault.t),
             ..Incident::default()
         };
-        incident.follow(fault, timeline);
+        incident.follow(fault, faults, timeline);
         incident.explain(fault, log, timeline, &fences);
         incident
     };
@@ -115,7 +115,10 @@ fn kind(fault: &Fault, slots: usize, groups: usize, coordinators: &[&str]) -> St
         (0, 1, _) => "host".to_owned(),
         (0, _, 1) => "hosts of a group".to_owned(),
         (0, _, _) => format!("hosts of {groups} groups"),
-        (1, 0, _) => "coordinator".to_owned(),
+        (1, 0, _) => match fault.target.as_str() {
+            Some(role @ ("leader" | "follower")) => role.to_owned(),
+            _ => "coordinator".to_owned(),
+        },
         (_, 0, _) => "coordinators".to_owned(),
         _ => "hosts and coordinators".to_owned(),
     };
@@ -124,7 +127,7 @@ fn kind(fault: &Fault, slots: usize, groups: usize, coordinators: &[&str]) -> St
 
 impl Incident {
     /// Finds when the struck groups left and when they were back.
-    fn follow(&mut self, fault: &Fault, timeline: &Timeline) {
+    fn follow(&mut self, fault: &Fault, faults: &[Fault], timeline: &Timeline) {
         let commits = &timeline.commits;
         let first = timeline.first_after(fault.t);
         let mut noticed_by = first + COMMITS_TO_NOTICE;
@@ -133,11 +136,7 @@ impl Incident {
             noticed_by +=
                 timeline.first_after(fault.undone_t.unwrap_or(f64::MAX)).saturating_sub(first);
         }
-        // A commit that was already in flight is followed by the gap that the fault caused.
-        let in_flight = first < commits.len()
-            && timeline.stall_s(first) > timeline.median_gap_s
-            && (first == 0 || timeline.stall_s(first - 1) < timeline.median_gap_s);
-        let resumed = first + usize::from(in_flight);
+        let resumed = first + usize::from(was_in_flight(first, faults, timeline));
         let (mut settled, mut back) = (resumed, resumed);
         for &group in &self.groups {
             let lists = |at: &usize| commits[*at].groups.contains(&group);
@@ -165,6 +164,16 @@ impl Incident {
     fn missed(&self) -> impl Iterator<Item = (Group, usize)> {
         self.absences.iter().flat_map(|(group, commits)| commits.clone().map(|at| (*group, at)))
     }
+}
+
+/// Whether the commit just after a fault was already under way, so that the stall came after it.
+/// A stall with another fault in it is put down to that one.
+fn was_in_flight(commit: usize, faults: &[Fault], timeline: &Timeline) -> bool {
+    let stalled = |gap| timeline.stall_s(gap) > timeline.median_gap_s;
+    commit < timeline.commits.len()
+        && stalled(commit)
+        && !commit.checked_sub(1).is_some_and(stalled)
+        && !faults.iter().any(|fault| timeline.first_after(fault.t) == commit + 1)
 }
 
 fn share_costs(incidents: &mut [Incident], run: &Run, timeline: &Timeline) {

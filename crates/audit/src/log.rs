@@ -40,7 +40,7 @@ pub struct Restore {
 }
 
 impl Seen {
-    fn of(event: &Event) -> Seen {
+    pub fn of(event: &Event) -> Seen {
         Seen { index: event.index, t: event.t }
     }
 

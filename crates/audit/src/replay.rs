@@ -200,6 +200,15 @@ impl Block {
     }
 }
 
+/// The parameters of a model of one block after `steps`.
+#[cfg(test)]
+pub fn final_parameters(workload: Workload, steps: &[&[Group]]) -> Vec<f32> {
+    let keys = Keys::new(workload.seed, steps);
+    let mut block = Block::seeded(&keys, 0..workload.parameters);
+    block.replay_portably(&keys, &mut vec![0; steps.len() + 1]);
+    block.p[..block.len].to_vec()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

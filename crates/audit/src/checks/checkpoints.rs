@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{Check, Evidence, NO_FAULTS, PARTIAL};
+use crate::log::Seen;
 use crate::record::{Index, Kind, Record, Shard, Step};
 
 pub fn whole(&Evidence { run, record, log, .. }: &Evidence) -> Check {
@@ -10,7 +11,7 @@ pub fn whole(&Evidence { run, record, log, .. }: &Evidence) -> Check {
     // A real model's size is not known here, but the largest checkpoint sets a lower bound.
     let largest = shards(record).map(|(_, _, shard)| shard.stop).max().unwrap_or(0);
     let parameters = run.workload.map_or(largest, |workload| workload.parameters);
-    for (step, index, shards) in manifests(record) {
+    for (step, at, shards) in manifests(record) {
         let ranges: BTreeSet<_> = shards.iter().map(|shard| (shard.start, shard.stop)).collect();
         let covered =
             ranges.iter().fold(
@@ -19,7 +20,7 @@ pub fn whole(&Evidence { run, record, log, .. }: &Evidence) -> Check {
                     if start <= covered { covered.max(stop) } else { covered }
                 },
             );
-        if !log.had_committed(step, index) {
+        if !log.had_committed(step, at.index) {
             check.breach(format!("checkpoint {step} was complete before its step committed"));
         }
         check.require(covered == parameters, || {
@@ -35,8 +36,8 @@ pub fn stored_twice(&Evidence { run, record, .. }: &Evidence) -> Check {
         return check.skip(PARTIAL);
     }
     let copies = Copies::new(record);
-    for (step, index, shard) in shards(record) {
-        let holders = copies.of(step, index, shard);
+    for (step, at, shard) in shards(record) {
+        let holders = copies.of(step, at.index, shard);
         check.require(holders.len() >= 2, || {
             let (count, nodes) = (holders.len(), &shard.nodes);
             format!("{} names {nodes:?}, of which {count} had stored it", describe(step, shard))
@@ -70,15 +71,18 @@ pub fn in_two_lanes(&Evidence { run, record, .. }: &Evidence) -> Check {
         return check.skip("the run has one rank");
     }
     let copies = Copies::new(record);
-    let disks_filled = faults.iter().any(|fault| fault.action == "disk-full");
-    for (step, index, shard) in shards(record) {
-        let ranks = copies.of(step, index, shard);
+    for (step, at, shard) in shards(record) {
+        let ranks = copies.of(step, at.index, shard);
         let one_lane =
             ranks.len() >= 2 && ranks.iter().all(|rank| rank.is_some() && *rank == ranks[0]);
-        // A host that was struck may have lost its slot, which its history does not show.
-        let struck =
-            || shard.nodes.iter().any(|node| faults.iter().any(|fault| fault.struck(node)));
-        check.require(!one_lane || disks_filled || struck(), || {
+        // Other lanes may have had no room, and a host that was struck may have lost its slot,
+        // which its history does not show.
+        let excused = || {
+            faults.iter().filter(|fault| fault.t <= at.t).any(|fault| {
+                fault.action == "disk-full" || shard.nodes.iter().any(|node| fault.struck(node))
+            })
+        };
+        check.require(!one_lane || excused(), || {
             format!("{} is on {:?}, in one rank", describe(step, shard), shard.nodes)
         });
     }
@@ -90,16 +94,16 @@ fn describe(step: Step, shard: &Shard) -> String {
 }
 
 /// Every announcement of a checkpoint, by any coordinator.
-fn manifests(record: &Record) -> impl Iterator<Item = (Step, Index, &[Shard])> {
+fn manifests(record: &Record) -> impl Iterator<Item = (Step, Seen, &[Shard])> {
     record.events().filter_map(|(_, event)| match &event.kind {
-        Kind::Checkpoint { step, shards } => Some((*step, event.index, shards.as_slice())),
+        Kind::Checkpoint { step, shards } => Some((*step, Seen::of(event), shards.as_slice())),
         _ => None,
     })
 }
 
-fn shards(record: &Record) -> impl Iterator<Item = (Step, Index, &Shard)> {
+fn shards(record: &Record) -> impl Iterator<Item = (Step, Seen, &Shard)> {
     manifests(record)
-        .flat_map(|(step, index, shards)| shards.iter().map(move |shard| (step, index, shard)))
+        .flat_map(|(step, at, shards)| shards.iter().map(move |shard| (step, at, shard)))
 }
 
 /// What each host stored, by name, step, start and stop.

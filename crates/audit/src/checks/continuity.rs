@@ -57,7 +57,7 @@ pub fn majority(&Evidence { record, timeline, .. }: &Evidence) -> Check {
     let stops = |name| faults.iter().filter(|fault| fault.stops() && fault.struck(name)).collect();
     let stops: Vec<Vec<&Fault>> = coordinators.iter().map(|name| stops(name)).collect();
     for commit in &timeline.commits {
-        // The drill writes that it has undone a fault only after doing so.
+        // A fault's line is written a moment before or after the act, so both ends get slack.
         let throughout = |fault: &&Fault| {
             fault.t < commit.t - IN_FLIGHT_MAX_S
                 && fault.undone_t.is_none_or(|undone_t| undone_t > commit.t + IN_FLIGHT_MAX_S)

@@ -1,6 +1,7 @@
 //! The faults that a drill inflicted.
 
 use serde::Deserialize;
+use serde_json::Value;
 
 /// A line of `faults.jsonl`, or once paired, a fault with the time at which it was undone.
 #[derive(Clone, Debug, Deserialize)]
@@ -16,6 +17,9 @@ pub struct Fault {
     pub disk: Option<String>,
     /// The slots that the struck hosts held, such as `g3r1`.
     pub slots: Option<Vec<String>>,
+    /// The target as the scenario wrote it.
+    #[serde(default)]
+    pub target: Value,
     #[serde(skip)]
     pub undone_t: Option<f64>,
 }

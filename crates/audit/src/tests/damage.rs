@@ -1,0 +1,85 @@
+//! Records that are torn, empty or nonsense.
+
+use std::fs;
+use std::path::Path;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use serde_json::{Value, json};
+
+use super::story::Story;
+use crate::Error;
+
+fn prepend(dir: &Path, line: &[u8]) {
+    let path = dir.join("history/h00.jsonl");
+    fs::write(&path, [line, b"\n", &fs::read(&path).unwrap()].concat()).unwrap();
+}
+
+#[test]
+fn a_torn_line_is_tolerated_but_a_malformed_one_is_not() {
+    let story = Story::new();
+    let report = story.audit_after(|dir| prepend(dir, b"{\"t\":1.5,\"event\":\"appl\xff")).unwrap();
+    assert!(report.passed);
+    assert_eq!(report.notes, ["torn lines ignored: 1"]);
+
+    let report = story.audit_after(|dir| prepend(dir, br#"{"t":1,"event":"applied"}"#)).unwrap();
+    assert!(!report.passed && report.failures[0].starts_with("line 1 of h00.jsonl is malformed"));
+}
+
+#[test]
+fn a_run_that_did_nothing_does_not_pass() {
+    let mut story = Story::new();
+    story.histories.values_mut().for_each(Vec::clear);
+    story.steps.clear();
+    let report = story.audit();
+    assert_eq!(report.failures, ["no step was committed"]);
+    assert!(report.to_html().contains("no step was committed"));
+
+    story.histories.clear();
+    assert!(matches!(story.audit_after(|_| {}), Err(Error::NoHistories { .. })));
+    story.run.ranks = 0;
+    assert!(matches!(story.audit_after(|_| {}), Err(Error::Description { .. })));
+}
+
+fn odd_value() -> impl Strategy<Value = Value> {
+    prop_oneof![
+        (0..15u64).prop_map(Value::from),
+        (-1e4..1e4).prop_map(|t: f64| json!(t)),
+        prop::collection::vec(any::<u32>(), 0..3).prop_map(Value::from),
+        prop::sample::select(vec![json!(u64::MAX), json!(u32::MAX), json!(1e308), json!(null)]),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn odd_fields_never_cause_a_panic(
+        changes in prop::collection::vec((any::<Index>(), any::<Index>(), odd_value()), 1..40),
+    ) {
+        let mut story = Story::new();
+        let events = story.histories.values_mut().flatten();
+        let mut lines: Vec<_> = events.chain(&mut story.faults).chain(&mut story.steps).collect();
+        for (line, field, value) in changes {
+            let fields = line.get_mut(&mut lines).as_object_mut().unwrap();
+            let field = field.index(fields.len());
+            *fields.values_mut().nth(field).unwrap() = value;
+        }
+        let report = story.audit();
+        drop((report.to_string(), report.to_json(), report.to_html()));
+    }
+
+    #[test]
+    fn garbage_never_causes_a_panic(
+        file in prop::sample::select(
+            vec!["nodes.json", "faults.jsonl", "steps.jsonl", "final.safetensors", "history/c0.jsonl"]
+        ),
+        at in any::<Index>(),
+        garbage in prop::collection::vec(any::<u8>(), 0..64),
+    ) {
+        let _ = Story::new().audit_after(|dir| {
+            let mut bytes = fs::read(dir.join(file)).unwrap();
+            let at = at.index(bytes.len());
+            bytes.splice(at..bytes.len().min(at + garbage.len()), garbage);
+            fs::write(dir.join(file), bytes).unwrap();
+        });
+    }
+}
