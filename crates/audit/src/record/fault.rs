@@ -44,7 +44,11 @@ impl Fault {
     }
 
     fn is_undone_by(&self, line: &Fault) -> bool {
-        self.action == line.action && line.nodes.iter().all(|node| self.struck(node))
+        // The line omits nodes that another fault still holds, so its nodes may not tell which.
+        self.action == line.action
+            && line.nodes.iter().all(|node| self.struck(node))
+            && (line.target.is_null() || line.target == self.target)
+            && (line.slots.is_none() || line.slots == self.slots)
     }
 
     pub fn struck(&self, node: &str) -> bool {
@@ -69,5 +73,24 @@ impl Fault {
     /// Whether files on the struck nodes may be gone or damaged for good.
     pub fn destroys(&self) -> bool {
         self.action == "corrupt" || (self.action == "kill" && self.disk.as_deref() != Some("kept"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn overlapping_faults_are_each_paired_with_their_own_end() {
+        let lines = json!([
+            {"t": 1, "do": "kill", "nodes": ["c0"], "target": "c0"},
+            {"t": 2, "do": "kill", "nodes": ["c0", "c1"], "target": "everything"},
+            {"t": 3, "do": "kill", "nodes": [], "target": "c0", "undo": true},
+            {"t": 4, "do": "kill", "nodes": ["c0", "c1"], "target": "everything", "undo": true},
+        ]);
+        let faults = Fault::pair(serde_json::from_value(lines).unwrap());
+        assert_eq!((faults[0].undone_t, faults[1].undone_t), (Some(3.0), Some(4.0)));
     }
 }
