@@ -2,13 +2,11 @@
 //!
 //! - A [`Folder`] that it alone may write to.
 //! - A [`History`] of what it did, for the audit.
-//! - A log for people: see [`logging`].
 //! - [`Hooks`], through which a drill inflicts faults. They are off outside drills.
 
 mod folder;
 mod history;
 pub mod hooks;
-pub mod logging;
 
 pub use folder::{Folder, Role, write_atomically};
 pub use history::{Event, History, ShardCopies, unix_seconds};

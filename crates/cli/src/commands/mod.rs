@@ -1,13 +1,19 @@
 //! One module for each subcommand, with its `Args` and its `run`.
 
 mod audit;
+mod bench;
 mod completions;
+mod demo;
+mod drill;
 mod plan;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::Args),
+    Drill(drill::Args),
+    Bench(bench::Args),
     Plan(plan::Args),
     Audit(audit::Args),
     Completions(completions::Args),
@@ -16,6 +22,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Demo(args) => demo::run(args),
+            Self::Drill(args) => drill::run(args),
+            Self::Bench(args) => bench::run(args),
             Self::Plan(args) => plan::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Completions(args) => completions::run(args),

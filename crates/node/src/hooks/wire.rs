@@ -3,7 +3,7 @@
 //! A node opens one connection for life, says [`Call::Hello`], and gets [`Switches`] whenever they
 //! change. To report a moment it opens another, says [`Call::Reached`], and waits for one answer.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Incarnation, Peer};
@@ -32,6 +32,12 @@ pub enum Moment {
     Resync,
     /// A host is loading its slice after a fall back to a checkpoint.
     Restore,
+}
+
+impl fmt::Display for Moment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
 }
 
 /// Everything that a drill wants of one node. Each replaces the last.

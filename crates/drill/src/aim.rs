@@ -1,0 +1,202 @@
+//! Turns a fault's targets into machines, given how the cluster stands at that instant.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::SeedableRng;
+use spareline_protocol::Slot;
+
+use crate::{
+    layout::{Layout, NodeId, Nodes},
+    scenario::Target,
+    schedule::{Dice, exponential},
+};
+
+/// Who does what in the run, as far as the drill knows.
+#[derive(Clone, Debug, Default)]
+pub struct Scene {
+    pub leader: Option<NodeId>,
+    pub seats: BTreeMap<NodeId, Slot>,
+    /// The hosts of the groups in the roster.
+    pub training: BTreeSet<NodeId>,
+    pub joiners: BTreeSet<NodeId>,
+    pub donors: BTreeSet<NodeId>,
+}
+
+/// What a given fault would do to a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fitness {
+    /// Nothing, as with a hang on a coordinator.
+    Immune,
+    /// The machine is dead, but the fault would outlast that. It is struck along with others.
+    Dead,
+    /// It is paused, or already has this fault. It is struck only if named.
+    Ailing,
+    Fit,
+}
+
+pub struct Aim<'a> {
+    pub layout: &'a Layout,
+    pub scene: &'a Scene,
+    pub fitness: &'a dyn Fn(NodeId) -> Fitness,
+    pub seed: u64,
+    /// The Zipf exponent of random choices; 0 makes them uniform.
+    pub skew: f64,
+}
+
+impl Aim<'_> {
+    /// The machines to strike, or `None` if one of the targets is not there at present.
+    ///
+    /// Random choices avoid `taken` and each other, so `["any-host", "any-host"]` makes two.
+    pub fn at(&self, targets: &[Target], taken: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
+        let mut dice = Dice::seed_from_u64(self.seed);
+        let mut chosen = BTreeSet::new();
+        // Named machines go first, so that no random choice falls on one of them.
+        let mut drawn = Vec::new();
+        for &target in targets {
+            match self.named(target) {
+                Some(nodes) => chosen.extend(self.worth_striking(nodes)?),
+                None => drawn.push(target),
+            }
+        }
+        for target in drawn {
+            let is_free = |node| !chosen.contains(&node) && !taken.contains(&node);
+            let node = self.draw(target, &is_free, &mut dice)?;
+            match (target, self.layout.machine(node).domain) {
+                (Target::AnyDomain, Some(domain)) => {
+                    chosen.extend(self.worth_striking(self.layout.domain(domain).collect())?);
+                }
+                _ => chosen.extend([node]),
+            }
+        }
+        Some(chosen)
+    }
+
+    /// `None` for a target that is drawn at random.
+    fn named(&self, target: Target) -> Option<Vec<NodeId>> {
+        let seated = |wanted: &dyn Fn(Slot) -> bool| {
+            let seats = self.scene.seats.iter();
+            seats.filter(|&(_, &slot)| wanted(slot)).map(|(&node, _)| node).collect()
+        };
+        Some(match target {
+            Target::Slot(wanted) => seated(&|slot| slot == wanted),
+            Target::Group(group) => seated(&|slot| slot.group == group),
+            Target::Lane(rank) => seated(&|slot| slot.rank == rank),
+            Target::Domain(domain) => self.layout.domain(domain).collect(),
+            Target::Coordinator(nth) => vec![NodeId(nth as usize)],
+            Target::Leader => self.scene.leader.into_iter().collect(),
+            Target::AllHosts => self.layout.hosts().collect(),
+            Target::AllCoordinators => self.layout.coordinators().collect(),
+            Target::Everything => self.layout.nodes().collect(),
+            Target::Follower
+            | Target::AnyHost
+            | Target::AnySpare
+            | Target::AnyDomain
+            | Target::AnyCoordinator
+            | Target::Joiner
+            | Target::ResyncSource => return None,
+        })
+    }
+
+    /// A fault that met only dead machines would pass by doing nothing, so it waits instead.
+    fn worth_striking(&self, nodes: Vec<NodeId>) -> Option<Vec<NodeId>> {
+        let mut rated: Vec<_> =
+            nodes.into_iter().map(|node| (node, (self.fitness)(node))).collect();
+        rated.retain(|&(_, fitness)| fitness > Fitness::Immune);
+        let has_effect = rated.iter().any(|&(_, fitness)| fitness > Fitness::Dead);
+        has_effect.then(|| rated.into_iter().map(|(node, _)| node).collect())
+    }
+
+    fn draw(
+        &self,
+        target: Target,
+        is_free: &dyn Fn(NodeId) -> bool,
+        dice: &mut Dice,
+    ) -> Option<NodeId> {
+        let scene = self.scene;
+        let qualifies = |node: NodeId| match target {
+            Target::Follower => scene.leader.is_some_and(|leader| leader != node),
+            Target::AnyHost => scene.seats.contains_key(&node),
+            Target::AnySpare => !scene.seats.contains_key(&node) && !scene.joiners.contains(&node),
+            Target::Joiner => scene.joiners.contains(&node),
+            Target::ResyncSource => scene.donors.contains(&node),
+            _ => true,
+        };
+        let pool =
+            if target.can_be_host() { self.layout.hosts() } else { self.layout.coordinators() };
+        let is_fit = |node| (self.fitness)(node) == Fitness::Fit;
+        self.race(pool, dice).find(|&node| qualifies(node) && is_free(node) && is_fit(node))
+    }
+
+    /// Every machine draws a time to fail, shorter for the frail, and they line up by it.
+    ///
+    /// The first fit one is then a weighted draw among the fit. And as the line depends on the
+    /// seed alone, two runs choose alike even if some other machine is down in one of them.
+    fn race(&self, pool: Nodes, dice: &mut Dice) -> impl Iterator<Item = NodeId> + use<> {
+        let sturdiness = |node| (self.layout.machine(node).frailty as f64).powf(self.skew);
+        let mut line: Vec<_> =
+            pool.map(|node| (exponential(dice) * sturdiness(node), node)).collect();
+        line.sort_by(|a, b| a.0.total_cmp(&b.0));
+        line.into_iter().map(|(_, node)| node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::tests::with;
+
+    /// `d0h0` has died, and the spare `d0h2` is resyncing its slot from `d2h0`.
+    fn aim(targets: &str, seed: u64, skew: f64) -> Option<String> {
+        let layout = Layout::new(&with(""));
+        let node = |name| layout.named(name).unwrap();
+        let seat = |node| Some((node, layout.machine(node).first_slot?));
+        let mut seats: BTreeMap<_, _> = layout.hosts().filter_map(seat).collect();
+        let slot = seats.remove(&node("d0h0")).unwrap();
+        seats.insert(node("d0h2"), slot);
+        let (joiners, donors) = ([node("d0h2")].into(), [node("d2h0")].into());
+        let scene = Scene { leader: Some(node("c1")), seats, joiners, donors, ..Scene::default() };
+        let fitness = |it| match layout.name(it) {
+            "d0h0" | "c2" => Fitness::Dead,
+            _ => Fitness::Fit,
+        };
+        let targets: Vec<_> = targets.split(' ').map(|word| word.parse().unwrap()).collect();
+        let aim = Aim { layout: &layout, scene: &scene, fitness: &fitness, seed, skew };
+        let nodes = aim.at(&targets, &BTreeSet::new())?;
+        Some(nodes.into_iter().map(|node| layout.name(node)).collect::<Vec<_>>().join(" "))
+    }
+
+    #[test]
+    fn targets_follow_slots_and_domains_follow_machines() {
+        for (targets, expected) in [
+            ("g0r0", "d0h2"),
+            ("g0", "d0h1 d0h2 d1h0 d1h1"),
+            ("r0", "d0h2 d2h0 d4h0 d6h0"),
+            ("d0", "d0h0 d0h1 d0h2"),
+            ("joiner resync-source leader", "c1 d0h2 d2h0"),
+            ("follower", "c0"),
+            ("any-coordinator c0", "c0 c1"),
+        ] {
+            assert_eq!(aim(targets, 0, 0.0).as_deref(), Some(expected), "{targets}");
+        }
+    }
+
+    #[test]
+    fn a_fault_waits_while_any_of_its_targets_is_missing() {
+        assert_eq!(aim("g1 c2", 0, 0.0), None);
+        assert_eq!(aim("follower follower", 0, 0.0), None);
+    }
+
+    #[test]
+    fn skew_gives_a_few_machines_most_of_the_faults() {
+        let most_struck = |skew| {
+            let mut counts = BTreeMap::new();
+            for seed in 0..400 {
+                *counts.entry(aim("any-host", seed, skew).unwrap()).or_insert(0) += 1;
+            }
+            assert!(!counts.contains_key("d0h0") && !counts.contains_key("d1h2"));
+            counts.into_values().max().unwrap()
+        };
+        assert!(most_struck(0.0) < 50);
+        assert!(most_struck(2.0) > 100);
+    }
+}

@@ -1,0 +1,259 @@
+//! Decides when each fault strikes, whom, and when it is undone.
+//!
+//! All times here count from the first commit.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    rc::Rc,
+    time::Duration,
+};
+
+use spareline_node::Moment;
+
+use crate::{
+    aim::{Aim, Scene},
+    disk::Backups,
+    layout::NodeId,
+    scenario::{Action, Fault, Target},
+    schedule::Blow,
+    stage::Stage,
+    strike::{Order, Strike},
+};
+
+/// When a fault's targets exchange no gradients themselves, this many other hosts are watched.
+const STAND_INS_MAX: usize = 8;
+const BACKUP_GAP_MIN: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Director {
+    /// Those yet to strike, soonest first.
+    pending: VecDeque<Pending>,
+    /// Those that have struck and are not undone, by id.
+    in_force: BTreeMap<usize, Strike>,
+    struck: usize,
+    pub skipped_draws: u64,
+    /// Each storm whose draws have waited for a moment, and whether that has ever come.
+    storms: Vec<(Rc<Fault>, bool)>,
+    /// What has struck or been undone since the caller last emptied this.
+    pub news: Vec<Strike>,
+}
+
+struct Pending {
+    blow: Blow,
+    /// The nodes whose report of the moment sets it off.
+    watchers: BTreeSet<NodeId>,
+    backups: Backups,
+}
+
+impl Director {
+    pub fn new(blows: Vec<Blow>) -> Self {
+        let pending =
+            |blow| Pending { blow, watchers: BTreeSet::new(), backups: Backups::default() };
+        Self { pending: blows.into_iter().map(pending).collect(), ..Self::default() }
+    }
+
+    /// The first time after `now` at which a fault is due or is to be undone.
+    pub fn next_after(&self, now: Duration) -> Option<Duration> {
+        let due = self.pending.iter().map(|pending| pending.blow.due).find(|&due| due > now);
+        self.in_force.values().filter_map(|strike| strike.until).chain(due).min()
+    }
+
+    pub fn has_faults_in_force(&self) -> bool {
+        !self.in_force.is_empty()
+    }
+
+    /// Whether some fault has come due after `since`, by `now`.
+    pub fn comes_due(&self, since: Option<Duration>, now: Duration) -> bool {
+        let due = self.pending.iter().map(|pending| pending.blow.due);
+        due.take_while(|&due| due <= now).any(|due| Some(due) > since)
+    }
+
+    /// Does all that is due, and arms the moments that faults now wait for.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        stage: &mut Stage,
+        scene: &Scene,
+    ) -> anyhow::Result<()> {
+        self.undo(stage, |strike| strike.until.is_some_and(|until| until <= now))?;
+        self.back_up(now, stage)?;
+        self.visit_due(now, stage, |pending, stage| {
+            let fault = &pending.blow.fault;
+            let Some(moment) = fault.moment() else {
+                let miss = if fault.is_storm() { Verdict::Skip } else { Verdict::Wait };
+                return aim(&pending.blow, stage, scene).map_or(miss, Verdict::Strike);
+            };
+            if pending.blow.expires.is_some_and(|expires| expires < now) {
+                return Verdict::Skip;
+            }
+            pending.watchers = watchers(&pending.blow, moment, stage, scene);
+            Verdict::Wait
+        })
+    }
+
+    /// `node` is at `moment` and holds still. Strikes with every fault that waits for that.
+    pub fn on_moment(
+        &mut self,
+        now: Duration,
+        (node, moment): (NodeId, Moment),
+        stage: &mut Stage,
+        scene: &Scene,
+    ) -> anyhow::Result<()> {
+        self.visit_due(now, stage, |pending, stage| {
+            let is_awaited =
+                pending.blow.fault.moment() == Some(moment) && pending.watchers.contains(&node);
+            let order = is_awaited.then(|| aim(&pending.blow, stage, scene)).flatten();
+            order.map_or(Verdict::Wait, Verdict::Strike)
+        })
+    }
+
+    fn visit_due(
+        &mut self,
+        now: Duration,
+        stage: &mut Stage,
+        mut judge: impl FnMut(&mut Pending, &Stage) -> Verdict,
+    ) -> anyhow::Result<()> {
+        let mut armed = BTreeSet::new();
+        let mut nth = 0;
+        while let Some(pending) = self.pending.get_mut(nth).filter(|it| it.blow.due <= now) {
+            let (verdict, fault) = (judge(pending, stage), Rc::clone(&pending.blow.fault));
+            let has_struck = matches!(verdict, Verdict::Strike(_));
+            match verdict {
+                Verdict::Wait => {
+                    let watchers = pending.watchers.iter();
+                    armed.extend(watchers.filter_map(|&node| Some((node, fault.moment()?))));
+                    nth += 1;
+                    continue;
+                }
+                Verdict::Skip => self.skipped_draws += 1,
+                Verdict::Strike(order) => {
+                    let Pending { blow, backups, .. } = pending;
+                    let strike = Strike::inflict(self.struck, blow, order, backups, now, stage)?;
+                    if fault.action.can_be_undone() {
+                        self.in_force.insert(self.struck, strike.clone());
+                    }
+                    self.news.push(strike);
+                    self.struck += 1;
+                }
+            }
+            self.pending.remove(nth);
+            self.note_draw(&fault, has_struck);
+        }
+        stage.arm(armed);
+        Ok(())
+    }
+
+    fn note_draw(&mut self, fault: &Rc<Fault>, has_struck: bool) {
+        match self.storms.iter_mut().find(|(storm, _)| Rc::ptr_eq(storm, fault)) {
+            Some((_, ever)) => *ever |= has_struck,
+            None if fault.is_storm() && fault.when.is_some() => {
+                self.storms.push((Rc::clone(fault), has_struck));
+            }
+            None => {}
+        }
+    }
+
+    /// The schedule says when an old disk is needed, so folders are copied only then. A fault
+    /// that waits for a moment may strike at any time, and gets a fresh copy every so often.
+    fn back_up(&mut self, now: Duration, stage: &Stage) -> anyhow::Result<()> {
+        for Pending { blow, backups, .. } in &mut self.pending {
+            let Some(age) = blow.fault.disk_age() else { continue };
+            let next = match backups.latest() {
+                None => blow.due.saturating_sub(age),
+                Some(latest) if blow.fault.moment().is_some() => {
+                    latest + BACKUP_GAP_MIN.max(age / 8)
+                }
+                Some(_) => continue,
+            };
+            if next <= now {
+                let layout = &stage.layout;
+                let may_strike = |node, target: &Target| match layout.is_host(node) {
+                    true => target.can_be_host(),
+                    false => target.can_be_coordinator(),
+                };
+                let at_risk =
+                    |&node: &NodeId| blow.fault.targets.iter().any(|it| may_strike(node, it));
+                let names = layout.nodes().filter(at_risk).map(|node| layout.name(node));
+                backups.take(&stage.record, names, now, age)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn undo(
+        &mut self,
+        stage: &mut Stage,
+        is_over: impl Fn(&Strike) -> bool,
+    ) -> anyhow::Result<()> {
+        for (_, strike) in self.in_force.extract_if(.., |_, strike| is_over(strike)) {
+            self.news.push(strike.undo(stage)?);
+        }
+        Ok(())
+    }
+
+    /// Ends the striking. Returns a failure for each fault that never struck.
+    pub fn close(&mut self, now: Duration, stage: &mut Stage) -> Vec<String> {
+        stage.arm(BTreeSet::new());
+        let mut failures = Vec::new();
+        for Pending { blow: Blow { fault, due, .. }, .. } in std::mem::take(&mut self.pending) {
+            if !fault.is_storm() {
+                let why = match fault.moment() {
+                    _ if due > now => "the run ended first".to_owned(),
+                    Some(moment) => format!("no {moment} came while its target was there"),
+                    None => "it found no target".to_owned(),
+                };
+                failures.push(format!("`{fault}` at {} s never struck: {why}", due.as_secs_f64()));
+            } else if due <= now {
+                self.skipped_draws += 1;
+                self.note_draw(&fault, false);
+            }
+        }
+        for (storm, _) in self.storms.iter().filter(|(_, ever)| !ever) {
+            failures.push(format!("the storm of `{storm}` never struck: its moment never came"));
+        }
+        failures
+    }
+}
+
+enum Verdict {
+    Strike(Order),
+    Wait,
+    Skip,
+}
+
+fn aim(blow: &Blow, stage: &Stage, scene: &Scene) -> Option<Order> {
+    let (fault, layout) = (&blow.fault, &*stage.layout);
+    let fitness = |node| stage.fitness(node, fault.action);
+    let skew = fault.skew.unwrap_or(0.0);
+    let aim = Aim { layout, scene, fitness: &fitness, seed: blow.seed, skew };
+    let nodes = aim.at(&fault.targets, &BTreeSet::new())?;
+    let fitness = |node| stage.fitness(node, Action::StoreDown);
+    let others = Aim { fitness: &fitness, skew: 0.0, ..aim }.at(&fault.from, &nodes)?;
+    Some(Order {
+        slots: nodes.iter().filter_map(|node| scene.seats.get(node).copied()).collect(),
+        from: (!fault.from.is_empty()).then(|| others.difference(&nodes).copied().collect()),
+        nodes: nodes.into_iter().collect(),
+    })
+}
+
+/// The nodes that should report the moment for this blow.
+fn watchers(blow: &Blow, moment: Moment, stage: &Stage, scene: &Scene) -> BTreeSet<NodeId> {
+    let layout = &stage.layout;
+    // These two come in a rush of changes that the scene may not show yet, so they are always
+    // watched. The others recur, and would hold up every step while the target is missing.
+    if matches!(moment, Moment::Resync | Moment::Restore) {
+        return layout.hosts().collect();
+    }
+    let Some(order) = aim(blow, stage, scene) else { return BTreeSet::new() };
+    match moment {
+        Moment::Commit => layout.coordinators().collect(),
+        Moment::Exchange => {
+            // Caught with its own frames unsent, a paused target sends them stale on waking.
+            let own: BTreeSet<_> =
+                order.nodes.into_iter().filter(|node| scene.training.contains(node)).collect();
+            let stand_ins = scene.training.iter().copied().take(STAND_INS_MAX);
+            if own.is_empty() { stand_ins.collect() } else { own }
+        }
+        _ => layout.hosts().collect(),
+    }
+}

@@ -1,0 +1,91 @@
+//! Takes the outcome of a run that is held: the step log, and the parameters after its last step.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use safetensors::{Dtype, SafeTensors, tensor::TensorView};
+use serde::Serialize;
+use spareline_coordinator::admin::Span;
+use spareline_net::{Network, Purpose};
+use spareline_protocol::{GroupId, Inspected, Peer, Rank, Share, Step};
+use tokio::time::timeout;
+
+use crate::record::Record;
+
+/// A host copies a share in order to send it, so small ones keep its memory as it was.
+const SHARE_PARAMETERS_MAX: u64 = 1 << 20;
+const SHARE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn write_steps(record: &Record, log: &[Span]) -> anyhow::Result<()> {
+    #[derive(Serialize)]
+    struct Line<'a> {
+        step: Step,
+        groups: &'a [GroupId],
+    }
+    let lines =
+        log.iter().flat_map(|span| span.steps().map(|step| Line { step, groups: &span.groups }));
+    record.append("steps.jsonl", lines)
+}
+
+/// The model's parameters after one step, gathered rank by rank.
+pub struct Parameters {
+    pub step: Step,
+    /// Little-endian f32.
+    bytes: Vec<u8>,
+    is_gathered: Vec<bool>,
+}
+
+impl Parameters {
+    pub fn new(step: Step, count: u64, ranks: u32) -> Self {
+        Self { step, bytes: vec![0; count as usize * 4], is_gathered: vec![false; ranks as usize] }
+    }
+
+    pub fn missing(&self) -> Vec<Rank> {
+        (0..).zip(&self.is_gathered).filter(|(_, is)| !**is).map(|(rank, _)| Rank(rank)).collect()
+    }
+
+    /// Reads a rank's slice from one host, which must hold it at our step.
+    pub async fn gather(
+        &mut self,
+        network: &Network,
+        rank: Rank,
+        host: Peer,
+    ) -> anyhow::Result<()> {
+        let (count, ranks) = (self.bytes.len() as u64 / 4, self.is_gathered.len() as u64);
+        let (start, stop) =
+            (count * u64::from(rank.0) / ranks, count * u64::from(rank.0 + 1) / ranks);
+        let of = (stop - start).div_ceil(SHARE_PARAMETERS_MAX) as u32;
+        let address = host.address.to_string();
+        let mut connection =
+            timeout(SHARE_TIMEOUT, network.dial(&address, Purpose::Inspect)).await??;
+        let mut next = start;
+        for index in 0..of {
+            connection.writer.send(&Share { index, of }).await?;
+            let answer = connection.reader.recv_with_payload::<Option<Inspected>>();
+            let (Some(share), file) = timeout(SHARE_TIMEOUT, answer).await?? else {
+                bail!("it holds no whole slice");
+            };
+            ensure!((share.rank, share.step) == (rank, self.step), "it is at step {}", share.step);
+            let tensors = SafeTensors::deserialize(&file)?;
+            let tensor = tensors.tensor("parameters")?;
+            let is_next = share.start == next && (next..=stop).contains(&share.stop);
+            let place = next as usize * 4..share.stop as usize * 4;
+            ensure!(
+                is_next && place.len() == tensor.data().len(),
+                "its shares do not fit together"
+            );
+            self.bytes[place].copy_from_slice(tensor.data());
+            next = share.stop;
+        }
+        ensure!(next == stop, "its shares do not cover its slice");
+        self.is_gathered[rank.index()] = true;
+        Ok(())
+    }
+
+    pub fn write(&self, record: &Record) -> anyhow::Result<()> {
+        let tensor = TensorView::new(Dtype::F32, vec![self.bytes.len() / 4], &self.bytes)?;
+        let metadata = [("step".to_owned(), self.step.to_string())].into();
+        let file = safetensors::serialize([("parameters", tensor)], Some(metadata));
+        record.replace("final.safetensors", &file.context("cannot encode the parameters")?)
+    }
+}

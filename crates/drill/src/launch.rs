@@ -1,0 +1,178 @@
+//! What it takes to start the nodes: room on this machine, ports, a config file, command lines.
+
+use std::{
+    collections::BTreeMap,
+    env,
+    fs::{self, File},
+    io,
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    rc::Rc,
+};
+
+use anyhow::Context;
+use rustix::process::{Resource, getrlimit};
+use serde::Serialize;
+use spareline_net::Credentials;
+use spareline_protocol::{Refusal, RunSpec};
+
+use crate::{
+    layout::{Layout, NodeId},
+    record::Record,
+    scenario::Scenario,
+    usage,
+};
+
+pub struct Launcher {
+    /// The `spareline` executable.
+    program: PathBuf,
+    scenario: Rc<Scenario>,
+    record: Record,
+    hooks: PathBuf,
+    /// For each coordinator, its main port and its page's. It keeps them across restarts.
+    ports: Vec<[Port; 2]>,
+}
+
+/// A TCP port that stays free while its coordinator is dead.
+///
+/// It lies below the range from which the kernel deals out ports. Against other drills it is
+/// reserved by the UDP port of the same number, which they all try to take first.
+struct Port {
+    address: SocketAddr,
+    _reservation: UdpSocket,
+}
+
+impl Port {
+    fn reserve() -> anyhow::Result<Self> {
+        const LOWEST: u16 = 10_000;
+        let range =
+            fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+        let ephemeral = range.split_whitespace().next().and_then(|low| low.parse().ok());
+        let end = ephemeral.filter(|&low| low > LOWEST + 1000).unwrap_or(32_768);
+        let attempt = |_| {
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(LOWEST..end)));
+            let _reservation = UdpSocket::bind(address).ok()?;
+            TcpListener::bind(address).ok().map(|_| Self { address, _reservation })
+        };
+        (0..1000).find_map(attempt).context("cannot find a free port on 127.0.0.1")
+    }
+}
+
+/// Refuses a cluster that would exhaust this machine, before anything is started.
+pub fn check_room(scenario: &Scenario) -> Result<(), Refusal> {
+    const OTHER_FILES: u64 = 200;
+    /// The state, and one gradient.
+    const BYTES_PER_PARAMETER: u64 = 16;
+
+    spareline_node::raise_open_files_limit();
+    let files = scenario.cluster.hosts() + OTHER_FILES;
+    if let Some(limit) = getrlimit(Resource::Nofile).current.filter(|&limit| limit < files) {
+        return Err(Refusal::new(
+            format!("this drill needs {files} open files, and a process may have {limit}"),
+            "raise the limit with `ulimit -n`, or use fewer hosts",
+        ));
+    }
+    let bytes =
+        u64::from(scenario.cluster.groups) * scenario.model.parameters * BYTES_PER_PARAMETER;
+    if let Some(memory) = usage::machine_memory_bytes().filter(|&memory| memory < bytes) {
+        let (needed, present) = (bytes >> 20, memory >> 20);
+        return Err(Refusal::new(
+            format!("the groups need over {needed} MiB together, and this machine has {present}"),
+            "use fewer parameters or fewer groups",
+        ));
+    }
+    Ok(())
+}
+
+impl Launcher {
+    /// Takes the coordinators' ports, and fills the record's `config` folder.
+    pub fn prepare(
+        program: &Path,
+        scenario: Rc<Scenario>,
+        record: Record,
+        hooks: &Path,
+    ) -> anyhow::Result<Self> {
+        #[derive(Serialize)]
+        struct Config {
+            run: RunSpec,
+            coordinators: BTreeMap<String, String>,
+        }
+
+        let ports = (0..scenario.cluster.coordinators)
+            .map(|_| Ok([Port::reserve()?, Port::reserve()?]))
+            .collect::<anyhow::Result<_>>()?;
+        let launcher =
+            Self { program: program.into(), scenario, record, hooks: hooks.into(), ports };
+
+        let Self { scenario, record, .. } = &launcher;
+        let mut run = scenario.spec();
+        run.store.get_or_insert_with(|| record.path("store").display().to_string());
+        let coordinators = (0..).map(|nth| format!("c{nth}")).zip(launcher.addresses()).collect();
+        record.replace(
+            "config/run.toml",
+            toml::to_string(&Config { run, coordinators })?.as_bytes(),
+        )?;
+        record.replace("config/scenario.toml", scenario.text.as_bytes())?;
+        if let Some(dir) = launcher.credentials() {
+            Credentials::create(&dir, &[])?;
+        }
+        Ok(launcher)
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.ports.iter().map(|[main, _]| main.address.to_string()).collect()
+    }
+
+    pub fn credentials(&self) -> Option<PathBuf> {
+        self.scenario.cluster.tls.then(|| self.record.path("config/credentials"))
+    }
+
+    /// A coordinator's status page.
+    pub fn page(&self, node: NodeId) -> Option<String> {
+        let scheme = if self.scenario.cluster.tls { "https" } else { "http" };
+        self.ports.get(node.0).map(|[_, page]| format!("{scheme}://{}", page.address))
+    }
+
+    pub fn command(&self, layout: &Layout, node: NodeId) -> io::Result<Command> {
+        let machine = layout.machine(node);
+        let mut command = Command::new(&self.program);
+        if let Some(domain) = machine.domain {
+            let Scenario { cluster, model, step, .. } = &*self.scenario;
+            command.args([
+                "host".to_owned(),
+                format!("--domain=d{domain}"),
+                format!("--parameters={}", model.parameters),
+                format!("--compute-ms={}", step.compute_ms),
+                format!("--jitter={}", step.jitter),
+                format!("--warmup-s={}", cluster.spare_warmup_s),
+                machine.first_slot.map_or("--spare".to_owned(), |slot| format!("--slot={slot}")),
+            ]);
+        } else {
+            let [_, page] = &self.ports[node.0];
+            command.arg("coordinator").arg(format!("--http={}", page.address));
+        }
+        command.args(["--name", &machine.name]);
+        command.arg("--config").arg(self.record.path("config/run.toml"));
+        command.arg("--dir").arg(self.record.data(&machine.name));
+        command.arg("--history").arg(self.record.history(&machine.name));
+        command.arg("--hooks").arg(&self.hooks);
+        if let Some(dir) = self.credentials() {
+            command.arg("--credentials").arg(dir);
+        }
+
+        // The user's shell may point at a real run, which a drill's nodes must never join.
+        for (name, _) in env::vars_os() {
+            let text = name.to_string_lossy();
+            if text.starts_with("SPARELINE_") && !text.starts_with("SPARELINE_LOG") {
+                command.env_remove(&name);
+            }
+        }
+        let log = File::options().create(true).append(true).open(self.record.log(&machine.name))?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // Ctrl-C then reaches only the drill, which ends the nodes in order.
+        command.process_group(0);
+        Ok(command)
+    }
+}

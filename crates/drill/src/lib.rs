@@ -1,0 +1,28 @@
+//! Drills: a cluster of real processes on this machine, real faults, and a checked record.
+//!
+//! [`run`] takes a [`Scenario`] from launch to report. On the way, the `director` decides when
+//! each fault strikes and whom, and the `stage` makes it so: by signals through the `fleet`, by
+//! hooks through the `switchboard`, and on `disk`. The `lookout` and the `chronicle` tell both
+//! what the run is doing. `docs/DRILLS.md` describes scenarios and records.
+
+mod aim;
+mod chronicle;
+mod director;
+mod disk;
+mod fleet;
+mod harvest;
+mod launch;
+mod layout;
+mod lookout;
+mod progress;
+mod record;
+mod runner;
+mod scenario;
+mod schedule;
+mod stage;
+mod strike;
+mod switchboard;
+mod usage;
+
+pub use runner::{Interrupted, run};
+pub use scenario::Scenario;

@@ -1,0 +1,337 @@
+//! A drill from launch to report. [`Drill::turn`] is its event loop; `phases` says when it ends.
+
+mod phases;
+
+use std::{
+    fs,
+    os::unix::process::ExitStatusExt,
+    path::Path,
+    process::ExitStatus,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use rustix::process::Signal;
+use spareline_audit::Report;
+use spareline_coordinator::admin::Client;
+use spareline_net::{Network, Role, Security};
+use spareline_node::{Moment, hooks::OBSERVER, unix_seconds};
+use spareline_protocol::{Command, Refusal};
+use tokio::{
+    signal::unix::{self, SignalKind},
+    task::{self, JoinSet},
+    time::sleep_until,
+};
+
+use crate::{
+    aim::{Fitness, Scene},
+    chronicle::Chronicle,
+    director::Director,
+    fleet::Fleet,
+    launch::{self, Launcher},
+    layout::{Layout, NodeId},
+    lookout::Lookout,
+    progress::{Progress, Tone},
+    record::Record,
+    scenario::{Action, Scenario},
+    schedule,
+    stage::Stage,
+    switchboard::{Incoming, Reached, Switchboard},
+    usage::{self, Sample},
+};
+
+const TICK: Duration = Duration::from_millis(20);
+
+/// The drill got a SIGINT or a SIGTERM, and has ended its nodes.
+#[derive(Debug, thiserror::Error)]
+#[error("the drill was interrupted")]
+pub struct Interrupted;
+
+/// Runs the scenario, leaves its record in `dir`, and judges it. No process outlives this call.
+///
+/// `program` is the `spareline` executable. The nodes die with the thread that polls this future.
+pub async fn run(scenario: Scenario, dir: &Path, program: &Path) -> anyhow::Result<Report> {
+    launch::check_room(&scenario)?;
+    let record = Record::create(dir)?;
+    let mut drill = Drill::new(Rc::new(scenario), record.clone(), program)?;
+    let outcome = tokio::select! {
+        outcome = drill.perform() => outcome,
+        signalled = interruption() => signalled,
+    };
+    let shut_down = drill.stage.shut_down();
+    let mut description = std::mem::take(&mut drill.description);
+    description.notes.extend(drill.usage.notes());
+    drop(drill);
+    // It holds only copies and a socket, so a failure to remove it takes nothing from the record.
+    let _ = fs::remove_dir_all(record.path("scratch"));
+    outcome.and(shut_down)?;
+
+    description.save(record.dir())?;
+    let audit = move || -> anyhow::Result<Report> {
+        let report = spareline_audit::audit(record.dir(), &description)?;
+        report.save(record.dir())?;
+        Ok(report)
+    };
+    tokio::select! {
+        report = task::spawn_blocking(audit) => report?,
+        Err(error) = interruption() => Err(error),
+    }
+}
+
+async fn interruption() -> anyhow::Result<()> {
+    let mut terminate = unix::signal(SignalKind::terminate())?;
+    tokio::select! {
+        listening = tokio::signal::ctrl_c() => listening?,
+        _ = terminate.recv() => {}
+    }
+    Err(Interrupted.into())
+}
+
+struct Drill {
+    scenario: Rc<Scenario>,
+    stage: Stage,
+    director: Director,
+    lookout: Lookout,
+    chronicle: Chronicle,
+    progress: Progress,
+    network: Network,
+    /// What the checker will be told, with the drill's own failures and notes.
+    description: spareline_audit::Run,
+    /// The first commit.
+    began: Option<Instant>,
+    /// How far the director has been advanced.
+    directed: Option<Duration>,
+    /// The last time that anything happened which could lead to a commit.
+    stirred: Instant,
+    next_tick: Instant,
+    child_ended: unix::Signal,
+    /// Commands on their way to the leader.
+    drains: JoinSet<Result<(), Refusal>>,
+    hold: JoinSet<Result<(), Refusal>>,
+    sampling: JoinSet<Vec<Sample>>,
+    sampled: Instant,
+    usage: usage::Summary,
+}
+
+impl Drill {
+    fn new(scenario: Rc<Scenario>, record: Record, program: &Path) -> anyhow::Result<Self> {
+        let layout = Arc::new(Layout::new(&scenario));
+        let switchboard = Switchboard::listen(&record.path("scratch"), Arc::clone(&layout))
+            .context("cannot listen for the nodes' hooks")?;
+        let launcher =
+            Launcher::prepare(program, Rc::clone(&scenario), record.clone(), switchboard.path())?;
+        let security =
+            Security::from_flags(launcher.credentials().as_deref(), Role::Operator, false)?;
+        let network = Network::new(OBSERVER, security);
+        let client = Client::new(launcher.addresses(), network.clone());
+        let histories = layout.coordinators().map(|node| record.history(layout.name(node)));
+        Ok(Self {
+            director: Director::new(schedule::blows(&scenario)),
+            lookout: Lookout::start(client, Arc::clone(&layout)),
+            chronicle: Chronicle::new(histories),
+            progress: Progress::new(scenario.cluster.groups),
+            network,
+            description: scenario.description(),
+            began: None,
+            directed: None,
+            stirred: Instant::now(),
+            next_tick: Instant::now(),
+            child_ended: unix::signal(SignalKind::child())?,
+            drains: JoinSet::new(),
+            hold: JoinSet::new(),
+            sampling: JoinSet::new(),
+            sampled: Instant::now(),
+            usage: usage::Summary::default(),
+            stage: Stage::new(
+                Arc::clone(&layout),
+                record,
+                Fleet::new(launcher, layout),
+                switchboard,
+            ),
+            scenario,
+        })
+    }
+
+    /// The time since the first commit.
+    fn now(&self) -> Option<Duration> {
+        self.began.map(|began| began.elapsed())
+    }
+
+    /// Waits for the next thing to happen, at most a tick, and deals with it.
+    async fn turn(&mut self) -> anyhow::Result<()> {
+        let next_fault = self.directed.and_then(|directed| self.director.next_after(directed));
+        let wake = self
+            .began
+            .zip(next_fault)
+            .map_or(self.next_tick, |(began, due)| self.next_tick.min(began + due));
+        tokio::select! {
+            biased;
+            () = sleep_until(wake.into()) => self.tick().await?,
+            _ = self.child_ended.recv() => self.reap()?,
+            incoming = self.stage.switchboard.next() => match incoming {
+                Incoming::Hello(node, peer) => self.stage.on_hello(node, peer),
+                Incoming::Reached(reached) => self.on_reached(reached).await?,
+            },
+            Some(round) = self.sampling.join_next() => self.keep_samples(&round?)?,
+            Some(drain) = self.drains.join_next() => {
+                drain?.unwrap_or_else(|it| self.fail(format!("a drain was refused: {}", it.cause)));
+            }
+            () = task::yield_now(), if self.stage.is_starting_nodes() => self.stage.start_next()?,
+        }
+        self.pass_on_news();
+        self.stage.publish()
+    }
+
+    async fn tick(&mut self) -> anyhow::Result<()> {
+        self.read_chronicle();
+        if let Some(now) = self.now() {
+            if self.director.comes_due(self.directed, now) {
+                self.lookout.refresh().await;
+                self.reap()?;
+            }
+            let scene = self.scene();
+            self.director.advance(now, &mut self.stage, &scene)?;
+            self.directed = Some(now);
+        }
+        let gap = usage::gap(self.stage.layout.nodes().len());
+        if self.began.is_some() && self.sampled.elapsed() > gap && self.sampling.is_empty() {
+            self.sample();
+        }
+        self.progress.show(&self.lookout.view().status, self.share_done());
+        self.next_tick = Instant::now() + TICK;
+        Ok(())
+    }
+
+    fn read_chronicle(&mut self) {
+        let entries = self.chronicle.read();
+        if let (None, Some(first_t)) = (self.began, self.chronicle.first_t) {
+            let ago = Duration::try_from_secs_f64(unix_seconds() - first_t).unwrap_or_default();
+            self.began = Instant::now().checked_sub(ago);
+            let took_s = first_t - self.description.launched_t.unwrap_or(first_t);
+            self.progress.set_time(self.now());
+            self.progress
+                .say(Tone::Plain, format!("step 1 commits, {took_s:.1} s after the launch"));
+        }
+        self.progress.set_time(self.now());
+        for entry in entries {
+            self.progress.tell(&entry);
+            self.stirred = Instant::now();
+        }
+    }
+
+    /// What the lookout saw, less what the drill knows to be out of date.
+    fn scene(&self) -> Scene {
+        let mut scene = self.lookout.view().scene.clone();
+        let is_running = |&node: &NodeId| self.stage.fitness(node, Action::Pause) == Fitness::Fit;
+        scene.leader = scene.leader.filter(is_running);
+        scene
+    }
+
+    async fn on_reached(&mut self, reached: Reached) -> anyhow::Result<()> {
+        let Reached { node, moment, donor, .. } = reached;
+        self.read_chronicle();
+        // A host that seeds itself at the start of the run is not in a restore.
+        let is_real = moment != Moment::Restore || self.chronicle.restore.is_some();
+        let is_running = self.stage.fitness(node, Action::Pause) == Fitness::Fit;
+        if !(is_real && is_running && self.stage.is_armed(node, moment)) {
+            return Ok(());
+        }
+        if matches!(moment, Moment::Resync | Moment::Restore) {
+            self.lookout.refresh().await;
+        }
+        let mut scene = self.scene();
+        match moment {
+            Moment::Commit => scene.leader = Some(node),
+            Moment::Resync => {
+                scene.joiners = [node].into();
+                scene.donors =
+                    donor.and_then(|it| self.stage.with_incarnation(it)).into_iter().collect();
+            }
+            _ => {}
+        }
+        let now = self.now().unwrap_or_default();
+        self.director.on_moment(now, (node, moment), &mut self.stage, &scene)?;
+        // Let other nodes' new switches go out before this one is released.
+        task::yield_now().await;
+        drop(reached);
+        Ok(())
+    }
+
+    fn pass_on_news(&mut self) {
+        for strike in std::mem::take(&mut self.director.news) {
+            self.progress.say(if strike.line.undo { Tone::Plain } else { Tone::Fault }, &strike);
+            self.stirred = Instant::now();
+            if strike.line.action == Action::Drain && !strike.line.undo {
+                for host in strike.line.nodes {
+                    self.drains.spawn(self.lookout.insist(Command::Drain { host }));
+                }
+            }
+        }
+    }
+
+    /// A node that is killed from outside is one more fault. One that crashes is our bug.
+    fn reap(&mut self) -> anyhow::Result<()> {
+        for (node, status) in self.stage.reap() {
+            let name = self.stage.layout.name(node);
+            let what = format!("{name} ended by no doing of the drill's ({status})");
+            let last_words = || last_words(&self.stage.record.log(name));
+            if self.began.is_none() && status.code().is_some_and(|code| code != 0) {
+                let what = format!("{name} could not start: {}", last_words());
+                return Err(match status.code() {
+                    Some(2) => Refusal::new(what, "check the scenario's [cluster] table").into(),
+                    _ => anyhow::Error::msg(what),
+                });
+            } else if is_crash(status) {
+                self.fail(format!("{name} crashed ({status}): {}", last_words()));
+            } else {
+                self.note(format!("{what}, and stays dead"));
+            }
+        }
+        Ok(())
+    }
+
+    fn sample(&mut self) {
+        let Stage { layout, fleet, record, .. } = &self.stage;
+        let alive = layout.nodes().filter(|&node| fleet.is_alive(node));
+        let nodes: Vec<_> = alive.filter_map(|node| Some((node, fleet.pid(node)?))).collect();
+        let (layout, record) = (Arc::clone(layout), record.clone());
+        let take = move |(node, pid)| {
+            Sample::take(&record, layout.name(node).to_owned(), layout.is_host(node), pid)
+        };
+        self.sampling.spawn_blocking(move || nodes.into_iter().filter_map(take).collect());
+        self.sampled = Instant::now();
+    }
+
+    fn keep_samples(&mut self, round: &[Sample]) -> anyhow::Result<()> {
+        self.usage.add(round);
+        self.stage.record.append("usage.jsonl", round)
+    }
+
+    fn fail(&mut self, failure: String) {
+        self.progress.say(Tone::Fault, &failure);
+        self.description.failures.push(failure);
+    }
+
+    fn note(&mut self, note: String) {
+        self.progress.say(Tone::Setback, &note);
+        self.description.notes.push(note);
+    }
+}
+
+fn is_crash(status: ExitStatus) -> bool {
+    const PANIC: i32 = 101;
+    let own_signals = [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL].map(Signal::as_raw);
+    status.code() == Some(PANIC) || status.signal().is_some_and(|it| own_signals.contains(&it))
+}
+
+/// The end of a node's log, from its last error or panic on.
+fn last_words(log: &Path) -> String {
+    const LINES_MAX: usize = 8;
+    let text = fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<_> = text.lines().filter(|line| !line.is_empty()).collect();
+    let error = lines.iter().rposition(|it| it.starts_with("error:") || it.contains("panicked at"));
+    let from = error.unwrap_or(lines.len().saturating_sub(LINES_MAX));
+    lines[from..].iter().take(LINES_MAX).copied().collect::<Vec<_>>().join("\n  ")
+}

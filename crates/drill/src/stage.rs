@@ -1,0 +1,274 @@
+//! Makes the nodes match the faults that are in force.
+//!
+//! Faults overlap: a host may be slowed, then killed twice over. So nothing is toggled. Each node
+//! has a list of *afflictions*, and its process and its switches are derived from that list.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    process::ExitStatus,
+    sync::Arc,
+};
+
+use anyhow::Context;
+use spareline_node::{Moment, Switches, hooks::Cut};
+use spareline_protocol::{Incarnation, Peer};
+
+use crate::{
+    aim::Fitness,
+    disk::{self, Replacement},
+    fleet::Fleet,
+    layout::{Layout, NodeId},
+    record::{NodeLine, Record},
+    scenario::Action,
+    switchboard::Switchboard,
+};
+
+/// One fault as it bears on each of its nodes.
+#[derive(Clone, Debug)]
+pub struct Affliction {
+    /// Numbers the faults in the order in which they struck.
+    pub id: usize,
+    pub action: Action,
+    pub factor: Option<f64>,
+    pub cut: Option<Cut>,
+    /// Picks the bit of a flip.
+    pub draw: u64,
+}
+
+pub struct Stage {
+    pub layout: Arc<Layout>,
+    pub record: Record,
+    pub fleet: Fleet,
+    pub switchboard: Switchboard,
+    nodes: Vec<Node>,
+    armed: BTreeSet<(NodeId, Moment)>,
+    to_start: VecDeque<NodeId>,
+    is_published: bool,
+}
+
+#[derive(Default)]
+struct Node {
+    afflictions: Vec<Affliction>,
+    /// It belongs in the run: it has been launched, and nobody but the drill has ended it.
+    wanted: bool,
+    /// This life has called, and so will die with the drill even while it is stopped.
+    greeted: bool,
+    /// This life was drained, so its exit is expected.
+    leaving: bool,
+    peer: Option<Peer>,
+    next_disk: Option<Replacement>,
+}
+
+impl Node {
+    fn has(&self, action: Action) -> bool {
+        self.afflictions.iter().any(|affliction| affliction.action == action)
+    }
+
+    fn should_run(&self) -> bool {
+        self.wanted && !self.has(Action::Kill) && !self.has(Action::Drain)
+    }
+
+    /// A pause and a flipped bit end with the process. All else belongs to the machine.
+    fn end_life(&mut self) {
+        self.afflictions.retain(|it| !matches!(it.action, Action::Pause | Action::Flip));
+        (self.greeted, self.leaving, self.peer) = (false, false, None);
+    }
+
+    fn switches(&self) -> Switches {
+        let all = || self.afflictions.iter();
+        Switches {
+            hang: self.has(Action::Hang),
+            slow: all().filter_map(|it| it.factor).reduce(f64::max),
+            nan: self.has(Action::Nan),
+            flips: all().filter(|it| it.action == Action::Flip).map(|it| it.draw).collect(),
+            disk_full: self.has(Action::DiskFull),
+            store_down: self.has(Action::StoreDown),
+            cuts: all().filter_map(|it| it.cut.clone()).collect(),
+            ..Switches::default()
+        }
+    }
+}
+
+impl Stage {
+    pub fn new(
+        layout: Arc<Layout>,
+        record: Record,
+        fleet: Fleet,
+        switchboard: Switchboard,
+    ) -> Self {
+        let nodes = layout.nodes().map(|_| Node::default()).collect();
+        let (armed, to_start) = Default::default();
+        Self { layout, record, fleet, switchboard, nodes, armed, to_start, is_published: true }
+    }
+
+    pub fn launch(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        for node in nodes {
+            self.nodes[node.0].wanted = true;
+            self.settle(node);
+        }
+    }
+
+    /// What a fault would do to the node as it is now.
+    pub fn fitness(&self, node: NodeId, action: Action) -> Fitness {
+        let state = &self.nodes[node.0];
+        let is_alive = self.fleet.is_alive(node);
+        if !state.wanted || !(self.layout.is_host(node) || action.can_strike_coordinators()) {
+            Fitness::Immune
+        } else if action == Action::Corrupt {
+            let shard = disk::newest_shard(&self.record, self.layout.name(node));
+            if shard.is_some() { Fitness::Fit } else { Fitness::Immune }
+        } else if !is_alive && matches!(action, Action::Pause | Action::Flip | Action::Drain) {
+            Fitness::Immune
+        } else if !is_alive {
+            Fitness::Dead
+        } else if state.has(Action::Pause) || state.has(action) && action != Action::Flip {
+            Fitness::Ailing
+        } else {
+            Fitness::Fit
+        }
+    }
+
+    pub fn afflict(&mut self, nodes: &[NodeId], affliction: &Affliction) {
+        if affliction.action == Action::Kill {
+            self.fleet.kill(nodes);
+            self.is_published = false;
+        }
+        for &node in nodes {
+            let state = &mut self.nodes[node.0];
+            state.afflictions.push(affliction.clone());
+            match affliction.action {
+                Action::Kill => state.end_life(),
+                Action::Drain => state.leaving = true,
+                _ => {}
+            }
+            self.settle(node);
+        }
+    }
+
+    /// Lifts a fault. Returns the nodes that are now free of every fault of its kind.
+    pub fn relieve(&mut self, nodes: &[NodeId], affliction: &Affliction) -> Vec<NodeId> {
+        let mut freed = Vec::new();
+        for &node in nodes {
+            let state = &mut self.nodes[node.0];
+            state.afflictions.retain(|it| it.id != affliction.id);
+            if !state.has(affliction.action) {
+                freed.push(node);
+            }
+            self.settle(node);
+        }
+        freed
+    }
+
+    pub fn replace_disk(&mut self, node: NodeId, replacement: Replacement) {
+        self.nodes[node.0].next_disk = Some(replacement);
+    }
+
+    /// From now on exactly these nodes report these moments.
+    pub fn arm(&mut self, armed: BTreeSet<(NodeId, Moment)>) {
+        let before = std::mem::replace(&mut self.armed, armed);
+        let changed: Vec<_> = before.symmetric_difference(&self.armed).map(|it| it.0).collect();
+        changed.into_iter().for_each(|node| self.settle(node));
+    }
+
+    pub fn is_armed(&self, node: NodeId, moment: Moment) -> bool {
+        self.armed.contains(&(node, moment))
+    }
+
+    pub fn on_hello(&mut self, node: NodeId, peer: Option<Peer>) {
+        let state = &mut self.nodes[node.0];
+        (state.greeted, state.peer) = (self.fleet.is_alive(node), peer);
+        self.settle(node);
+    }
+
+    /// Collects ended processes. Returns the nodes that ended without the drill's doing: they
+    /// stay dead.
+    pub fn reap(&mut self) -> Vec<(NodeId, ExitStatus)> {
+        let mut lost = Vec::new();
+        for (node, status) in self.fleet.reap() {
+            let state = &mut self.nodes[node.0];
+            if let Some(status) = status.filter(|status| !(state.leaving && status.success())) {
+                state.wanted = false;
+                lost.push((node, status));
+            }
+            state.end_life();
+            self.is_published = false;
+            self.settle(node);
+        }
+        lost
+    }
+
+    fn settle(&mut self, node: NodeId) {
+        let state = &self.nodes[node.0];
+        let own = self.armed.range((node, Moment::Exchange)..).take_while(|it| it.0 == node);
+        let armed = own.map(|&(_, moment)| moment).collect();
+        self.switchboard.set(node, Switches { armed, ..state.switches() });
+        if self.fleet.is_alive(node) {
+            self.fleet.set_stopped(node, state.greeted && state.has(Action::Pause));
+        } else if state.should_run() && self.fleet.is_vacant(node) && !self.to_start.contains(&node)
+        {
+            self.to_start.push_back(node);
+        }
+    }
+
+    pub fn is_starting_nodes(&self) -> bool {
+        !self.to_start.is_empty()
+    }
+
+    /// Starts one node. Thousands take seconds, in which the drill must go on with its other work.
+    pub fn start_next(&mut self) -> anyhow::Result<()> {
+        let Some(node) = self.to_start.pop_front() else { return Ok(()) };
+        let (state, name) = (&mut self.nodes[node.0], self.layout.name(node));
+        if state.should_run() {
+            if let Some(replacement) = state.next_disk.take() {
+                (replacement.put_in_place(&self.record.data(name)))
+                    .with_context(|| format!("cannot change the disk of {name}"))?;
+            }
+            self.fleet.start(node).with_context(|| format!("cannot start {name}"))?;
+            self.is_published = false;
+        }
+        Ok(())
+    }
+
+    /// Brings `nodes.json` up to date. Its first version already lists every node.
+    pub fn publish(&mut self) -> anyhow::Result<()> {
+        let line = |node| {
+            let machine = self.layout.machine(node);
+            Some(NodeLine {
+                name: &machine.name,
+                role: if self.layout.is_host(node) { "host" } else { "coordinator" },
+                pid: self.fleet.pid(node)?,
+                alive: self.fleet.is_alive(node),
+                domain: machine.domain.map(|domain| format!("d{domain}")),
+                dir: self.record.data(&machine.name),
+                http: self.fleet.launcher.page(node),
+            })
+        };
+        if !self.is_published
+            && !self.is_starting_nodes()
+            && let Some(lines) = self.layout.nodes().map(line).collect::<Option<Vec<_>>>()
+        {
+            self.record.replace("nodes.json", &serde_json::to_vec_pretty(&lines)?)?;
+            self.is_published = true;
+        }
+        Ok(())
+    }
+
+    pub fn shut_down(&mut self) -> anyhow::Result<()> {
+        self.fleet.kill_all();
+        self.to_start.clear();
+        self.is_published = false;
+        self.publish()
+    }
+
+    pub fn with_incarnation(&self, incarnation: Incarnation) -> Option<NodeId> {
+        let matches = |peer: Peer| peer.incarnation == incarnation;
+        self.layout.hosts().find(|node| self.nodes[node.0].peer.is_some_and(matches))
+    }
+
+    /// Where to read a host's state, if it can answer; with the number of faults that it has.
+    pub fn witness(&self, node: NodeId) -> Option<(usize, Peer)> {
+        let state = &self.nodes[node.0];
+        let can_answer = self.fleet.is_alive(node) && !state.has(Action::Pause);
+        state.peer.filter(|_| can_answer).map(|peer| (state.afflictions.len(), peer))
+    }
+}
