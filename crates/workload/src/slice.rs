@@ -1,0 +1,128 @@
+//! One rank's parameters and optimizer state.
+
+use std::ops::Range;
+
+use bytemuck::cast_slice;
+use spareline_host::{Sum, all_finite};
+use spareline_protocol::{Digest, Part, Rank, Refusal};
+
+use crate::kernels::{self, Noise, RUN, Word};
+
+/// The state of a range of the model. The target of the training is never stored.
+#[derive(Default)]
+pub struct Slice {
+    seed: u32,
+    /// The size of the whole model.
+    pub(crate) parameters: u64,
+    pub(crate) start: u64,
+    /// p, m and v.
+    pub(crate) tensors: [Vec<f32>; 3],
+}
+
+/// What computing a part tells, beside the part itself.
+pub struct Findings {
+    pub finite: bool,
+    pub digest: Digest,
+    pub loss: Option<f32>,
+}
+
+/// The `index`th of `count` near-equal pieces of `0..size`.
+pub(crate) fn piece(size: u64, index: u32, count: u32) -> Range<u64> {
+    let bound = |index: u128| (u128::from(size) * index / u128::from(count)) as u64;
+    bound(index.into())..bound(u128::from(index) + 1)
+}
+
+/// What the `nth` tensor adds to the digest, for words that begin at the parameter `first`.
+pub(crate) fn digest_of(words: &[Word], first: u64, nth: usize) -> Digest {
+    let runs = words.chunks(RUN).zip((first..).step_by(RUN));
+    runs.map(|(run, first)| Digest(kernels::digest(run, first, nth))).sum()
+}
+
+impl Slice {
+    /// Room for the slice of one of `ranks` ranks, all zero.
+    pub fn new(seed: u64, parameters: u64, rank: Rank, ranks: u32) -> Result<Self, Refusal> {
+        let range = piece(parameters, rank.0, ranks);
+        let count = range.end - range.start;
+        let zeroed = || {
+            bytemuck::try_zeroed_vec(count as usize).map_err(|()| {
+                Refusal::new(
+                    format!("a slice of {count} parameters does not fit into memory"),
+                    "use fewer parameters, or more hosts in a group",
+                )
+            })
+        };
+        let tensors = [zeroed()?, zeroed()?, zeroed()?];
+        Ok(Self { seed: seed as u32, parameters, start: range.start, tensors })
+    }
+
+    pub fn parameters(&self) -> &[f32] {
+        &self.tensors[0]
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.parameters().len()
+    }
+
+    pub fn gradient_bytes(&self) -> usize {
+        size_of_val(self.parameters())
+    }
+
+    /// Sets the state to step 0.
+    pub fn seed(&mut self) {
+        let [p, m, v] = &mut self.tensors;
+        kernels::fill(p, Noise::parameters(self.seed).skip(self.start));
+        m.fill(0.0);
+        v.fill(0.0);
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest_in(0..self.len())
+    }
+
+    fn digest_in(&self, range: Range<usize>) -> Digest {
+        let first = self.start + range.start as u64;
+        let tensors = self.tensors.iter().enumerate();
+        tensors.map(|(nth, tensor)| digest_of(cast_slice(&tensor[range.clone()]), first, nth)).sum()
+    }
+
+    /// Writes a group's part to `gradient`, which has [`Self::gradient_bytes`] bytes.
+    pub fn compute(&self, part: Part, gradient: &mut [u8]) -> Findings {
+        assert_eq!(gradient.len(), self.gradient_bytes());
+        let (target, batch) =
+            (Noise::target(self.seed), Noise::batch(self.seed, part.group.0, part.batch));
+        let (mut finite, mut digest, mut squares) = (true, 0u64, 0.0);
+        for (out, offset) in gradient.as_chunks_mut().0.chunks_mut(RUN).zip((0..).step_by(RUN)) {
+            let (run, first) = (offset..offset + out.len(), self.start + offset as u64);
+            let p = &self.parameters()[run.clone()];
+            squares += f64::from(kernels::part(p, target.skip(first), batch.skip(first), out));
+            finite &= all_finite(out.as_flattened());
+            digest = digest.wrapping_add(self.digest_in(run).0);
+        }
+        let loss = (self.len() > 0).then(|| (squares / 2.0 / self.len() as f64) as f32);
+        Findings { finite, digest: Digest(digest), loss }
+    }
+
+    /// Applies a step in one pass over memory. Returns the digests before and after it.
+    pub fn apply(&mut self, sum: &Sum) -> (Digest, Digest) {
+        let sum_bytes: usize = sum.blocks.iter().map(|block| block.len()).sum();
+        assert_eq!(sum_bytes, self.gradient_bytes(), "a sum is laid out like a gradient");
+        let (mut before, mut after, mut offset) = (0u64, 0u64, 0);
+        for words in sum.blocks.iter().flat_map(|block| block.as_chunks().0.chunks(RUN)) {
+            let run = offset..offset + words.len();
+            offset = run.end;
+            before = before.wrapping_add(self.digest_in(run.clone()).0);
+            let [p, m, v] = self.tensors.each_mut().map(|tensor| &mut tensor[run.clone()]);
+            kernels::update(p, m, v, words, sum.count as f32);
+            after = after.wrapping_add(self.digest_in(run).0);
+        }
+        (Digest(before), Digest(after))
+    }
+
+    /// Acts out a fault of the memory. `choice` picks the bit.
+    pub fn flip(&mut self, choice: u64) {
+        if let Some(index) = (choice / 32).checked_rem(self.len() as u64) {
+            let value = &mut self.tensors[0][index as usize];
+            *value = f32::from_bits(value.to_bits() ^ 1 << (choice % 32));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Shares of a slice as safetensors files, for resyncs and checkpoints alike.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, ensure};
+use bytemuck::{cast_slice, cast_slice_mut};
+use safetensors::{Dtype, tensor::TensorView};
+use serde_json::{Value, json};
+use spareline_host::Snapshot;
+use spareline_protocol::{Digest, Origin, Refusal, Shard, Share};
+use spareline_store::{PIECES_KEY, pieces, read_origin};
+
+use crate::slice::{Slice, digest_of, piece};
+
+const TENSOR_NAMES: [&str; 3] = ["parameters", "optimizer.m", "optimizer.v"];
+
+impl Slice {
+    /// Copies a share. It is empty if the slice has fewer parameters than there are shares.
+    pub fn snapshot(&self, share: Share) -> anyhow::Result<Snapshot> {
+        ensure!(share.index < share.of, "there is no share {} of {}", share.index, share.of);
+        let range = piece(self.len() as u64, share.index, share.of);
+        let (start, stop) = (self.start + range.start, self.start + range.end);
+        let range = range.start as usize..range.end as usize;
+        let mut views = Vec::new();
+        for (name, tensor) in TENSOR_NAMES.into_iter().zip(&self.tensors) {
+            let data = cast_slice(&tensor[range.clone()]);
+            views.push((name, TensorView::new(Dtype::F32, vec![range.len()], data)?));
+        }
+        let place = json!({ "shape": [self.parameters], "offset": start });
+        let places = Value::from_iter(TENSOR_NAMES.map(|name| (name, place.clone())));
+        let metadata = HashMap::from([(PIECES_KEY.to_owned(), places.to_string())]);
+        let bytes = safetensors::serialize(views, Some(metadata))?;
+
+        let copies = self.tensors_in(&bytes)?.into_iter().enumerate();
+        let digests = copies.map(|(nth, (first, data))| digest_of(data.as_chunks().0, first, nth));
+        let digest = digests.sum::<Digest>();
+        Ok(Snapshot { bytes: bytes.into(), start, stop, digest })
+    }
+
+    /// Takes whatever overlaps this slice from a snapshot, which may be another rank's or another
+    /// run's. Returns how many parameters that was. On an error nothing has changed.
+    pub fn install(&mut self, snapshot: &[u8]) -> anyhow::Result<u64> {
+        let (start, stop) = (self.start, self.start + self.len() as u64);
+        let mut overlap = 0;
+        for ((first, data), tensor) in self.tensors_in(snapshot)?.into_iter().zip(&mut self.tensors)
+        {
+            let (from, to) = (first.max(start), (first + data.len() as u64 / 4).min(stop));
+            overlap = to.saturating_sub(from);
+            if overlap > 0 {
+                let bytes = |base: u64| 4 * (from - base) as usize..4 * (to - base) as usize;
+                cast_slice_mut(tensor)[bytes(start)].copy_from_slice(&data[bytes(first)]);
+            }
+        }
+        Ok(overlap)
+    }
+
+    /// Loads this slice from the checkpoint of another run, which may have had other ranks.
+    pub(crate) fn start_from(&mut self, origin: &Origin) -> anyhow::Result<()> {
+        let (start, stop) = (self.start, self.start + self.len() as u64);
+        let overlaps = |shard: &Shard| shard.start < stop && start < shard.stop;
+        let mut loaded = 0;
+        let manifest = read_origin(origin, overlaps, |_, bytes| {
+            loaded += self.install(&bytes)?;
+            Ok(())
+        })?;
+        if manifest.parameters != self.parameters {
+            let cause = format!(
+                "the run's origin has {} parameters, but this host has {}",
+                manifest.parameters, self.parameters
+            );
+            return Err(
+                Refusal::new(cause, format!("pass --parameters {}", manifest.parameters)).into()
+            );
+        }
+        ensure!(loaded == stop - start, "the origin's shards do not cover {start}..{stop} once");
+        Ok(())
+    }
+
+    /// For p, m and v: the index of the first parameter, and the data.
+    fn tensors_in<'a>(&self, snapshot: &'a [u8]) -> anyhow::Result<Vec<(u64, &'a [u8])>> {
+        let pieces = pieces(snapshot)?;
+        let find = |name: &str| {
+            let piece = pieces.iter().find(|piece| piece.name == name);
+            let piece = piece.with_context(|| format!("there is no tensor `{name}`"))?;
+            ensure!(
+                piece.dtype == Dtype::F32 && piece.shape == [self.parameters as usize],
+                "`{name}` is {:?} {:?}, but this model has {} f32 parameters",
+                piece.dtype,
+                piece.shape,
+                self.parameters
+            );
+            Ok((piece.offset as u64, piece.data))
+        };
+        TENSOR_NAMES.into_iter().map(find).collect()
+    }
+}
