@@ -56,20 +56,15 @@ pub(crate) struct Survey<'a> {
     /// What absent replicas said was committed, before they fell silent.
     pub remembered: Vec<Mark>,
     pub majority: usize,
-    pub waited: Duration,
 }
 
 impl Survey<'_> {
     pub fn judge(&self) -> Result<Floor, Gated> {
         let floor = self.floor();
-        if self.others.iter().filter(|report| report.trusted).count() >= self.majority {
-            let patient = self.absent.is_empty() || self.waited >= WAIT_FOR_REPLICAS;
-            return if patient { Ok(floor) } else { Err(Gated::Asking) };
+        if self.is_vouched_for() && !self.is_on_a_lost_branch(&floor) {
+            return Ok(floor);
         }
-        if self.waited < if self.absent.is_empty() { WAIT_FOR_HOSTS } else { WAIT_FOR_REPLICAS } {
-            return Err(Gated::Asking);
-        }
-        let blank = self.present().all(|report| report.log.last() == Mark::default());
+        let blank = self.is_blank();
         if blank && !self.absent.is_empty() && !self.loss_accepted() {
             return Err(Gated::FirstStart { absent: self.absent.clone() });
         }
@@ -79,15 +74,33 @@ impl Survey<'_> {
         if self.loss_accepted() {
             return Ok(floor);
         }
-        if let Some(committed) = self.missing_entry() {
+        if let Some(committed) = self.missing_entry().filter(|_| !self.is_vouched_for()) {
             return Err(Gated::EntriesMissing { committed, best: floor.last });
         }
         if blank || self.has_enough_witnesses() { Ok(floor) } else { Err(Gated::TooFewWitnesses) }
     }
 
-    /// Whether some term may have been used that no answer shows.
+    /// How long a good verdict must stand, so that whoever knows better has time to say so.
+    pub fn grace(&self) -> Duration {
+        match (self.absent.is_empty(), self.is_vouched_for()) {
+            (true, true) => Duration::ZERO,
+            (true, false) => WAIT_FOR_HOSTS,
+            (false, _) => WAIT_FOR_REPLICAS,
+        }
+    }
+
+    /// Whether some term may have been used that no answer shows: by a replica that is absent, or
+    /// by all of them, before their disks were rolled back or wiped together.
     pub fn needs_fresh_term(&self) -> bool {
-        !self.absent.is_empty() || self.loss_accepted()
+        !self.absent.is_empty() || !self.is_vouched_for() || self.loss_accepted()
+    }
+
+    /// Whether what was committed here cannot be in one log with the floor. That takes a commit
+    /// that was lost, unheard by any host or by an operator's leave, and whose disk came back.
+    pub fn is_on_a_lost_branch(&self, floor: &Floor) -> bool {
+        !self
+            .present()
+            .any(|report| report.log.holds(floor.committed) && report.log.holds(self.own.commit))
     }
 
     pub fn witnessed(&self) -> Mark {
@@ -96,6 +109,14 @@ impl Survey<'_> {
 
     fn present(&self) -> impl Iterator<Item = &Report> {
         self.others.iter().copied().chain([self.own])
+    }
+
+    fn is_vouched_for(&self) -> bool {
+        self.others.iter().filter(|report| report.trusted).count() >= self.majority
+    }
+
+    fn is_blank(&self) -> bool {
+        self.present().all(|report| report.log.last() == Mark::default())
     }
 
     fn loss_accepted(&self) -> bool {
@@ -107,7 +128,7 @@ impl Survey<'_> {
     fn floor(&self) -> Floor {
         let witnessed = self.witnessed();
         let mut logs: Vec<&Report> = self.present().collect();
-        if logs.iter().any(|report| report.log.holds(witnessed)) {
+        if logs.iter().any(|report| !report.log.contradicts(witnessed)) {
             logs.retain(|report| !report.log.contradicts(witnessed));
         }
         let known = logs.iter().map(|report| report.commit).chain([witnessed]);

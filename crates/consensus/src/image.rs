@@ -29,6 +29,8 @@ pub struct Entry {
 pub struct Snapshot {
     pub mark: Mark,
     pub data: Vec<u8>,
+    /// The last entry of each recent term before `mark`, to tell later which log this came from.
+    pub term_ends: Vec<Mark>,
 }
 
 /// Everything on a replica's disk. The default is an empty disk.

@@ -22,6 +22,8 @@ mod peer;
 mod replica;
 mod status;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use image::{Entry, HardState, Image, Snapshot, Write};
 pub use io::{Config, Declined, Output, ReplicaId, Testimony};

@@ -133,7 +133,7 @@ impl Rpc {
                 MessageType::MsgAppend
             }
             Self::Install(snapshot) => {
-                message.set_snapshot(snapshot.into_raft(replicas));
+                message.set_snapshot(snapshot.to_raft(replicas));
                 MessageType::MsgSnapshot
             }
             Self::Appended { index } => {

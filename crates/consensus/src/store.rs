@@ -65,7 +65,7 @@ impl raft::Storage for Store {
     }
 
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
-        Ok(self.image.snapshot.clone().into_raft(self.replicas))
+        Ok(self.image.snapshot.to_raft(self.replicas))
     }
 }
 
@@ -85,15 +85,15 @@ impl Entry {
     }
 }
 
+/// Raft's snapshots have no field for ours, so the whole of ours travels as their data.
 impl Snapshot {
     pub(crate) fn from_raft(snapshot: &eraftpb::Snapshot) -> Self {
-        let metadata = snapshot.get_metadata();
-        let mark = Mark { term: metadata.term, index: metadata.index };
-        Self { mark, data: snapshot.data.to_vec() }
+        postcard::from_bytes(&snapshot.data).expect("Raft returns the snapshots that we gave it")
     }
 
-    pub(crate) fn into_raft(self, replicas: u32) -> eraftpb::Snapshot {
-        let mut snapshot = eraftpb::Snapshot { data: self.data.into(), ..Default::default() };
+    pub(crate) fn to_raft(&self, replicas: u32) -> eraftpb::Snapshot {
+        let data = postcard::to_stdvec(self).expect("a snapshot is plain data");
+        let mut snapshot = eraftpb::Snapshot { data: data.into(), ..Default::default() };
         let metadata = snapshot.mut_metadata();
         metadata.term = self.mark.term;
         metadata.index = self.mark.index;

@@ -1,6 +1,6 @@
 //! What a message must pass before Raft sees it.
 
-use raft::eraftpb::MessageType;
+use raft::{StateRole, eraftpb::MessageType};
 use spareline_protocol::{Mark, Now};
 
 use super::{Replica, Standing};
@@ -80,6 +80,10 @@ impl Replica {
     }
 
     fn on_rpc(&mut self, from: ReplicaId, term: u64, rpc: Rpc) {
+        // Outlines are drawn from the image, which lags behind Raft within a batch of messages.
+        if self.node.snap().is_some() || matches!(rpc, Rpc::Canvass { .. } | Rpc::TakeOver) {
+            self.settle();
+        }
         if matches!(self.standing, Standing::Closed { .. }) || !self.admits(term, &rpc) {
             return;
         }
@@ -88,10 +92,17 @@ impl Replica {
             self.stand_down(term);
             return;
         }
+        if let Rpc::Canvass { pre_vote: true, log } = &rpc {
+            self.give_way(from, log);
+        }
+        let waived = matches!(rpc, Rpc::Canvass { .. }) && self.has_a_dead_end();
         let compared_to = rpc.marks().last();
         let queued = self.node.raft.msgs.len();
         let mut message = rpc.into_raft(self.config.replicas);
         (message.from, message.to, message.term) = (from.to_raft(), self.config.me.to_raft(), term);
+        if waived {
+            message.log_term = u64::MAX;
+        }
         self.step(message);
 
         // Raft acknowledges its whole committed log unseen, sure that every leader has it.
@@ -102,18 +113,14 @@ impl Replica {
         }
     }
 
-    fn admits(&mut self, term: u64, rpc: &Rpc) -> bool {
+    fn admits(&self, term: u64, rpc: &Rpc) -> bool {
         let followable = self.forked_in != Some(term);
         match rpc {
             Rpc::Append { .. } | Rpc::Install(_) => followable,
             Rpc::Heartbeat { commit } => followable && *commit <= self.last().index,
             Rpc::Appended { index } | Rpc::Rejected { index, .. } => *index <= self.last().index,
             Rpc::Canvass { log, .. } => self.may_vote_for(log),
-            Rpc::TakeOver => {
-                // A candidate's outline is drawn from the image, which must be up to date.
-                self.settle();
-                followable && matches!(self.standing, Standing::Trusted)
-            }
+            Rpc::TakeOver => followable && matches!(self.standing, Standing::Trusted),
             Rpc::Alive | Rpc::Vote { .. } => true,
         }
     }
@@ -126,6 +133,22 @@ impl Replica {
             }
     }
 
+    /// Whether our log ends in entries that can never commit. Their term may be the higher one,
+    /// and Raft would then refuse our vote to the only log that can lead.
+    fn has_a_dead_end(&self) -> bool {
+        matches!(&self.standing, Standing::CatchingUp { floor, .. }
+            if Outline::of(self.image()).contradicts(floor.committed))
+    }
+
+    /// Two replicas that time out together would both win the pre-vote, and split the real one.
+    fn give_way(&mut self, rival: ReplicaId, log: &Outline) {
+        if self.node.raft.state == StateRole::PreCandidate
+            && (log.last(), rival) > (self.last(), self.config.me)
+        {
+            self.stand_down(self.term());
+        }
+    }
+
     /// Whether a log with this entry cannot also hold all that was committed here.
     fn contradicts_commit(&self, theirs: Mark) -> bool {
         let commit = self.commit();
@@ -133,7 +156,7 @@ impl Replica {
         if theirs.index > commit.index {
             theirs.term < commit.term
         } else if compacted {
-            theirs.term > commit.term
+            !Outline::of(self.image()).holds(theirs)
         } else {
             theirs != self.mark_at(theirs.index)
         }

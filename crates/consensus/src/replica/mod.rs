@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 
 use raft::{RawNode, StateRole};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use spareline_protocol::{Incarnation, Mark, Now};
+use spareline_protocol::{Incarnation, Mark};
 
 use self::{rejoin::Standing, timers::Timers};
 use crate::{
     Config, Declined, Gated, Image, Output, PeerStatus, ReplicaId, Role, Snapshot, Status,
-    Testimony, Write, pace::Pace, peer::Peer, store::Store,
+    Testimony, Write, outline::Outline, pace::Pace, peer::Peer, store::Store,
 };
 
 const APPEND_BYTES_MAX: u64 = 1 << 20;
@@ -54,12 +54,12 @@ impl Replica {
             outputs.push(Output::Persist(Write::erase(0)));
         }
         if image.snapshot.mark.index > 0 {
-            let Snapshot { mark, data } = image.snapshot.clone();
+            let Snapshot { mark, data, .. } = image.snapshot.clone();
             outputs.push(Output::Snapshot { mark, data });
         }
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
         let others = (0..config.replicas).map(ReplicaId).filter(|id| *id != config.me);
-        let standing = Standing::closed(Now::ZERO);
+        let standing = Standing::START;
         #[cfg(any(test, feature = "sabotage"))]
         let standing = if config.without_gate { Standing::Trusted } else { standing };
         Self {
@@ -104,7 +104,9 @@ impl Replica {
     pub fn compact(&mut self, index: u64, data: Vec<u8>) {
         self.settle();
         if index > self.image().snapshot.mark.index && index <= self.node.raft.raft_log.applied {
-            let snapshot = Some(Snapshot { mark: self.mark_at(index), data });
+            let mark = self.mark_at(index);
+            let term_ends = Outline::of(self.image()).ends_before(mark);
+            let snapshot = Some(Snapshot { mark, data, term_ends });
             self.persist(Write { state: self.hard_state(), snapshot, ..Write::default() });
         }
     }

@@ -46,7 +46,7 @@ impl Replica {
             None => entries.first().map(|entry| entry.mark.index),
         };
         let install =
-            snapshot.clone().map(|Snapshot { mark, data }| Output::Snapshot { mark, data });
+            snapshot.clone().map(|Snapshot { mark, data, .. }| Output::Snapshot { mark, data });
         let truncate_from = truncate_from.filter(|from| *from <= self.image().last().index);
         self.persist(Write { state: self.hard_state(), snapshot, truncate_from, entries });
         self.outputs.extend(install);

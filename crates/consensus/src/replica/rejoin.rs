@@ -7,48 +7,58 @@ use spareline_protocol::{Incarnation, Now};
 
 use super::{Replica, start_raft};
 use crate::{
-    Gated, Image, Output, ReplicaId, Write,
+    Gated, Image, Output, Write,
     gate::{Floor, Report, Survey},
     image::COUNTER_MAX,
     message::Body,
     outline::Outline,
+    pace::patience,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-/// Spans of time, in multiples of the replica's patience.
+/// Until then, missing answers are nothing to tell an operator about.
+const QUIET_START: Duration = Duration::from_secs(1);
+/// In multiples of the patience due to its sender.
 const REPORT_LIFETIME: u32 = 3;
-const CATCH_UP_SILENCE_MAX: u32 = 8;
 
-/// How far the term leaps when a replica is absent. It may lead a term that only our earlier life
-/// knew of, and two leaders of one term would write different entries under one mark. The leap is
-/// random because an earlier life may have made it too.
+/// How far the term leaps past those that may have been used and forgotten. Two leaders of one
+/// term would write different entries under one mark. The leap is random because an earlier life
+/// may have made it too.
 const TERM_LEAP: Range<u64> = 1_000..1_000_000;
 
 #[derive(Debug)]
 pub(super) enum Standing {
     /// Takes no part in Raft.
     Closed {
-        since: Now,
         why: Gated,
-        /// The term leapt to. Only answers given in it count: until a replica has entered it, it
-        /// can still complete a quorum with a vote or an acknowledgement from our earlier life.
-        fresh_term: Option<u64>,
+        stage: Stage,
     },
     /// Follows a leader, and votes only for a log that meets the floor.
     CatchingUp {
         floor: Floor,
         term: u64,
-        led_at: Now,
     },
     Trusted,
     /// Silent for good.
     Superseded,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Stage {
+    Asking,
+    /// The answers have sufficed since then.
+    Satisfied {
+        since: Now,
+    },
+    /// Every answer must be given again in this term. Until a replica has entered it, it can still
+    /// complete a quorum with a vote or an acknowledgement from our earlier life.
+    Leapt {
+        term: u64,
+    },
+}
+
 impl Standing {
-    pub fn closed(since: Now) -> Self {
-        Self::Closed { since, why: Gated::Asking, fresh_term: None }
-    }
+    pub const START: Self = Self::Closed { why: Gated::Asking, stage: Stage::Asking };
 }
 
 impl Replica {
@@ -64,16 +74,10 @@ impl Replica {
     }
 
     pub(super) fn tick_gate(&mut self) {
-        // The only holder of the floor may have died. A new survey may find a way without it.
-        if let Standing::CatchingUp { led_at, .. } = self.standing
-            && self.pace.since(led_at) > CATCH_UP_SILENCE_MAX * self.patience()
-        {
-            self.standing = Standing::closed(self.pace.now);
-        }
         let curious = match self.standing {
-            Standing::Closed { .. } => true,
+            Standing::Closed { .. } | Standing::CatchingUp { .. } => true,
+            Standing::Trusted => self.is_forked(),
             Standing::Superseded => false,
-            Standing::CatchingUp { .. } | Standing::Trusted => self.is_forked(),
         };
         if curious && self.pace.now >= self.timers.ask_at {
             self.ask_all();
@@ -91,68 +95,87 @@ impl Replica {
     pub(super) fn try_gate(&mut self) {
         if self.is_outvoted() {
             self.start_over();
+            self.standing = Standing::START;
         }
-        if let Standing::Closed { since, fresh_term, .. } = self.standing {
-            self.survey(since, fresh_term);
+        if let Standing::Closed { stage, .. } = self.standing {
+            self.standing = self.survey(stage);
         }
-        let led = self.leader().is_some();
-        if let Standing::CatchingUp { floor, term, ref mut led_at } = self.standing {
-            if led {
-                *led_at = self.timers.waiting_since.max(*led_at);
-            }
+        if let Standing::CatchingUp { floor, term } = self.standing {
+            let own = self.report();
             // A commit in a later term settles what became of the floor's entries.
-            if self.commit().term > term || floor.is_met_by(&Outline::of(self.image())) {
+            if own.commit.term > term || floor.is_met_by(&own.log) {
                 self.standing = Standing::Trusted;
+            } else if !self.gather(&own).others.iter().any(|peer| floor.is_met_by(&peer.log)) {
+                // Whoever held the floor is gone. A new survey may find a way without it.
+                self.standing = Standing::START;
             }
         }
-        if led && self.commit().term == self.term() {
+        if self.leader().is_some() && self.commit().term == self.term() {
             self.loss_accepted = false;
         }
     }
 
-    fn survey(&mut self, since: Now, fresh_term: Option<u64>) {
+    fn survey(&mut self, stage: Stage) -> Standing {
         let own = self.report();
-        let survey = self.gather(&own, since, fresh_term.unwrap_or_default());
-        let must_leap = fresh_term.is_none() && survey.needs_fresh_term();
-        let highest_term = self.term().max(survey.witnessed().term.min(COUNTER_MAX / 2));
-        match survey.judge() {
-            Err(why) => self.standing = Standing::Closed { since, why, fresh_term },
-            Ok(_) if must_leap => {
-                let term = highest_term + self.rng.random_range(TERM_LEAP);
-                self.stand_down(term);
-                self.settle();
-                let why = Gated::Asking;
-                self.standing = Standing::Closed { since, why, fresh_term: Some(term) };
-                self.ask_all();
+        let survey = self.gather(&own);
+        let asking = |stage| Standing::Closed { why: Gated::Asking, stage };
+        let floor = match survey.judge() {
+            Ok(floor) => floor,
+            Err(why) => {
+                let why = if self.pace.now < QUIET_START { Gated::Asking } else { why };
+                let stage = if let Stage::Leapt { .. } = stage { stage } else { Stage::Asking };
+                return Standing::Closed { why, stage };
             }
-            Ok(floor) => {
-                // An earlier life may have voted in this term. A vote for ourselves spends it.
-                self.node.raft.vote = self.config.me.to_raft();
-                self.restart_election_timer();
-                self.settle();
-                let (term, led_at) = (self.term(), self.pace.now);
-                self.standing = Standing::CatchingUp { floor, term, led_at };
+        };
+        let since = match stage {
+            Stage::Asking => self.pace.now,
+            Stage::Satisfied { since } => since,
+            Stage::Leapt { term } if survey.others.iter().any(|peer| peer.term < term) => {
+                return asking(stage);
             }
+            Stage::Leapt { .. } => return self.admit(floor),
+        };
+        if self.pace.since(since) < survey.grace() {
+            asking(Stage::Satisfied { since })
+        } else if survey.is_on_a_lost_branch(&floor) {
+            self.start_over();
+            Standing::START
+        } else if survey.needs_fresh_term() {
+            asking(self.leap(survey.witnessed().term))
+        } else {
+            self.admit(floor)
         }
     }
 
-    fn gather<'a>(&'a self, own: &'a Report, since: Now, term_min: u64) -> Survey<'a> {
+    fn leap(&mut self, witnessed_term: u64) -> Stage {
+        let highest = self.term().max(witnessed_term.min(COUNTER_MAX / 2));
+        let term = highest + self.rng.random_range(TERM_LEAP);
+        self.stand_down(term);
+        self.settle();
+        self.ask_all();
+        Stage::Leapt { term }
+    }
+
+    fn admit(&mut self, floor: Floor) -> Standing {
+        // An earlier life may have voted in this term. A vote for ourselves spends it.
+        self.node.raft.vote = self.config.me.to_raft();
+        self.restart_election_timer();
+        self.settle();
+        Standing::CatchingUp { floor, term: self.term() }
+    }
+
+    fn gather<'a>(&'a self, own: &'a Report) -> Survey<'a> {
         let mut survey = Survey {
             own,
             others: Vec::new(),
-            absent: Vec::<ReplicaId>::new(),
+            absent: Vec::new(),
             remembered: Vec::new(),
             majority: self.config.majority(),
-            waited: self.pace.since(since),
         };
-        let lifetime = REPORT_LIFETIME * self.patience();
         for (&id, peer) in &self.peers {
+            let lifetime = REPORT_LIFETIME * patience(peer.stall);
             match &peer.report {
-                Some((at, report))
-                    if self.pace.since(*at) < lifetime && report.term >= term_min =>
-                {
-                    survey.others.push(report);
-                }
+                Some((at, report)) if self.pace.since(*at) < lifetime => survey.others.push(report),
                 stale => {
                     survey.absent.push(id);
                     survey.remembered.extend(stale.iter().map(|(_, report)| report.commit));
@@ -181,6 +204,5 @@ impl Replica {
         self.life = Incarnation(self.rng.random());
         self.peers.values_mut().for_each(|peer| peer.report = None);
         self.forked_in = None;
-        self.standing = Standing::closed(self.pace.now);
     }
 }

@@ -13,7 +13,10 @@ use rand::RngExt;
 use spareline_protocol::Now;
 
 use super::{Replica, Standing};
-use crate::pace::{HEARTBEAT, patience};
+use crate::{
+    pace::{HEARTBEAT, patience},
+    peer::Peer,
+};
 
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(3);
 
@@ -82,15 +85,17 @@ impl Replica {
         self.peers.is_empty() || self.pace.since(self.timers.waiting_since) >= timeout
     }
 
-    /// A follower waits for its leader. Everyone else waits for the slowest of a majority.
+    /// A follower waits for its leader. Everyone else waits for the slowest peer that lives.
     pub(super) fn patience(&self) -> Duration {
         let leader = self.leader().and_then(|leader| self.peers.get(&leader));
         if let Some(leader) = leader {
             return patience(leader.stall);
         }
-        let mut stalls: Vec<_> = self.peers.values().map(|peer| peer.stall).collect();
-        stalls.sort_unstable();
-        patience(stalls.into_iter().take(self.config.majority()).max().unwrap_or_default())
+        let heard = |peer: &&Peer| {
+            peer.heard_at.is_some_and(|at| self.pace.since(at) < patience(peer.stall) * 2)
+        };
+        let stalls = self.peers.values().filter(heard).map(|peer| peer.stall);
+        patience(stalls.max().unwrap_or_default())
     }
 
     pub(super) fn restart_election_timer(&mut self) {

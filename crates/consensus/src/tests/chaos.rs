@@ -1,0 +1,212 @@
+//! Random faults under load; then the world heals, and the group must go on.
+//!
+//! `SEEDS=0..100000 cargo test -p spareline-consensus chaos` runs more than the default.
+//! With `TRACE=1`, a failing seed shows every change in every replica.
+
+use std::{ops::Range, panic::catch_unwind, thread};
+
+use rand::{RngExt, seq::IndexedRandom};
+
+use super::{
+    judge::Hosts,
+    world::{Weather, World},
+};
+use crate::{Gated, Image, outline::Outline};
+
+const FAULTS: usize = 40;
+
+/// What may happen to disks and hosts. Each has its own promise.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Regime {
+    /// Disks are sound and hosts forget. No commit is lost, and any majority resumes.
+    SoundDisks,
+    /// A minority of disks is lost at a time, and no host testifies. No commit is lost.
+    NoWitnesses,
+    /// Any disk is lost at any time. Nothing that a host acted on is lost unnoticed.
+    Witnessed,
+}
+
+struct Chaos {
+    world: World,
+    regime: Regime,
+    backups: Vec<Vec<Image>>,
+    /// Machines that have not been trusted since their disks were swapped.
+    amnesiac: Vec<bool>,
+}
+
+impl Chaos {
+    fn new(regime: Regime, seed: u64, without_gate: bool) -> Self {
+        let replicas = [3, 5, 3, 5, 3, 3, 1][(seed % 7) as usize];
+        let mut world = World::new(replicas, seed);
+        world.without_gate = without_gate;
+        let mut world = world.launched();
+        let mut draw = |chances: [f64; 3]| *chances.choose(&mut world.rng).unwrap();
+        world.weather = Weather {
+            loss: draw([0.0, 0.02, 0.2]),
+            duplication: draw([0.0, 0.02, 0.2]),
+            straggling: draw([0.0, 0.02, 0.2]),
+            deafness: draw([0.0, 0.9, 0.995]),
+            compaction: draw([0.0, 0.001, 0.02]),
+            delay_ms_max: draw([0.0, 20.0, 80.0]) as u64,
+        };
+        world.load = draw([0.005, 0.03, 0.1]);
+        world.judge.strict = regime != Regime::Witnessed;
+        world.judge.hosts = match regime {
+            Regime::SoundDisks => Hosts::Wiped,
+            Regime::NoWitnesses => Hosts::Dead,
+            Regime::Witnessed => Hosts::Truthful,
+        };
+        let backups = vec![vec![Image::default()]; replicas];
+        Self { world, regime, backups, amnesiac: vec![false; replicas] }
+    }
+
+    fn strike(&mut self) {
+        let world = &mut self.world;
+        let all = world.all();
+        let anyone = world.rng.random_range(all.clone());
+        let victim = world.leader().filter(|_| world.rng.random_bool(0.3)).unwrap_or(anyone);
+        let other = world.rng.random_range(all.clone());
+        match world.rng.random_range(0..20) {
+            0..=1 => world.kill(victim),
+            2 => all.for_each(|index| world.kill(index)),
+            3..=4 => world.start(victim),
+            5..=7 => self.swap_disk(victim),
+            8..=10 => world.start_all(),
+            11 => world.isolate(victim),
+            12 => world.cut(victim, other),
+            13 => _ = world.cuts.insert((victim, other)),
+            14..=16 => world.cuts.clear(),
+            17 => world.machines[victim].sync_ms = *[0, 5, 30, 400].choose(&mut world.rng).unwrap(),
+            fault => match &mut world.machines[victim].process {
+                Some(process) if fault == 18 => _ = process.replica.hand_over(None),
+                Some(process) => {
+                    process.busy_until_ms = world.now_ms + world.rng.random_range(0..4_000)
+                }
+                None => {}
+            },
+        }
+    }
+
+    fn swap_disk(&mut self, victim: usize) {
+        let others_lost = self.world.all().filter(|i| *i != victim && self.amnesiac[*i]).count();
+        let allowed = match self.regime {
+            Regime::SoundDisks => false,
+            Regime::NoWitnesses => others_lost < self.amnesiac.len() / 2,
+            Regime::Witnessed => true,
+        };
+        if allowed {
+            let backups = &self.backups[victim];
+            let age =
+                self.world.rng.random_range(0..backups.len()) >> self.world.rng.random_range(0..4);
+            self.world.machines[victim].disk = backups[backups.len() - 1 - age].clone();
+            self.amnesiac[victim] = true;
+        }
+        self.world.start(victim);
+    }
+
+    fn pass_time(&mut self) {
+        let ms_max = *[30, 500, 3_000].choose(&mut self.world.rng).unwrap();
+        let ms = self.world.rng.random_range(0..ms_max);
+        self.world.run(ms);
+        for index in self.world.all() {
+            self.backups[index].push(self.world.disk(index));
+            if let Some(process) = &self.world.machines[index].process {
+                self.amnesiac[index] &=
+                    process.replica.gated().is_some() || !process.outputs.is_empty();
+            }
+        }
+    }
+
+    fn heal(self) -> World {
+        let Self { mut world, regime, .. } = self;
+        world.cuts.clear();
+        world.weather = Weather::default();
+        world.load = 0.1;
+        world.start_all();
+        if regime == Regime::SoundDisks {
+            (0..world.machines.len() / 2).for_each(|index| world.kill(index));
+        } else if regime == Regime::NoWitnesses {
+            // These hosts heard nothing, so their word protects only the logs that are in reach.
+            world.run(5_000);
+            world.judge.hosts = Hosts::Truthful;
+        }
+        if regime == Regime::Witnessed && !world.makes_progress(20_000) {
+            accept_real_loss(&mut world);
+        }
+        world.expect_progress();
+        world
+    }
+}
+
+/// The only excuse for a pause is an entry that a host acted on and that no disk has.
+fn accept_real_loss(world: &mut World) {
+    let witnessed = world.judge.witnessed();
+    let survives = world.machines.iter().any(|m| Outline::of(&m.disk).holds(witnessed));
+    let missing = |index: &usize| matches!(world.gated(*index), Some(Gated::EntriesMissing { .. }));
+    if let Some(index) = world.all().find(missing).filter(|_| !survives) {
+        world.replica(index).accept_loss().unwrap();
+        world.judge.forgive();
+    }
+}
+
+fn simulate(regime: Regime, seed: u64, without_gate: bool) -> World {
+    let mut chaos = Chaos::new(regime, seed, without_gate);
+    for _ in 0..FAULTS {
+        chaos.strike();
+        chaos.pass_time();
+        assert_eq!(chaos.world.judge.breach, None);
+    }
+    chaos.heal()
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("SEEDS") else { return 0..300 };
+    let (first, end) = text.split_once("..").expect("SEEDS is a range, as in 0..1000");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn failing_seeds(regime: Regime, seeds: Range<u64>, without_gate: bool) -> Vec<u64> {
+    let fails = |seed: &u64| {
+        let run = || catch_unwind(|| simulate(regime, *seed, without_gate)).is_err();
+        let named = thread::Builder::new().name(format!("{regime:?} seed {seed}"));
+        thread::scope(|scope| named.spawn_scoped(scope, run).unwrap().join().unwrap())
+    };
+    seeds.filter(fails).collect()
+}
+
+#[test]
+fn sound_disks_lose_nothing_and_any_majority_resumes() {
+    assert_eq!(failing_seeds(Regime::SoundDisks, seeds(), false), [0; 0]);
+}
+
+#[test]
+fn a_minority_of_lost_disks_loses_nothing_without_witnesses() {
+    assert_eq!(failing_seeds(Regime::NoWitnesses, seeds(), false), [0; 0]);
+}
+
+#[test]
+fn no_disk_fault_silently_loses_what_a_host_acted_on() {
+    assert_eq!(failing_seeds(Regime::Witnessed, seeds(), false), [0; 0]);
+}
+
+#[test]
+fn the_judge_notices_a_missing_gate() {
+    let is_caught = |seed: &u64| {
+        let mut chaos = Chaos::new(Regime::Witnessed, *seed, true);
+        (0..FAULTS).any(|_| {
+            chaos.strike();
+            chaos.pass_time();
+            chaos.world.judge.breach.is_some()
+        })
+    };
+    let caught = (0..100).filter(is_caught).count();
+    println!("without the gate, {caught} of 100 seeds lose an entry that a host acted on");
+    assert!(caught > 0);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let [first, second] = [(); 2].map(|()| simulate(Regime::Witnessed, 1, false));
+    assert_eq!((first.now_ms, first.describe()), (second.now_ms, second.describe()));
+    assert_eq!(first.judge.acted, second.judge.acted);
+}

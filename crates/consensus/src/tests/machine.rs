@@ -1,0 +1,114 @@
+//! One simulated coordinator: a replica, its disk and its driver.
+
+use std::collections::VecDeque;
+
+use super::judge::{History, Judge};
+use crate::{Config, Image, Message, Output, Replica, ReplicaId, Status};
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: Image,
+    pub sync_ms: u64,
+    pub syncs: u64,
+    pub process: Option<Process>,
+}
+
+pub struct Process {
+    pub id: ReplicaId,
+    pub replica: Replica,
+    pub started_ms: u64,
+    /// It is syncing, or paused.
+    pub busy_until_ms: u64,
+    pub inbox: VecDeque<(ReplicaId, Message)>,
+    /// A crash loses these, and with them a write that was not yet synced.
+    pub outputs: VecDeque<Output>,
+    pub history: History,
+    pub leading: bool,
+    applied: u64,
+    syncing: bool,
+}
+
+impl Machine {
+    pub fn start(&mut self, config: Config, now_ms: u64) {
+        self.process = Some(Process {
+            id: config.me,
+            replica: Replica::new(config, self.disk.clone()),
+            started_ms: now_ms,
+            busy_until_ms: 0,
+            inbox: VecDeque::new(),
+            outputs: VecDeque::new(),
+            history: History::new(),
+            leading: false,
+            applied: 0,
+            syncing: false,
+        });
+    }
+
+    pub fn describe(&self) -> String {
+        let Some(process) = &self.process else { return "down".into() };
+        let Status { role, term, commit, last, gated, .. } = process.replica.status();
+        let [commit, last] = [commit, last].map(|mark| format!("{}/{}", mark.term, mark.index));
+        let why = gated.map(|why| format!(": {why}")).unwrap_or_default();
+        format!(
+            "started {}, term {term}, commit {commit}, last {last}, {role:?}{why}",
+            process.started_ms
+        )
+    }
+
+    /// Carries out outputs until one has to wait for the disk. Returns what they send.
+    pub fn carry_out(&mut self, now_ms: u64, judge: &mut Judge) -> Vec<(ReplicaId, Message)> {
+        let mut sent = Vec::new();
+        let Some(process) = &mut self.process else { return sent };
+        while let Some(output) = process.outputs.pop_front() {
+            match output {
+                Output::Persist(_) if !process.syncing => {
+                    process.syncing = true;
+                    process.busy_until_ms = now_ms + self.sync_ms;
+                    process.outputs.push_front(output);
+                    break;
+                }
+                Output::Persist(write) => {
+                    process.syncing = false;
+                    self.syncs += 1;
+                    self.disk.apply(&write);
+                    assert!(self.disk.is_well_formed(), "{write:?} left {:?}", self.disk);
+                }
+                Output::Send { to, message } => sent.push((to, message)),
+                other => process.apply(other, judge),
+            }
+        }
+        sent
+    }
+}
+
+impl Process {
+    fn apply(&mut self, output: Output, judge: &mut Judge) {
+        match output {
+            Output::Committed { mark, data } => {
+                assert!(std::mem::replace(&mut self.applied, mark.index) < mark.index);
+                self.history.push((mark, postcard::from_bytes(&data).unwrap_or_default()));
+                judge.applied(self.id, &self.history, self.history.len() - 1);
+            }
+            Output::Snapshot { mark, data } => {
+                assert!(std::mem::replace(&mut self.applied, mark.index) < mark.index);
+                self.history = postcard::from_bytes(&data).unwrap_or_default();
+                judge.applied(self.id, &self.history, 0);
+            }
+            Output::Reset => {
+                assert!(!judge.strict, "{} gave up committed entries", self.id);
+                self.history.clear();
+                self.applied = 0;
+            }
+            Output::Leading { term } => {
+                assert!(!std::mem::replace(&mut self.leading, true));
+                judge.leading(self.id, term, &self.history);
+            }
+            Output::Following => assert!(std::mem::take(&mut self.leading)),
+            Output::Persist(_) | Output::Send { .. } => unreachable!("the machine does these"),
+        }
+    }
+
+    pub fn compact(&mut self) {
+        self.replica.compact(self.applied, postcard::to_stdvec(&self.history).unwrap());
+    }
+}

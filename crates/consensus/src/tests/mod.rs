@@ -1,0 +1,9 @@
+//! Whole groups of replicas, in a simulated world that replays from its seed.
+
+mod chaos;
+mod hostile;
+mod judge;
+mod machine;
+mod rejoin;
+mod steady;
+mod world;
