@@ -6,12 +6,15 @@
 mod catalog;
 mod jobs;
 mod load;
+mod model;
 mod proposals;
 mod restore;
 mod save;
 mod scene;
 mod spread;
 mod stock;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 mod upload;
 
@@ -26,6 +29,7 @@ use spareline_protocol::{
 
 pub use self::{
     catalog::{Catalog, CatalogChange, CatalogEntry, Checkpoint, Placed, Tier},
+    model::{ModelKeeper, ModelStore},
     scene::{HostView, Order, Scene},
 };
 use self::{

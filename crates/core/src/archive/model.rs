@@ -1,0 +1,124 @@
+//! Keepers and a store without files, for simulations. The caller decides when each job happens.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spareline_protocol::{Chore, Inventory, Job, Outcome, Shard, ShardId, Source, Step, Ticket};
+
+#[derive(Clone, Debug, Default)]
+pub struct ModelStore {
+    pub shards: BTreeSet<Shard>,
+    pub manifests: BTreeSet<Step>,
+    pub is_down: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ModelKeeper {
+    pub shards: BTreeMap<ShardId, Shard>,
+    /// Listed as sound until they are read.
+    pub rotten: BTreeSet<ShardId>,
+    pub is_full: bool,
+    has_failed_write: bool,
+    damaged_count: u64,
+    jobs: BTreeMap<Ticket, (Job, Option<Outcome>)>,
+}
+
+impl ModelKeeper {
+    /// The keeper of the host's next life, on the same disk.
+    #[must_use]
+    pub fn restarted(mut self) -> Self {
+        self.scrub();
+        Self { shards: self.shards, is_full: self.is_full, ..Self::default() }
+    }
+
+    pub fn scrub(&mut self) {
+        self.verify(|_| true);
+    }
+
+    pub fn has_sound(&self, shard: &Shard) -> bool {
+        self.shards.get(&shard.id) == Some(shard) && !self.rotten.contains(&shard.id)
+    }
+
+    pub fn store(&mut self, shard: Shard) -> Outcome {
+        self.has_failed_write = self.is_full;
+        if self.is_full {
+            return Outcome::Failed("the disk is full".into());
+        }
+        self.rotten.remove(&shard.id);
+        self.shards.insert(shard.id, shard);
+        Outcome::Done
+    }
+
+    pub fn chore(&mut self, chore: Chore) {
+        match chore {
+            Chore::Jobs(jobs) => {
+                let mut before = std::mem::take(&mut self.jobs);
+                let keep = |(ticket, job)| (ticket, before.remove(&ticket).unwrap_or((job, None)));
+                self.jobs = jobs.into_iter().map(keep).collect();
+            }
+            Chore::Remove(ids) => self.shards.retain(|id, _| !ids.contains(id)),
+            Chore::TakeStock => {}
+        }
+    }
+
+    pub fn open_jobs(&self) -> impl Iterator<Item = (Ticket, &Job)> {
+        let open = self.jobs.iter().filter(|(_, (_, outcome))| outcome.is_none());
+        open.map(|(&ticket, (job, _))| (ticket, job))
+    }
+
+    /// Does one job. `can_fetch` says whether some holder of a source would give sound bytes.
+    pub fn work(
+        &mut self,
+        ticket: Ticket,
+        store: &mut ModelStore,
+        can_fetch: impl FnOnce(&Source) -> bool,
+    ) {
+        let Some((job, None)) = self.jobs.get(&ticket).cloned() else { return };
+        let outcome = match &job {
+            Job::Copy(source) if can_fetch(source) => self.store(source.shard),
+            Job::Copy(_) => Outcome::Failed("no holder gave it".into()),
+            Job::Verify(step) => self.verify(|id| id.step == *step),
+            _ if store.is_down => Outcome::StoreFailed("it refuses requests".into()),
+            Job::Upload { shard, .. } if self.has_sound(shard) => {
+                store.shards.insert(*shard);
+                Outcome::Done
+            }
+            Job::Upload { shard, .. } => {
+                self.verify(|id| id == shard.id);
+                Outcome::Failed("cannot read the shard".into())
+            }
+            Job::Download { shard, .. } if store.shards.contains(shard) => self.store(*shard),
+            Job::Publish(manifest) if manifest.shards.iter().all(|s| store.shards.contains(s)) => {
+                store.manifests.insert(manifest.step);
+                Outcome::Done
+            }
+            Job::Download { .. } | Job::Publish(_) => Outcome::Damaged("a shard is missing".into()),
+            Job::Sweep { keep } => {
+                let stays = |step: &Step| keep.contains(step) || Some(step) > keep.last();
+                store.manifests.retain(stays);
+                store.shards.retain(|shard| stays(&shard.id.step));
+                Outcome::Done
+            }
+        };
+        self.jobs.insert(ticket, (job, Some(outcome)));
+    }
+
+    fn verify(&mut self, is_read: impl Fn(ShardId) -> bool) -> Outcome {
+        for id in self.rotten.extract_if(.., |&id| is_read(id)) {
+            self.damaged_count += u64::from(self.shards.remove(&id).is_some());
+        }
+        Outcome::Done
+    }
+
+    pub fn inventory(&self) -> Inventory {
+        Inventory {
+            shards: self.shards.values().copied().collect(),
+            jobs: self
+                .jobs
+                .iter()
+                .map(|(&ticket, (_, outcome))| (ticket, outcome.clone()))
+                .collect(),
+            disk_trouble: (self.is_full && self.has_failed_write).then(|| "it is full".into()),
+            damaged_count: self.damaged_count,
+        }
+    }
+}

@@ -1,0 +1,3 @@
+mod restores;
+mod rig;
+mod saves;

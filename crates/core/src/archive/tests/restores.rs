@@ -1,0 +1,186 @@
+use proptest::prelude::*;
+use spareline_protocol::Step;
+
+use super::rig::Rig;
+use crate::archive::Archivist;
+
+/// Four groups of three, at step 25: 10 is in both tiers, and 20 on the disks alone.
+fn rig() -> Rig {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(19);
+    rig.store.is_down = true;
+    rig.run_to(25);
+    rig
+}
+
+fn holders_of_first_shard(rig: &Rig, step: u64) -> Vec<usize> {
+    rig.first_shard(step).holders.iter().map(|host| host.index()).collect()
+}
+
+#[test]
+fn a_lane_lost_with_its_disks_restores_the_newest_at_once() {
+    let mut rig = rig();
+    rig.kill([1, 4, 7, 10]);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+    rig.load(20);
+}
+
+#[test]
+fn before_the_first_checkpoint_it_is_the_seed() {
+    let mut rig = Rig::new(2, 2);
+    rig.run_to(10);
+    rig.kill([0, 2]);
+    assert_eq!(rig.choose(5), Some((0, 0)));
+    rig.wait(1);
+    assert_eq!(rig.complete, [], "a save must not complete behind the choice's back");
+}
+
+#[test]
+fn a_blackout_of_any_length_waits_for_the_disks() {
+    let mut rig = rig();
+    rig.kill(0..12);
+    assert_eq!(rig.choose(300), None);
+    rig.restart(0..3, true);
+    assert_eq!(rig.choose(5), None);
+    rig.restart(3..12, true);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+#[test]
+fn empty_disks_restore_from_the_store_reading_each_shard_once() {
+    let mut rig = rig();
+    rig.kill(0..12);
+    assert_eq!(rig.choose(2), None);
+    rig.store.is_down = false;
+    rig.restart(0..12, false);
+    assert_eq!(rig.choose(5), Some((10, 0)));
+    rig.load(10);
+    assert_eq!(rig.downloads.len(), 12);
+    rig.run_to(29);
+    assert_eq!(rig.complete, [10, 20, 20], "the replay saves the lost step again");
+}
+
+#[test]
+fn absent_holders_get_ten_seconds_or_what_the_replay_would_cost() {
+    for (every_steps, waited_s) in [(10, 10), (100, 20)] {
+        let mut rig = Rig::new(4, 3);
+        rig.spec.checkpoint_every_steps = every_steps;
+        rig.run_to(2 * every_steps - 1);
+        rig.store.is_down = true;
+        rig.run_to(2 * every_steps + 5);
+        rig.kill(holders_of_first_shard(&rig, 2 * every_steps));
+        rig.store.is_down = false;
+        assert_eq!(rig.choose(60), Some((every_steps, waited_s)));
+    }
+}
+
+#[test]
+fn damage_that_nobody_has_noticed_does_not_mislead_the_choice() {
+    let mut rig = rig();
+    let id = rig.first_shard(20).shard.id;
+    for host in holders_of_first_shard(&rig, 20) {
+        rig.keepers[host].rotten.insert(id);
+    }
+    assert_eq!(rig.choose(5), Some((10, 0)));
+    assert!(
+        rig.archivist.warnings().contains(&"checkpoint 20 could not be had for a restore".into())
+    );
+}
+
+#[test]
+fn a_store_that_stays_down_or_lacks_a_shard_leaves_the_seed() {
+    for (is_down, waited_s) in [(true, 10), (false, 0)] {
+        let mut rig = rig();
+        rig.store.is_down = is_down;
+        rig.store.shards.pop_first();
+        rig.restart(0..12, false);
+        assert_eq!(rig.choose(60), Some((0, waited_s)));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_is_lost_while_loading_gives_way_to_an_older_one() {
+    let mut rig = rig();
+    rig.load(20);
+    rig.loading = Some(Step(20));
+    rig.hosts.iter_mut().for_each(|view| view.needs_state = true);
+    assert_eq!(rig.ask(Archivist::choose_restore), Some(Step(20)));
+    rig.store.is_down = false;
+    rig.restart(holders_of_first_shard(&rig, 20), false);
+    assert_eq!(rig.choose(5), Some((10, 0)));
+}
+
+#[derive(Clone, Debug)]
+enum Fault {
+    Steps(u64),
+    Kill(usize),
+    Restart(usize, bool),
+    Full(usize, bool),
+    Rot(usize),
+    StoreDown(bool),
+    FailOver,
+    Blackout,
+}
+
+fn fault() -> impl Strategy<Value = Fault> {
+    prop_oneof![
+        6 => (1..12u64).prop_map(Fault::Steps),
+        2 => (0..12usize).prop_map(Fault::Kill),
+        3 => (0..12usize, any::<bool>()).prop_map(|(host, kept)| Fault::Restart(host, kept)),
+        1 => (0..12usize, any::<bool>()).prop_map(|(host, full)| Fault::Full(host, full)),
+        1 => (0..12usize).prop_map(Fault::Rot),
+        1 => any::<bool>().prop_map(Fault::StoreDown),
+        1 => Just(Fault::FailOver),
+        1 => Just(Fault::Blackout),
+    ]
+}
+
+/// Everything comes back sound. The choice must be the newest checkpoint that can be had.
+fn blackout(rig: &mut Rig) {
+    rig.fail_over();
+    rig.store.is_down = false;
+    rig.keepers.iter_mut().for_each(|keeper| keeper.is_full = false);
+    rig.restart(0..12, true);
+    let newest = rig.catalog.iter().rev().find(|checkpoint| {
+        checkpoint.shards.iter().all(|placed| {
+            rig.keepers.iter().any(|keeper| keeper.has_sound(&placed.shard))
+                || (checkpoint.in_store && rig.store.shards.contains(&placed.shard))
+        })
+    });
+    let newest = newest.map_or(0, |checkpoint| checkpoint.step.0);
+    assert!(newest >= rig.durable.iter().copied().max().unwrap_or(0));
+    assert_eq!(rig.choose(9).map(|(step, _)| step), Some(newest));
+    rig.load(newest);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(200))]
+    #[test]
+    fn any_faults_leave_the_run_restorable_and_it_heals(
+        faults in prop::collection::vec(fault(), 1..60),
+    ) {
+        let mut rig = Rig::new(4, 3);
+        rig.spec.store_mbit = 100;
+        for fault in faults {
+            match fault {
+                Fault::Steps(count) => rig.run_to(rig.position.0 + count),
+                Fault::Kill(host) => rig.kill([host]),
+                Fault::Restart(host, kept) => rig.restart([host], kept),
+                Fault::Full(host, full) => rig.keepers[host].is_full = full,
+                Fault::Rot(host) => {
+                    let keeper = &mut rig.keepers[host];
+                    keeper.rotten.extend(keeper.shards.keys().next_back());
+                }
+                Fault::StoreDown(down) => rig.store.is_down = down,
+                Fault::FailOver => rig.fail_over(),
+                Fault::Blackout => blackout(&mut rig),
+            }
+        }
+        blackout(&mut rig);
+        let last = (rig.position.0 / 10 + 8) * 10;
+        rig.run_to(last + 9);
+        prop_assert_eq!(rig.durable.last(), Some(&last));
+        let passed = rig.steps_on_disks().into_iter().filter(|&step| step <= last);
+        prop_assert_eq!(passed.collect::<Vec<_>>(), [last - 10, last]);
+    }
+}

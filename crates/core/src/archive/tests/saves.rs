@@ -1,0 +1,156 @@
+use spareline_protocol::Step;
+
+use super::rig::Rig;
+use crate::archive::Tier;
+
+#[test]
+fn every_shape_saves_on_time_and_keeps_two_in_each_tier() {
+    for (groups, ranks) in [(1, 1), (1, 3), (2, 1), (2, 2), (5, 3), (48, 4)] {
+        let mut rig = Rig::new(groups, ranks);
+        rig.run_to(58);
+        assert_eq!(rig.complete, [10, 20, 30, 40, 50], "{groups} × {ranks}");
+        assert_eq!(rig.durable, rig.complete);
+        assert_eq!(rig.steps_on_disks(), [40, 50]);
+        assert_eq!(Vec::from_iter(rig.store.manifests), [Step(40), Step(50)]);
+        assert_eq!(rig.archivist.warnings(), [""; 0]);
+    }
+}
+
+#[test]
+fn the_work_is_even_and_a_tiny_model_is_not_cut_up() {
+    let mut rig = Rig::new(12, 4);
+    rig.run_to(15);
+    let counts: Vec<_> = rig.keepers.iter().map(|keeper| keeper.shards.len()).collect();
+    assert!(counts.iter().all(|count| (1..=3).contains(count)), "{counts:?}");
+    assert_eq!(counts.iter().sum::<usize>(), 2 * 48);
+
+    rig.parameters = 1000;
+    rig.run_to(25);
+    assert_eq!(rig.catalog.get(Step(20)).unwrap().shards.len(), 4);
+}
+
+#[test]
+fn a_full_disk_costs_one_step_once() {
+    let mut rig = Rig::new(4, 2);
+    rig.keepers[3].is_full = true;
+    rig.run_to(35);
+    assert_eq!(rig.complete, [11, 20, 30]);
+    assert_eq!(rig.steps_on_disks(), [20, 30]);
+    assert_eq!(rig.archivist.warnings(), ["h3 cannot write to its disk: it is full"]);
+}
+
+#[test]
+fn a_host_that_dies_mid_save_costs_one_step() {
+    let mut rig = Rig::new(4, 2);
+    rig.stuck.push(5);
+    rig.run_to(10);
+    rig.kill([5]);
+    rig.run_to(25);
+    assert_eq!(rig.complete, [11, 20]);
+}
+
+#[test]
+fn a_stuck_host_is_left_out_within_seconds() {
+    let mut rig = Rig::new(4, 2);
+    rig.stuck.push(5);
+    rig.run_to(45);
+    assert_eq!(rig.complete, [22, 30, 40]);
+}
+
+#[test]
+fn a_snapshot_that_differs_from_the_log_never_completes() {
+    let mut rig = Rig::new(4, 2);
+    rig.flipped.push(2);
+    rig.run_to(14);
+    assert_eq!(rig.complete, []);
+    assert!(rig.archivist.warnings()[0].contains("do not match the logged digest"));
+    rig.flipped.clear();
+    rig.run_to(19);
+    assert_eq!(rig.complete, [15]);
+}
+
+#[test]
+fn with_one_domain_left_nothing_is_called_complete() {
+    let mut rig = Rig::new(2, 2);
+    rig.kill([2, 3]);
+    rig.run_to(35);
+    assert_eq!(rig.complete, []);
+    rig.restart([2, 3], false);
+    rig.run_to(39);
+    assert_eq!(rig.complete, [10, 37]);
+}
+
+#[test]
+fn lost_and_damaged_copies_are_made_again() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(15);
+    rig.kill([11]);
+    let id = rig.first_shard(10).shard.id;
+    let holder = rig.first_shard(10).holders[0];
+    rig.keepers[holder.index()].rotten.insert(id);
+    rig.keepers[holder.index()].scrub();
+    rig.wait(3);
+    for placed in rig.catalog.get(Step(10)).unwrap().shards.iter() {
+        rig.check_copies(placed);
+        assert!(placed.holders.iter().all(|host| rig.hosts[host.index()].alive));
+    }
+    assert_eq!(rig.archivist.warnings(), [format!("{holder} found a damaged shard on its disk")]);
+}
+
+#[test]
+fn a_slow_store_finishes_what_it_began_and_then_skips() {
+    let mut rig = Rig::new(4, 2);
+    // Eight shards of 1 MiB take 4.8 s, which is 24 steps.
+    rig.spec.store_mbit = 14;
+    rig.run_to(100);
+    assert_eq!(rig.complete.len(), 9);
+    assert_eq!(rig.durable, [10, 30, 50]);
+    assert!(rig.steps_on_disks().len() <= 4);
+}
+
+#[test]
+fn a_new_leader_neither_doubles_the_budget_nor_keeps_a_torn_save() {
+    let mut rig = Rig::new(20, 4);
+    rig.spec.store_mbit = 200;
+    rig.run_to(20);
+    rig.fail_over();
+    rig.run_to(29);
+    assert_eq!(rig.complete, [10, 21]);
+    assert_eq!(rig.steps_on_disks(), [10, 21]);
+}
+
+#[test]
+fn a_store_that_is_down_shows_and_then_gets_the_newest() {
+    let mut rig = Rig::new(3, 2);
+    rig.store.is_down = true;
+    rig.run_to(55);
+    assert_eq!(rig.archivist.warnings(), ["the store is failing: it refuses requests"]);
+    assert_eq!(rig.steps_on_disks(), [40, 50]);
+    rig.store.is_down = false;
+    rig.wait(2);
+    assert_eq!(rig.durable, [50]);
+    assert_eq!(rig.archivist.warnings(), [""; 0]);
+}
+
+#[test]
+fn lost_proposals_are_made_again() {
+    let mut rig = Rig::new(3, 2);
+    rig.loses_proposals = true;
+    rig.run_to(15);
+    rig.loses_proposals = false;
+    rig.wait(2);
+    assert_eq!(rig.catalog.newest_in(Tier::Store), Some(Step(10)));
+}
+
+#[test]
+fn a_clean_stop_saves_the_last_step_despite_a_stuck_host() {
+    let mut rig = Rig::new(3, 2);
+    rig.spec.checkpoint_every_steps = 0;
+    rig.run_to(17);
+    (rig.paused, rig.stuck) = (true, vec![3]);
+    assert!(!rig.ask(|archivist, _, scene| archivist.is_saved(scene)));
+    rig.archivist.request_save();
+    rig.wait(5);
+    assert!(rig.ask(|archivist, _, scene| archivist.is_saved(scene)));
+    assert_eq!(rig.complete, [17]);
+}

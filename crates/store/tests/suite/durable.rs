@@ -1,0 +1,137 @@
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{SocketAddr, TcpListener, TcpStream},
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use spareline_protocol::{Origin, Step};
+use spareline_store::{Pace, Store, StoreError, read_origin};
+use tempfile::tempdir;
+
+use crate::{RUN, manifest, shard};
+
+/// What the archivist relies on, of either kind of store.
+async fn exercise(store: &Store) {
+    let pace = Pace::unlimited();
+    // Step 3 goes in three parts. Steps 2 and 5 get no manifest.
+    for (step, size_bytes) in [(1, 1000), (2, 1000), (3, 17_000_001), (4, 1000), (5, 1000)] {
+        let (shard, snapshot) = shard(step, size_bytes);
+        assert!(matches!(store.publish(&manifest(shard)).await, Err(StoreError::Damaged(_))));
+        store.upload(RUN, &shard, snapshot.bytes.clone(), &pace).await.unwrap();
+        assert!(store.download(RUN, &shard, &pace).await.unwrap() == snapshot.bytes);
+        if ![2, 5].contains(&step) {
+            store.publish(&manifest(shard)).await.unwrap();
+            assert_eq!(store.manifest(RUN, Step(step)).await.unwrap(), manifest(shard));
+        }
+    }
+    assert_eq!(store.runs().await.unwrap(), [RUN]);
+    assert!(matches!(store.manifest(RUN, Step(2)).await, Err(StoreError::Damaged(_))));
+
+    store.sweep(RUN, &[Step(5)]).await.unwrap();
+    assert_eq!(store.steps(RUN).await.unwrap().len(), 5, "a torn step replaces nothing");
+    store.sweep(RUN, &[Step(3), Step(4)]).await.unwrap();
+    assert_eq!(store.steps(RUN).await.unwrap(), [3, 4, 5].map(Step));
+
+    let (sound, _) = shard(4, 1000);
+    store.upload(RUN, &sound, shard(9, 1000).1.bytes, &pace).await.unwrap();
+    assert!(matches!(store.download(RUN, &sound, &pace).await, Err(StoreError::Damaged(_))));
+}
+
+#[test]
+fn a_folder_is_a_store_and_a_run_can_start_from_it() {
+    let dir = tempdir().unwrap();
+    let location = dir.path().display().to_string();
+    let killed_upload = dir.path().join(format!("{RUN}/step-000000000002/r0.safetensors#1"));
+    fs::create_dir_all(killed_upload.parent().unwrap()).unwrap();
+    fs::write(&killed_upload, "half").unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(exercise(&Store::open(&location).unwrap()));
+    assert!(!killed_upload.exists());
+
+    let origin = |step| Origin { store: location.clone(), run: RUN, step: Step(step) };
+    let mut sizes = Vec::new();
+    let each = |_: &_, bytes: bytes::Bytes| {
+        sizes.push(bytes.len());
+        Ok(())
+    };
+    read_origin(&origin(3), |_| true, each).unwrap();
+    assert_eq!(sizes, [17_000_001]);
+    assert!(read_origin(&origin(4), |_| true, |_, _| Ok(())).is_err());
+}
+
+#[tokio::test]
+async fn a_transfer_is_never_faster_than_its_pace() {
+    let dir = tempdir().unwrap();
+    let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+    let ((shard, snapshot), began) = (shard(1, 20_000_000), Instant::now());
+    store.upload(RUN, &shard, snapshot.bytes, &Pace::at(40_000_000)).await.unwrap();
+    store.download(RUN, &shard, &Pace::at(40_000_000)).await.unwrap();
+    assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
+fn a_location_that_is_no_store_is_refused() {
+    for location in ["gs://bucket", "s3://", "s3:///prefix", "/no/such/folder", ""] {
+        assert!(Store::open(location).is_err(), "{location}");
+    }
+}
+
+/// An S3 server process with one bucket.
+struct Moto(Child, SocketAddr);
+
+impl Moto {
+    fn start() -> Option<Self> {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let mut command = Command::new("moto_server");
+        command.args(["-H", "127.0.0.1", "-p", &address.port().to_string()]);
+        let moto = Self(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().ok()?, address);
+        let began = Instant::now();
+        let mut socket = loop {
+            match TcpStream::connect(address) {
+                Ok(socket) => break socket,
+                Err(error) => assert!(began.elapsed().as_secs() < 120, "moto_server: {error}"),
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        };
+        let mut answer = String::new();
+        write!(socket, "PUT /bucket HTTP/1.0\r\nHost: {address}\r\nContent-Length: 0\r\n\r\n")
+            .unwrap();
+        socket.read_to_string(&mut answer).unwrap();
+        assert!(answer.contains(" 200 "), "{answer}");
+        Some(moto)
+    }
+
+    fn open(&self, location: &str) -> Store {
+        let endpoint = format!("http://{}", self.1);
+        let settings = [
+            ("AWS_ENDPOINT_URL_S3", endpoint.as_str()),
+            ("AWS_ACCESS_KEY_ID", "test"),
+            ("AWS_SECRET_ACCESS_KEY", "test"),
+            ("AWS_REGION", "us-east-1"),
+        ];
+        Store::open_with(location, &settings).unwrap()
+    }
+}
+
+impl Drop for Moto {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[tokio::test]
+async fn a_bucket_is_a_store() {
+    let Some(moto) = Moto::start() else {
+        // Past the test harness, which would swallow it.
+        let message =
+            "\nSKIPPED: S3 is NOT tested. Put moto_server on PATH (pip install 'moto[server]').";
+        return writeln!(io::stderr(), "{message}").unwrap();
+    };
+    let store = moto.open("s3://bucket/some/prefix");
+    exercise(&store).await;
+    assert!(matches!(moto.open("s3://missing").runs().await, Err(StoreError::Unavailable(_))));
+    drop(moto);
+    assert!(matches!(store.manifest(RUN, Step(3)).await, Err(StoreError::Unavailable(_))));
+}

@@ -1,0 +1,68 @@
+use std::{collections::HashMap, fs};
+
+use proptest::prelude::*;
+use safetensors::{Dtype, SafeTensors, tensor::TensorView};
+use serde_json::json;
+use spareline_store::{Contents, Export, PIECES_KEY, pieces};
+use tempfile::tempdir;
+
+/// Some rows of a 5 × 2 weight and of its moment, and a whole flag that differs by rank.
+fn shard(rows: std::ops::Range<usize>) -> Vec<u8> {
+    let elements = rows.start * 2..rows.end * 2;
+    let data: Vec<u8> = elements.clone().flat_map(|i| (i as f32).to_le_bytes()).collect();
+    let flag = [rows.start as u8];
+    let rows = || TensorView::new(Dtype::F32, vec![rows.len(), 2], &data).unwrap();
+    let flag = TensorView::new(Dtype::U8, vec![], &flag).unwrap();
+    let place = json!({"shape": [5, 2], "offset": elements.start});
+    let places = json!({"weight": place, "optimizer.m": place}).to_string();
+    let tensors = [("weight", rows()), ("optimizer.m", rows()), ("flag", flag)];
+    safetensors::serialize(tensors, Some([(PIECES_KEY.into(), places)].into())).unwrap()
+}
+
+fn export(shards: &[Vec<u8>], contents: Contents) -> anyhow::Result<Vec<u8>> {
+    let dir = tempdir()?;
+    let path = dir.path().join("model.safetensors");
+    let mut export = Export::begin(&path, contents)?;
+    shards.iter().try_for_each(|shard| export.add(shard))?;
+    export.finish(HashMap::new())?;
+    assert!(Export::begin(&path, contents).is_err(), "an export replaces nothing");
+    assert_eq!(fs::read_dir(dir.path())?.count(), 1);
+    Ok(fs::read(path)?)
+}
+
+#[test]
+fn uneven_and_empty_pieces_join_into_plain_tensors() {
+    let shards = [shard(0..3), shard(3..5), shard(5..5)];
+    let bytes = export(&shards, Contents::Model).unwrap();
+    let file = SafeTensors::deserialize(&bytes).unwrap();
+    let whole: Vec<u8> = (0..10).flat_map(|i| (i as f32).to_le_bytes()).collect();
+    assert_eq!(file.len(), 2);
+    assert_eq!(file.tensor("weight").unwrap().shape(), [5, 2]);
+    assert_eq!(file.tensor("weight").unwrap().data(), whole);
+    assert_eq!(file.tensor("flag").unwrap().data(), [0]);
+
+    let bytes = export(&shards, Contents::Everything).unwrap();
+    assert_eq!(SafeTensors::deserialize(&bytes).unwrap().len(), 3);
+}
+
+#[test]
+fn a_gap_or_a_piece_out_of_bounds_is_an_error() {
+    let error = export(&[shard(0..2), shard(3..5)], Contents::Model).unwrap_err();
+    assert_eq!(error.to_string(), "no shard has byte 16 of `weight`");
+    assert!(pieces(&shard(4..6)).is_err());
+}
+
+proptest! {
+    #[test]
+    fn garbage_and_mutations_do_not_panic(
+        garbage: Vec<u8>,
+        changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+    ) {
+        let _ = pieces(&garbage);
+        let mut bytes = shard(0..5);
+        for (at, byte) in changes {
+            *at.get_mut(&mut bytes) = if byte < 128 { b'0' + byte % 10 } else { byte };
+        }
+        let _ = export(&[bytes], Contents::Everything);
+    }
+}

@@ -1,0 +1,178 @@
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use spareline_net::{Network, Role, Security};
+use spareline_node::{History, Hooks};
+use spareline_protocol::{
+    Chore, Incarnation, Inventory, Job, Outcome, Peer, Shard, Source, Step, Ticket,
+};
+use spareline_store::{Keeper, KeeperEvent, Store, keeper::Config};
+use tempfile::tempdir;
+use tokio::{sync::mpsc, time::timeout};
+
+use crate::{RUN, manifest, shard};
+
+/// A keeper with a port, as a host has it.
+pub struct Host {
+    pub keeper: Keeper,
+    peer: Peer,
+    dir: PathBuf,
+    events: mpsc::UnboundedReceiver<KeeperEvent>,
+    tickets: u64,
+}
+
+impl Host {
+    pub fn start(dir: &Path, store: Option<&Path>) -> Self {
+        let network = Network::new("host", Security::Loopback);
+        let listening = network.listen(([127, 0, 0, 1], 0).into(), Role::Host, |_| Ok(()));
+        let mut listener = listening.unwrap();
+        let address = listener.local_address();
+        let config = Config {
+            run: RUN,
+            store: store.map(|store| store.display().to_string()),
+            dir: dir.to_owned(),
+            network,
+            history: History::open(Some(&dir.join("history.jsonl"))).unwrap(),
+            hooks: Hooks::default(),
+        };
+        let (sender, events) = mpsc::unbounded_channel();
+        let keeper = Keeper::start(config, move |event| drop(sender.send(event)));
+        let server = keeper.clone();
+        tokio::spawn(async move {
+            loop {
+                let (server, connection) = (server.clone(), listener.accept().await);
+                tokio::spawn(async move { server.serve(connection).await });
+            }
+        });
+        let peer = Peer { incarnation: Incarnation(0), address, trainer_port: 0 };
+        Self { keeper, peer, dir: dir.to_owned(), events, tickets: 0 }
+    }
+
+    async fn next(&mut self) -> KeeperEvent {
+        timeout(Duration::from_secs(60), self.events.recv()).await.expect("no news").unwrap()
+    }
+
+    pub async fn until(&mut self, holds: impl Fn(&Inventory) -> bool) -> Inventory {
+        loop {
+            match self.next().await {
+                KeeperEvent::Inventory(inventory) if holds(&inventory) => return inventory,
+                _ => {}
+            }
+        }
+    }
+
+    pub async fn save(&mut self, step: u64, size_bytes: usize) -> (Shard, Bytes) {
+        let (shard, snapshot) = shard(step, size_bytes);
+        self.keeper.store(shard.id, snapshot.clone());
+        self.until(|inventory| inventory.shards.contains(&shard)).await;
+        (shard, snapshot.bytes)
+    }
+
+    async fn run(&mut self, job: Job) -> Outcome {
+        self.tickets += 1;
+        let ticket = Ticket { office: 0, serial: self.tickets };
+        self.keeper.chore(Chore::Jobs(vec![(ticket, job)]));
+        let is_over = |job: &(_, Option<_>)| job.0 == ticket && job.1.is_some();
+        self.until(|inventory| inventory.jobs.iter().any(is_over)).await.jobs.remove(0).1.unwrap()
+    }
+
+    async fn fetch(&mut self, shard: Shard, holders: &[Peer]) -> Option<Bytes> {
+        self.keeper.fetch(Source { shard, holders: holders.to_vec() });
+        loop {
+            if let KeeperEvent::Fetched(_, bytes) = self.next().await {
+                return bytes;
+            }
+        }
+    }
+
+    pub fn files(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.dir.join("shards").join(RUN.to_string()));
+        entries.into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    fn corrupt(&self) {
+        let path = &self.files()[0];
+        let mut bytes = fs::read(path).unwrap();
+        bytes[17] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_shard_is_copied_and_a_damaged_holder_is_passed_over() {
+    let dirs = [(); 3].map(|()| tempdir().unwrap());
+    let [mut a, mut b, mut c] = dirs.each_ref().map(|dir| Host::start(dir.path(), None));
+    let (shard, bytes) = a.save(5, 9_000_001).await;
+    assert_eq!(b.run(Job::Copy(Source { shard, holders: vec![a.peer] })).await, Outcome::Done);
+
+    a.corrupt();
+    assert_eq!(c.fetch(shard, &[a.peer, b.peer]).await, Some(bytes.clone()));
+    assert_eq!(a.until(|inventory| inventory.damaged_count == 1).await.shards, []);
+    assert_eq!(b.fetch(shard, &[]).await, Some(bytes));
+    assert_eq!(c.fetch(shard, &[a.peer]).await, None);
+}
+
+#[tokio::test]
+async fn a_silent_holder_is_passed_over() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let [mut a, mut b] = dirs.each_ref().map(|dir| Host::start(dir.path(), None));
+    let (shard, bytes) = a.save(5, 1000).await;
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let paused = Peer { address: paused.local_addr().unwrap(), ..a.peer };
+    assert_eq!(b.fetch(shard, &[paused, a.peer]).await, Some(bytes));
+}
+
+#[tokio::test]
+async fn the_scrub_finds_damage_that_nobody_reads() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    host.save(5, 1000).await;
+    host.corrupt();
+    assert_eq!(host.until(|inventory| inventory.damaged_count == 1).await.shards, []);
+}
+
+#[tokio::test]
+async fn a_disk_that_takes_no_writes_is_reported_until_it_does() {
+    let dir = tempdir().unwrap();
+    fs::write(dir.path().join("shards"), "in the way").unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let (shard, snapshot) = shard(5, 1000);
+    host.keeper.store(shard.id, snapshot);
+    assert_eq!(host.until(|inventory| inventory.disk_trouble.is_some()).await.shards, []);
+    fs::remove_file(dir.path().join("shards")).unwrap();
+    host.until(|inventory| inventory.disk_trouble.is_none()).await;
+    assert_eq!(host.files(), [] as [PathBuf; 0]);
+}
+
+#[tokio::test]
+async fn a_shard_goes_through_the_store_to_an_empty_disk() {
+    let dirs = [(); 3].map(|()| tempdir().unwrap());
+    let store = dirs[2].path().join("not yet there");
+    let [mut a, mut b] = [0, 1].map(|nth| Host::start(dirs[nth].path(), Some(&store)));
+    let (shard, bytes) = a.save(5, 1000).await;
+    let (publish, bytes_per_s) = (Job::Publish(Box::new(manifest(shard))), 0);
+
+    assert!(matches!(b.run(publish.clone()).await, Outcome::Damaged(_)));
+    assert!(matches!(b.run(Job::Download { shard, bytes_per_s }).await, Outcome::Damaged(_)));
+    assert_eq!(a.run(Job::Upload { shard, bytes_per_s }).await, Outcome::Done);
+    assert_eq!(b.run(publish).await, Outcome::Done);
+    assert_eq!(b.run(Job::Download { shard, bytes_per_s }).await, Outcome::Done);
+    assert_eq!(b.fetch(shard, &[]).await, Some(bytes));
+}
+
+#[tokio::test]
+async fn a_job_that_is_no_longer_listed_stops() {
+    let [dir, store] = [(); 2].map(|()| tempdir().unwrap());
+    let mut host = Host::start(dir.path(), Some(store.path()));
+    let (shard, _) = host.save(5, 1000).await;
+    let upload = Job::Upload { shard, bytes_per_s: 2000 };
+    host.keeper.chore(Chore::Jobs(vec![(Ticket::default(), upload)]));
+    assert_eq!(host.run(Job::Verify(Step(5))).await, Outcome::Done);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let store = Store::open(store.path().to_str().unwrap()).unwrap();
+    assert!(!store.has(RUN, &shard).await.unwrap());
+}

@@ -1,0 +1,39 @@
+//! The keeper and the store, against real files, real sockets and a real S3 server.
+
+mod durable;
+mod export;
+mod keeper;
+mod kills;
+
+use bytes::Bytes;
+use spareline_core::host::Snapshot;
+use spareline_protocol::{Digest, Manifest, Rank, RunId, Shard, ShardId, Share, Step};
+
+const RUN: RunId = RunId(0xabc);
+
+/// The only shard of a step, with bytes that depend on the step.
+fn shard(step: u64, size_bytes: usize) -> (Shard, Snapshot) {
+    let mut bytes = vec![0; size_bytes];
+    blake3::Hasher::new().update(&step.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    let id = ShardId { step: Step(step), rank: Rank(0), share: Share { index: 0, of: 1 } };
+    let (start, stop, digest, checksum) = (0, 100, Digest(step), blake3::hash(&bytes).into());
+    (
+        Shard { id, start, stop, size_bytes: size_bytes as u64, digest, checksum },
+        Snapshot { bytes: Bytes::from(bytes), start, stop, digest },
+    )
+}
+
+fn manifest(shard: Shard) -> Manifest {
+    Manifest {
+        run: RUN,
+        run_name: "test".into(),
+        origin: None,
+        step: shard.id.step,
+        seed: 7,
+        groups: 1,
+        ranks: 1,
+        parameters: 100,
+        shards: vec![shard],
+        step_log: Vec::new(),
+    }
+}
