@@ -1,0 +1,168 @@
+use serde_json::json;
+
+use crate::Drill;
+
+#[test]
+fn a_run_of_steps_ends_exactly_there_with_odd_sizes() {
+    let drill = Drill::new(
+        "cluster = { coordinators = 1, groups = 3, hosts_per_group = 3, hosts_per_domain = 1 }
+         model = { parameters = 101 }
+         step = { compute_ms = 0 }
+         run = { steps = 25 }",
+    )
+    .passes();
+    assert_eq!(drill.lines("steps.jsonl").len(), 25);
+    assert!(drill.path("final.safetensors").exists() && drill.path("report.html").exists());
+}
+
+#[test]
+fn a_zombies_gradients_are_sent_and_refused() {
+    let drill = Drill::new(
+        "run = { seconds = 9 }
+         fault = [{ at_s = 0.5, when = 'exchange', do = 'pause', target = 'g1', for_s = 6 }]
+         expect = { restores = 0 }",
+    )
+    .passes();
+    assert_eq!(drill.strikes()[0]["slots"], json!(["g1r0", "g1r1"]));
+    assert!(!drill.events("rejected").is_empty());
+}
+
+#[test]
+fn hosts_die_hang_and_are_cut_off() {
+    Drill::new(
+        "run = { seconds = 12 }
+         fault = [
+             { at_s = 0.5, do = 'kill', target = 'g0r1', when = 'commit', for_s = 1 },
+             { at_s = 2, do = 'kill', target = 'd2', for_s = 1, disk = 'old', disk_age_s = 1 },
+             { at_s = 4, do = 'hang', target = 'g3r0', for_s = 2 },
+             { at_s = 6, do = 'isolate', target = 'any-host', for_s = 2 },
+             { at_s = 8, do = 'isolate', target = 'g1r0', from = ['g0r0', 'leader'], for_s = 2 },
+             { at_s = 10, do = 'isolate', target = 'g2r1', one_way = true, for_s = 1.5 },
+         ]
+         expect = { restores = 0 }",
+    )
+    .passes();
+}
+
+#[test]
+fn quiet_faults_change_no_answer() {
+    Drill::new(
+        "run = { seconds = 10 }
+         fault = [
+             { at_s = 0.5, do = 'flip', target = 'g0r0' },
+             { at_s = 2, do = 'nan', target = 'g1r1', for_s = 1 },
+             { at_s = 3, do = 'disk-full', target = 'g2r0', for_s = 2 },
+             { at_s = 4, do = 'slow', target = 'g3r1', factor = 10, for_s = 2 },
+             { at_s = 5, do = 'store-down', for_s = 2 },
+             { at_s = 7, do = 'drain', target = 'g2r1', for_s = 1 },
+         ]
+         expect = { restores = 0 }",
+    )
+    .passes();
+}
+
+#[test]
+fn coordinators_come_back_with_any_disk() {
+    Drill::new(
+        "run = { seconds = 14 }
+         fault = [
+             { at_s = 0.5, do = 'kill', target = 'leader', when = 'commit', for_s = 0.5 },
+             { at_s = 3, do = 'kill', target = 'follower', for_s = 0.5, disk = 'empty' },
+             { at_s = 5, do = 'kill', target = 'leader', for_s = 0.5, disk = 'old', disk_age_s = 1 },
+             { at_s = 7, do = 'pause', target = 'leader', for_s = 1.5 },
+             { at_s = 9, do = 'isolate', target = 'any-coordinator', for_s = 1 },
+             { at_s = 10, do = 'disk-full', target = 'c0', for_s = 1 },
+             { at_s = 12, do = 'kill', target = 'all-coordinators', for_s = 0.5 },
+         ]
+         expect = { restores = 0 }",
+    )
+    .passes();
+}
+
+#[test]
+fn a_resync_outlives_its_donor_and_its_joiner() {
+    let drill = Drill::new(
+        "cluster = { spares_per_domain = 2, resync_mbit = 40 }
+         model = { parameters = 600_000 }
+         run = { seconds = 10 }
+         fault = [
+             { at_s = 0.5, do = 'kill', target = 'g0r0' },
+             { at_s = 0.5, do = 'kill', target = 'resync-source', when = 'resync', for_s = 1 },
+             { at_s = 4, do = 'kill', target = 'g3r1' },
+             { at_s = 4, do = 'kill', target = 'joiner', when = 'resync' },
+         ]
+         expect = { restores = 0 }",
+    )
+    .passes();
+    let strikes = drill.strikes();
+    let source = strikes.iter().find(|strike| strike["target"] == "resync-source").unwrap();
+    assert_ne!(source["slots"], json!(["g0r0"]), "the donor is struck, not the joiner");
+}
+
+#[test]
+fn a_blackout_in_mid_save_is_restored_through_more_faults() {
+    let drill = Drill::new(
+        "run = { seconds = 7 }
+         fault = [
+             { at_s = 1.5, do = 'corrupt', target = 'any-host' },
+             { at_s = 1.5, do = 'kill', target = 'everything', when = 'checkpoint', for_s = 0.5 },
+             { at_s = 1.5, do = 'kill', target = 'any-host', when = 'restore', for_s = 0.5 },
+         ]",
+    )
+    .passes();
+    assert!(!drill.events("restore").is_empty());
+}
+
+#[test]
+fn a_lost_lane_and_then_every_disk_are_made_good() {
+    let drill = Drill::new(
+        "run = { seconds = 10 }
+         fault = [
+             { at_s = 1.5, do = 'kill', target = 'r1', for_s = 0.5, disk = 'empty' },
+             { at_s = 7, do = 'kill', target = 'all-hosts', for_s = 0.5, disk = 'empty' },
+         ]",
+    )
+    .passes();
+    assert!(!drill.events("restore").is_empty());
+}
+
+#[test]
+fn storms_rage_over_tls_and_captains() {
+    let drill = Drill::new(
+        "cluster = { groups = 5, tls = true, captains = true }
+         run = { seconds = 10 }
+         storm = [
+             { to_s = 8, mean_gap_s = 1, do = 'kill', target = 'any-host', for_s = 0.5, skew = 1.2 },
+             { to_s = 8, mean_gap_s = 2, do = 'pause', target = 'any-spare', for_s = 1 },
+             { to_s = 8, mean_gap_s = 4, do = 'kill', target = 'any-domain', for_s = 1 },
+         ]",
+    )
+    .passes();
+    assert!(!drill.strikes().is_empty());
+}
+
+#[test]
+fn a_fault_whose_moment_never_comes_fails_the_drill() {
+    let drill = Drill::new(
+        "run = { seconds = 1 }
+         fault = [{ at_s = 0, do = 'kill', target = 'g0r0', when = 'restore' }]",
+    )
+    .exits_with(1);
+    assert_eq!(
+        drill.json("report.json")["failures"],
+        json!(["`kill g0r0` at 0 s never struck: no restore came while its target was there"])
+    );
+}
+
+#[test]
+fn a_run_that_ends_paused_still_leaves_its_outcome() {
+    let drill = Drill::new(
+        "run = { seconds = 2 }
+         fault = [
+             { at_s = 0.5, do = 'pause', target = 'g3' },
+             { at_s = 1, do = 'kill', target = ['c0', 'c1'] },
+         ]",
+    )
+    .passes();
+    assert!(drill.path("final.safetensors").exists());
+}
