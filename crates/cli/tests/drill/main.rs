@@ -64,7 +64,8 @@ impl Drill {
     }
 
     fn check(&self, output: &Output, code: i32) {
-        let [story, report] = [&output.stderr, &output.stdout].map(|it| String::from_utf8_lossy(it));
+        let [story, report] =
+            [&output.stderr, &output.stdout].map(|it| String::from_utf8_lossy(it));
         assert_eq!(output.status.code(), Some(code), "\n{story}{report}");
     }
 
