@@ -4,5 +4,8 @@
 //! and the planner all drive the same code.
 
 pub mod archive;
+pub mod coordinator;
 pub mod host;
+pub mod leader;
+pub mod ledger;
 pub mod placement;

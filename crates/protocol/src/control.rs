@@ -68,6 +68,8 @@ pub struct Hello {
     pub testimony: Testimony,
     /// Left out once this incarnation has been welcomed, as it can be large.
     pub model: Option<Model>,
+    /// Counts the host's sessions, so that a late `Hello` cannot displace a newer one.
+    pub session: u64,
     /// Whether this comes through a captain.
     pub relayed: bool,
     /// The last step that the host has heard of.
@@ -121,6 +123,10 @@ pub struct Report {
     pub gathered_permille: u16,
     /// The donor of the latest piece of a resync.
     pub donor: Option<Incarnation>,
+    /// Goes up with every block received and every task done.
+    pub progress: u32,
+    /// The trainer was told to give up a task a while ago, and has not.
+    pub stuck: bool,
     pub trouble: Option<Trouble>,
     /// The host was asked to stop, and waits to be relieved.
     pub leaving: bool,
@@ -144,10 +150,12 @@ pub struct Computed {
     pub took: Duration,
 }
 
-/// Why a host cannot finish the round of `epoch`.
+/// Why a host cannot go on. The leader's answer changes the epoch or the crew's version, so one
+/// trouble is never counted twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trouble {
     pub epoch: Epoch,
+    pub crew_version: u64,
     pub kind: TroubleKind,
 }
 
@@ -161,7 +169,8 @@ pub enum TroubleKind {
     Overflow,
     /// The trainer gave up, as when a collective inside its group broke.
     Failed,
-    /// These peers do not answer, while `heard` others do.
+    /// These peers do not answer, while `heard` others do. A trainer that runs its own exchange
+    /// names none.
     Unreachable { peers: Vec<Incarnation>, heard: u32 },
 }
 
@@ -183,6 +192,7 @@ pub struct Vote {
 pub enum Notice {
     /// Answers a [`Hello`]. The host's seat and the steps that it missed follow.
     Welcome {
+        session: u64,
         run: RunId,
         spec: Box<RunSpec>,
         mark: Mark,
@@ -198,6 +208,13 @@ pub enum Notice {
         records: Vec<StepRecord>,
         round: Round,
     },
+    /// All of the crew of this version hold the state, so none will keep the others waiting
+    /// if they warm up together now.
+    Warm {
+        crew_version: u64,
+    },
+    /// The leader does not hear the host.
+    Unheard,
     /// The host's state at this step lost the digest vote.
     Discard {
         step: Step,

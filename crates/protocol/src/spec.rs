@@ -159,6 +159,12 @@ impl RunSpec {
         slot.group.0 < self.groups && slot.rank.0 < self.hosts_per_group
     }
 
+    /// How often hosts and the leader give proof of life.
+    pub fn heartbeat(&self) -> std::time::Duration {
+        let is_large = self.slot_count() > Self::SLOTS_WITHOUT_CAPTAINS_MAX;
+        std::time::Duration::from_millis(if is_large { 250 } else { 100 })
+    }
+
     pub fn uses_captains(&self) -> bool {
         self.hosts_per_group > 1
             && self.captains.unwrap_or(self.slot_count() > Self::SLOTS_WITHOUT_CAPTAINS_MAX)

@@ -1,5 +1,393 @@
-mod io;
-mod task;
+//! What a host decides: the same for the simulated worker, for PyTorch and in the simulator.
+//!
+//! Events only update what the host knows (`notices`, `peers`, `answers`). After each, `drive`
+//! works out from that knowledge what is to be done. So there is no transition to forget: a
+//! host that wakes from a pause, or reconnects, finds its way by the same rules as any other.
 
-pub use io::*;
-pub use task::*;
+mod answers;
+mod blocks;
+mod donor;
+mod drive;
+mod exchange;
+mod io;
+mod load;
+mod notices;
+mod peers;
+mod resync;
+mod sums;
+mod task;
+mod uplink;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use spareline_protocol::{
+    Computed, Digest, Ending, Epoch, GroupId, Hello, Holding, Incarnation, Inventory, Lane, Mark,
+    Now, Peer, PeerMessage, Rank, Report, Request, RestoreId, Round, RunId, RunSpec, Seat, Slot,
+    Source, StateId, Step, Testimony, Trouble, TroubleKind, Vote,
+};
+
+pub use self::{blocks::Blocks, io::*, task::*};
+use self::{
+    donor::Donor, exchange::Exchange, load::Load, resync::Resync, sums::Sums, uplink::Uplink,
+};
+
+/// A host that was asked to stop does not wait longer for a leader to let it go.
+const LEAVE_UNASKED_AFTER: Duration = Duration::from_secs(5);
+
+/// What the trainer's memory holds.
+#[derive(Debug)]
+enum State {
+    Nothing,
+    Seeded,
+    Loading(Load),
+    Joining(Box<Resync>),
+    /// A whole slice, verified.
+    Whole {
+        step: Step,
+        digest: Digest,
+    },
+}
+
+/// Gradients are good for one step and one crew. They outlive an abort.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Shift {
+    restore: RestoreId,
+    step: Step,
+    crew_version: u64,
+}
+
+#[derive(Debug)]
+struct Work {
+    shift: Shift,
+    asked_at: Now,
+    gradients: Vec<(GroupId, Bytes)>,
+    loss: Option<f32>,
+    took: Option<Duration>,
+}
+
+/// The task that the trainer is doing, as far as its answer needs to know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Job {
+    Prepare(Rank),
+    Seed,
+    Install,
+    Verify,
+    WarmAlone(Slot),
+    WarmCrew(u64),
+    Compute(Shift, GroupId),
+    Exchange(Epoch, Step),
+    Measure(Epoch, Step),
+    Apply(Step),
+}
+
+#[derive(Debug)]
+struct Running {
+    job: Job,
+    /// The state that the task was given has been dropped since.
+    is_void: bool,
+    cancelled_at: Option<Now>,
+}
+
+pub struct Host {
+    config: Config,
+    uplink: Uplink,
+    run: Option<RunId>,
+    /// `None` until the first welcome.
+    spec: Option<RunSpec>,
+    mark: Mark,
+    seat: Option<Seat>,
+    lane: Lane,
+    /// Hosts that have just left the lane. One that was relieved may be alone in having a sum.
+    former_peers: Vec<Peer>,
+    round: Round,
+    directions: Option<(RestoreId, Vec<Source>)>,
+    inventory: Option<Inventory>,
+
+    /// The slot that the trainer's memory is laid out for.
+    prepared: Option<(Slot, Layout)>,
+    state: State,
+    verified_at: Now,
+    sums: Sums,
+    donor: Donor,
+    running: Option<Running>,
+    warm_alone: Option<Slot>,
+    warm_crew: Option<u64>,
+    warm_at: Now,
+    /// The version of the crew that the leader has seen gathered.
+    rallied: Option<u64>,
+
+    work: Option<Work>,
+    exchange: Option<Exchange>,
+    /// The vote on the staged sum, and the slot that it was cast for.
+    vote: Option<(Slot, Vote)>,
+    /// Frames and requests from peers that heard of a round before this host did.
+    early: Vec<(Peer, PeerMessage, Bytes)>,
+    early_bytes: usize,
+    last_rejected: Option<(Incarnation, Epoch, Step)>,
+    is_exchanging: bool,
+
+    trouble: Option<Trouble>,
+    progress: u32,
+    reported: Report,
+    heartbeat_at: Now,
+    is_leaving: bool,
+    ending: Option<Ending>,
+    has_ended: bool,
+    out: Vec<Effect>,
+}
+
+impl Host {
+    pub fn new(config: Config) -> Self {
+        let (run, mark) = config.remembered.unzip();
+        let mark = mark.unwrap_or_default();
+        Self {
+            uplink: Uplink::new(config.identity.peer.incarnation),
+            config,
+            run,
+            spec: None,
+            mark,
+            seat: None,
+            lane: Lane::default(),
+            former_peers: Vec::new(),
+            round: Round::default(),
+            directions: None,
+            inventory: None,
+            prepared: None,
+            state: State::Nothing,
+            verified_at: Now::ZERO,
+            sums: Sums::default(),
+            donor: Donor::default(),
+            running: None,
+            warm_alone: None,
+            warm_crew: None,
+            warm_at: Now::ZERO,
+            rallied: None,
+            work: None,
+            exchange: None,
+            vote: None,
+            early: Vec::new(),
+            early_bytes: 0,
+            last_rejected: None,
+            is_exchanging: false,
+            trouble: None,
+            progress: 0,
+            reported: Report::default(),
+            heartbeat_at: Now::ZERO,
+            is_leaving: false,
+            ending: None,
+            has_ended: false,
+            out: Vec::new(),
+        }
+    }
+
+    pub fn wake_at(&self) -> Now {
+        let resync = match &self.state {
+            State::Joining(resync) if self.seat.is_some() => resync.due_at(),
+            _ => None,
+        };
+        [self.uplink.flush_at, resync].into_iter().flatten().fold(self.heartbeat_at, Now::min)
+    }
+
+    /// The whole state that the host holds, unless a task is changing it.
+    pub fn holds(&self) -> Option<(StateId, Digest)> {
+        let State::Whole { step, digest } = self.state else { return None };
+        let is_changing =
+            self.running.as_ref().is_some_and(|running| matches!(running.job, Job::Apply(_)));
+        Some((self.state_id(step)?, digest)).filter(|_| !is_changing)
+    }
+
+    pub fn handle(&mut self, now: Now, event: Event) -> Vec<Effect> {
+        let overslept = now.saturating_sub(self.heartbeat_at);
+        if overslept > self.heartbeat() {
+            self.heartbeat_at = now;
+            self.uplink.excuse(overslept);
+            self.exchange.iter_mut().for_each(Exchange::excuse);
+        }
+        match event {
+            Event::Wake => {}
+            Event::RouteOpened(route) => {
+                let testimony = self.testimony();
+                self.uplink.on_opened(route, testimony, &mut self.out);
+            }
+            Event::RouteClosed(route) => self.uplink.on_closed(route),
+            Event::Down(route, down) => {
+                if let Some(notice) = self.uplink.on_down(now, route, down, &mut self.out) {
+                    self.on_notice(now, notice);
+                }
+            }
+            Event::FromMember(member, up) => self.uplink.on_member(now, member, up, &mut self.out),
+            Event::MemberClosed(member) => self.uplink.on_member_closed(member, &mut self.out),
+            Event::FromPeer { peer, message, payload } => self.on_peer(now, peer, message, payload),
+            Event::PeerLost(peer) => self.on_peer_lost(peer),
+            Event::Done(done) => self.on_done(now, done),
+            Event::Snapshot(id, snapshot) => self.donor.on_snapshot(id, snapshot, &mut self.out),
+            Event::Fetched(id, bytes) => {
+                if let State::Loading(load) = &mut self.state {
+                    load.on_fetched(now, id, bytes);
+                }
+            }
+            Event::Inventory(inventory) => {
+                self.uplink.send(Request::Inventory(Box::new(inventory.clone())), &mut self.out);
+                self.inventory = Some(inventory);
+            }
+            Event::Leave => self.is_leaving = true,
+        }
+        let is_heartbeat = now >= self.heartbeat_at;
+        if is_heartbeat {
+            self.on_heartbeat(now);
+        }
+        self.drive(now);
+        self.speak(now, is_heartbeat);
+        std::mem::take(&mut self.out)
+    }
+
+    fn heartbeat(&self) -> Duration {
+        self.spec.as_ref().map_or(Duration::from_millis(100), RunSpec::heartbeat)
+    }
+
+    fn on_heartbeat(&mut self, now: Now) {
+        self.heartbeat_at = now + self.heartbeat();
+        let (testimony, patience) = (self.testimony(), self.uplink.patience);
+        self.uplink.on_heartbeat(now, &testimony, &mut self.out);
+        self.sums.expire(now, patience);
+        if let State::Joining(resync) = &mut self.state {
+            resync.expire(now);
+        }
+        if self.layout().is_some_and(|layout| !layout.own_exchange)
+            && let Some(exchange) = self.exchange.as_mut().filter(|exchange| !exchange.overflowed)
+        {
+            let complaint = exchange.check(now, patience, &mut self.out);
+            self.trouble.take_if(|trouble| matches!(trouble.kind, TroubleKind::Unreachable { .. }));
+            complaint.into_iter().for_each(|kind| self.complain(kind));
+        }
+        // Nobody answers an understudy's trouble, so it just tries again.
+        self.trouble.take_if(|_| self.seat.as_ref().is_some_and(|seat| seat.since.is_none()));
+        let is_alone = self.spec.is_none() || self.uplink.leaderless_for(now) > LEAVE_UNASKED_AFTER;
+        if self.is_leaving && is_alone {
+            self.ending.get_or_insert(Ending::Relieved);
+        }
+    }
+
+    /// Says hello, reports and flushes, as far as any of them is due.
+    fn speak(&mut self, now: Now, is_heartbeat: bool) {
+        if let Some((session, relayed)) = self.uplink.steer(now, &mut self.out) {
+            let hello = Hello {
+                identity: self.config.identity.clone(),
+                testimony: self.testimony(),
+                model: self.spec.is_none().then(|| self.config.model.clone()),
+                session,
+                relayed,
+                heard: (self.round.restore, self.round.step.previous()),
+                lane_version: self.lane.version,
+                report: self.report(now),
+            };
+            self.uplink.send(Request::Hello(Box::new(hello)), &mut self.out);
+        }
+        // The roster's votes say how far it is. The others must not miss their way back in.
+        let is_outside = self.working_slot().is_none();
+        if self.uplink.is_welcomed()
+            && (is_heartbeat || is_outside || self.trouble != self.reported.trouble)
+        {
+            let (new, old) = (self.report(now), &self.reported);
+            if is_heartbeat
+                || (new.holding, new.warm_for, &new.trouble)
+                    != (old.holding, old.warm_for, &old.trouble)
+            {
+                self.reported = new.clone();
+                self.uplink.send(Request::Report(new), &mut self.out);
+            }
+        }
+        if self.uplink.flush_at.is_some_and(|at| now >= at) {
+            self.uplink.flush(&mut self.out);
+        }
+    }
+
+    fn testimony(&self) -> Testimony {
+        Testimony { name: self.config.identity.name.clone(), run: self.run, mark: self.mark }
+    }
+
+    fn report(&self, now: Now) -> Report {
+        let holding = match (&self.state, &self.prepared) {
+            (&State::Whole { step, digest }, Some((slot, _))) => {
+                let reach = self.vote.map_or(self.sums.reach(step), |(_, vote)| vote.step);
+                Some(Holding { rank: slot.rank, step, digest, reach })
+            }
+            _ => None,
+        };
+        let (gathered_permille, donor) = match &self.state {
+            State::Joining(resync) => (resync.permille(), resync.donor),
+            State::Loading(load) => (load.permille(), None),
+            _ => (0, None),
+        };
+        let computed = self
+            .work
+            .as_ref()
+            .and_then(|work| Some(Computed { step: work.shift.step, took: work.took? }));
+        Report {
+            restore: self.round.restore,
+            holding,
+            warm_for: self.warm_crew.filter(|_| now >= self.warm_at),
+            computed,
+            gathered_permille,
+            donor,
+            progress: self.progress,
+            stuck: self.is_stuck(now),
+            trouble: self.trouble.clone(),
+            leaving: self.is_leaving,
+        }
+    }
+
+    fn is_stuck(&self, now: Now) -> bool {
+        let cancelled_at = self.running.as_ref().and_then(|running| running.cancelled_at);
+        cancelled_at.is_some_and(|at| now > at + self.uplink.patience)
+    }
+
+    fn layout(&self) -> Option<&Layout> {
+        self.prepared.as_ref().map(|(_, layout)| layout)
+    }
+
+    fn state_id(&self, step: Step) -> Option<StateId> {
+        self.prepared.map(|(slot, _)| StateId {
+            restore: self.round.restore,
+            rank: slot.rank,
+            step,
+        })
+    }
+
+    /// The slot in which the host is to work on the round in flight, if it is.
+    fn working_slot(&self) -> Option<Slot> {
+        let seat = self.seat.as_ref()?;
+        let is_in = seat.since? <= self.round.epoch && self.round.roster.contains(seat.slot.group);
+        is_in.then_some(seat.slot)
+    }
+
+    fn shift(&self) -> Option<Shift> {
+        let crew_version = self.seat.as_ref()?.crew_version;
+        Some(Shift { restore: self.round.restore, step: self.round.step, crew_version })
+    }
+
+    fn complain(&mut self, kind: TroubleKind) {
+        let crew_version = self.seat.as_ref().map_or(0, |seat| seat.crew_version);
+        self.trouble = Some(Trouble { epoch: self.round.epoch, crew_version, kind });
+    }
+
+    fn record(&mut self, record: Record) {
+        self.out.push(Effect::Record(self.mark, record));
+    }
+
+    /// Gives up the state and all that came from it. `drive` then finds a way to a new one.
+    fn drop_state(&mut self, why: &'static str) {
+        if let State::Whole { step, .. } = std::mem::replace(&mut self.state, State::Nothing) {
+            self.record(Record::Discarded { step, why });
+        }
+        (self.work, self.exchange, self.vote) = (None, None, None);
+        self.sums = Sums::default();
+        self.running.iter_mut().for_each(|running| running.is_void = true);
+    }
+
+    fn drop_corrupt_state(&mut self, why: &'static str) {
+        self.drop_state(why);
+        self.complain(TroubleKind::Corrupt);
+    }
+}

@@ -19,7 +19,8 @@ pub enum Task {
     Install(Vec<Bytes>),
     /// Gives `Digest`.
     Digest,
-    /// Get ready to compute with this crew, so that nobody waits for that later. Gives `Warm`.
+    /// Get ready to compute with this crew, so that nobody waits for that later. Gives `Warm`,
+    /// or `Failed`.
     Warm(Crew),
     /// Compute one part, leaving the state as it is. Gives `Computed`, or `Failed`.
     Compute { step: Step, part: Part, crew: Crew },
@@ -71,6 +72,7 @@ pub struct Crew {
     pub slot: Slot,
     /// The same on all of them, and never used for other hosts or another attempt.
     pub version: u64,
+    /// Empty for the warm-up that a host does alone, as soon as it is given a slot.
     pub peers: Vec<Peer>,
 }
 
@@ -90,6 +92,12 @@ pub struct Layout {
     pub own_exchange: bool,
     /// The update needs the norm of the gradient across all ranks.
     pub measures_sum: bool,
+}
+
+impl Layout {
+    pub fn gradient_bytes(&self) -> usize {
+        self.summed_bytes + self.carried_bytes
+    }
 }
 
 /// The sum of a step's gradients, not yet divided.

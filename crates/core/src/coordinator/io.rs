@@ -1,0 +1,81 @@
+//! Everything that goes into a [`Coordinator`](super::Coordinator), and everything that comes out.
+
+use spareline_consensus::{Message, Write};
+use spareline_protocol::{Command, Down, HostId, Mark, Refusal, RunId, RunSpec, Step, Up};
+
+use crate::ledger::Change;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Used only if this coordinator begins the log. After that, the log's own spec counts.
+    pub spec: RunSpec,
+    /// Likewise. Draw it at random.
+    pub run: RunId,
+    /// Where hosts can reach the coordinators, in the order of their indices.
+    pub addresses: Vec<String>,
+    /// The wall clock when `now` was zero. It only labels entries for operators.
+    pub started_unix_ms: u64,
+    /// The log is compacted after this many entries.
+    pub snapshot_every_entries: u64,
+}
+
+/// A control connection, from a host or a captain. The runtime numbers them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// Pairs a [`Command`] with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CommandId(pub u64);
+
+/// From one coordinator to another.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub enum ReplicaMessage {
+    Consensus(Message),
+    /// This many connections have told the sender that they hear no leader.
+    Adrift(u32),
+}
+
+/// Events only gather facts. Decisions are made on `Wake`, so a runtime that hands over all the
+/// events that are waiting before it wakes the coordinator never acts on stale ones.
+#[derive(Debug)]
+pub enum Event {
+    /// The time that [`Coordinator::wake_at`](super::Coordinator::wake_at) named has come.
+    Wake,
+    /// A link is known from its first message, which is a testimony.
+    Up(LinkId, Up),
+    LinkClosed(LinkId),
+    FromReplica(usize, ReplicaMessage),
+    Command(CommandId, Command),
+    /// A replaced coordinator has a new address.
+    Addresses(Vec<String>),
+    /// Let another coordinator lead, if this one does.
+    HandOver,
+    /// An operator accepts that the log may have lost its end.
+    AcceptLoss,
+}
+
+/// To be carried out in order.
+#[derive(Debug)]
+pub enum Effect {
+    /// Must be on disk before any later effect.
+    Persist(Write),
+    ToReplica(usize, ReplicaMessage),
+    Down(LinkId, Down),
+    /// The same message on every link that has sent a testimony.
+    Broadcast(Down),
+    /// Comes before any host is told. Entries that are applied again after a restart repeat it.
+    Changed {
+        mark: Mark,
+        unix_ms: u64,
+        change: Change,
+    },
+    /// A vote from outside the round was refused.
+    Rejected {
+        mark: Mark,
+        from: HostId,
+        step: Step,
+        why: &'static str,
+    },
+    /// The command is in the log, or was refused. Each command is answered once.
+    Answer(CommandId, Result<(), Refusal>),
+}

@@ -1,0 +1,306 @@
+//! One coordinator: a replica of the log, the ledger that it yields and, in office, the leader.
+
+mod io;
+mod witnesses;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spareline_consensus::{Output, Replica, ReplicaId};
+use spareline_protocol::{Down, Mark, Now, Refusal, Up};
+
+pub use self::io::*;
+use self::witnesses::Witnesses;
+use crate::{
+    leader::{Action, Leader},
+    ledger::{Change, Entry, Ledger},
+};
+
+/// How often the witnesses are summed up.
+const HEARING_GAP: Duration = Duration::from_millis(100);
+/// A new leader gets this long to reach the hosts before their complaints count against it.
+const TENURE_MIN: Duration = Duration::from_millis(1500);
+
+/// An entry as the log holds it.
+#[derive(Serialize, Deserialize)]
+struct Stamped {
+    unix_ms: u64,
+    entry: Entry,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct State {
+    /// `None` until the log's first entry.
+    ledger: Option<Ledger>,
+    /// When the run last ended, by that leader's wall clock.
+    ended_unix_ms: u64,
+}
+
+struct Office {
+    term: u64,
+    since: Now,
+    /// `None` while the entry that begins the run is on its way.
+    leader: Option<Leader>,
+}
+
+pub struct Coordinator {
+    config: Config,
+    replica: Replica,
+    state: State,
+    office: Option<Office>,
+    witnesses: Witnesses,
+    hearing_at: Now,
+    entries_since_snapshot: u64,
+    effects: Vec<Effect>,
+}
+
+impl Coordinator {
+    /// The first wake reads the replica's log into the ledger.
+    pub fn new(config: Config, replica: Replica) -> Self {
+        Self {
+            config,
+            replica,
+            state: State::default(),
+            office: None,
+            witnesses: Witnesses::default(),
+            hearing_at: Now::ZERO,
+            entries_since_snapshot: 0,
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.state.ledger.as_ref()
+    }
+
+    pub fn leader(&self) -> Option<&Leader> {
+        self.office.as_ref()?.leader.as_ref()
+    }
+
+    /// The number of hosts and captains connected to this coordinator.
+    pub fn witness_count(&self) -> usize {
+        self.witnesses.count()
+    }
+
+    pub fn wake_at(&self) -> Now {
+        let own = self.replica.wake_at().min(self.hearing_at);
+        self.leader().map_or(own, |leader| own.min(leader.wake_at()))
+    }
+
+    pub fn handle(&mut self, now: Now, event: Event) -> Vec<Effect> {
+        if let Some((leader, _)) = self.leading() {
+            leader.note_time(now);
+        }
+        match event {
+            Event::Wake => self.wake(now),
+            Event::Up(link, up) => self.on_up(now, link, up),
+            Event::LinkClosed(link) => {
+                self.witnesses.forget(link);
+                if let Some((leader, ledger)) = self.leading() {
+                    leader.on_closed(now, ledger, link, None);
+                }
+            }
+            Event::FromReplica(from, ReplicaMessage::Consensus(message)) => {
+                self.replica.receive(now, ReplicaId(from as u32), message);
+            }
+            Event::FromReplica(from, ReplicaMessage::Adrift(count)) => {
+                self.on_adrift(now, from, count)
+            }
+            Event::Command(id, command) => match self.leading() {
+                Some((leader, ledger)) => leader.on_command(now, ledger, id, command),
+                None => self.effects.push(Effect::Answer(id, Err(not_leading()))),
+            },
+            Event::Addresses(addresses) => {
+                self.config.addresses = addresses;
+                self.effects.extend(self.lead().map(Effect::Broadcast));
+            }
+            // Both are declined only where there is nothing to do.
+            Event::HandOver => _ = self.replica.hand_over(None),
+            Event::AcceptLoss => _ = self.replica.accept_loss(),
+        }
+        self.settle(now);
+        std::mem::take(&mut self.effects)
+    }
+
+    fn leading(&mut self) -> Option<(&mut Leader, &Ledger)> {
+        Some((self.office.as_mut()?.leader.as_mut()?, self.state.ledger.as_ref()?))
+    }
+
+    fn lead(&self) -> Option<Down> {
+        let office = self.office.as_ref().filter(|office| office.leader.is_some())?;
+        Some(Down::Lead { term: office.term, coordinators: self.config.addresses.clone() })
+    }
+
+    fn wake(&mut self, now: Now) {
+        // A replica that has just started has its log to hand out before witnesses are judged.
+        self.settle(now);
+        if now >= self.hearing_at {
+            self.hearing_at = now + HEARING_GAP;
+            self.replica.testify(self.witnesses.sum_up(self.state.ledger.as_ref()));
+            let adrift = self.witnesses.adrift_count(now);
+            if adrift > 0
+                && let Some(leader) = self.replica.leader()
+                && leader != self.replica.status().me
+            {
+                self.effects
+                    .push(Effect::ToReplica(leader.0 as usize, ReplicaMessage::Adrift(adrift)));
+            }
+        }
+        if now >= self.replica.wake_at() {
+            self.replica.tick(now);
+            self.settle(now);
+        }
+        if let Some((leader, ledger)) = self.leading()
+            && now >= leader.wake_at()
+        {
+            leader.wake(now, ledger);
+        }
+    }
+
+    fn on_up(&mut self, now: Now, link: LinkId, up: Up) {
+        match up {
+            Up::Testimony(testimony) => {
+                if self.witnesses.hear(link, testimony) {
+                    self.effects.extend(self.lead().map(|lead| Effect::Down(link, lead)));
+                }
+            }
+            Up::Adrift => self.witnesses.note_adrift(now, link),
+            Up::Requests(requests) => {
+                let Some((leader, ledger)) = self.leading() else { return };
+                for (from, request) in requests {
+                    leader.on_request(now, ledger, link, from, request);
+                }
+            }
+            Up::Gone(host) => {
+                if let Some((leader, ledger)) = self.leading() {
+                    leader.on_closed(now, ledger, link, Some(host));
+                }
+            }
+        }
+    }
+
+    /// A leader that has its peers but not the hosts would fence healthy groups. It makes way for
+    /// a follower that those hosts do reach.
+    fn on_adrift(&mut self, now: Now, follower: usize, count: u32) {
+        let is_settled = self.office.as_ref().is_some_and(|office| now > office.since + TENURE_MIN);
+        if is_settled && count as usize * 4 > self.witnesses.count().max(4) {
+            let _ = self.replica.hand_over(Some(ReplicaId(follower as u32)));
+        }
+    }
+
+    /// Runs the leader's actions and the replica's outputs, which beget each other, to their end.
+    fn settle(&mut self, now: Now) {
+        loop {
+            self.act(now);
+            let outputs = self.replica.drain();
+            if outputs.is_empty() {
+                return;
+            }
+            for output in outputs {
+                self.on_output(now, output);
+                self.act(now);
+            }
+        }
+    }
+
+    fn act(&mut self, now: Now) {
+        let Some((leader, ledger)) = self.leading() else { return };
+        let mark = ledger.mark();
+        for action in leader.take_actions() {
+            let effect = match action {
+                Action::Propose(entry) => {
+                    self.propose(now, entry);
+                    continue;
+                }
+                Action::Send(link, down) => Effect::Down(link, down),
+                Action::Broadcast(down) => Effect::Broadcast(down),
+                Action::Rejected { from, step, why } => Effect::Rejected { mark, from, step, why },
+                Action::Answer(id, answer) => Effect::Answer(id, answer),
+            };
+            self.effects.push(effect);
+        }
+    }
+
+    fn propose(&mut self, now: Now, entry: Entry) {
+        let unix_ms = self.config.started_unix_ms + now.as_millis() as u64;
+        let data = postcard::to_stdvec(&Stamped { unix_ms, entry }).expect("entries always encode");
+        // If this is declined, the news that the office is lost is on its way.
+        let _ = self.replica.propose(data);
+    }
+
+    fn on_output(&mut self, now: Now, output: Output) {
+        match output {
+            Output::Persist(write) => self.effects.push(Effect::Persist(write)),
+            Output::Send { to, message } => {
+                self.effects
+                    .push(Effect::ToReplica(to.0 as usize, ReplicaMessage::Consensus(message)));
+            }
+            Output::Committed { mark, data } => self.apply(now, mark, &data),
+            Output::Snapshot { data, .. } => {
+                self.state = postcard::from_bytes(&data).expect("a snapshot holds a ledger");
+                self.entries_since_snapshot = 0;
+            }
+            Output::Reset => self.state = State::default(),
+            Output::Leading { term } => {
+                self.office = Some(Office { term, since: now, leader: None });
+                if self.state.ledger.is_none() {
+                    let (run, spec) = (self.config.run, self.config.spec.clone());
+                    self.propose(now, Entry::Begin { run, spec });
+                }
+                self.take_office(now);
+            }
+            Output::Following => {
+                let leader = self.office.take().and_then(|office| office.leader);
+                let open = leader.into_iter().flat_map(Leader::resign);
+                self.effects.extend(open.map(|id| Effect::Answer(id, Err(not_leading()))));
+            }
+        }
+    }
+
+    fn take_office(&mut self, now: Now) {
+        if let (Some(office), Some(ledger)) = (&mut self.office, &self.state.ledger) {
+            let inherited_ending = self.state.ended_unix_ms < self.config.started_unix_ms;
+            office.leader = Some(Leader::new(now, ledger, inherited_ending));
+            self.effects.extend(self.lead().map(Effect::Broadcast));
+        }
+    }
+
+    fn apply(&mut self, now: Now, mark: Mark, data: &[u8]) {
+        // Skipping an entry would fork the ledger, so one that cannot be read stops the process.
+        let Stamped { unix_ms, entry } = postcard::from_bytes(data).expect("the log holds entries");
+        let changed = |change| Effect::Changed { mark, unix_ms, change };
+        let Some(ledger) = &mut self.state.ledger else {
+            if let Entry::Begin { run, spec } = entry {
+                self.state.ledger = Some(Ledger::new(run, spec, mark));
+                self.effects.push(changed(Change::Began));
+                self.take_office(now);
+            }
+            return;
+        };
+        if matches!(entry, Entry::End(_)) {
+            self.state.ended_unix_ms = unix_ms;
+        }
+        let is_archivists = matches!(entry, Entry::Catalog(_));
+        let changes = ledger.apply(mark, entry);
+        if let Some((leader, ledger)) = self.leading().filter(|_| !is_archivists) {
+            leader.on_applied(now, ledger, &changes);
+        }
+        self.effects.extend(changes.into_iter().map(changed));
+
+        self.entries_since_snapshot += 1;
+        if self.entries_since_snapshot >= self.config.snapshot_every_entries {
+            self.entries_since_snapshot = 0;
+            let snapshot = postcard::to_stdvec(&self.state).expect("the ledger always encodes");
+            self.replica.compact(mark.index, snapshot);
+        }
+    }
+}
+
+/// The one refusal that is worth trying again elsewhere.
+pub fn not_leading() -> Refusal {
+    Refusal::new("this coordinator is not the leader", "try again in a moment")
+}

@@ -1,0 +1,66 @@
+//! What the connected hosts say: of the log's end, and of whether they hear a leader.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{GroupSet, Now, Testimony};
+
+use super::LinkId;
+use crate::ledger::Ledger;
+
+/// A host that is still adrift says so again sooner than this.
+const ADRIFT_LASTS: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Witnesses {
+    testimonies: BTreeMap<LinkId, Testimony>,
+    adrift: BTreeMap<LinkId, Now>,
+}
+
+impl Witnesses {
+    /// Returns whether the link is new.
+    pub fn hear(&mut self, link: LinkId, testimony: Testimony) -> bool {
+        self.testimonies.insert(link, testimony).is_none()
+    }
+
+    pub fn note_adrift(&mut self, now: Now, link: LinkId) {
+        if self.testimonies.contains_key(&link) {
+            self.adrift.insert(link, now);
+        }
+    }
+
+    pub fn forget(&mut self, link: LinkId) {
+        self.testimonies.remove(&link);
+        self.adrift.remove(&link);
+    }
+
+    pub fn count(&self) -> usize {
+        self.testimonies.len()
+    }
+
+    pub fn adrift_count(&mut self, now: Now) -> u32 {
+        self.adrift.retain(|_, at| now < *at + ADRIFT_LASTS);
+        self.adrift.len() as u32
+    }
+
+    /// Every host of a roster heard of the step before. So if fewer than a quorum of groups are
+    /// missing here, some witness has seen the log as far as its last step but one.
+    pub fn sum_up(&self, ledger: Option<&Ledger>) -> spareline_consensus::Testimony {
+        // A stray host of another run must not be able to keep this one from starting.
+        let is_ours = |said: &&Testimony| {
+            ledger.is_none_or(|ledger| said.run.is_none_or(|run| run == ledger.run()))
+        };
+        let ours = self.testimonies.values().filter(is_ours);
+        let highest = ours.clone().map(|said| said.mark).max().unwrap_or_default();
+        let enough = ledger.filter(|ledger| !ledger.is_gathering()).is_none_or(|ledger| {
+            let seating = ledger.seating();
+            let slots = ours.filter_map(|said| seating.host(seating.named(&said.name)?).slot());
+            let groups: GroupSet = slots.map(|slot| slot.group).collect();
+            // A group without a single host has none that could have heard more.
+            let is_manned = |&group: &_| seating.crew(group).iter().any(Option::is_some);
+            let missing =
+                ledger.spec().group_ids().filter(is_manned).filter(|&g| !groups.contains(g));
+            missing.count() < ledger.spec().min_groups as usize
+        });
+        spareline_consensus::Testimony { enough, highest }
+    }
+}

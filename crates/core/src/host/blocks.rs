@@ -1,0 +1,132 @@
+//! How a gradient is cut into blocks, and how a block is added up.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::Layout;
+
+/// Larger blocks gain nothing, and would delay the pings that share their connections.
+const BLOCK_BYTES_MAX: usize = 256 << 10;
+/// What a link of unknown speed is taken to move in the time that one more message costs.
+const BLOCK_BYTES_MIN: usize = 128 << 10;
+/// A small gradient has few reducers, but none must have to hold more than this.
+const INBOX_BYTES_MAX: usize = 16 << 20;
+
+/// The same on every host of a lane, since it follows from the layout and the roster's size.
+///
+/// A large gradient is spread over all hosts, which is what uses their links best. A small one
+/// goes to as few as one: with 48 groups that is 94 messages instead of 4,512.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Blocks {
+    floats: usize,
+    summed_count: usize,
+    carried_bytes: usize,
+    carried_count: usize,
+    reducers: usize,
+}
+
+impl Blocks {
+    pub fn new(layout: &Layout, roster_len: usize, link_mbit: u64) -> Self {
+        let (bytes, hosts) = (layout.summed_bytes, roster_len.max(1));
+        let (smallest, largest) = match usize::try_from(link_mbit.saturating_mul(125_000)) {
+            Ok(per_second @ 1..) => (
+                (per_second / 20_000).clamp(256, BLOCK_BYTES_MIN),
+                (per_second / 20 / hosts).clamp(1024, BLOCK_BYTES_MAX),
+            ),
+            _ => (BLOCK_BYTES_MIN, BLOCK_BYTES_MAX),
+        };
+        let reducers =
+            (bytes / smallest).max((hosts * bytes).div_ceil(INBOX_BYTES_MAX)).clamp(1, hosts);
+        Self {
+            floats: bytes / 4,
+            summed_count: reducers * bytes.div_ceil(reducers * largest),
+            carried_bytes: layout.carried_bytes,
+            carried_count: layout.carried_bytes.div_ceil(largest),
+            reducers,
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.summed_count + self.carried_count
+    }
+
+    /// The place in the roster of the host that puts this block together.
+    pub fn reducer(&self, block: usize) -> usize {
+        block % self.reducers
+    }
+
+    /// Whether the block is taken from the lowest group instead of being added up.
+    pub fn is_carried(&self, block: usize) -> bool {
+        block >= self.summed_count
+    }
+
+    pub fn range(&self, block: usize) -> Range<usize> {
+        let edge = |block: usize| match block.checked_sub(self.summed_count) {
+            None => self.floats * block / self.summed_count * 4,
+            Some(nth) => self.floats * 4 + self.carried_bytes * nth / self.carried_count.max(1),
+        };
+        edge(block)..edge(block + 1)
+    }
+}
+
+/// Adds parts of equal length in the order given, which makes the result exact. `None` if it is
+/// not finite.
+pub(super) fn add_up(parts: &[Bytes]) -> Option<Bytes> {
+    let (first, rest) = parts.split_first()?;
+    if rest.is_empty() {
+        return Some(first.clone());
+    }
+    let mut sum = first.to_vec();
+    let (floats, _) = sum.as_chunks_mut::<4>();
+    for part in rest {
+        for (sum, part) in floats.iter_mut().zip(part.as_chunks::<4>().0) {
+            *sum = (f32::from_le_bytes(*sum) + f32::from_le_bytes(*part)).to_le_bytes();
+        }
+    }
+    // Without an early exit, this is a vector loop.
+    let is_finite = floats.iter().fold(true, |all, sum| all & f32::from_le_bytes(*sum).is_finite());
+    is_finite.then(|| sum.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn floats(values: &[f32]) -> Bytes {
+        values.iter().flat_map(|value| value.to_le_bytes()).collect()
+    }
+
+    #[test]
+    fn parts_are_added_in_order() {
+        let parts = [1e8, 1.0, -1e8].map(|value| floats(&[value]));
+        assert_eq!(add_up(&parts), Some(floats(&[0.0])));
+    }
+
+    #[test]
+    fn an_overflow_gives_no_sum() {
+        assert_eq!(add_up(&[floats(&[f32::MAX]), floats(&[f32::MAX])]), None);
+    }
+
+    proptest! {
+        #[test]
+        fn blocks_tile_the_gradient(
+            floats in 0..3_000_000usize, carried_bytes in 0..600_000usize,
+            hosts in 1..500usize, link_mbit in prop_oneof![Just(0), 1..100_000u64],
+        ) {
+            let layout = Layout { summed_bytes: floats * 4, carried_bytes, ..Layout::default() };
+            let blocks = Blocks::new(&layout, hosts, link_mbit);
+            let mut end = 0;
+            for block in 0..blocks.count() {
+                let range = blocks.range(block);
+                prop_assert_eq!(range.start, end);
+                prop_assert!(range.len() <= BLOCK_BYTES_MAX + 4 && blocks.reducer(block) < hosts);
+                prop_assert!(blocks.is_carried(block) || range.len().is_multiple_of(4));
+                end = range.end;
+            }
+            prop_assert_eq!(end, floats * 4 + carried_bytes);
+        }
+    }
+}

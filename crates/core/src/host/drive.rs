@@ -1,0 +1,307 @@
+//! What a host does next, given all that it knows.
+
+use std::time::Duration;
+
+use spareline_protocol::{Now, Part, Source, Step, TroubleKind};
+
+use super::{Crew, Effect, Host, Job, Running, State, Task, Work, load::Load, resync::Resync};
+
+/// While no step checks the state, it is checked this often: joiners and checkpoints copy it.
+const VERIFY_IDLE_AFTER: Duration = Duration::from_secs(3);
+
+impl Host {
+    pub(super) fn drive(&mut self, now: Now) {
+        if self.has_ended {
+            return;
+        }
+        self.review_work(now);
+        self.gather(now);
+        self.exchange_gradients(now);
+        if let Some((at, _)) = self.holds() {
+            self.donor.save(at, &mut self.out);
+        }
+        if self.running.is_none()
+            && let Some((job, task)) = self.next_task(now)
+        {
+            self.running = Some(Running { job, is_void: false, cancelled_at: None });
+            self.out.push(Effect::Task(task));
+        }
+        // A joiner's request never gets in the way of an update that is ready.
+        match (&self.state, self.holds()) {
+            (_, Some((at, digest))) if self.sums.reach(at.step) == at.step => {
+                self.donor.give(at, digest, &mut self.out);
+            }
+            (State::Whole { .. }, _) => {}
+            _ => self.donor.refuse_all(&mut self.out),
+        }
+        self.end(now);
+    }
+
+    /// Keeps the gradients that are still of use, and calls off a task that is not.
+    fn review_work(&mut self, now: Now) {
+        let (shift, is_working) = (self.shift(), self.working_slot().is_some());
+        let is_paused = self.round.roster.is_empty();
+        self.work.take_if(|work| Some(work.shift) != shift || !(is_working || is_paused));
+        if let Some(shift) = shift.filter(|_| is_working && self.work.is_none()) {
+            self.work =
+                Some(Work { shift, asked_at: now, gradients: Vec::new(), loss: None, took: None });
+        }
+        let Some(running) = self.running.as_mut().filter(|running| running.cancelled_at.is_none())
+        else {
+            return;
+        };
+        let is_wanted = match running.job {
+            Job::Compute(of, _) => {
+                !running.is_void && self.work.as_ref().is_some_and(|work| work.shift == of)
+            }
+            Job::Exchange(epoch, step) | Job::Measure(epoch, step) => self
+                .exchange
+                .as_ref()
+                .is_some_and(|exchange| (exchange.epoch, exchange.step) == (epoch, step)),
+            Job::WarmCrew(version) => shift.is_some_and(|shift| shift.crew_version == version),
+            _ => true,
+        };
+        if !is_wanted {
+            running.cancelled_at = Some(now);
+            self.out.push(Effect::Cancel);
+        }
+    }
+
+    /// The shards of this host's slice of the checkpoint that the run is loading.
+    pub(super) fn sources(&self) -> &[Source] {
+        let at = self.state_id(self.round.step.previous());
+        let directions = self.directions.as_ref().filter(|(restore, sources)| {
+            let id = sources.first().map(|source| source.shard.id);
+            id.zip(at).is_some_and(|(id, at)| {
+                (*restore, id.rank, id.step) == (at.restore, at.rank, at.step)
+            })
+        });
+        directions.map_or(&[], |(_, sources)| sources)
+    }
+
+    /// Asks for whatever the state lacks: shards, shares or sums.
+    fn gather(&mut self, now: Now) {
+        let head = self.round.step.previous();
+        let (Some((slot, layout)), Some(spec), Some(at)) =
+            (self.prepared, &self.spec, self.state_id(head))
+        else {
+            return;
+        };
+        // Hosts of one lane start at different donors.
+        let turn = slot.group.index();
+        if matches!(self.state, State::Nothing) && self.seat.is_some() {
+            if !self.round.loading {
+                self.state = State::Joining(Box::new(Resync::new(now, head, &layout, spec, turn)));
+            } else if head > Step(0) {
+                self.state = State::Loading(Load::default());
+            }
+        }
+        let is_due = |resync: &Resync| resync.due_at().is_some_and(|at| now >= at);
+        let needs_donors =
+            self.sums.has_gaps() || matches!(&self.state, State::Joining(resync) if is_due(resync));
+        let donors = if needs_donors { self.donors() } else { Default::default() };
+        let sources = if matches!(self.state, State::Loading(_)) {
+            self.sources().to_vec()
+        } else {
+            Vec::new()
+        };
+        match &mut self.state {
+            State::Loading(load) => load.fetch(now, &sources, turn, &mut self.out),
+            State::Joining(resync) => {
+                if resync.is_blank() {
+                    resync.skip_to(head);
+                }
+                if is_due(resync) && self.seat.is_some() {
+                    resync.ask(now, at, &donors, &mut self.out);
+                }
+                self.sums.trim(resync.step, &layout);
+            }
+            State::Whole { step, .. } => self.sums.trim(*step, &layout),
+            State::Nothing | State::Seeded => {}
+        }
+        if self.sums.has_gaps() && !self.sums.ask(now, &donors, turn, &mut self.out) {
+            self.drop_state("no peer has the steps that it missed");
+        }
+    }
+
+    /// The parts that the round wants from this host.
+    fn own_parts(&self) -> impl Iterator<Item = Part> {
+        let me = self.working_slot().map(|slot| slot.group);
+        self.round.parts().filter(move |&(_, by)| Some(by) == me).map(|(part, _)| part)
+    }
+
+    /// Whether the host is in the roster with the right state, and has nothing against going on.
+    fn can_work(&self) -> bool {
+        let is_blocked = self.trouble.as_ref().is_some_and(|trouble| {
+            !matches!(&trouble.kind, TroubleKind::Unreachable { peers, .. } if !peers.is_empty())
+        });
+        self.exchange.is_some()
+            && self.vote.is_none()
+            && !is_blocked
+            && matches!(self.state, State::Whole { step, .. } if step.next() == self.round.step)
+    }
+
+    fn missing_part(&self) -> Option<Part> {
+        let work = self.work.as_ref()?;
+        self.own_parts().find(|part| work.gradients.iter().all(|(group, _)| *group != part.group))
+    }
+
+    fn own_gradients(&self) -> Vec<(spareline_protocol::GroupId, bytes::Bytes)> {
+        let gradients = self.work.iter().flat_map(|work| &work.gradients);
+        let find = |part: Part| gradients.clone().find(|(group, _)| *group == part.group).cloned();
+        self.own_parts().filter_map(find).collect()
+    }
+
+    fn exchange_gradients(&mut self, now: Now) {
+        let layout = self.layout().copied().unwrap_or_default();
+        let is_unsent = self.exchange.as_ref().is_some_and(|exchange| exchange.sent_at.is_none());
+        let is_computing =
+            matches!(self.running, Some(Running { job: Job::Compute(..), cancelled_at: None, .. }));
+        if is_unsent && !is_computing && self.can_work() && self.missing_part().is_none() {
+            let own = self.own_gradients();
+            if let Some(work) = &mut self.work {
+                work.took.get_or_insert(now.saturating_sub(work.asked_at));
+            }
+            if let Some(exchange) = self.exchange.as_mut().filter(|_| !layout.own_exchange) {
+                exchange.contribute(now, own, &mut self.out);
+                if exchange.overflowed {
+                    self.complain(TroubleKind::Overflow);
+                }
+            }
+        }
+        let exchange = self.exchange.as_ref();
+        let is_complete = exchange.is_some_and(|exchange| exchange.is_complete());
+        let is_exchanging =
+            !is_complete && exchange.is_some_and(|exchange| exchange.sent_at.is_some());
+        if std::mem::replace(&mut self.is_exchanging, is_exchanging) != is_exchanging {
+            self.out.push(Effect::Exchanging(is_exchanging));
+        }
+        if is_complete && !layout.measures_sum && self.can_work() {
+            self.cast_vote(0.0);
+        }
+    }
+
+    /// In order of urgency: the state, then being warm, then the round.
+    fn next_task(&mut self, now: Now) -> Option<(Job, Task)> {
+        if let Some(seat) = self.seat.as_ref().filter(|_| self.prepared.is_none()) {
+            let task = Task::Prepare { slot: seat.slot, spec: Box::new(self.spec.clone()?) };
+            let is_free = self.trouble.is_none() && !self.donor.is_copying();
+            return is_free.then_some((Job::Prepare(seat.slot.rank), task));
+        }
+        if let Some(task) = self.state_task(now) {
+            return Some(task);
+        }
+        if self.ending.is_some() {
+            return None;
+        }
+        self.warm_task().or_else(|| self.round_task(now))
+    }
+
+    fn state_task(&mut self, now: Now) -> Option<(Job, Task)> {
+        if self.donor.is_copying() {
+            return None;
+        }
+        let is_loaded =
+            matches!(&self.state, State::Loading(load) if load.expected(self.sources()).is_some());
+        let install =
+            |shares: Vec<_>| (!shares.is_empty()).then_some((Job::Install, Task::Install(shares)));
+        let verify = Some((Job::Verify, Task::Digest));
+        match &mut self.state {
+            State::Nothing => {
+                let is_seeding = self.round.loading && self.round.step == Step(1);
+                (is_seeding && self.seat.is_some() && self.trouble.is_none())
+                    .then_some((Job::Seed, Task::Seed))
+            }
+            State::Seeded => verify,
+            State::Loading(_) if is_loaded => verify,
+            State::Loading(load) => install(load.take_installable()),
+            State::Joining(resync) if resync.is_complete() => verify,
+            State::Joining(resync) => {
+                let next =
+                    (resync.may_advance() && !resync.is_blank()).then_some(resync.step.next());
+                install(resync.take_installable()).or_else(|| self.apply_task(next?, false))
+            }
+            &mut State::Whole { step, digest } => {
+                let rank = self.prepared?.0.rank;
+                let logged =
+                    self.sums.get(step.next()).map(|next| next.record.digests.get(rank.index()));
+                if logged.is_some_and(|logged| logged != Some(&digest)) {
+                    self.drop_corrupt_state("the log has another digest for it");
+                    return None;
+                }
+                let is_idle =
+                    self.round.roster.is_empty() && now > self.verified_at + VERIFY_IDLE_AFTER;
+                self.apply_task(step.next(), true)
+                    .or(verify.filter(|_| is_idle && self.ending.is_none()))
+            }
+        }
+    }
+
+    fn apply_task(&self, step: Step, whole: bool) -> Option<(Job, Task)> {
+        let settled = self.sums.get(step)?;
+        let (sum, norm_squared) = (settled.sum()?, settled.record.norm_squared);
+        Some((Job::Apply(step), Task::Apply { step, sum, norm_squared, whole }))
+    }
+
+    fn crew(&self) -> Option<Crew> {
+        let seat = self.seat.as_ref()?;
+        Some(Crew { slot: seat.slot, version: seat.crew_version, peers: seat.crew.clone() })
+    }
+
+    fn warm_task(&mut self) -> Option<(Job, Task)> {
+        let seat = self.seat.as_ref().filter(|_| self.trouble.is_none())?;
+        let (slot, version) = (seat.slot, seat.crew_version);
+        if self.warm_alone != Some(slot) {
+            return Some((
+                Job::WarmAlone(slot),
+                Task::Warm(Crew { slot, version, peers: Vec::new() }),
+            ));
+        }
+        if seat.since.is_none() {
+            self.warm_crew = Some(version);
+            return None;
+        }
+        // An understudy's warmth was its own. With its crew it must warm up again, which the
+        // version that the handover brings takes care of.
+        let is_gathered =
+            self.rallied == Some(version) || seat.crew.len() == 1 || self.working_slot().is_some();
+        let is_due = is_gathered
+            && self.warm_crew != Some(version)
+            && matches!(self.state, State::Whole { .. });
+        is_due.then(|| self.crew()).flatten().map(|crew| (Job::WarmCrew(version), Task::Warm(crew)))
+    }
+
+    fn round_task(&self, now: Now) -> Option<(Job, Task)> {
+        if !self.can_work() || now < self.warm_at {
+            return None;
+        }
+        let (exchange, layout) = (self.exchange.as_ref()?, self.layout()?);
+        let (epoch, step) = (exchange.epoch, exchange.step);
+        if exchange.is_complete() {
+            let sum = exchange.sum().filter(|_| layout.measures_sum)?;
+            Some((Job::Measure(epoch, step), Task::Measure(sum)))
+        } else if exchange.sent_at.is_some() {
+            None
+        } else if let Some(part) = self.missing_part() {
+            Some((
+                Job::Compute(self.shift()?, part.group),
+                Task::Compute { step, part, crew: self.crew()? },
+            ))
+        } else {
+            let (round, lane) = (self.round.clone(), self.lane.peers.clone());
+            let task = Task::Exchange { round, lane, parts: self.own_gradients() };
+            layout.own_exchange.then_some((Job::Exchange(epoch, step), task))
+        }
+    }
+
+    /// A host first applies the steps that it holds, so that its script ends with the last state.
+    fn end(&mut self, now: Now) {
+        let has_steps_left =
+            matches!(self.state, State::Whole { step, .. } if self.sums.reach(step) > step);
+        if let Some(ending) = self.ending.clone().filter(|_| !has_steps_left || self.is_stuck(now))
+        {
+            self.has_ended = true;
+            self.out.push(Effect::End(ending));
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! One round's exchange within a lane: parts go to reducers, and summed blocks come back.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use spareline_protocol::{
+    Epoch, GroupId, Incarnation, Lane, Now, Peer, PeerMessage, Round, Step, TroubleKind,
+};
+
+use super::{Blocks, Effect, Sum, blocks::add_up};
+
+/// Another host of the roster.
+#[derive(Debug)]
+struct Contact {
+    peer: Peer,
+    heard_at: Option<Now>,
+    /// When it was last given a sign of life.
+    answered_at: Option<Now>,
+    /// The first ping that it has not answered.
+    pinged_at: Option<Now>,
+    /// Frames to it may have been lost.
+    is_owed: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Exchange {
+    pub epoch: Epoch,
+    pub step: Step,
+    blocks: Blocks,
+    /// By place in the roster. This host's own entry is never used.
+    contacts: Vec<Contact>,
+    places: BTreeMap<Incarnation, usize>,
+    me: usize,
+    /// The groups in the sum, ascending, each with the place of the host that computes it.
+    parts: Vec<(GroupId, usize)>,
+    own: Vec<(GroupId, Bytes)>,
+    pub sent_at: Option<Now>,
+    /// For each block that this host reduces, the parts so far, and how many are missing.
+    inbox: BTreeMap<usize, (Vec<Option<Bytes>>, usize)>,
+    sum: Vec<Option<Bytes>>,
+    missing: usize,
+    pub overflowed: bool,
+}
+
+impl Exchange {
+    /// `None` unless the lane lists a host for every group of the roster.
+    pub fn new(round: &Round, lane: &Lane, me: GroupId, blocks: Blocks) -> Option<Self> {
+        let roster: Vec<_> = round.roster.iter().collect();
+        let place = |group| roster.binary_search(&group).ok();
+        let contact = |group: &GroupId| {
+            let peer = (*lane.peers.get(group.index())?)?;
+            Some(Contact {
+                peer,
+                heard_at: None,
+                answered_at: None,
+                pinged_at: None,
+                is_owed: false,
+            })
+        };
+        let contacts: Vec<_> = roster.iter().map(contact).collect::<Option<_>>()?;
+        Some(Self {
+            epoch: round.epoch,
+            step: round.step,
+            blocks,
+            places: contacts.iter().map(|contact| contact.peer.incarnation).zip(0..).collect(),
+            contacts,
+            me: place(me)?,
+            parts: round.parts().filter_map(|(part, by)| Some((part.group, place(by)?))).collect(),
+            own: Vec::new(),
+            sent_at: None,
+            inbox: BTreeMap::new(),
+            sum: vec![None; blocks.count()],
+            missing: blocks.count(),
+            overflowed: false,
+        })
+    }
+
+    /// The sum, once this host has played its part and holds all of it.
+    pub fn sum(&self) -> Option<Sum> {
+        let blocks = || self.sum.iter().flatten().cloned().collect();
+        self.is_complete().then(|| Sum { blocks: blocks(), count: self.parts.len() as u32 })
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing == 0 && self.sent_at.is_some()
+    }
+
+    /// Takes the sum from a trainer that has made the exchange by its own means.
+    pub fn adopt(&mut self, now: Now, sum: &Bytes) {
+        self.sum = (0..self.blocks.count())
+            .map(|block| Some(sum.slice(self.blocks.range(block))))
+            .collect();
+        (self.missing, self.sent_at) = (0, Some(now));
+    }
+
+    pub fn contribute(&mut self, now: Now, own: Vec<(GroupId, Bytes)>, out: &mut Vec<Effect>) {
+        (self.own, self.sent_at) = (own, Some(now));
+        self.send_parts(|_| true, out);
+        for (block, group, payload) in self.own_blocks(|place| place == self.me).collect::<Vec<_>>()
+        {
+            self.on_part(self.me, block, group, payload, out);
+        }
+    }
+
+    fn part_count(&self, block: usize) -> usize {
+        if self.blocks.is_carried(block) { 1 } else { self.parts.len() }
+    }
+
+    /// This host's contributions to the blocks of the chosen reducers.
+    fn own_blocks(
+        &self,
+        to: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = (usize, GroupId, Bytes)> {
+        let blocks = (0..self.blocks.count()).filter(move |&block| to(self.blocks.reducer(block)));
+        blocks.flat_map(move |block| {
+            let counts =
+                move |group: &GroupId| !self.blocks.is_carried(block) || *group == self.parts[0].0;
+            let own = self.own.iter().filter(move |(group, _)| counts(group));
+            own.map(move |(group, gradient)| {
+                (block, *group, gradient.slice(self.blocks.range(block)))
+            })
+        })
+    }
+
+    fn send_parts(&self, to: impl Fn(usize) -> bool, out: &mut Vec<Effect>) {
+        for (block, group, payload) in self.own_blocks(|place| place != self.me && to(place)) {
+            let message = PeerMessage::Part {
+                epoch: self.epoch,
+                step: self.step,
+                block: block as u32,
+                group,
+            };
+            let peer = self.contacts[self.blocks.reducer(block)].peer;
+            out.push(Effect::ToPeer { peer, message, payload });
+        }
+    }
+
+    fn send_summed(&self, block: usize, place: usize, out: &mut Vec<Effect>) {
+        let message =
+            PeerMessage::Summed { epoch: self.epoch, step: self.step, block: block as u32 };
+        let payload = self.sum[block].clone().unwrap_or_default();
+        out.push(Effect::ToPeer { peer: self.contacts[place].peer, message, payload });
+    }
+
+    /// Takes a frame of this round, and says whether its sender has any business sending it.
+    pub fn receive(
+        &mut self,
+        from: Incarnation,
+        message: &PeerMessage,
+        payload: Bytes,
+        out: &mut Vec<Effect>,
+    ) -> bool {
+        let (&PeerMessage::Part { block, .. } | &PeerMessage::Summed { block, .. }) = message
+        else {
+            return false;
+        };
+        let block = block as usize;
+        let fits = block < self.blocks.count() && self.blocks.range(block).len() == payload.len();
+        let Some(&place) = self.places.get(&from).filter(|_| fits) else { return false };
+        match *message {
+            PeerMessage::Part { group, .. } => self.on_part(place, block, group, payload, out),
+            _ if self.blocks.reducer(block) == place => {
+                self.missing -= usize::from(self.sum[block].replace(payload).is_none());
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn on_part(
+        &mut self,
+        from: usize,
+        block: usize,
+        group: GroupId,
+        payload: Bytes,
+        out: &mut Vec<Effect>,
+    ) -> bool {
+        let count = self.part_count(block);
+        let nth = self.parts[..count].binary_search(&(group, from));
+        let Some(nth) = nth.ok().filter(|_| self.blocks.reducer(block) == self.me) else {
+            return false;
+        };
+        if self.sum[block].is_some() {
+            return true;
+        }
+        let (parts, missing) =
+            self.inbox.entry(block).or_insert_with(|| (vec![None; count], count));
+        *missing -= usize::from(parts[nth].replace(payload).is_none());
+        if *missing == 0 {
+            let parts: Vec<_> = std::mem::take(parts).into_iter().flatten().collect();
+            self.inbox.remove(&block);
+            self.sum[block] = add_up(&parts);
+            if self.sum[block].is_none() {
+                self.overflowed = true;
+                return true;
+            }
+            self.missing -= 1;
+            // Each reducer begins with another host, so that nobody is served last by all.
+            let others = (1..self.contacts.len()).map(|nth| (self.me + nth) % self.contacts.len());
+            others.for_each(|place| self.send_summed(block, place, out));
+        }
+        true
+    }
+
+    /// Notes a sign of life. A host that keeps sending gets one back now and then, because its
+    /// pings would have to wait behind its own data.
+    pub fn on_heard(
+        &mut self,
+        now: Now,
+        from: Incarnation,
+        patience: Duration,
+        out: &mut Vec<Effect>,
+    ) {
+        let Some(&place) = self.places.get(&from) else { return };
+        let contact = &mut self.contacts[place];
+        (contact.heard_at, contact.pinged_at) = (Some(now), None);
+        if now > *contact.answered_at.get_or_insert(now) + patience / 3 {
+            contact.answered_at = Some(now);
+            out.push(Effect::ToPeer {
+                peer: contact.peer,
+                message: PeerMessage::Pong,
+                payload: Bytes::new(),
+            });
+        }
+    }
+
+    pub fn on_lost(&mut self, peer: Incarnation) {
+        if let Some(&place) = self.places.get(&peer) {
+            self.contacts[place].is_owed = true;
+        }
+    }
+
+    pub fn excuse(&mut self) {
+        self.contacts.iter_mut().for_each(|contact| contact.pinged_at = None);
+    }
+
+    /// Sends again what may have been lost, and names the awaited peers that do not answer.
+    pub fn check(
+        &mut self,
+        now: Now,
+        patience: Duration,
+        out: &mut Vec<Effect>,
+    ) -> Option<TroubleKind> {
+        let sent_at = self.sent_at?;
+        for place in 0..self.contacts.len() {
+            if std::mem::take(&mut self.contacts[place].is_owed) {
+                self.send_parts(|reducer| reducer == place, out);
+                let mine = |&block: &usize| {
+                    self.blocks.reducer(block) == self.me && self.sum[block].is_some()
+                };
+                (0..self.blocks.count())
+                    .filter(mine)
+                    .for_each(|block| self.send_summed(block, place, out));
+            }
+        }
+        if self.missing == 0 || now < sent_at + patience / 3 {
+            return None;
+        }
+        let mut peers = Vec::new();
+        for place in self.awaited() {
+            let contact = &mut self.contacts[place];
+            if contact.heard_at.is_none_or(|heard_at| now > heard_at + patience / 3) {
+                out.push(Effect::ToPeer {
+                    peer: contact.peer,
+                    message: PeerMessage::Ping,
+                    payload: Bytes::new(),
+                });
+                if now >= *contact.pinged_at.get_or_insert(now) + patience {
+                    peers.push(contact.peer.incarnation);
+                }
+            }
+        }
+        let heard =
+            self.contacts.iter().filter(|contact| contact.heard_at.is_some()).count() as u32;
+        (!peers.is_empty()).then_some(TroubleKind::Unreachable { peers, heard })
+    }
+
+    /// The places of the hosts that still owe this one something.
+    fn awaited(&self) -> BTreeSet<usize> {
+        let mut places = BTreeSet::new();
+        for block in (0..self.blocks.count()).filter(|&block| self.sum[block].is_none()) {
+            places.insert(self.blocks.reducer(block));
+            if self.blocks.reducer(block) == self.me {
+                let has = |nth: usize| {
+                    self.inbox.get(&block).is_some_and(|(parts, _)| parts[nth].is_some())
+                };
+                let missing = (0..self.part_count(block)).filter(|&nth| !has(nth));
+                places.extend(missing.map(|nth| self.parts[nth].1));
+            }
+        }
+        places.remove(&self.me);
+        places
+    }
+}

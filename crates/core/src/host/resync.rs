@@ -1,0 +1,210 @@
+//! A joiner's progress: gathering a slice from a lane that keeps on training.
+//!
+//! The shares that the joiner has are all at one step. It applies each committed sum to its
+//! whole state, garbage included, and installs a share when it has reached the share's step.
+//!
+//! ```text
+//! run      commits 7          commits 8                  commits 9
+//! joiner   asks for A, B      asks for C                 ...
+//! arrives          A@7              C@8   B@7
+//! joiner           installs A             installs B, applies 8, installs C
+//! ```
+//!
+//! Step 8 waits for B, which was asked for at 7 and would else arrive too old to use.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use spareline_protocol::{
+    Digest, Incarnation, Now, Peer, PeerMessage, RunSpec, Share, StateId, Step,
+};
+
+use super::{Effect, Layout};
+
+const SHARE_BYTES_MAX: u64 = 1 << 20;
+const SHARE_BYTES_MIN: u64 = 4 << 10;
+/// Asked for or waiting to be installed. Enough to fill a fast link, and little beside a slice.
+const WINDOW_BYTES: u64 = 16 << 20;
+const WINDOW_SHARES_MAX: u64 = 16;
+const REPLY_TIME: Duration = Duration::from_secs(3);
+/// Donors that had nothing to give are asked again after this long.
+const SHUNNED_FOR: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+struct Asked {
+    donor: Incarnation,
+    step: Step,
+    at: Now,
+}
+
+#[derive(Debug)]
+pub(super) struct Resync {
+    /// The step of the installed shares.
+    pub step: Step,
+    count: u32,
+    window: usize,
+    wanted: VecDeque<u32>,
+    asked: BTreeMap<u32, Asked>,
+    arrived: BTreeMap<u32, (Step, Bytes, Digest)>,
+    /// Counting those being installed.
+    installed: u32,
+    /// The digest of the donor's whole slice at the step of the last share installed.
+    pub expected: Digest,
+    pub bytes: u64,
+    pub donor: Option<Incarnation>,
+    shunned: BTreeSet<Incarnation>,
+    turn: usize,
+    timeouts: u32,
+    /// The time that one share takes under the cap on resyncs.
+    pace: Duration,
+    next_at: Now,
+}
+
+impl Resync {
+    pub fn new(now: Now, step: Step, layout: &Layout, spec: &RunSpec, turn: usize) -> Self {
+        // On a slow link, a share still arrives within a fraction of a step.
+        let caps = [spec.link_mbit, spec.resync_mbit].into_iter().filter(|&mbit| mbit > 0);
+        let share_bytes =
+            caps.min().map_or(SHARE_BYTES_MAX, |mbit| mbit.saturating_mul(125_000) / 50);
+        let share_bytes = share_bytes.clamp(SHARE_BYTES_MIN, SHARE_BYTES_MAX);
+        let count =
+            layout.state_bytes.div_ceil(share_bytes).clamp(1, layout.shares_max.max(1).into());
+        let share_bytes = layout.state_bytes.div_ceil(count).max(1);
+        let pace =
+            Duration::from_nanos((share_bytes * 8_000).checked_div(spec.resync_mbit).unwrap_or(0));
+        Self {
+            step,
+            count: count as u32,
+            window: (WINDOW_BYTES / share_bytes).clamp(2, WINDOW_SHARES_MAX) as usize,
+            wanted: (0..count as u32).collect(),
+            asked: BTreeMap::new(),
+            arrived: BTreeMap::new(),
+            installed: 0,
+            expected: Digest::default(),
+            bytes: 0,
+            donor: None,
+            shunned: BTreeSet::new(),
+            turn,
+            timeouts: 0,
+            pace,
+            next_at: now + pace,
+        }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.installed == 0
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.installed == self.count
+    }
+
+    pub fn permille(&self) -> u16 {
+        (u64::from(self.installed) * 1000 / u64::from(self.count)) as u16
+    }
+
+    /// Share 0 comes alone: updates of the others depend on it.
+    fn has_room(&self) -> bool {
+        let window = if self.is_blank() { 1 } else { self.window };
+        !self.wanted.is_empty() && self.asked.len() + self.arrived.len() < window
+    }
+
+    /// When [`Self::ask`] has something to do.
+    pub fn due_at(&self) -> Option<Now> {
+        self.has_room().then_some(self.next_at)
+    }
+
+    /// Asks for shares as of `at`, the latest step, preferring earlier tiers of `donors`.
+    pub fn ask(&mut self, now: Now, at: StateId, donors: &[Vec<Peer>], out: &mut Vec<Effect>) {
+        let is_able = |peer: &&Peer| !self.shunned.contains(&peer.incarnation);
+        let mut tiers = donors.iter().map(|tier| tier.iter().filter(is_able).copied().collect());
+        let Some(able) = tiers.find(|tier: &Vec<Peer>| !tier.is_empty()) else {
+            self.shunned.clear();
+            self.next_at = self.next_at.max(now + SHUNNED_FOR);
+            return;
+        };
+        while self.has_room()
+            && now >= self.next_at
+            && let Some(index) = self.wanted.pop_front()
+        {
+            self.turn = self.turn.wrapping_add(1);
+            let peer = able[self.turn % able.len()];
+            self.asked.insert(index, Asked { donor: peer.incarnation, step: at.step, at: now });
+            self.next_at = self.next_at.max(now.saturating_sub(self.pace)) + self.pace;
+            let message = PeerMessage::WantState { at, share: Share { index, of: self.count } };
+            out.push(Effect::ToPeer { peer, message, payload: Bytes::new() });
+        }
+    }
+
+    pub fn on_share(
+        &mut self,
+        from: Incarnation,
+        step: Step,
+        share: Share,
+        digest: Digest,
+        bytes: Bytes,
+    ) {
+        if share.of != self.count || step < self.step {
+            return;
+        }
+        // An answer that comes after the joiner gave up on it is as good as any.
+        let late = self.wanted.iter().take(2 * self.window).position(|&index| index == share.index);
+        let has_room = self.arrived.len() < self.window && (share.index == 0 || !self.is_blank());
+        if self.asked.remove(&share.index).is_some()
+            || late.filter(|_| has_room).and_then(|nth| self.wanted.remove(nth)).is_some()
+        {
+            self.bytes += bytes.len() as u64;
+            self.arrived.insert(share.index, (step, bytes, digest));
+            (self.donor, self.timeouts) = (Some(from), 0);
+        }
+    }
+
+    /// Takes back the requests that `is_lost` picks, given their donor and their step.
+    fn take_back(&mut self, is_lost: impl Fn(&Asked) -> bool) -> bool {
+        let lost: Vec<_> = self.asked.extract_if(.., |_, asked| is_lost(asked)).collect();
+        for (index, asked) in &lost {
+            self.wanted.push_front(*index);
+            self.shunned.insert(asked.donor);
+        }
+        !lost.is_empty()
+    }
+
+    pub fn give_up_on(&mut self, is_lost: impl Fn(Incarnation) -> bool) {
+        self.take_back(|asked| is_lost(asked.donor));
+    }
+
+    pub fn expire(&mut self, now: Now) {
+        let limit = REPLY_TIME * (1 << self.timeouts.min(6));
+        self.timeouts += u32::from(self.take_back(|asked| now > asked.at + limit));
+    }
+
+    /// Stops holding the next step back: the backlog is about to overflow.
+    pub fn press_on(&mut self) {
+        let step = self.step;
+        self.take_back(|asked| asked.step <= step);
+    }
+
+    /// Whether nothing more can come for the present step.
+    pub fn may_advance(&self) -> bool {
+        self.asked.values().all(|asked| asked.step > self.step)
+            && self.arrived.values().all(|(step, ..)| *step > self.step)
+    }
+
+    /// The step that a blank state can jump to, as it has nothing to roll forward.
+    pub fn skip_to(&mut self, heard: Step) {
+        let pending = self.asked.values().map(|asked| asked.step);
+        let arrived = self.arrived.values().map(|(step, ..)| *step);
+        self.step = self.step.max(pending.chain(arrived).fold(heard, Step::min));
+    }
+
+    /// The shares that belong to the present step.
+    pub fn take_installable(&mut self) -> Vec<Bytes> {
+        let due: Vec<_> = self.arrived.extract_if(.., |_, (step, ..)| *step == self.step).collect();
+        self.installed += due.len() as u32;
+        self.expected = due.last().map_or(self.expected, |(_, (.., digest))| *digest);
+        due.into_iter().map(|(_, (_, bytes, _))| bytes).collect()
+    }
+}

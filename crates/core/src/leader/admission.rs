@@ -1,0 +1,261 @@
+//! Letting hosts in, and keeping each of them told what concerns it.
+
+use std::time::Duration;
+
+use spareline_protocol::{
+    Down, Ending, Hello, HostId, Incarnation, Notice, Now, Refusal, is_valid_name,
+};
+
+use super::{Action, Leader, Presence, Session};
+use crate::{
+    coordinator::LinkId,
+    ledger::{Entry, Ledger, Role},
+};
+
+/// A process that is still heard this long after another claimed its name is not its ghost.
+const NAME_CLASH_AFTER: Duration = Duration::from_secs(8);
+const JOINS_PER_ENTRY_MAX: usize = 2048;
+/// Far beyond any cluster, but a bound.
+const HOSTS_MAX: usize = 1 << 20;
+
+/// A new process, waiting for the log to take note of it.
+#[derive(Debug)]
+pub(super) struct Applicant {
+    pub link: LinkId,
+    hello: Box<Hello>,
+    since: Now,
+}
+
+impl Leader {
+    pub(super) fn on_hello(&mut self, now: Now, ledger: &Ledger, link: LinkId, hello: Box<Hello>) {
+        let incarnation = hello.identity.peer.incarnation;
+        if let Err(refusal) = vet(ledger, &hello) {
+            return self.tell_at(link, incarnation, Notice::Refused(refusal));
+        }
+        if has_seen_more(ledger, &hello) {
+            self.halt = Some(Refusal::new(
+                format!(
+                    "host {} has acted on log entry {}, but the coordinators' log ends at {}",
+                    hello.identity.name,
+                    hello.testimony.mark.index,
+                    ledger.mark().index
+                ),
+                "coordinators have come back with old disks; bring back the one with the newest \
+                 disk, or run `spareline resume` to go on without the lost steps",
+            ));
+        } else if let Some(host) = ledger.seating().incarnated(incarnation) {
+            self.welcome(now, ledger, host, link, *hello);
+        } else if hello.model.is_none() {
+            self.tell_at(link, incarnation, Notice::Refused(name_taken(&hello)));
+        } else if let Some(waiting) = self.lobby.get_mut(&incarnation) {
+            if hello.session >= waiting.hello.session {
+                (waiting.link, waiting.hello) = (link, hello);
+            }
+        } else if self.lobby.len() < HOSTS_MAX {
+            self.lobby.insert(incarnation, Applicant { link, hello, since: now });
+        }
+    }
+
+    /// The entry that lets the waiting hosts in, if there are any.
+    pub(super) fn admit(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
+        let mut model = ledger.model().cloned();
+        let (mut hosts, mut names, mut refused) = (Vec::new(), Vec::new(), Vec::new());
+        let view = self.sessions.view(now, ledger);
+        for Applicant { hello, since, .. } in self.lobby.values().take(JOINS_PER_ENTRY_MAX) {
+            let (identity, Some(own)) = (&hello.identity, &hello.model) else { continue };
+            let namesake = ledger.seating().named(&identity.name);
+            if let Some(difference) = own.difference(model.get_or_insert_with(|| own.clone())) {
+                let hint = "start every host with the same model and the same initial state";
+                refused.push((identity.peer.incarnation, Refusal::new(difference, hint)));
+            } else if namesake.is_some_and(|host| view.is_alive(host)) {
+                if now > *since + NAME_CLASH_AFTER {
+                    refused.push((identity.peer.incarnation, name_taken(hello)));
+                }
+            } else if let Err(at) = names.binary_search(&&identity.name) {
+                names.insert(at, &identity.name);
+                hosts.push(identity.clone());
+            }
+        }
+        for (incarnation, refusal) in refused {
+            self.turn_away(incarnation, Notice::Refused(refusal));
+        }
+        let model = model.filter(|_| ledger.model().is_none());
+        (!hosts.is_empty()).then_some(Entry::Join { hosts, model })
+    }
+
+    /// A run that has ended starts again when it is started again: new hosts are the sign. If it
+    /// failed, or has done all that they ask for, its coordinators must be new too.
+    pub(super) fn reopen(&mut self, ledger: &Ledger, ending: &Ending) -> Option<Entry> {
+        let wants_more = |applicant: &Applicant| {
+            applicant.hello.identity.last_step.is_none_or(|last| last > ledger.committed())
+        };
+        let is_stopped = matches!(ending, Ending::Stopped(_));
+        let mut applicants = self.lobby.values();
+        if applicants.any(|applicant| self.inherited_ending || is_stopped && wants_more(applicant))
+        {
+            return Some(Entry::Resume);
+        }
+        while let Some((&incarnation, _)) = self.lobby.first_key_value() {
+            self.turn_away(incarnation, Notice::End(ending.clone()));
+        }
+        None
+    }
+
+    pub(super) fn on_joined(&mut self, now: Now, ledger: &Ledger, host: HostId) {
+        let mut session = Session::awaited(now);
+        if let Some(former) = self.sessions.all.get_mut(host.index()) {
+            session.benched_until = former.benched_until;
+            *former = session;
+        } else {
+            self.sessions.all.push(session);
+        }
+        self.recovery.note_arrival(now);
+        let incarnation = ledger.seating().host(host).peer.incarnation;
+        if let Some(Applicant { link, hello, .. }) = self.lobby.remove(&incarnation) {
+            self.welcome(now, ledger, host, link, *hello);
+        }
+    }
+
+    fn welcome(&mut self, now: Now, ledger: &Ledger, host: HostId, link: LinkId, hello: Hello) {
+        let session = &mut self.sessions[host];
+        if hello.session < session.number {
+            return;
+        }
+        *session = Session {
+            link: Some(link),
+            number: hello.session,
+            relayed: hello.relayed,
+            report: hello.report,
+            benched_until: session.benched_until,
+            told_lane: hello.lane_version,
+            ..Session::awaited(now)
+        };
+        self.archivist.on_welcome(host);
+        let (run, spec, mark) = (ledger.run(), Box::new(ledger.spec().clone()), ledger.mark());
+        self.tell(ledger, host, Notice::Welcome { session: hello.session, run, spec, mark });
+        self.brief(ledger, host);
+        let records = ledger.records_since(hello.heard);
+        self.tell(ledger, host, Notice::Advance { mark, records, round: ledger.round() });
+        self.see_home(ledger, host);
+    }
+
+    /// Tells a host its seat and its lane, if they have changed.
+    pub(super) fn brief(&mut self, ledger: &Ledger, host: HostId) {
+        let seating = ledger.seating();
+        let role = seating.host(host).role;
+        let slot = match role {
+            _ if self.sessions[host].link.is_none() => return,
+            Role::Seated { slot, .. } | Role::Understudy(slot) => Some(slot),
+            Role::Spare => None,
+            // It keeps its seat until it has applied the last step and hears the ending.
+            Role::Dismissed => return,
+        };
+        let seat = Some((role, slot.map_or(0, |slot| seating.crew_version(slot.group))));
+        if std::mem::replace(&mut self.sessions[host].told_seat, seat) != seat {
+            self.tell(ledger, host, Notice::Seat(seating.seat(host)));
+        }
+        // While a run gathers, its lanes change with every arrival and are of no use yet.
+        let is_idle = ledger.is_loading() && ledger.roster().is_empty();
+        if let Some(slot) = slot.filter(|_| !is_idle) {
+            let version = seating.lane_version(slot.rank);
+            if std::mem::replace(&mut self.sessions[host].told_lane, version) != version {
+                self.tell(ledger, host, Notice::Lane(seating.lane(slot.rank)));
+            }
+        } else if slot.is_none() {
+            self.sessions[host].told_lane = 0;
+        }
+    }
+
+    /// Has each crew outside the roster warm up, once all of it is there to do so.
+    pub(super) fn rally_crews(&mut self, now: Now, ledger: &Ledger) {
+        for group in ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group)) {
+            let (view, crew) = (self.sessions.view(now, ledger), ledger.seating().crew(group));
+            let is_there = |host| view.is_alive(host) && view.has_copy(host);
+            if crew.iter().all(|host| host.is_some_and(is_there)) {
+                let crew_version = ledger.seating().crew_version(group);
+                for &host in crew.iter().flatten() {
+                    if self.sessions[host].told_warm.replace(crew_version) != Some(crew_version) {
+                        self.tell(ledger, host, Notice::Warm { crew_version });
+                    }
+                }
+            }
+        }
+    }
+
+    /// If many hosts are silent, the fault may be on this side. Those who hear this complain to
+    /// the followers, and the leader hands over.
+    pub(super) fn call_out(&mut self, now: Now, ledger: &Ledger) {
+        let view = self.sessions.view(now, ledger);
+        let hosts = ledger.seating().hosts().map(|(host, _)| host);
+        let silent: Vec<_> =
+            hosts.filter(|&host| view.presence(host) == Presence::Silent).collect();
+        if silent.len() * 4 > self.sessions.all.len() {
+            silent.into_iter().for_each(|host| self.tell(ledger, host, Notice::Unheard));
+        }
+    }
+
+    pub(super) fn see_home(&mut self, ledger: &Ledger, host: HostId) {
+        let record = ledger.seating().host(host);
+        if record.role == Role::Dismissed {
+            let was_drained = record.draining || self.sessions[host].report.leaving;
+            let ending = ledger.farewell().filter(|_| !was_drained || ledger.ending().is_some());
+            self.tell(ledger, host, Notice::End(ending.cloned().unwrap_or(Ending::Relieved)));
+        }
+    }
+
+    fn turn_away(&mut self, incarnation: Incarnation, notice: Notice) {
+        if let Some(applicant) = self.lobby.remove(&incarnation) {
+            self.tell_at(applicant.link, incarnation, notice);
+        }
+    }
+
+    pub(super) fn tell(&mut self, ledger: &Ledger, host: HostId, notice: Notice) {
+        if let Some(link) = self.sessions[host].link {
+            self.tell_at(link, ledger.seating().host(host).peer.incarnation, notice);
+        }
+    }
+
+    fn tell_at(&mut self, link: LinkId, incarnation: Incarnation, notice: Notice) {
+        self.actions.push(Action::Send(link, Down::To(incarnation, notice)));
+    }
+}
+
+fn vet(ledger: &Ledger, hello: &Hello) -> Result<(), Refusal> {
+    let (spec, identity) = (ledger.spec(), &hello.identity);
+    if let Some(name) = [&identity.name, &identity.domain].into_iter().find(|n| !is_valid_name(n)) {
+        let cause = format!("{name:?} cannot be the name of a host or a domain");
+        return Err(Refusal::new(cause, "use letters, digits, `-`, `_` and `.`"));
+    }
+    if let Some(name) = identity.run_name.as_ref().filter(|&name| *name != spec.name) {
+        let cause =
+            format!("this host is for run `{name}`, but the coordinators run `{}`", spec.name);
+        return Err(Refusal::new(cause, "check the coordinators' addresses and the run's name"));
+    }
+    if let Some(run) = hello.testimony.run.filter(|&run| run != ledger.run()) {
+        let cause =
+            format!("this host's folder is from run {run}, but this is run {}", ledger.run());
+        let hint = "give the host an empty folder, or the coordinators the folders of that run";
+        return Err(Refusal::new(cause, hint));
+    }
+    match (spec.parameters, &hello.model) {
+        (Some(wanted), Some(model)) if model.parameters != wanted => Err(Refusal::new(
+            format!("this host has {} parameters, but the run has {wanted}", model.parameters),
+            "start every host with the same model",
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// A leader has applied all that any host was ever told, unless the log has lost its end. The
+/// rejoin gate should have prevented that; this is the second line of defence.
+fn has_seen_more(ledger: &Ledger, hello: &Hello) -> bool {
+    let seen = hello.testimony.mark;
+    seen.index > ledger.mark().index && seen.term >= ledger.resumed_in_term()
+}
+
+fn name_taken(hello: &Hello) -> Refusal {
+    Refusal::new(
+        format!("another process is in the run as `{}`", hello.identity.name),
+        "give each host a name of its own",
+    )
+}

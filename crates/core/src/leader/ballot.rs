@@ -1,0 +1,111 @@
+//! The votes of the round in flight, and what their digests say.
+
+use std::time::Duration;
+
+use spareline_protocol::{Digest, GroupId, HostId, Rank, Slot, Vote};
+
+use crate::ledger::Ledger;
+
+#[derive(Debug)]
+pub(super) struct Ballot {
+    /// By group, then by rank.
+    votes: Vec<Vec<Option<Vote>>>,
+    missing: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// By rank, the state that every host computed from.
+    Agreed(Vec<Digest>),
+    /// These hosts hold the given wrong state. If a lane is split evenly, that is all of it.
+    Outvoted(Vec<(HostId, Digest)>),
+    /// A whole lane disagrees with the digest that the log has for this state.
+    Diverged(Rank),
+}
+
+impl Ballot {
+    pub fn new(ledger: &Ledger) -> Self {
+        let (spec, roster) = (ledger.spec(), ledger.roster());
+        let ranks = spec.hosts_per_group as usize;
+        let row = |group| vec![None; if roster.contains(group) { ranks } else { 0 }];
+        Self { votes: spec.group_ids().map(row).collect(), missing: roster.len() * ranks }
+    }
+
+    /// Counts the vote of a slot in the roster.
+    pub fn cast(&mut self, slot: Slot, vote: Vote) {
+        if self.votes[slot.group.index()][slot.rank.index()].replace(vote).is_none() {
+            self.missing -= 1;
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing == 0 && self.votes.iter().any(|crew| !crew.is_empty())
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Vote> {
+        self.votes.iter().flatten().flatten()
+    }
+
+    /// The slowest rank of a group, and how long it computed.
+    pub fn slowest(&self, group: GroupId) -> Option<(Rank, Duration)> {
+        let votes = self.votes[group.index()].iter().zip(0..);
+        let times = votes.filter_map(|(vote, rank)| Some((Rank(rank), vote.as_ref()?.took)));
+        times.max_by_key(|&(_, took)| took)
+    }
+
+    /// Each group measured the same sum, so any will do. Ranks are added in order.
+    pub fn norm_squared(&self) -> f64 {
+        let crew = self.votes.iter().find(|crew| !crew.is_empty());
+        crew.into_iter().flatten().flatten().map(|vote| vote.norm_squared).sum()
+    }
+
+    pub fn loss(&self) -> Option<f32> {
+        let losses = self.all().filter_map(|vote| vote.loss);
+        let (sum, count) =
+            losses.fold((0.0, 0u32), |(sum, n), loss| (sum + f64::from(loss), n + 1));
+        (count > 0).then(|| (sum / f64::from(count)) as f32)
+    }
+
+    pub fn verdict(&self, ledger: &Ledger) -> Verdict {
+        let logged = ledger.steps().digests(ledger.position());
+        let (mut agreed, mut outvoted) = (Vec::new(), Vec::new());
+        for rank in ledger.spec().ranks() {
+            let lane = ledger.roster().iter().filter_map(|group| {
+                let host = ledger.seating().holder(Slot { group, rank })?;
+                Some((host, self.votes[group.index()][rank.index()]?.digest))
+            });
+            let digests = lane.clone().map(|(_, digest)| digest);
+            let right = match logged.map(|logged| logged[rank.index()]) {
+                Some(logged) if digests.clone().any(|digest| digest == logged) => Some(logged),
+                Some(_) if !ledger.spec().accept_divergence => return Verdict::Diverged(rank),
+                _ => majority(digests),
+            };
+            agreed.extend(right);
+            outvoted.extend(lane.filter(|&(_, digest)| Some(digest) != right));
+        }
+        if outvoted.is_empty() { Verdict::Agreed(agreed) } else { Verdict::Outvoted(outvoted) }
+    }
+}
+
+/// The digest that more than half have, if there is one.
+pub(super) fn majority(digests: impl Iterator<Item = Digest>) -> Option<Digest> {
+    let mut digests: Vec<_> = digests.collect();
+    digests.sort_unstable();
+    let middle = *digests.get(digests.len() / 2)?;
+    (digests.iter().filter(|&&digest| digest == middle).count() * 2 > digests.len())
+        .then_some(middle)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tie_has_no_majority() {
+        let of = |digests: &[u64]| majority(digests.iter().copied().map(Digest));
+        assert_eq!(of(&[7, 1, 7]), Some(Digest(7)));
+        assert_eq!(of(&[7]), Some(Digest(7)));
+        assert_eq!(of(&[7, 1]), None);
+        assert_eq!(of(&[7, 7, 1, 2]), None);
+    }
+}

@@ -1,0 +1,282 @@
+//! The one entry that the log needs most, given what the leader knows now.
+
+use std::time::Duration;
+
+use spareline_protocol::{Digest, Ending, GroupSet, HostId, Notice, Now, Refusal, Step};
+
+use super::{
+    Leader, View,
+    ballot::Verdict,
+    recovery::{lost_lane, settled_digests},
+    staffing::Staffing,
+    trouble::casualties,
+};
+use crate::{
+    ledger::{Cause, Entry, Fault, Ledger, Lineup, Phase, Tally},
+    placement::Move,
+};
+
+/// A stop does not wait longer for its last checkpoint. The log can stand in for it.
+const LAST_SAVE_MAX: Duration = Duration::from_secs(120);
+
+impl Leader {
+    pub(super) fn decide(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
+        if let Some(ending) = ledger.ending() {
+            self.halt = None;
+            return self.reopen(ledger, ending);
+        }
+        if let Some(refusal) = self.halt.take() {
+            return Some(Entry::End(Ending::Failed(refusal)));
+        }
+        if self.ballot.is_complete() {
+            return Some(self.count(now, ledger));
+        }
+        self.fence(now, ledger)
+            .or_else(|| self.admit(now, ledger))
+            .or_else(|| self.wind_down(now, ledger))
+            .or_else(|| self.restore(now, ledger))
+            .or_else(|| self.staff(now, ledger))
+            .or_else(|| self.unpause(now, ledger))
+    }
+
+    fn count(&mut self, now: Now, ledger: &Ledger) -> Entry {
+        let step = ledger.position();
+        match self.ballot.verdict(ledger) {
+            Verdict::Agreed(digests) => self.commit(now, ledger, digests),
+            Verdict::Outvoted(hosts) => {
+                let mut lineup = unchanged(ledger);
+                for (host, digest) in hosts {
+                    self.tell(ledger, host, Notice::Discard { step, digest });
+                    self.sessions[host].report.holding = None;
+                    evict(ledger, &mut lineup, Fault { host, cause: Cause::Corrupt });
+                }
+                reshape(ledger, lineup)
+            }
+            Verdict::Diverged(rank) => Entry::End(Ending::Failed(Refusal::new(
+                format!(
+                    "replaying step {step} gave rank {} another state than the log has",
+                    rank.0
+                ),
+                "the training step is not deterministic; use \
+                 torch.use_deterministic_algorithms(True) with CUBLAS_WORKSPACE_CONFIG=:4096:8 and \
+                 the same kind of hardware throughout, or set accept_divergence to go on from the \
+                 replayed state",
+            ))),
+        }
+    }
+
+    fn commit(&mut self, now: Now, ledger: &Ledger, digests: Vec<Digest>) -> Entry {
+        if let Some(began) = self.step_began {
+            self.tempo.step.push(now.saturating_sub(began));
+        }
+        let stragglers = self.lateness.stragglers(ledger, &self.ballot, &mut self.tempo);
+        let view = self.sessions.view(now, ledger);
+        let agrees = |host| {
+            view.holding(host)
+                .is_some_and(|held| digests.get(held.rank.index()) == Some(&held.digest))
+        };
+
+        let mut lineup = unchanged(ledger);
+        let absent = ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group));
+        lineup.roster.extend(absent.filter(|&group| {
+            view.is_group_ready(group)
+                && view.crew(group).all(|host| agrees(host) && !view.is_leaving(host))
+        }));
+        lineup.moves = handovers(view).filter(|relief| agrees(relief.host)).collect();
+        self.unfit.clear();
+        for fault in stragglers {
+            if !evict_by_choice(view, &mut lineup, &[fault]) {
+                self.unfit.insert(fault.host);
+            }
+        }
+        // A host that wants to leave and has had no understudy for two steps takes its group out.
+        let unrelieved: GroupSet = view
+            .workers()
+            .filter(|&(_, host)| view.is_leaving(host) && !has_understudy(ledger, host))
+            .map(|(group, _)| group)
+            .collect();
+        for group in std::mem::replace(&mut self.unrelieved, unrelieved.clone()).iter() {
+            if unrelieved.contains(group) && lineup.roster.len() > view.quorum() {
+                lineup.roster.remove(group);
+            }
+        }
+
+        let tally = Tally {
+            epoch: ledger.epoch(),
+            step: ledger.position().next(),
+            digests,
+            norm_squared: self.ballot.norm_squared(),
+            loss: self.ballot.loss(),
+            step_time: self.tempo.step.get(),
+        };
+        Entry::Commit { tally, lineup }
+    }
+
+    /// Gives up the round in flight, if it cannot finish or is not worth waiting for.
+    fn fence(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
+        let view = self.sessions.view(now, ledger);
+        let mut lineup = unchanged(ledger);
+        let mut faults = casualties(view);
+        match self.non_finite.judge(view) {
+            Ok(mut found) => faults.append(&mut found),
+            Err(refusal) => return Some(Entry::End(Ending::Failed(refusal))),
+        }
+        if !faults.is_empty() {
+            faults.into_iter().for_each(|fault| evict(ledger, &mut lineup, fault));
+            // Silence that stops the whole run is an outage, and nobody is blamed for one.
+            if lineup.roster.len() < view.quorum() {
+                lineup.faults.retain(|fault| fault.cause != Cause::Silent);
+            }
+            return Some(reshape(ledger, lineup));
+        }
+        if ledger.roster().is_empty() {
+            return None;
+        }
+
+        let mut blockers = self.lateness.hung(view, &self.tempo);
+        blockers.append(&mut self.links.culprits(view));
+        let group = |fault: &Fault| ledger.seating().host(fault.host).slot().map(|slot| slot.group);
+        for crew in blockers.chunk_by(|a, b| group(a) == group(b)) {
+            if !evict_by_choice(view, &mut lineup, crew) {
+                self.unfit.extend(crew.iter().map(|fault| fault.host));
+            }
+        }
+        // The next commit would be the time for a handover, but these hosts keep it from coming.
+        let blocks = |host| blockers.iter().any(|fault| fault.host == host);
+        let holder = |relief: &Move| ledger.seating().holder(relief.slot);
+        lineup.moves =
+            handovers(view).filter(|relief| holder(relief).is_some_and(blocks)).collect();
+        let relieved = lineup.moves.iter().filter_map(holder).collect::<Vec<_>>();
+        let unblamed = blockers.iter().filter(|fault| relieved.contains(&fault.host));
+        let unblamed: Vec<_> = unblamed.filter(|fault| !lineup.faults.contains(fault)).collect();
+        lineup.faults.extend(unblamed);
+
+        let has_change = !lineup.faults.is_empty();
+        lineup.redo =
+            !has_change && self.links.wants_redo(view, self.opened_at, self.tempo.step.get());
+        (has_change || lineup.redo).then(|| reshape(ledger, lineup))
+    }
+
+    /// Brings a held run to rest and, if it is to stop, to its end.
+    fn wind_down(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
+        let view = self.sessions.view(now, ledger);
+        let step = ledger.position();
+        let stop = Entry::Hold { after: ledger.committed(), then_stop: true };
+        let is_asked_to_stop = ledger.hold().is_some_and(|hold| hold.then_stop);
+        if !ledger.is_held() {
+            // The step that a stop waits for will not come while the run is paused.
+            if is_asked_to_stop && ledger.roster().is_empty() {
+                let is_replay = step < ledger.committed();
+                let end = Entry::End(Ending::Stopped(ledger.committed()));
+                return Some(if is_replay { end } else { stop });
+            }
+            self.stopping_since = None;
+            return (!is_asked_to_stop && is_everyone_leaving(view)).then_some(stop);
+        }
+        let digests = settled_digests(view);
+        if let Some(digests) = digests.clone().filter(|_| ledger.steps().digests(step).is_none()) {
+            return Some(Entry::Seal { step, digests });
+        }
+        if ledger.phase() != Phase::Stopping {
+            return is_everyone_leaving(view).then_some(stop);
+        }
+        // A script that has run to its end expects to find the final state in its model, even if
+        // that takes a restore. An operator's stop waits for nothing but the save.
+        let view = self.sessions.view(now, ledger);
+        let is_arriving = ledger.is_gathering() && self.recovery.roster(view).is_none();
+        if !is_asked_to_stop && (is_arriving || digests.is_none()) {
+            return None;
+        }
+        self.archivist.request_save();
+        let waited = now.saturating_sub(*self.stopping_since.get_or_insert(now));
+        let patience = if digests.is_some() { LAST_SAVE_MAX } else { view.patience * 2 };
+        let is_saved = self.with_scene(now, ledger, |archivist, scene| archivist.is_saved(scene));
+        let is_over = is_saved || waited > patience + self.tempo.step.get() * 2;
+        is_over.then_some(Entry::End(Ending::Stopped(step)))
+    }
+
+    /// Falls back to a checkpoint if a lane is lost, or to an older one if that cannot be read.
+    fn restore(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
+        let view = self.sessions.view(now, ledger);
+        let is_loading = ledger.is_loading() && ledger.position() > Step(0);
+        let is_wanted =
+            self.recovery.needs_restore(view) || is_loading && lost_lane(view).is_some();
+        // With most hosts away, so are their disks, and a good checkpoint would look lost.
+        if !is_wanted || !view.has_hands_for_quorum() {
+            return None;
+        }
+        let step =
+            self.with_scene(now, ledger, |archivist, scene| archivist.choose_restore(now, scene))?;
+        (!is_loading || step < ledger.position()).then_some(Entry::Restore { step })
+    }
+
+    fn staff(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
+        let view = self.sessions.view(now, ledger);
+        let staffing = Staffing {
+            view,
+            step_time: self.tempo.step.get(),
+            unfit: &self.unfit,
+            gathering: self.recovery.is_gathering(view),
+        };
+        let mut lineup = unchanged(ledger);
+        staffing.plan(&mut lineup).then(|| reshape(ledger, lineup))
+    }
+
+    fn unpause(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
+        if !ledger.roster().is_empty() || ledger.is_held() {
+            return None;
+        }
+        let view = self.sessions.view(now, ledger);
+        let roster = self.recovery.roster(view)?;
+        Some(reshape(ledger, Lineup { roster, ..Lineup::default() }))
+    }
+}
+
+fn unchanged(ledger: &Ledger) -> Lineup {
+    Lineup { roster: ledger.roster().clone(), ..Lineup::default() }
+}
+
+fn reshape(ledger: &Ledger, lineup: Lineup) -> Entry {
+    Entry::Reshape { epoch: ledger.epoch(), lineup }
+}
+
+fn evict(ledger: &Ledger, lineup: &mut Lineup, fault: Fault) {
+    if let Some(slot) = ledger.seating().host(fault.host).slot() {
+        lineup.roster.remove(slot.group);
+    }
+    lineup.faults.push(fault);
+}
+
+/// Evicts hosts of one group that could still do the work, unless that would stop the run.
+fn evict_by_choice(view: View, lineup: &mut Lineup, faults: &[Fault]) -> bool {
+    let is_affordable = lineup.roster.len() > view.quorum();
+    if is_affordable {
+        faults.iter().for_each(|&fault| evict(view.ledger, lineup, fault));
+    }
+    is_affordable
+}
+
+/// The understudies that are ready to take over in the roster.
+fn handovers(view: View<'_>) -> impl Iterator<Item = Move> + '_ {
+    let understudies = view.ledger.seating().understudies().iter();
+    understudies.map(|(&slot, &host)| Move { host, slot }).filter(move |relief| {
+        view.ledger.roster().contains(relief.slot.group)
+            && view.is_ready(relief.host, relief.slot.group)
+    })
+}
+
+fn has_understudy(ledger: &Ledger, host: HostId) -> bool {
+    let seating = ledger.seating();
+    seating.host(host).slot().is_some_and(|slot| seating.understudies().contains_key(&slot))
+}
+
+/// A scheduler that ends the job asks every host to stop at once. That is a clean stop.
+fn is_everyone_leaving(view: View) -> bool {
+    let seated = view
+        .ledger
+        .seating()
+        .hosts()
+        .filter(|&(host, record)| record.slot().is_some() && view.is_alive(host));
+    let mut leaving = seated.map(|(host, _)| view.session(host).report.leaving).peekable();
+    leaving.peek().is_some() && leaving.all(|is_leaving| is_leaving)
+}

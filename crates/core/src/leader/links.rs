@@ -1,0 +1,108 @@
+//! Links that only their two ends see as broken, and exchanges that stall for no known reason.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{HostId, Now, TroubleKind};
+
+use super::{View, lateness::took, trouble::fresh_trouble};
+use crate::ledger::{Cause, Fault};
+
+/// A host that keeps turning up in broken links is to blame for them, even if one at a time.
+const MEMORY: Duration = Duration::from_secs(60);
+const STALL_MIN: Duration = Duration::from_secs(4);
+
+#[derive(Debug, Default)]
+pub(super) struct Links {
+    /// When each pair of hosts was last found unable to talk.
+    broken: BTreeMap<(HostId, HostId), Now>,
+    first_complaint_at: Option<Now>,
+    /// Redos of the step in flight. Each doubles the wait for the next.
+    redos: u32,
+}
+
+impl Links {
+    pub fn new_round(&mut self, is_new_step: bool) {
+        self.first_complaint_at = None;
+        if is_new_step {
+            self.redos = 0;
+        }
+    }
+
+    /// As few hosts as will leave no broken link in the roster.
+    pub fn culprits(&mut self, view: View) -> Vec<Fault> {
+        let (mut links, heard) = complaints(view);
+        if links.is_empty() {
+            self.first_complaint_at = None;
+            return Vec::new();
+        }
+        // The other end's side of the story is on its way.
+        if view.now < *self.first_complaint_at.get_or_insert(view.now) + view.patience / 3 {
+            return Vec::new();
+        }
+        self.broken.retain(|_, at| view.now < *at + MEMORY);
+        self.broken.extend(links.iter().map(|&link| (link, view.now)));
+
+        let group = |host| view.ledger.seating().host(host).slot().map(|slot| slot.group);
+        let ends = |(a, b): (HostId, HostId)| [a, b];
+        let mut faults = Vec::new();
+        while !links.is_empty() {
+            let guilt = |&host: &HostId| {
+                let now = links.iter().flat_map(|&link| ends(link));
+                let lately = self.broken.keys().flat_map(|&link| ends(link));
+                (
+                    now.filter(|&end| group(end) == group(host)).count(),
+                    lately.filter(|&end| end == host).count(),
+                    std::cmp::Reverse(heard.get(&host).copied().unwrap_or(0)),
+                )
+            };
+            let mut suspects: Vec<_> = links.iter().flat_map(|&link| ends(link)).collect();
+            suspects.sort_unstable();
+            suspects.dedup();
+            let Some(host) = suspects.into_iter().max_by_key(guilt) else { break };
+            links.retain(|&link| !ends(link).map(group).contains(&group(host)));
+            faults.push(Fault { host, cause: Cause::Unreachable });
+        }
+        faults
+    }
+
+    /// The last resort against a livelock: everyone has a gradient, and nothing moves.
+    pub fn wants_redo(&mut self, view: View, opened_at: Now, step_time: Duration) -> bool {
+        let mut moved_at = opened_at;
+        let mut gave_up = false;
+        for (_, host) in view.workers() {
+            if took(view, host).is_none() {
+                return false;
+            }
+            moved_at = moved_at.max(view.session(host).progressed_at);
+            gave_up |= matches!(fresh_trouble(view, host), Some(TroubleKind::Unreachable { peers, .. }) if peers.is_empty());
+        }
+        let wait = if gave_up { view.patience * 2 } else { STALL_MIN + step_time * 3 };
+        let is_stalled = view.now > moved_at + wait * (1 << self.redos.min(8));
+        self.redos += u32::from(is_stalled);
+        is_stalled
+    }
+}
+
+/// The links reported broken between hosts that the leader hears well, and how many peers each
+/// complainer does hear.
+fn complaints(view: View) -> (Vec<(HostId, HostId)>, BTreeMap<HostId, u32>) {
+    let seating = view.ledger.seating();
+    let is_working = |host: &HostId| {
+        let slot = seating.host(*host).slot();
+        slot.is_some_and(|slot| view.ledger.roster().contains(slot.group))
+            && view.session(*host).silent_for(view.now) < view.patience / 2
+    };
+    let (mut links, mut heard_by) = (Vec::new(), BTreeMap::new());
+    for (_, host) in view.workers() {
+        if let Some(TroubleKind::Unreachable { peers, heard }) = fresh_trouble(view, host)
+            && is_working(&host)
+        {
+            heard_by.insert(host, *heard);
+            let peers = peers.iter().filter_map(|&peer| seating.incarnated(peer));
+            links.extend(peers.filter(is_working).map(|peer| (host.min(peer), host.max(peer))));
+        }
+    }
+    links.sort_unstable();
+    links.dedup();
+    (links, heard_by)
+}

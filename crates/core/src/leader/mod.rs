@@ -1,0 +1,430 @@
+//! What the leading coordinator decides.
+//!
+//! A [`Leader`] gathers facts from hosts, and on each wake proposes the one entry that the log
+//! needs most (see `decide`). It has one such entry open at a time, so each is made from the
+//! ledger that it will be applied to. Hosts are told only what has been applied, which is why a
+//! deposed leader can do no harm: it gets nothing applied.
+
+mod admission;
+mod ballot;
+mod decide;
+mod lateness;
+mod links;
+mod recovery;
+mod sessions;
+mod staffing;
+mod tempo;
+mod trouble;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use spareline_protocol::{
+    Command, Computed, Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Report, Request,
+    Step, Vote,
+};
+
+use self::{
+    admission::Applicant, ballot::Ballot, lateness::Lateness, links::Links, recovery::Recovery,
+    sessions::Sessions, tempo::Tempo, trouble::NonFinite,
+};
+pub use self::{
+    recovery::lost_lane,
+    sessions::{Presence, Session, View},
+};
+use crate::{
+    archive::{Archivist, HostView, Order, Scene},
+    coordinator::{CommandId, LinkId},
+    ledger::{Change, Entry, Ledger, Role},
+};
+
+/// Each wake walks over every host, so a larger run is looked at less often.
+const WAKE_GAP_MIN: Duration = Duration::from_millis(15);
+const WAKE_GAP_PER_HOST: Duration = Duration::from_micros(2);
+/// A new leader gives the hosts this long each, beyond its patience, to introduce themselves.
+const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
+/// A wake that comes later than this means that the leader itself stood still.
+const OVERSLEPT_MIN: Duration = Duration::from_millis(50);
+const COMMANDS_WAITING_MAX: usize = 4096;
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    Propose(Entry),
+    Send(LinkId, Down),
+    Broadcast(Down),
+    Rejected { from: HostId, step: Step, why: &'static str },
+    Answer(CommandId, Result<(), Refusal>),
+}
+
+pub struct Leader {
+    sessions: Sessions,
+    lobby: BTreeMap<Incarnation, Applicant>,
+    tempo: Tempo,
+    archivist: Archivist,
+    recovery: Recovery,
+
+    ballot: Ballot,
+    opened_at: Now,
+    /// Unknown if the step began under another leader, or was interrupted by a pause.
+    step_began: Option<Now>,
+    lateness: Lateness,
+    links: Links,
+    non_finite: NonFinite,
+    /// Hosts in the roster that ought to go, but that the quorum cannot spare.
+    unfit: BTreeSet<HostId>,
+    /// Groups with a host that wanted to leave at the last commit, and had no understudy.
+    unrelieved: GroupSet,
+
+    halt: Option<Refusal>,
+    stopping_since: Option<Now>,
+    /// The run had ended before this coordinator's process began.
+    inherited_ending: bool,
+
+    commands: VecDeque<(CommandId, Entry)>,
+    /// The open proposal, and the command that it is for.
+    proposal: Option<Option<CommandId>>,
+    wake_at: Now,
+    poll_at: Now,
+    beat_at: Now,
+    actions: Vec<Action>,
+}
+
+impl Leader {
+    pub(crate) fn new(now: Now, ledger: &Ledger, inherited_ending: bool) -> Self {
+        let hosts = ledger.seating().hosts().len();
+        let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
+        let tempo = Tempo::new(now, ledger.spec(), ledger.step_time());
+        let all = (0..hosts).map(|_| Session::awaited(heard_at)).collect();
+        Self {
+            sessions: Sessions { all, patience: tempo.patience() },
+            lobby: BTreeMap::new(),
+            tempo,
+            archivist: Archivist::new(now),
+            recovery: Recovery::new(now),
+            ballot: Ballot::new(ledger),
+            opened_at: now,
+            step_began: None,
+            lateness: Lateness::new(heard_at, ledger.spec().groups as usize),
+            links: Links::default(),
+            non_finite: NonFinite::default(),
+            unfit: BTreeSet::new(),
+            unrelieved: GroupSet::default(),
+            halt: None,
+            stopping_since: None,
+            inherited_ending,
+            commands: VecDeque::new(),
+            proposal: None,
+            wake_at: now,
+            poll_at: now,
+            beat_at: now,
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn view<'a>(&'a self, now: Now, ledger: &'a Ledger) -> View<'a> {
+        self.sessions.view(now, ledger)
+    }
+
+    pub fn archivist(&self) -> &Archivist {
+        &self.archivist
+    }
+
+    pub(crate) fn wake_at(&self) -> Now {
+        self.wake_at
+    }
+
+    pub(crate) fn take_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
+    }
+
+    /// The commands that will get no answer from this leader.
+    pub(crate) fn resign(self) -> impl Iterator<Item = CommandId> {
+        self.proposal.flatten().into_iter().chain(self.commands.into_iter().map(|(id, _)| id))
+    }
+
+    /// To be called before anything else. Time in which the leader was not listening must not
+    /// count against the hosts, or a paused leader would wake up and fence them all.
+    pub(crate) fn note_time(&mut self, now: Now) {
+        let lost = now.saturating_sub(self.wake_at);
+        if lost > OVERSLEPT_MIN {
+            for session in &mut self.sessions.all {
+                session.heard_at += lost;
+                session.progressed_at += lost;
+            }
+            self.lateness.excuse(lost);
+            self.wake_at = now;
+        }
+    }
+
+    pub(crate) fn wake(&mut self, now: Now, ledger: &Ledger) {
+        if now >= self.beat_at {
+            self.beat_at = now + ledger.spec().heartbeat();
+            self.tempo.update(now);
+            self.sessions.patience = self.tempo.patience();
+            self.actions.push(Action::Broadcast(Down::Beat { patience: self.tempo.patience() }));
+            self.call_out(now, ledger);
+        }
+        if self.proposal.is_none() {
+            let command = self.commands.pop_front().map(|(id, entry)| (Some(id), entry));
+            if let Some((id, entry)) = command.or_else(|| Some((None, self.decide(now, ledger)?))) {
+                self.proposal = Some(id);
+                self.actions.push(Action::Propose(entry));
+            }
+        }
+        if now >= self.poll_at {
+            self.poll_at = now + WAKE_GAP_MIN + WAKE_GAP_PER_HOST * self.sessions.all.len() as u32;
+            let orders =
+                self.with_scene(now, ledger, |archivist, scene| archivist.poll(now, scene));
+            self.relay(ledger, orders);
+            self.rally_crews(now, ledger);
+        }
+        self.wake_at = self.poll_at.min(self.beat_at);
+    }
+
+    fn hurry(&mut self, now: Now) {
+        self.wake_at = self.wake_at.min(now);
+    }
+
+    pub(crate) fn on_request(
+        &mut self,
+        now: Now,
+        ledger: &Ledger,
+        link: LinkId,
+        from: Incarnation,
+        request: Request,
+    ) {
+        let host = ledger.seating().incarnated(from);
+        match (request, host.filter(|&host| self.sessions[host].link == Some(link))) {
+            (Request::Hello(hello), _) => self.on_hello(now, ledger, link, hello),
+            (Request::Report(report), Some(host)) => self.on_report(now, ledger, host, report),
+            (Request::Vote(vote), Some(host)) => self.on_vote(now, ledger, host, vote),
+            (Request::Inventory(inventory), Some(host)) => {
+                self.archivist.on_inventory(now, host, *inventory);
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn on_report(&mut self, now: Now, ledger: &Ledger, host: HostId, report: Report) {
+        let session = &mut self.sessions[host];
+        if let Some(slot) = ledger.seating().host(host).slot() {
+            self.tempo.note_gap(slot.group, session.silent_for(now));
+        }
+        session.heard_at = now;
+        if report.progress != session.report.progress {
+            session.progressed_at = now;
+        }
+        let is_urgent = report.trouble != session.report.trouble;
+        session.report = report;
+        if is_urgent {
+            self.hurry(now);
+        }
+    }
+
+    fn on_vote(&mut self, now: Now, ledger: &Ledger, host: HostId, vote: Vote) {
+        let slot = ledger.seating().host(host).slot();
+        let Some(slot) = slot.filter(|slot| ledger.roster().contains(slot.group)) else {
+            let why = "its group is not in the roster";
+            return self.actions.push(Action::Rejected { from: host, step: vote.step, why });
+        };
+        // A survivor's vote may cross the abort. It will vote again.
+        if (vote.epoch, vote.step) != (ledger.epoch(), ledger.position().next()) {
+            return;
+        }
+        // The vote says more than the last heartbeat did.
+        let report = &mut self.sessions[host].report;
+        report.computed = Some(Computed { step: vote.step, took: vote.took });
+        if let Some(holding) = &mut report.holding {
+            (holding.step, holding.digest, holding.reach) =
+                (ledger.position(), vote.digest, vote.step);
+        }
+        self.ballot.cast(slot, vote);
+        if self.ballot.is_complete() {
+            self.hurry(now);
+        }
+    }
+
+    /// A connection has closed: the link itself, or that of one host behind a captain's link.
+    pub(crate) fn on_closed(
+        &mut self,
+        now: Now,
+        ledger: &Ledger,
+        link: LinkId,
+        only: Option<Incarnation>,
+    ) {
+        self.lobby
+            .retain(|&id, applicant| applicant.link != link || only.is_some_and(|only| only != id));
+        let sessions = match only.map(|only| ledger.seating().incarnated(only)) {
+            None => &mut self.sessions.all[..],
+            Some(Some(host)) => std::slice::from_mut(&mut self.sessions[host]),
+            Some(None) => &mut [],
+        };
+        let mut is_urgent = false;
+        for session in sessions.iter_mut().filter(|session| session.link == Some(link)) {
+            session.link = None;
+            // A captain's death says nothing about its crew, who will call in themselves.
+            session.closed = only.is_some() || !session.relayed;
+            is_urgent |= session.closed;
+        }
+        if is_urgent {
+            self.hurry(now);
+        }
+    }
+
+    pub(crate) fn on_command(
+        &mut self,
+        now: Now,
+        ledger: &Ledger,
+        id: CommandId,
+        command: Command,
+    ) {
+        let in_flight = !ledger.roster().is_empty() && ledger.position() == ledger.committed();
+        let soon = Step(ledger.committed().0 + u64::from(in_flight));
+        let entry = match command {
+            _ if self.commands.len() >= COMMANDS_WAITING_MAX => {
+                Err(Refusal::new("too many commands are waiting", "try again in a moment"))
+            }
+            Command::Hold { after } => {
+                Ok(Entry::Hold { after: after.unwrap_or(soon), then_stop: false })
+            }
+            Command::Stop => Ok(Entry::Hold { after: soon, then_stop: true }),
+            Command::Resume => Ok(Entry::Resume),
+            Command::Save => {
+                self.archivist.request_save();
+                return self.actions.push(Action::Answer(id, Ok(())));
+            }
+            Command::Drain { host } => {
+                ledger.seating().named(&host).map(Entry::Drain).ok_or_else(|| {
+                    Refusal::new(
+                        format!("this run has no host `{host}`"),
+                        "`spareline status` lists the hosts",
+                    )
+                })
+            }
+        };
+        match entry {
+            Ok(entry) => self.commands.push_back((id, entry)),
+            Err(refusal) => self.actions.push(Action::Answer(id, Err(refusal))),
+        }
+        self.hurry(now);
+    }
+
+    /// An entry other than the catalog's was applied. It can only be the open proposal.
+    pub(crate) fn on_applied(&mut self, now: Now, ledger: &Ledger, changes: &[Change]) {
+        if let Some(Some(id)) = self.proposal.take() {
+            self.actions.push(Action::Answer(id, Ok(())));
+        }
+        let (mut is_new_round, mut is_new_step, mut is_routine) = (false, false, true);
+        for change in changes {
+            match *change {
+                Change::Committed { .. } | Change::Replayed { .. } => is_new_step = true,
+                Change::Roster { ref entered, ref roster, .. } => {
+                    is_new_round = true;
+                    self.lateness.ask(now, entered);
+                    self.step_began = self.step_began.filter(|_| !roster.is_empty());
+                }
+                Change::Joined(host) => self.on_joined(now, ledger, host),
+                Change::Seated { host, .. } | Change::Understudy { host, .. } => {
+                    self.sessions[host].progressed_at = now;
+                }
+                Change::Fault { fault, .. } => {
+                    let strikes = ledger.seating().host(fault.host).strikes;
+                    let bench = staffing::bench_time(fault.cause, strikes, self.tempo.step.get());
+                    self.sessions[fault.host].benched_until = now + bench;
+                }
+                Change::Ended(_) => self.inherited_ending = false,
+                _ => {}
+            }
+            is_routine &= matches!(change, Change::Committed { .. } | Change::Replayed { .. });
+        }
+        // Seats go first, so that a replaced host never sees its old group's new round as its own.
+        if !is_routine {
+            ledger.seating().hosts().for_each(|(host, _)| self.brief(ledger, host));
+            self.hurry(now);
+        }
+        if is_new_round || is_new_step {
+            self.open_round(now, ledger, is_new_step);
+        }
+        for change in changes {
+            match change {
+                Change::Dismissed(host) => self.see_home(ledger, *host),
+                Change::Ended(ending) => {
+                    self.actions.push(Action::Broadcast(Down::All(Notice::End(ending.clone()))));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn open_round(&mut self, now: Now, ledger: &Ledger, is_new_step: bool) {
+        let heard = if is_new_step { ledger.position().previous() } else { ledger.position() };
+        let records = ledger.records_since((ledger.restore(), heard));
+        let advance = Notice::Advance { mark: ledger.mark(), records, round: ledger.round() };
+        self.actions.push(Action::Broadcast(Down::All(advance)));
+        self.ballot = Ballot::new(ledger);
+        self.opened_at = now;
+        self.links.new_round(is_new_step);
+        self.unfit.retain(|&host| {
+            ledger
+                .seating()
+                .host(host)
+                .slot()
+                .is_some_and(|slot| ledger.roster().contains(slot.group))
+        });
+        if is_new_step {
+            self.step_began = (!ledger.roster().is_empty()).then_some(now);
+            self.lateness.ask(now, ledger.roster());
+            let orders =
+                self.with_scene(now, ledger, |archivist, scene| archivist.on_step(now, scene));
+            self.relay(ledger, orders);
+        }
+    }
+
+    fn with_scene<T>(
+        &mut self,
+        now: Now,
+        ledger: &Ledger,
+        look: impl FnOnce(&mut Archivist, &Scene) -> T,
+    ) -> T {
+        let view = self.sessions.view(now, ledger);
+        let hosts = ledger.seating().hosts().map(|(host, record)| {
+            let slot = record.slot();
+            let is_working = slot.is_some_and(|slot| ledger.roster().contains(slot.group));
+            HostView {
+                peer: record.peer,
+                domain: record.domain,
+                slot,
+                alive: view.is_alive(host) && record.role != Role::Dismissed,
+                absent_for: view.session(host).silent_for(now),
+                current: is_working || slot.is_some() && view.is_current(host),
+                needs_state: slot.is_some() && !is_working && !view.has_copy(host),
+            }
+        });
+        let scene = Scene {
+            spec: ledger.spec(),
+            run: ledger.run(),
+            parameters: ledger.model().map_or(0, |model| model.parameters),
+            catalog: ledger.catalog(),
+            restore: ledger.restore(),
+            position: ledger.position(),
+            loading: ledger.is_loading().then_some(ledger.position()),
+            paused: ledger.roster().is_empty(),
+            step_time: self.tempo.step.get(),
+            hosts: &hosts.collect::<Vec<_>>(),
+            digests: &|step| ledger.steps().digests(step),
+            step_log: &|step| ledger.steps().spans_until(step).to_vec(),
+        };
+        look(&mut self.archivist, &scene)
+    }
+
+    fn relay(&mut self, ledger: &Ledger, orders: Vec<Order>) {
+        for order in orders {
+            match order {
+                Order::Tell(host, duty) => self.tell(ledger, host, Notice::Duty(duty)),
+                Order::Propose(entry) => self.actions.push(Action::Propose(Entry::Catalog(entry))),
+            }
+        }
+    }
+}

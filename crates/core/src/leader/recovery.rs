@@ -1,0 +1,100 @@
+//! Ending a pause: with the groups that are ready, or by falling back to a checkpoint.
+
+use std::time::Duration;
+
+use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank};
+
+use super::{Presence, View, ballot::majority};
+
+/// How long hosts may be cut off before their state is given up. A restore costs minutes.
+pub(super) const OUTAGE_GRACE: Duration = Duration::from_secs(15);
+/// A host whose connection was merely reset is back within this.
+const RECONNECT_GRACE: Duration = Duration::from_millis(700);
+/// Hosts that start together rarely arrive further apart.
+const GATHERING_QUIET: Duration = Duration::from_secs(3);
+/// A replay is twice as slow if one group misses it, so it pays to wait a little.
+const LOADING_QUIET: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Recovery {
+    /// When a host last joined, or the number of ready groups last grew.
+    arrival_at: Now,
+    ready_count: usize,
+    lost_since: Option<Now>,
+}
+
+impl Recovery {
+    pub fn new(now: Now) -> Self {
+        Self { arrival_at: now, ready_count: 0, lost_since: None }
+    }
+
+    pub fn note_arrival(&mut self, now: Now) {
+        self.arrival_at = now;
+    }
+
+    /// Whether a run that is being started should wait for more hosts before it improvises.
+    pub fn is_gathering(&self, view: View) -> bool {
+        view.ledger.is_gathering()
+            && (view.now < self.arrival_at + GATHERING_QUIET || !view.has_hands_for_quorum())
+    }
+
+    /// The groups that a paused run can go on with, once it is no use waiting for more.
+    pub fn roster(&mut self, view: View) -> Option<GroupSet> {
+        let spec = view.ledger.spec();
+        let ready: GroupSet =
+            spec.group_ids().filter(|&group| view.is_group_ready(group)).collect();
+        if ready.len() > std::mem::replace(&mut self.ready_count, ready.len()) {
+            self.arrival_at = view.now;
+        }
+        let quiet = match (view.ledger.is_gathering(), view.ledger.is_loading()) {
+            _ if ready.len() == spec.groups as usize => Duration::ZERO,
+            (true, _) => GATHERING_QUIET,
+            (_, true) => LOADING_QUIET,
+            _ => spec.heartbeat(),
+        };
+        (ready.len() >= view.quorum() && view.now >= self.arrival_at + quiet).then_some(ready)
+    }
+
+    /// Whether a slice has been without a live copy for long enough to be sure.
+    pub fn needs_restore(&mut self, view: View) -> bool {
+        let is_open = view.ledger.roster().is_empty() && !view.ledger.is_loading();
+        if !is_open || lost_lane(view).is_none() {
+            self.lost_since = None;
+            return false;
+        }
+        // A copy may have moved since the last reports, and keepers are checking their disks.
+        view.now > *self.lost_since.get_or_insert(view.now) + view.ledger.spec().heartbeat() * 3
+    }
+}
+
+/// A rank of which no host has the run's state, or can be hoped to come back with it.
+pub fn lost_lane(view: View) -> Option<Rank> {
+    let seating = view.ledger.seating();
+    let may_have_copy = |host: HostId| {
+        let silent_for = view.session(host).silent_for(view.now);
+        match view.presence(host) {
+            Presence::Alive => view.has_copy(host),
+            Presence::Closed => silent_for < RECONNECT_GRACE && view.has_copy(host),
+            Presence::Awaited | Presence::Silent => {
+                silent_for < OUTAGE_GRACE
+                    && (view.has_copy(host) || view.session(host).told_seat.is_none())
+            }
+        }
+    };
+    view.ledger.spec().ranks().find(|&rank| {
+        let understudies = seating.understudies().iter().filter(|(slot, _)| slot.rank == rank);
+        !seating.lane_hosts(rank).chain(understudies.map(|(_, &host)| host)).any(may_have_copy)
+    })
+}
+
+/// By rank, the digests of a held run's state, once its hosts have caught up and agree.
+pub(super) fn settled_digests(view: View) -> Option<Vec<Digest>> {
+    let lane_digest = |rank| {
+        let lane = view.ledger.seating().lane_hosts(rank);
+        let holders: Vec<_> = lane.filter(|&h| view.is_alive(h) && view.has_copy(h)).collect();
+        let digests = holders.iter().filter_map(|&host| view.holding(host));
+        let is_settled = holders.iter().all(|&host| view.is_current(host));
+        majority(digests.map(|holding| holding.digest)).filter(|_| is_settled)
+    };
+    view.ledger.spec().ranks().map(lane_digest).collect()
+}

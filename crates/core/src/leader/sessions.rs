@@ -1,0 +1,192 @@
+//! What the leader knows of each host at this moment. None of it survives a change of leader.
+
+use std::{
+    ops::{Index, IndexMut},
+    time::Duration,
+};
+
+use spareline_protocol::{GroupId, Holding, HostId, Now, Report};
+
+use crate::{
+    coordinator::LinkId,
+    ledger::{Ledger, Role},
+};
+
+#[derive(Debug)]
+pub struct Session {
+    pub(super) link: Option<LinkId>,
+    pub(super) number: u64,
+    pub(super) relayed: bool,
+    pub(super) heard_at: Now,
+    /// Its own connection closed, which nearly always means that the process died.
+    pub(super) closed: bool,
+    pub report: Report,
+    pub(super) progressed_at: Now,
+    /// After a fault, the host is not relied on again before this time.
+    pub(super) benched_until: Now,
+    /// What the host has been told: its role with its crew's version, and its lane's version.
+    pub(super) told_seat: Option<(Role, u64)>,
+    pub(super) told_lane: u64,
+    pub(super) told_warm: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Alive,
+    /// Not yet heard by a leader that has only just taken office.
+    Awaited,
+    Silent,
+    Closed,
+}
+
+impl Session {
+    pub(super) fn awaited(heard_at: Now) -> Self {
+        Self {
+            link: None,
+            number: 0,
+            relayed: false,
+            heard_at,
+            closed: false,
+            report: Report::default(),
+            progressed_at: heard_at,
+            benched_until: Now::ZERO,
+            told_seat: None,
+            told_lane: 0,
+            told_warm: None,
+        }
+    }
+
+    pub fn silent_for(&self, now: Now) -> Duration {
+        now.saturating_sub(self.heard_at)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Sessions {
+    /// By [`HostId`].
+    pub all: Vec<Session>,
+    pub patience: Duration,
+}
+
+impl Sessions {
+    pub fn view<'a>(&'a self, now: Now, ledger: &'a Ledger) -> View<'a> {
+        View { now, ledger, sessions: self, patience: self.patience }
+    }
+}
+
+impl Index<HostId> for Sessions {
+    type Output = Session;
+
+    fn index(&self, host: HostId) -> &Session {
+        &self.all[host.index()]
+    }
+}
+
+impl IndexMut<HostId> for Sessions {
+    fn index_mut(&mut self, host: HostId) -> &mut Session {
+        &mut self.all[host.index()]
+    }
+}
+
+/// The log and the sessions side by side, at one instant. Every judgement is made from this.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub now: Now,
+    pub ledger: &'a Ledger,
+    sessions: &'a Sessions,
+    /// How long a silence must last to count.
+    pub patience: Duration,
+}
+
+impl<'a> View<'a> {
+    pub fn session(&self, host: HostId) -> &'a Session {
+        &self.sessions[host]
+    }
+
+    pub fn presence(&self, host: HostId) -> Presence {
+        let session = self.session(host);
+        if session.closed {
+            Presence::Closed
+        } else if session.silent_for(self.now) > self.patience {
+            Presence::Silent
+        } else if session.link.is_none() {
+            Presence::Awaited
+        } else {
+            Presence::Alive
+        }
+    }
+
+    pub fn is_alive(&self, host: HostId) -> bool {
+        self.presence(host) == Presence::Alive
+    }
+
+    /// The state that the host last reported, unless a restore has made it void.
+    pub fn holding(&self, host: HostId) -> Option<Holding> {
+        let report = &self.session(host).report;
+        report.holding.filter(|_| report.restore == self.ledger.restore())
+    }
+
+    /// The state that the host holds for the slot that it has, or is understudy for.
+    fn seated_holding(&self, host: HostId) -> Option<Holding> {
+        let (Role::Seated { slot, .. } | Role::Understudy(slot)) =
+            self.ledger.seating().host(host).role
+        else {
+            return None;
+        };
+        self.holding(host).filter(|holding| holding.rank == slot.rank)
+    }
+
+    /// Whether the host has, or is about to have, the run's state without anyone's help.
+    pub fn has_copy(&self, host: HostId) -> bool {
+        self.seated_holding(host).is_some_and(|holding| holding.reach >= self.ledger.position())
+    }
+
+    pub fn is_current(&self, host: HostId) -> bool {
+        self.seated_holding(host).is_some_and(|holding| holding.step == self.ledger.position())
+    }
+
+    pub(super) fn is_leaving(&self, host: HostId) -> bool {
+        self.session(host).report.leaving || self.ledger.seating().host(host).draining
+    }
+
+    /// A paused run cannot afford to be choosy.
+    pub fn is_benched(&self, host: HostId) -> bool {
+        self.now < self.session(host).benched_until && !self.ledger.roster().is_empty()
+    }
+
+    /// The rule behind the fourth promise: only a host with the current state may contribute.
+    pub(super) fn is_ready(&self, host: HostId, group: GroupId) -> bool {
+        let report = &self.session(host).report;
+        self.is_alive(host)
+            && self.is_current(host)
+            && report.warm_for == Some(self.ledger.seating().crew_version(group))
+            && !report.stuck
+            && !self.is_benched(host)
+    }
+
+    pub fn is_group_ready(&self, group: GroupId) -> bool {
+        let crew = self.ledger.seating().crew(group);
+        crew.iter().all(|host| host.is_some_and(|host| self.is_ready(host, group)))
+    }
+
+    pub(super) fn crew(&self, group: GroupId) -> impl Iterator<Item = HostId> + Clone + use<'a> {
+        self.ledger.seating().crew(group).iter().flatten().copied()
+    }
+
+    /// Every host in the roster, with its group.
+    pub(super) fn workers(&self) -> impl Iterator<Item = (GroupId, HostId)> + use<'a> {
+        let view = *self;
+        let crew = move |group| view.crew(group).map(move |host| (group, host));
+        self.ledger.roster().iter().flat_map(crew)
+    }
+
+    pub(super) fn quorum(&self) -> usize {
+        self.ledger.spec().min_groups as usize
+    }
+
+    /// Whether enough hosts are alive to make up a quorum, were they seated well.
+    pub(super) fn has_hands_for_quorum(&self) -> bool {
+        let alive = self.ledger.seating().hosts().filter(|&(host, _)| self.is_alive(host)).count();
+        alive >= self.quorum() * self.ledger.spec().hosts_per_group as usize
+    }
+}

@@ -1,0 +1,218 @@
+//! Which hosts to give up on, and who takes over from them.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use spareline_protocol::{HostId, Rank, Slot};
+
+use super::{Presence, View, recovery::OUTAGE_GRACE};
+use crate::{
+    ledger::{Cause, Fault, Lineup, Role},
+    placement::{Floor, Health, Move, Occupant, Spare},
+};
+
+/// A host outside the roster that gets nowhere for this long, and a few steps, is given up.
+const STALL_MIN: Duration = Duration::from_secs(6);
+
+/// How long a host is not relied on after a fault. One accident is free; a habit is not.
+pub(super) fn bench_time(cause: Cause, strikes: u32, step_time: Duration) -> Duration {
+    // The host's return shows that an outage is over. Other faults show only by trying again.
+    let (free_strikes, doublings_max) = match cause {
+        Cause::Slow | Cause::Unreachable | Cause::NonFinite | Cause::BadBatch => (0, 4),
+        _ => (1, 3),
+    };
+    let Some(doublings) = strikes.checked_sub(free_strikes + 1) else { return Duration::ZERO };
+    step_time.max(Duration::from_secs(1)) * (1 << doublings.min(doublings_max))
+}
+
+/// Decides the seats of groups outside the roster, and the understudies of those in it.
+pub(super) struct Staffing<'a> {
+    pub view: View<'a>,
+    pub step_time: Duration,
+    /// Hosts in the roster that ought to go, but that the quorum cannot spare.
+    pub unfit: &'a BTreeSet<HostId>,
+    pub gathering: bool,
+}
+
+impl Staffing<'_> {
+    /// Adds what there is to do to `lineup`, and says whether there was anything.
+    pub fn plan(&self, lineup: &mut Lineup) -> bool {
+        let view = self.view;
+        let ledger = view.ledger;
+        let is_whole = ledger.roster().len() == ledger.spec().groups as usize;
+        let leavers = ledger
+            .seating()
+            .hosts()
+            .filter(|&(host, record)| record.role != Role::Dismissed && view.is_leaving(host));
+        let leavers: Vec<_> = leavers.map(|(host, _)| host).collect();
+        let has_understudies = !ledger.seating().understudies().is_empty();
+        if is_whole && leavers.is_empty() && self.unfit.is_empty() && !has_understudies {
+            return false;
+        }
+
+        // One kind of change an entry, so that none of them can undo another.
+        lineup.faults = self.stalled();
+        if lineup.faults.is_empty() && !self.review_understudies(lineup) {
+            let floor = self.floor();
+            lineup.moves = if is_whole { Vec::new() } else { floor.fill() };
+            if lineup.moves.is_empty() {
+                self.see_off(&floor, &leavers, lineup);
+            }
+        }
+        let Lineup { faults, moves, understudies, dismissed, .. } = lineup;
+        faults.len() + moves.len() + understudies.len() + dismissed.len() > 0
+    }
+
+    fn is_working(&self, slot: Slot) -> bool {
+        self.view.ledger.roster().contains(slot.group)
+    }
+
+    fn lane_has_copy(&self, rank: Rank, but_for: HostId) -> bool {
+        let view = self.view;
+        let mut others = view.ledger.seating().lane_hosts(rank).filter(|&host| host != but_for);
+        others.any(|host| view.is_alive(host) && view.has_copy(host))
+    }
+
+    fn is_stalled(&self, host: HostId, rank: Rank) -> bool {
+        let view = self.view;
+        let strikes = view.ledger.seating().host(host).strikes;
+        let limit = (STALL_MIN + self.step_time * 3) * (1 << strikes.min(4));
+        view.is_alive(host)
+            && view.now > view.session(host).progressed_at + limit
+            && !view.is_current(host)
+            && self.lane_has_copy(rank, host)
+    }
+
+    /// Followers and joiners that answer heartbeats but get nowhere.
+    fn stalled(&self) -> Vec<Fault> {
+        let hosts = self.view.ledger.seating().hosts();
+        let stalled = hosts.filter(|&(host, record)| {
+            let slot = record.slot().filter(|&slot| !self.is_working(slot));
+            record.blamed != Some(Cause::Hung)
+                && slot.is_some_and(|slot| self.is_stalled(host, slot.rank))
+        });
+        stalled.map(|(host, _)| Fault { host, cause: Cause::Hung }).collect()
+    }
+
+    /// Drops the understudies that have failed, and promotes those whose group is out anyway.
+    fn review_understudies(&self, lineup: &mut Lineup) -> bool {
+        let view = self.view;
+        for (&slot, &host) in view.ledger.seating().understudies() {
+            let is_gone = matches!(view.presence(host), Presence::Closed | Presence::Silent);
+            let holder = view.ledger.seating().holder(slot);
+            if is_gone || view.is_leaving(host) {
+                lineup.understudies.push((slot, None));
+            } else if self.is_stalled(host, slot.rank) {
+                lineup.understudies.push((slot, None));
+                lineup.faults.push(Fault { host, cause: Cause::Hung });
+            } else if !self.is_working(slot)
+                && (view.has_copy(host)
+                    || holder.is_none_or(|holder| self.is_dispensable(holder, slot.rank)))
+            {
+                lineup.moves.push(Move { host, slot });
+            }
+        }
+        lineup.understudies.len() + lineup.moves.len() > 0
+    }
+
+    /// Finds understudies for hosts that must go, and lets go of those that are not needed.
+    fn see_off(&self, floor: &Floor, leavers: &[HostId], lineup: &mut Lineup) {
+        let (view, seating) = (self.view, self.view.ledger.seating());
+        for &host in leavers.iter().chain(self.unfit) {
+            let slot = seating.host(host).slot();
+            if let Some(slot) = slot
+                && !seating.understudies().contains_key(&slot)
+                && let Some(understudy) = floor.understudy(slot)
+            {
+                lineup.understudies.push((slot, Some(understudy)));
+                return;
+            }
+        }
+        lineup.dismissed.extend(leavers.iter().copied().filter(|&host| {
+            match (seating.host(host).slot(), view.holding(host)) {
+                (Some(slot), _) if self.is_working(slot) => false,
+                // Its successor may still have to fetch the last sum from it.
+                (_, Some(held)) if held.reach >= view.ledger.position() => {
+                    self.lane_has_copy(held.rank, host)
+                }
+                _ => true,
+            }
+        }));
+    }
+
+    /// Whether taking the seat from this host cannot cost the lane its last copy.
+    fn is_dispensable(&self, host: HostId, rank: Rank) -> bool {
+        let view = self.view;
+        view.ledger.is_loading()
+            || self.lane_has_copy(rank, host)
+            || (view.is_alive(host) && !view.has_copy(host))
+    }
+
+    fn floor(&self) -> Floor<'_> {
+        let (view, ledger) = (self.view, self.view.ledger);
+        let (spec, seating) = (ledger.spec(), ledger.seating());
+        let seated = || seating.hosts().filter(|(_, record)| record.slot().is_some());
+        let silent = seated().filter(|&(host, _)| view.presence(host) == Presence::Silent);
+        // When most hosts fall silent at once, the network is more likely at fault than they are.
+        let is_outage = silent.count() * 2 > seated().count();
+        let grace = if is_outage { OUTAGE_GRACE } else { view.patience * 2 };
+
+        let occupant = |slot: Slot| {
+            let host = seating.holder(slot)?;
+            let health = match self.health(host, slot, grace) {
+                Health::Failed if !self.is_dispensable(host, slot.rank) => Health::Doubtful,
+                health => health,
+            };
+            Some(Occupant { host, domain: seating.host(host).domain, health })
+        };
+        let idle = seating.hosts().filter(|&(host, record)| {
+            record.role == Role::Spare
+                && view.is_alive(host)
+                && !(view.is_benched(host) || view.is_leaving(host))
+                && !view.session(host).report.stuck
+        });
+        let spares = idle.map(|(host, record)| Spare {
+            host,
+            domain: record.domain,
+            wish: record.wish,
+            holds: view.holding(host).filter(|h| h.step == ledger.position()).map(|h| h.rank),
+            strikes: record.strikes,
+        });
+        Floor {
+            spec,
+            seats: spec.slots().map(occupant).collect(),
+            spares: spares.collect(),
+            training: ledger.roster().clone(),
+            gathering: self.gathering,
+        }
+    }
+
+    fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {
+        let view = self.view;
+        let (session, record) = (view.session(host), view.ledger.seating().host(host));
+        let is_unfit = || match record.blamed {
+            Some(Cause::Hung | Cause::Slow | Cause::Unreachable | Cause::NonFinite) => true,
+            Some(Cause::CrewLate) => session.report.stuck,
+            Some(Cause::Corrupt | Cause::TrainerFailed | Cause::FellBehind) => record.strikes > 2,
+            Some(Cause::Closed | Cause::Silent | Cause::BadBatch) | None => false,
+        };
+        // A silent captain silences its crew, who need time to notice and call in themselves.
+        let is_muted = session.relayed
+            && view.crew(slot.group).next().is_some_and(|captain| !view.is_alive(captain));
+        let grace = if is_muted { grace * 3 } else { grace };
+        match view.presence(host) {
+            _ if self.is_working(slot) => Health::Sound,
+            Presence::Closed => Health::Failed,
+            Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
+            Presence::Silent | Presence::Awaited => Health::Doubtful,
+            // Without a spare, even an unfit host gets another chance once it is off the bench.
+            Presence::Alive if is_unfit() && view.now < session.benched_until + grace => {
+                Health::Failed
+            }
+            Presence::Alive if session.report.stuck && is_unfit() => Health::Failed,
+            Presence::Alive if record.blamed == Some(Cause::Hung) && !view.is_current(host) => {
+                Health::Failed
+            }
+            Presence::Alive => Health::Sound,
+        }
+    }
+}

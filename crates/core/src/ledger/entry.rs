@@ -1,0 +1,173 @@
+//! What the log holds, and what applying it brings about.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{
+    Digest, Ending, Epoch, GroupId, GroupSet, HostId, Identity, Model, RestoreId, RunId, RunSpec,
+    Slot, Step,
+};
+
+use crate::{
+    archive::{CatalogChange, CatalogEntry},
+    placement::Move,
+};
+
+/// One entry of the replicated log. The ledger ignores an entry that no longer fits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    Begin {
+        run: RunId,
+        spec: RunSpec,
+    },
+    /// New host processes. One that takes over a known name keeps that name's seat.
+    Join {
+        hosts: Vec<Identity>,
+        model: Option<Model>,
+    },
+    /// Changes the lineup in the middle of a step.
+    Reshape {
+        epoch: Epoch,
+        lineup: Lineup,
+    },
+    /// Settles a step, and names the lineup of the next.
+    Commit {
+        tally: Tally,
+        lineup: Lineup,
+    },
+    /// Logs the digests of the current state when no next step will.
+    Seal {
+        step: Step,
+        digests: Vec<Digest>,
+    },
+    Restore {
+        step: Step,
+    },
+    Catalog(CatalogEntry),
+    Drain(HostId),
+    Hold {
+        after: Step,
+        then_stop: bool,
+    },
+    End(Ending),
+    Resume,
+}
+
+/// The outcome of a round in which every host voted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tally {
+    pub epoch: Epoch,
+    pub step: Step,
+    /// For each rank, of the state before the step.
+    pub digests: Vec<Digest>,
+    pub norm_squared: f64,
+    pub loss: Option<f32>,
+    /// How long steps take at present, for the next leader's benefit.
+    pub step_time: Duration,
+}
+
+/// Who works next, and who sits where.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lineup {
+    pub roster: GroupSet,
+    /// Start a new epoch even if nothing else calls for one.
+    pub redo: bool,
+    pub faults: Vec<Fault>,
+    pub moves: Vec<Move>,
+    /// `None` sends a slot's understudy back to the spares.
+    pub understudies: Vec<(Slot, Option<HostId>)>,
+    /// Drained hosts that may now leave.
+    pub dismissed: Vec<HostId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    pub host: HostId,
+    pub cause: Cause,
+}
+
+/// Why a host's group cannot take part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    Closed,
+    Silent,
+    Hung,
+    /// The whole crew is late. One hung host may be blocking the rest in a collective.
+    CrewLate,
+    Slow,
+    Unreachable,
+    Corrupt,
+    NonFinite,
+    /// The same batch gave a non-finite gradient on another host before.
+    BadBatch,
+    TrainerFailed,
+    FellBehind,
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Closed => "its connection closed",
+            Self::Silent => "it went silent",
+            Self::Hung => "its work did not finish",
+            Self::CrewLate => "its whole group was late",
+            Self::Slow => "it was slow step after step",
+            Self::Unreachable => "its lane could not reach it",
+            Self::Corrupt => "its state was corrupt",
+            Self::NonFinite => "its gradient was not finite",
+            Self::BadBatch => "its batch gives a non-finite gradient on any host",
+            Self::TrainerFailed => "its trainer gave up",
+            Self::FellBehind => "it fell behind",
+        })
+    }
+}
+
+/// Something that an entry brought about, for histories and for operators.
+#[derive(Clone, Debug)]
+pub enum Change {
+    Began,
+    Joined(HostId),
+    /// `None`: the host has become a spare.
+    Seated {
+        host: HostId,
+        slot: Option<Slot>,
+    },
+    Understudy {
+        host: HostId,
+        slot: Slot,
+    },
+    Dismissed(HostId),
+    /// A host was blamed. Its group, if it was in the roster, has been fenced.
+    Fault {
+        fault: Fault,
+        slot: Option<Slot>,
+        fenced: Option<GroupId>,
+    },
+    /// A new epoch. An empty roster pauses the run.
+    Roster {
+        epoch: Epoch,
+        roster: GroupSet,
+        left: GroupSet,
+        entered: GroupSet,
+    },
+    /// A step number was committed, for the first and only time.
+    Committed {
+        step: Step,
+        groups: GroupSet,
+        loss: Option<f32>,
+    },
+    Replayed {
+        step: Step,
+    },
+    /// A replay gave another state at this step than the log has, and the run accepts that.
+    Diverged {
+        step: Step,
+    },
+    Restore {
+        id: RestoreId,
+        step: Step,
+    },
+    Catalog(CatalogChange),
+    Ended(Ending),
+    Resumed,
+}

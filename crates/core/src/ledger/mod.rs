@@ -1,0 +1,251 @@
+//! The replicated state machine: what every coordinator knows after applying the same log.
+//!
+//! The leader only proposes. Whether a step commits is decided here, in log order, which is what
+//! settles a race between a commit and a fence, or between two leaders.
+
+mod apply;
+mod entry;
+mod seating;
+mod step_log;
+
+use std::{collections::VecDeque, time::Duration};
+
+pub use entry::*;
+pub use seating::*;
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{
+    Ending, Epoch, GroupSet, Mark, Model, RestoreId, Round, RunId, RunSpec, Step, StepRecord,
+};
+pub use step_log::*;
+
+use crate::archive::Catalog;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ledger {
+    run: RunId,
+    spec: RunSpec,
+    model: Option<Model>,
+    /// The last entry applied.
+    mark: Mark,
+    seating: Seating,
+    catalog: Catalog,
+    steps: StepLog,
+
+    epoch: Epoch,
+    roster: GroupSet,
+    /// The last roster that was not empty.
+    roster_before_pause: GroupSet,
+    /// The run has had no roster since it began or last ended.
+    gathering: bool,
+    restore: RestoreId,
+    /// No step has been settled since the start or the last restore.
+    loading: bool,
+    /// The step that the hosts' state is at. Behind the step log only in a replay.
+    position: Step,
+    /// By group, how many of the steps up to `position` do not list it.
+    absences: Vec<u64>,
+    /// For hosts that reconnect.
+    recent: VecDeque<StepRecord>,
+    diverged: Vec<Step>,
+    loss: Option<f32>,
+    step_time: Duration,
+
+    /// The step after which the hosts' training script ends.
+    last_step: Option<Step>,
+    hold: Option<Hold>,
+    ending: Option<Ending>,
+    /// The last ending, for hosts that were away when it was announced.
+    farewell: Option<Ending>,
+    /// The term in which the run was last resumed.
+    resumed_in_term: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub after: Step,
+    pub then_stop: bool,
+}
+
+/// What the run is doing, in a word.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Waiting for the first quorum.
+    Starting,
+    Training,
+    /// Fewer than `min_groups` groups are ready.
+    BelowQuorum,
+    /// Hosts are loading this checkpoint.
+    Loading(Step),
+    Replaying,
+    Held,
+    /// Held, and saving in order to stop.
+    Stopping,
+    Ended(Ending),
+}
+
+impl Ledger {
+    pub fn new(run: RunId, spec: RunSpec, mark: Mark) -> Self {
+        Self {
+            run,
+            model: None,
+            mark,
+            seating: Seating::new(&spec),
+            catalog: Catalog::default(),
+            steps: StepLog::default(),
+            epoch: Epoch(0),
+            roster: GroupSet::default(),
+            roster_before_pause: GroupSet::default(),
+            gathering: true,
+            restore: RestoreId(0),
+            loading: true,
+            position: Step(0),
+            absences: vec![0; spec.groups as usize],
+            recent: VecDeque::new(),
+            diverged: Vec::new(),
+            loss: None,
+            step_time: Duration::ZERO,
+            last_step: None,
+            hold: None,
+            ending: None,
+            farewell: None,
+            resumed_in_term: 0,
+            spec,
+        }
+    }
+
+    pub fn run(&self) -> RunId {
+        self.run
+    }
+
+    pub fn spec(&self) -> &RunSpec {
+        &self.spec
+    }
+
+    pub fn model(&self) -> Option<&Model> {
+        self.model.as_ref()
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.mark
+    }
+
+    pub fn seating(&self) -> &Seating {
+        &self.seating
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn steps(&self) -> &StepLog {
+        &self.steps
+    }
+
+    pub fn committed(&self) -> Step {
+        self.steps.last()
+    }
+
+    /// The step that the hosts' state is at. Behind [`Self::committed`] only in a replay.
+    pub fn position(&self) -> Step {
+        self.position
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn roster(&self) -> &GroupSet {
+        &self.roster
+    }
+
+    pub fn restore(&self) -> RestoreId {
+        self.restore
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        self.gathering
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.loading
+    }
+
+    /// The steps at which a replay left the logged state, with the run's consent.
+    pub fn diverged(&self) -> &[Step] {
+        &self.diverged
+    }
+
+    pub fn loss(&self) -> Option<f32> {
+        self.loss
+    }
+
+    pub fn step_time(&self) -> Duration {
+        self.step_time
+    }
+
+    pub fn hold(&self) -> Option<Hold> {
+        self.hold
+    }
+
+    pub fn ending(&self) -> Option<&Ending> {
+        self.ending.as_ref()
+    }
+
+    pub fn farewell(&self) -> Option<&Ending> {
+        self.farewell.as_ref()
+    }
+
+    pub fn resumed_in_term(&self) -> u64 {
+        self.resumed_in_term
+    }
+
+    /// The settled steps that a host which has heard of `heard` lacks, as far as they are kept.
+    pub fn records_since(&self, heard: (RestoreId, Step)) -> Vec<StepRecord> {
+        self.recent.iter().filter(|record| (record.restore, record.step) > heard).cloned().collect()
+    }
+
+    pub fn round(&self) -> Round {
+        let step = self.position.next();
+        let logged = self.steps.groups(step).filter(|_| !self.roster.is_empty());
+        let groups = logged.unwrap_or(&self.roster).clone();
+        Round {
+            restore: self.restore,
+            epoch: self.epoch,
+            step,
+            roster: self.roster.clone(),
+            absences: groups.iter().map(|group| self.absences[group.index()]).collect(),
+            groups,
+            loading: self.loading,
+        }
+    }
+
+    pub fn phase(&self) -> Phase {
+        let is_paused = self.roster.is_empty();
+        if let Some(ending) = &self.ending {
+            Phase::Ended(ending.clone())
+        } else if self.is_held() {
+            let is_over = self.last_step.is_some_and(|last| self.position >= last);
+            let stops = is_over || self.hold.is_some_and(|hold| hold.then_stop);
+            if stops { Phase::Stopping } else { Phase::Held }
+        } else if self.gathering && (self.committed() == Step(0) || !self.loading) {
+            Phase::Starting
+        } else if is_paused && self.loading {
+            Phase::Loading(self.position)
+        } else if is_paused {
+            Phase::BelowQuorum
+        } else if self.position < self.committed() {
+            Phase::Replaying
+        } else {
+            Phase::Training
+        }
+    }
+
+    /// Whether the run has got as far as it was asked to. A replay always runs to its end.
+    pub fn is_held(&self) -> bool {
+        let mut limits = self.last_step.into_iter().chain(self.hold.map(|hold| hold.after));
+        self.position == self.committed() && limits.any(|limit| self.position >= limit)
+    }
+}
+
+#[cfg(test)]
+mod tests;

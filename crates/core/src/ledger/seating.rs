@@ -1,0 +1,232 @@
+//! The run's hosts, and which of them sits where.
+
+use std::collections::{BTreeMap, HashMap};
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{
+    DomainId, Epoch, GroupId, HostId, Identity, Incarnation, Lane, Peer, Rank, RunSpec, Seat, Slot,
+    Step, Wish,
+};
+
+use super::Cause;
+
+/// A host that has done this many steps without a fault starts afresh.
+const STRIKES_EXPIRE_AFTER_STEPS: u64 = 2_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostRecord {
+    pub name: String,
+    pub domain: DomainId,
+    pub peer: Peer,
+    pub wish: Wish,
+    pub role: Role,
+    /// Its latest fault, until it is seated anew or its group is admitted again.
+    pub blamed: Option<Cause>,
+    pub strikes: u32,
+    struck_at: Step,
+    /// An operator has asked for it to leave.
+    pub draining: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Spare,
+    Seated {
+        slot: Slot,
+        since: Epoch,
+    },
+    Understudy(Slot),
+    /// This incarnation was sent home. The name can come back with another.
+    Dismissed,
+}
+
+impl HostRecord {
+    /// The slot that the host holds. An understudy holds none yet.
+    pub fn slot(&self) -> Option<Slot> {
+        match self.role {
+            Role::Seated { slot, .. } => Some(slot),
+            _ => None,
+        }
+    }
+}
+
+/// Versions are the log indices of the entries that last changed a crew or a lane.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seating {
+    hosts: Vec<HostRecord>,
+    by_name: BTreeMap<String, HostId>,
+    /// Consulted for every message, and never iterated.
+    by_incarnation: HashMap<Incarnation, HostId>,
+    domains: Vec<String>,
+    /// By group, then by rank.
+    seats: Vec<Vec<Option<HostId>>>,
+    understudies: BTreeMap<Slot, HostId>,
+    crew_versions: Vec<u64>,
+    lane_versions: Vec<u64>,
+}
+
+impl Seating {
+    pub(super) fn new(spec: &RunSpec) -> Self {
+        let (groups, ranks) = (spec.groups as usize, spec.hosts_per_group as usize);
+        Self {
+            hosts: Vec::new(),
+            by_name: BTreeMap::new(),
+            by_incarnation: HashMap::new(),
+            domains: Vec::new(),
+            seats: vec![vec![None; ranks]; groups],
+            understudies: BTreeMap::new(),
+            crew_versions: vec![0; groups],
+            lane_versions: vec![0; ranks],
+        }
+    }
+
+    pub fn host(&self, host: HostId) -> &HostRecord {
+        &self.hosts[host.index()]
+    }
+
+    pub fn hosts(&self) -> impl ExactSizeIterator<Item = (HostId, &HostRecord)> {
+        self.hosts.iter().enumerate().map(|(index, record)| (HostId(index as u32), record))
+    }
+
+    pub fn named(&self, name: &str) -> Option<HostId> {
+        self.by_name.get(name).copied()
+    }
+
+    pub fn incarnated(&self, incarnation: Incarnation) -> Option<HostId> {
+        self.by_incarnation.get(&incarnation).copied()
+    }
+
+    pub fn domain_name(&self, domain: DomainId) -> &str {
+        &self.domains[domain.0 as usize]
+    }
+
+    pub fn holder(&self, slot: Slot) -> Option<HostId> {
+        self.seats[slot.group.index()][slot.rank.index()]
+    }
+
+    /// The holders of a group's slots, by rank.
+    pub fn crew(&self, group: GroupId) -> &[Option<HostId>] {
+        &self.seats[group.index()]
+    }
+
+    pub fn lane_hosts(&self, rank: Rank) -> impl Iterator<Item = HostId> + '_ {
+        self.seats.iter().filter_map(move |crew| crew[rank.index()])
+    }
+
+    pub fn understudies(&self) -> &BTreeMap<Slot, HostId> {
+        &self.understudies
+    }
+
+    pub fn crew_version(&self, group: GroupId) -> u64 {
+        self.crew_versions[group.index()]
+    }
+
+    pub fn lane_version(&self, rank: Rank) -> u64 {
+        self.lane_versions[rank.index()]
+    }
+
+    /// A host's seat, as the host is told it.
+    pub fn seat(&self, host: HostId) -> Option<Seat> {
+        let (slot, since) = match self.host(host).role {
+            Role::Seated { slot, since } => (slot, Some(since)),
+            Role::Understudy(slot) => (slot, None),
+            Role::Spare | Role::Dismissed => return None,
+        };
+        let crew: Option<_> = self.crew(slot.group).iter().map(|&mate| self.peer(mate)).collect();
+        let crew = crew.filter(|_| since.is_some()).unwrap_or_default();
+        Some(Seat { slot, since, crew, crew_version: self.crew_version(slot.group) })
+    }
+
+    pub fn lane(&self, rank: Rank) -> Lane {
+        let peers = self.seats.iter().map(|crew| self.peer(crew[rank.index()])).collect();
+        Lane { rank, version: self.lane_version(rank), peers }
+    }
+
+    fn peer(&self, host: Option<HostId>) -> Option<Peer> {
+        host.map(|host| self.host(host).peer)
+    }
+
+    pub(super) fn join(&mut self, identity: Identity, index: u64) -> HostId {
+        let Identity { name, domain, peer, wish, .. } = identity;
+        let known = self.domains.iter().position(|known| *known == domain);
+        let domain = DomainId(known.unwrap_or_else(|| {
+            self.domains.push(domain);
+            self.domains.len() - 1
+        }) as u32);
+        let host = *self.by_name.entry(name.clone()).or_insert(HostId(self.hosts.len() as u32));
+        let mut record = HostRecord {
+            name,
+            domain,
+            peer,
+            wish,
+            role: Role::Spare,
+            blamed: None,
+            strikes: 0,
+            struck_at: Step(0),
+            draining: false,
+        };
+        if let Some(old) = self.hosts.get_mut(host.index()) {
+            self.by_incarnation.remove(&old.peer.incarnation);
+            (record.strikes, record.struck_at) = (old.strikes, old.struck_at);
+            if old.role != Role::Dismissed {
+                record.role = old.role;
+            }
+            *old = record;
+        } else {
+            self.hosts.push(record);
+        }
+        self.by_incarnation.insert(peer.incarnation, host);
+        if let Some(slot) = self.host(host).slot() {
+            self.touch(slot, index);
+        }
+        host
+    }
+
+    /// Takes a host out of its role and gives it another. A slot must have been vacated first.
+    pub(super) fn cast(&mut self, host: HostId, role: Role, index: u64) {
+        match std::mem::replace(&mut self.hosts[host.index()].role, role) {
+            Role::Seated { slot, .. } => self.set_holder(slot, None, index),
+            Role::Understudy(slot) => drop(self.understudies.remove(&slot)),
+            Role::Spare | Role::Dismissed => {}
+        }
+        match role {
+            Role::Seated { slot, .. } => self.set_holder(slot, Some(host), index),
+            Role::Understudy(slot) => drop(self.understudies.insert(slot, host)),
+            Role::Spare | Role::Dismissed => return,
+        }
+        self.pardon(host);
+    }
+
+    fn set_holder(&mut self, slot: Slot, host: Option<HostId>, index: u64) {
+        self.seats[slot.group.index()][slot.rank.index()] = host;
+        self.touch(slot, index);
+    }
+
+    fn touch(&mut self, slot: Slot, index: u64) {
+        self.renew_crew(slot.group, index);
+        self.lane_versions[slot.rank.index()] = index;
+    }
+
+    /// Makes a crew start over: its hosts may have left their last collective at different points.
+    pub(super) fn renew_crew(&mut self, group: GroupId, index: u64) {
+        self.crew_versions[group.index()] = index;
+    }
+
+    pub(super) fn blame(&mut self, host: HostId, cause: Cause, step: Step) {
+        let record = &mut self.hosts[host.index()];
+        if step.0 > record.struck_at.0 + STRIKES_EXPIRE_AFTER_STEPS {
+            record.strikes = 0;
+        }
+        record.strikes += 1;
+        record.struck_at = step;
+        record.blamed = Some(cause);
+    }
+
+    pub(super) fn pardon(&mut self, host: HostId) {
+        self.hosts[host.index()].blamed = None;
+    }
+
+    pub(super) fn drain(&mut self, host: HostId) {
+        self.hosts[host.index()].draining = true;
+    }
+}

@@ -1,0 +1,123 @@
+//! The record of which groups took part in which step. It is compressed, but never forgotten.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{Digest, GroupSet, Step};
+
+/// A replay from further back is checked from here on, which is enough: errors never heal.
+const DIGESTED_STEPS_MAX: usize = 10_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StepLog {
+    last: Step,
+    /// The first step of each stretch with the same groups. The log's size thus follows the
+    /// number of faults, not the number of steps.
+    spans: Vec<(Step, GroupSet)>,
+    /// By rank, the digests of the state after `first_digested` and the steps that follow it.
+    digests: VecDeque<Vec<Digest>>,
+    first_digested: Step,
+}
+
+impl StepLog {
+    pub fn last(&self) -> Step {
+        self.last
+    }
+
+    pub fn spans(&self) -> &[(Step, GroupSet)] {
+        &self.spans
+    }
+
+    /// The spans that begin no later than `step`.
+    pub fn spans_until(&self, step: Step) -> &[(Step, GroupSet)] {
+        &self.spans[..self.spans.partition_point(|(first, _)| *first <= step)]
+    }
+
+    pub fn groups(&self, step: Step) -> Option<&GroupSet> {
+        self.spans_until(step).last().filter(|_| step <= self.last).map(|(_, groups)| groups)
+    }
+
+    pub fn digests(&self, step: Step) -> Option<&[Digest]> {
+        let offset = step.0.checked_sub(self.first_digested.0)?;
+        self.digests.get(usize::try_from(offset).ok()?).map(Vec::as_slice)
+    }
+
+    /// For each of `group_count` groups, how many of the steps up to `step` do not list it.
+    pub(super) fn absences(&self, step: Step, group_count: usize) -> Vec<u64> {
+        let spans = self.spans_until(step);
+        let ends = spans.iter().skip(1).map(|(first, _)| *first).chain([step.next()]);
+        let mut absences = vec![step.0; group_count];
+        for ((first, groups), end) in spans.iter().zip(ends) {
+            groups.iter().for_each(|group| absences[group.index()] -= end.0 - first.0);
+        }
+        absences
+    }
+
+    pub(super) fn append(&mut self, step: Step, groups: &GroupSet) {
+        assert_eq!(step, self.last.next(), "steps commit once, in order");
+        if self.spans.last().is_none_or(|(_, latest)| latest != groups) {
+            self.spans.push((step, groups.clone()));
+        }
+        self.last = step;
+    }
+
+    /// Logs the digests of a step that has none yet, if it directly follows those that have.
+    pub(super) fn note_digests(&mut self, step: Step, digests: &[Digest]) {
+        if self.digests.is_empty() {
+            self.first_digested = step;
+        }
+        if step.0 == self.first_digested.0 + self.digests.len() as u64 {
+            self.digests.push_back(digests.to_vec());
+        }
+    }
+
+    pub(super) fn forget_digests_from(&mut self, step: Step) {
+        self.digests.truncate(step.0.saturating_sub(self.first_digested.0) as usize);
+    }
+
+    pub(super) fn forget_digests_before(&mut self, step: Step) {
+        while self.digests.len() > DIGESTED_STEPS_MAX
+            || (self.first_digested < step && !self.digests.is_empty())
+        {
+            self.digests.pop_front();
+            self.first_digested = self.first_digested.next();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::GroupId;
+
+    use super::*;
+
+    fn log(steps: &[&[u32]]) -> StepLog {
+        let mut log = StepLog::default();
+        for groups in steps {
+            log.append(log.last().next(), &groups.iter().copied().map(GroupId).collect());
+        }
+        log
+    }
+
+    #[test]
+    fn equal_steps_share_a_span() {
+        let log = log(&[&[0, 1], &[0, 1], &[0], &[0, 1]]);
+        assert_eq!(log.spans().len(), 3);
+        let sizes: Vec<_> = (0..6).map(|step| log.groups(Step(step)).map(GroupSet::len)).collect();
+        assert_eq!(sizes, [None, Some(2), Some(2), Some(1), Some(2), None]);
+    }
+
+    #[test]
+    fn absences_count_up_to_any_step() {
+        let log = log(&[&[0, 1], &[0], &[0], &[1, 2]]);
+        assert_eq!(log.absences(Step(0), 3), [0, 0, 0]);
+        assert_eq!(log.absences(Step(2), 3), [0, 1, 2]);
+        assert_eq!(log.absences(Step(4), 3), [1, 2, 3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "steps commit once")]
+    fn a_step_cannot_commit_twice() {
+        log(&[&[0]]).append(Step(1), &GroupSet::default());
+    }
+}
