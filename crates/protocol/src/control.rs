@@ -125,6 +125,8 @@ pub struct Report {
     pub donor: Option<Incarnation>,
     /// Goes up with every block received and every task done.
     pub progress: u32,
+    /// The trainer is building or warming up its model, which may rightly take minutes.
+    pub preparing: bool,
     /// The trainer was told to give up a task a while ago, and has not.
     pub stuck: bool,
     pub trouble: Option<Trouble>,

@@ -332,6 +332,10 @@ impl Host {
             gathered_permille,
             donor,
             progress: self.progress,
+            preparing: matches!(
+                self.running,
+                Some(Running { job: Job::Prepare(_) | Job::WarmAlone(_), .. })
+            ),
             stuck: self.is_stuck(now),
             trouble: self.trouble.clone(),
             leaving: self.is_leaving,

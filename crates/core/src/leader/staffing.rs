@@ -12,6 +12,7 @@ use crate::{
 
 /// A host outside the roster that gets nowhere for this long, and a few steps, is given up.
 const STALL_MIN: Duration = Duration::from_secs(6);
+const PREPARING_MAX: Duration = Duration::from_secs(900);
 
 /// How long a host is not relied on after a fault. One accident is free; a habit is not.
 pub(super) fn bench_time(cause: Cause, strikes: u32, step_time: Duration) -> Duration {
@@ -76,8 +77,10 @@ impl Staffing<'_> {
         let view = self.view;
         let strikes = view.ledger.seating().host(host).strikes;
         let limit = (STALL_MIN + self.step_time * 3) * (1 << strikes.min(4));
+        let session = view.session(host);
+        let limit = if session.report.preparing { limit.max(PREPARING_MAX) } else { limit };
         view.is_alive(host)
-            && view.now > view.session(host).progressed_at + limit
+            && view.now > session.progressed_at + limit
             && !view.is_current(host)
             && self.lane_has_copy(rank, host)
     }

@@ -1,0 +1,37 @@
+# `make test` sets up what it needs and runs every test. `make check` adds formats and lints.
+
+PYTHON ?= python3
+VENV := .venv
+export PATH := $(CURDIR)/$(VENV)/bin:$(PATH)
+export VIRTUAL_ENV := $(CURDIR)/$(VENV)
+
+.PHONY: test test-rust test-python check lint format
+
+test: test-rust test-python
+
+# The environment comes first because the Rust tests start an S3 server from it.
+test-rust: $(VENV)/.ready
+	cargo test --workspace --locked
+
+test-python: $(VENV)/.ready
+	maturin develop --uv --locked
+	pytest
+
+check: lint test
+
+lint: $(VENV)/.ready
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+	ruff format --check
+	ruff check
+	mypy
+
+format: $(VENV)/.ready
+	cargo fmt --all
+	ruff format
+
+$(VENV)/.ready: pyproject.toml
+	$(PYTHON) -m venv $(VENV)
+	$(VENV)/bin/pip install --quiet uv
+	$(VENV)/bin/uv pip install --quiet --requirements pyproject.toml --extra torch --group dev
+	touch $@
