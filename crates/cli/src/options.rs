@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
+use spareline_coordinator::admin::Client;
+use spareline_net::{Network, Role, Security};
 use spareline_protocol::Refusal;
 
 use crate::config::{ConfigFile, check_address};
@@ -55,6 +57,12 @@ impl Cluster {
             ));
         }
         Ok(file)
+    }
+
+    /// An operator's way to the coordinators.
+    pub fn client(&self) -> Result<Client, Refusal> {
+        let security = Security::from_flags(self.credentials.as_deref(), Role::Operator, false)?;
+        Ok(Client::new(self.addresses()?, Network::new("operator", security)))
     }
 
     /// Each coordinator's `host:port`.

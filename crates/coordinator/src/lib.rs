@@ -1,4 +1,27 @@
 //! A coordinator's runtime: its disk, its connections, its admin API and its status page.
+//!
+//! Every decision is [`spareline_core::coordinator::Coordinator`]'s. A [`Server`] runs one on two
+//! threads:
+//!
+//! ```text
+//! hosts ── links ──┐                ┌── disk
+//! peers ── peers ──┼──── decider ───┤
+//! operators ─ admin┘        ▲       └── chronicle: history, log, timeline
+//!                           │
+//! browsers ── http ─────────┘  (the second thread; the decider never waits for it)
+//! ```
 
 pub mod admin;
+mod chronicle;
+mod decider;
+mod disk;
+mod http;
+mod links;
+mod peers;
+#[cfg(test)]
+mod rig;
+mod server;
 pub mod status;
+mod timeline;
+
+pub use server::{Config, Error, Server};

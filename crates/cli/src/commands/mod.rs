@@ -3,21 +3,30 @@
 mod audit;
 mod bench;
 mod completions;
+mod coordinator;
 mod credentials;
 mod demo;
 mod drill;
 mod host;
+mod log;
 mod plan;
+mod status;
+mod steer;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Demo(demo::Args),
-    Drill(drill::Args),
-    Bench(bench::Args),
+    Coordinator(coordinator::Args),
     Host(host::Args),
     Credentials(credentials::Args),
+    Status(status::Args),
+    Log(log::Args),
+    #[command(flatten)]
+    Steer(steer::Command),
+    Drill(drill::Args),
+    Bench(bench::Args),
     Plan(plan::Args),
     Audit(audit::Args),
     Completions(completions::Args),
@@ -27,6 +36,10 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Demo(args) => demo::run(args),
+            Self::Coordinator(args) => coordinator::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Log(args) => log::run(args),
+            Self::Steer(command) => steer::run(command),
             Self::Drill(args) => drill::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Host(args) => host::run(args),

@@ -72,7 +72,7 @@ impl Client {
 
     pub async fn catalog(&self) -> Result<Catalog, Error> {
         match self.ask_leader(Request::Catalog).await? {
-            Reply::Catalog(catalog) => Ok(*catalog),
+            Reply::Catalog(catalog) => Ok(catalog),
             _ => Err(unexpected()),
         }
     }
@@ -101,9 +101,11 @@ impl Client {
         let (mut stale, mut errors) = (Vec::new(), Vec::new());
         while let Ok(Some((nth, reply))) = timeout_at(until, replies.recv()).await {
             match reply {
-                Ok(Reply::Status(status)) if status.current => return Ok((nth, *status)),
+                Ok(Reply::Status(status)) if status.current => {
+                    return Ok((nth, Arc::unwrap_or_clone(status)));
+                }
                 Ok(Reply::Status(status)) => {
-                    stale.push((nth, *status));
+                    stale.push((nth, Arc::unwrap_or_clone(status)));
                     until = until.min(Instant::now() + LEADER_GRACE);
                 }
                 Ok(_) => errors.push(unexpected()),

@@ -1,9 +1,13 @@
 //! What operators can ask of the coordinators, over their main port.
 
 mod client;
+mod serve;
+
+use std::sync::Arc;
 
 pub use client::{Client, Error};
 use serde::{Deserialize, Serialize};
+pub(crate) use serve::{ask, serve};
 use spareline_core::archive::Catalog;
 use spareline_protocol::{Command, GroupId, Refusal, Step};
 
@@ -20,9 +24,9 @@ pub(crate) enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
-    Status(Box<Status>),
+    Status(Arc<Status>),
     Log(Vec<Span>),
-    Catalog(Box<Catalog>),
+    Catalog(Catalog),
     Done,
     Refused(Refusal),
     /// Only the leader can answer, and this coordinator is not sure to be it.
@@ -52,7 +56,7 @@ mod tests {
     proptest! {
         #[test]
         fn no_bytes_make_a_decoder_panic(noise: Vec<u8>, at: prop::sample::Index, byte: u8) {
-            let mut mutated = postcard::to_stdvec(&Reply::Status(Box::default())).unwrap();
+            let mut mutated = postcard::to_stdvec(&Reply::Status(Arc::default())).unwrap();
             *at.get_mut(&mut mutated) = byte;
             for bytes in [noise, mutated] {
                 let _ = postcard::from_bytes::<Request>(&bytes);

@@ -1,7 +1,13 @@
 //! How a run is doing, as `spareline status`, the page and the metrics tell it.
 
+mod hosts;
+mod survey;
+
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Epoch, GroupId, Slot, Step};
+pub(crate) use survey::Survey;
+#[cfg(test)]
+pub(crate) use {hosts::take_census, survey::read_ledger};
 
 /// One coordinator's picture of the run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -14,7 +20,7 @@ pub struct Status {
     /// 16 hex digits, once the log has begun.
     pub run_id: Option<String>,
     pub state: State,
-    /// The state in one line, with its reason or its progress.
+    /// The reason for the state, or its progress, in one line.
     pub summary: String,
     /// What an operator should do, if anything.
     pub advice: Option<String>,
@@ -47,8 +53,16 @@ pub struct Status {
     pub warnings: Vec<String>,
 }
 
+impl Status {
+    /// Whether the coordinator that drew this counts towards a majority.
+    pub fn is_from_a_voter(&self) -> bool {
+        let own = self.coordinators.iter().find(|other| other.name == self.coordinator);
+        own.is_some_and(|own| matches!(own.standing, Standing::Leader | Standing::Follower))
+    }
+}
+
 /// How much of a [`Status`] to ask for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Detail {
     /// All but the list of hosts, so that its size does not grow with the cluster.
     Summary,
@@ -130,6 +144,19 @@ pub enum Standing {
     Unreachable,
 }
 
+impl Standing {
+    pub const ALL: [Self; 4] = [Self::Leader, Self::Follower, Self::Gated, Self::Unreachable];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Leader => "leader",
+            Self::Follower => "follower",
+            Self::Gated => "gated",
+            Self::Unreachable => "unreachable",
+        }
+    }
+}
+
 /// How many hosts there are of each kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Census {
@@ -142,6 +169,26 @@ pub struct Census {
     pub down: u32,
     /// Slots without a live host.
     pub vacant_slots: u32,
+    /// Groups that train, or could.
+    pub ready_groups: u32,
+}
+
+impl Census {
+    pub fn by_condition(mut self) -> [(&'static str, u32); 7] {
+        Condition::ALL.map(|condition| (condition.name(), *self.count_of(condition)))
+    }
+
+    fn count_of(&mut self, condition: Condition) -> &mut u32 {
+        match condition {
+            Condition::Training => &mut self.training,
+            Condition::Following => &mut self.following,
+            Condition::Resyncing => &mut self.resyncing,
+            Condition::Loading => &mut self.loading,
+            Condition::Spare => &mut self.spare,
+            Condition::Benched => &mut self.benched,
+            Condition::Down => &mut self.down,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -176,6 +223,30 @@ pub enum Condition {
     Benched,
     /// It is dead, silent or gone.
     Down,
+}
+
+impl Condition {
+    pub const ALL: [Self; 7] = [
+        Self::Training,
+        Self::Following,
+        Self::Resyncing,
+        Self::Loading,
+        Self::Spare,
+        Self::Benched,
+        Self::Down,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Training => "training",
+            Self::Following => "following",
+            Self::Resyncing => "resyncing",
+            Self::Loading => "loading",
+            Self::Spare => "spare",
+            Self::Benched => "benched",
+            Self::Down => "down",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -127,7 +127,7 @@ impl<'a> View<'a> {
     }
 
     /// The state that the host holds for the slot that it has, or is understudy for.
-    fn seated_holding(&self, host: HostId) -> Option<Holding> {
+    pub fn seated_holding(&self, host: HostId) -> Option<Holding> {
         let (Role::Seated { slot, .. } | Role::Understudy(slot)) =
             self.ledger.seating().host(host).role
         else {

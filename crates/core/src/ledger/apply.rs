@@ -193,6 +193,7 @@ impl Ledger {
 
     fn fall_back(&mut self, step: Step, out: &mut Vec<Change>) {
         self.restore.0 += 1;
+        self.restored_from = step;
         (self.position, self.loading) = (step, true);
         self.absences = self.steps.absences(step, self.absences.len());
         self.recent.clear();

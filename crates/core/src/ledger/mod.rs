@@ -38,6 +38,8 @@ pub struct Ledger {
     /// The run has had no roster since it began or last ended.
     gathering: bool,
     restore: RestoreId,
+    /// The checkpoint of the last restore.
+    restored_from: Step,
     /// No step has been settled since the start or the last restore.
     loading: bool,
     /// The step that the hosts' state is at. Behind the step log only in a replay.
@@ -97,6 +99,7 @@ impl Ledger {
             roster_before_pause: GroupSet::default(),
             gathering: true,
             restore: RestoreId(0),
+            restored_from: Step(0),
             loading: true,
             position: Step(0),
             absences: vec![0; spec.groups as usize],
@@ -164,6 +167,10 @@ impl Ledger {
 
     pub fn is_gathering(&self) -> bool {
         self.gathering
+    }
+
+    pub fn restored_from(&self) -> Step {
+        self.restored_from
     }
 
     pub fn is_loading(&self) -> bool {

@@ -1,0 +1,126 @@
+use std::{net::SocketAddr, process::ExitCode};
+
+use spareline_coordinator::{Config, Server};
+use spareline_net::{Role, Security};
+use spareline_protocol::{Refusal, RunSpec};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{options, runtime};
+
+/// Run one of a run's coordinators
+///
+/// A run has 1, 3 or 5. Start them and the hosts in any order. To resume a run, start them again
+/// on the same folders. On SIGTERM or Ctrl-C a leader hands over before it exits.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  spareline coordinator --config run.toml --name c0 --dir data/c0 --http 127.0.0.1:8400
+  spareline coordinator --coordinators 127.0.0.1:7400 --name c0 --dir data/c0 --groups 4")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: options::Cluster,
+    #[command(flatten)]
+    node: options::Node,
+    /// Listen here, not at this coordinator's address in [coordinators]
+    #[arg(long, env = "SPARELINE_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Serve the status page, /metrics, /healthz and /readyz here
+    #[arg(long, env = "SPARELINE_HTTP", value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
+    #[command(flatten)]
+    spec: SpecFlags,
+}
+
+#[derive(Default, PartialEq, clap::Args)]
+#[command(next_help_heading = "The run, in place of the file's [run] keys")]
+struct SpecFlags {
+    /// The run's name
+    #[arg(long, value_name = "NAME")]
+    run_name: Option<String>,
+    /// Data-parallel replica groups
+    #[arg(long, value_name = "N")]
+    groups: Option<u32>,
+    /// The hosts that share one group's model
+    #[arg(long, value_name = "N")]
+    hosts_per_group: Option<u32>,
+    /// Below this many groups, training pauses
+    #[arg(long, value_name = "N")]
+    min_groups: Option<u32>,
+    /// The durable tier of checkpoints: a folder or an s3:// URL
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    /// Any other key, as in --set seed=7
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let Args { cluster, node, listen, http, spec } = args;
+    let file = cluster.resolve()?;
+    let credentials = cluster.credentials.as_deref();
+    let config = Config {
+        name: node.name,
+        dir: node.dir,
+        spec: spec.lay_over(file.run)?,
+        coordinators: file.coordinators,
+        listen,
+        http,
+        security: Security::from_flags(credentials, Role::Coordinator, node.insecure_network)?,
+        history: node.history,
+        hooks: node.hooks,
+    };
+    runtime::block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let told_to_stop = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        Server::start(config).await?.run(told_to_stop).await?;
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+impl SpecFlags {
+    fn lay_over(self, file: Option<RunSpec>) -> Result<RunSpec, Refusal> {
+        if file.is_none() && self == Self::default() {
+            let hint = "pass --config with a [run] table, or --groups";
+            return Err(Refusal::new("the run is not described", hint));
+        }
+        let mut spec =
+            self.set.iter().try_fold(file.unwrap_or_default(), |spec, pair| set(spec, pair))?;
+        spec.name = self.run_name.unwrap_or(spec.name);
+        spec.groups = self.groups.unwrap_or(spec.groups);
+        spec.hosts_per_group = self.hosts_per_group.unwrap_or(spec.hosts_per_group);
+        spec.min_groups = self.min_groups.unwrap_or(spec.min_groups);
+        spec.store = self.store.or(spec.store);
+        Ok(spec)
+    }
+}
+
+fn set(spec: RunSpec, pair: &str) -> Result<RunSpec, Refusal> {
+    let refuse = |why: &dyn ToString| {
+        let cause = format!("cannot --set {pair}: {}", why.to_string().trim_end());
+        Refusal::new(cause, "docs/CONFIGURATION.md lists every key of [run]")
+    };
+    let (key, value) = pair.split_once('=').ok_or_else(|| refuse(&"it is not KEY=VALUE"))?;
+    let mut table = toml::Table::try_from(spec).map_err(|error| refuse(&error))?;
+    // A shell has usually eaten the quotes around a string.
+    table.insert(key.into(), value.parse().unwrap_or_else(|_| value.into()));
+    table.try_into().map_err(|error| refuse(&error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_key_can_be_set_but_no_misspelled_one() {
+        let spec =
+            set(set(RunSpec::default(), "seed=7").unwrap(), "store=s3://bucket/run").unwrap();
+        assert_eq!((spec.seed, spec.store.as_deref()), (7, Some("s3://bucket/run")));
+        assert!(set(spec, "sead=7").unwrap_err().cause.contains("unknown field `sead`"));
+    }
+}

@@ -1,0 +1,217 @@
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+    time::Duration,
+};
+
+use console::{Term, style};
+use spareline_coordinator::{
+    admin::{Client, Error},
+    status::{Condition, Detail, HostStatus, State, Status, Tier},
+};
+
+use crate::{options, runtime};
+
+const WATCH_GAP: Duration = Duration::from_secs(1);
+/// Without `--hosts`, no list is longer than this.
+const LINES_MAX: usize = 8;
+
+/// Show how a run is doing, and whether to act
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  spareline status --config run.toml --watch
+  spareline status --coordinators 10.0.0.1:7400,10.0.0.2:7400 --json")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: options::Cluster,
+    /// Print everything as one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Show it again every second
+    #[arg(long)]
+    watch: bool,
+    /// List every host, not only those in trouble
+    #[arg(long)]
+    hosts: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    runtime::block_on(async {
+        let client = args.cluster.client()?;
+        if !args.watch {
+            writeln!(io::stdout(), "{}", args.fetch(&client).await?)?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        let terminal = Term::stdout();
+        loop {
+            let outcome = args.fetch(&client).await;
+            if terminal.is_term() && !args.json {
+                terminal.clear_screen()?;
+            }
+            match outcome {
+                Ok(text) => writeln!(io::stdout(), "{text}")?,
+                // A watcher outlasts a blackout.
+                Err(error @ Error::Unavailable(_)) => eprintln!("{error}"),
+                Err(error) => return Err(error.into()),
+            }
+            tokio::time::sleep(WATCH_GAP).await;
+        }
+    })
+}
+
+impl Args {
+    async fn fetch(&self, client: &Client) -> Result<String, Error> {
+        let status = client.status(Detail::Hosts).await?;
+        Ok(if self.json {
+            serde_json::to_string(&status).expect("a status has only string keys")
+        } else {
+            render(&status, self.hosts)
+        })
+    }
+}
+
+fn render(status: &Status, all_hosts: bool) -> String {
+    let state = style(status.state.name()).bold();
+    let state = match status.state {
+        State::Training => state.green(),
+        State::Reduced | State::Held => state.yellow(),
+        State::Paused | State::Halted => state.red(),
+        State::Starting | State::Restoring | State::Stopped => state.blue(),
+    };
+    let mut lines = vec![format!("{state}: {}", status.summary)];
+    lines.extend(status.advice.iter().map(|advice| format!("{} {advice}", style("hint:").cyan())));
+    lines.extend(
+        status.warnings.iter().map(|text| format!("{} {text}", style("warning:").yellow())),
+    );
+    lines.push(String::new());
+
+    let limit = if all_hosts { usize::MAX } else { LINES_MAX };
+    for (label, mut values) in sections(status, all_hosts) {
+        if values.len() > limit {
+            let more = values.drain(limit..).count();
+            values.push(format!("and {more} more; --hosts lists them"));
+        }
+        let labels = [label].into_iter().chain(std::iter::repeat(""));
+        lines.extend(
+            labels.zip(values).map(|(label, value)| format!("{:13}{value}", style(label).dim())),
+        );
+    }
+    lines.join("\n")
+}
+
+fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 7] {
+    let staleness = if status.current {
+        String::new()
+    } else {
+        format!(", as {} last knew it", status.coordinator)
+    };
+    let step = [
+        Some(status.step.to_string()),
+        status.step_s.map(|seconds| format!("{seconds:.2} s a step")),
+        status.loss.map(|loss| format!("loss {loss:.5}")),
+    ];
+    let coordinators = status
+        .coordinators
+        .iter()
+        .map(|c| format!("{} {} ({})", c.name, c.standing.name(), c.address));
+    let census = status.census.by_condition().into_iter().filter(|&(_, count)| count > 0);
+    let census =
+        census.map(|(condition, count)| format!("{count} {condition}")).collect::<Vec<_>>();
+    let resyncs = status.resyncs.iter().map(|resync| {
+        let from = resync.donor.as_ref().map(|donor| format!(" from {donor}")).unwrap_or_default();
+        format!("{} on {}: {:.0}%{from}", resync.slot, resync.host, 100.0 * resync.progress)
+    });
+    let is_listed = |host: &&HostStatus| {
+        all_hosts || matches!(host.condition, Condition::Down | Condition::Benched)
+    };
+    let hosts = status.hosts.iter().filter(is_listed).map(|host| {
+        let slot = host.slot.map(|slot| format!(", {slot}")).unwrap_or_default();
+        format!("{} ({}{slot}): {}", host.name, host.domain, host.condition.name())
+    });
+    let tiers = [("disks", Some(status.checkpoints.disks)), ("store", status.checkpoints.store)];
+    [
+        ("run", vec![format!("{}{staleness}", status.run)]),
+        ("step", vec![step.into_iter().flatten().collect::<Vec<_>>().join(", ")]),
+        (
+            "groups",
+            vec![format!(
+                "{} of {} in epoch {}; pauses below {}",
+                status.roster.len(),
+                status.groups,
+                status.epoch,
+                status.min_groups
+            )],
+        ),
+        ("coordinators", coordinators.collect()),
+        (
+            "checkpoints",
+            tiers.into_iter().filter_map(|(name, tier)| Some(describe_tier(name, tier?))).collect(),
+        ),
+        ("resyncs", resyncs.collect()),
+        (
+            "hosts",
+            (!census.is_empty()).then(|| census.join(", ")).into_iter().chain(hosts).collect(),
+        ),
+    ]
+}
+
+fn describe_tier(name: &str, tier: Tier) -> String {
+    match tier.step {
+        Some(step) => format!("{name}: step {step}, {} behind", tier.age_steps),
+        None => format!("{name}: none yet"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_coordinator::status::{Census, CoordinatorStatus, Resync, Standing};
+    use spareline_protocol::{Epoch, GroupId, Step};
+
+    use super::*;
+
+    #[test]
+    fn a_reduced_run_shows_what_broke() {
+        let (name, address) = ("c0".into(), "10.0.0.1:7400".into());
+        let slot = "g2r1".parse().unwrap();
+        let mut status = Status {
+            current: true,
+            run: "gpt".into(),
+            state: State::Reduced,
+            summary: "2 of 3 groups train on, without g2".into(),
+            step: Step(120),
+            epoch: Epoch(2),
+            groups: 3,
+            min_groups: 2,
+            roster: vec![GroupId(0), GroupId(1)],
+            step_s: Some(0.2),
+            coordinators: vec![CoordinatorStatus { name, address, standing: Standing::Leader }],
+            census: Census {
+                training: 4,
+                following: 1,
+                resyncing: 1,
+                down: 1,
+                ..Census::default()
+            },
+            resyncs: vec![Resync {
+                host: "h6".into(),
+                slot,
+                progress: 0.4,
+                donor: Some("h1".into()),
+            }],
+            ..Status::default()
+        };
+        status.checkpoints.disks = Tier { step: Some(Step(100)), age_steps: 20 };
+        insta::assert_snapshot!(console::strip_ansi_codes(&render(&status, false)), @r"
+        reduced: 2 of 3 groups train on, without g2
+
+        run          gpt
+        step         120, 0.20 s a step
+        groups       2 of 3 in epoch 2; pauses below 2
+        coordinators c0 leader (10.0.0.1:7400)
+        checkpoints  disks: step 100, 20 behind
+        resyncs      g2r1 on h6: 40% from h1
+        hosts        4 training, 1 following, 1 resyncing, 1 down
+        ");
+    }
+}

@@ -1,0 +1,136 @@
+//! The commands by which an operator steers a run that is under way.
+
+use std::{process::ExitCode, time::Duration};
+
+use spareline_coordinator::{
+    admin::{Client, Error},
+    status::{Condition, Detail, State, Status},
+};
+use spareline_protocol::{Refusal, Step};
+
+use crate::{options::Cluster, runtime};
+
+const POLL_GAP: Duration = Duration::from_millis(200);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Hand a host's slot to a spare without redoing a step, then let the host go
+    #[command(after_help = "Example:\n  spareline drain gpu-17 --config run.toml --wait")]
+    Drain {
+        /// The host's name, as `spareline status --hosts` lists it
+        host: String,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Pause the run between two steps, with every host keeping its state
+    #[command(after_help = "Example:\n  spareline hold --config run.toml --after 5000")]
+    Hold {
+        /// Pause after this step, not after the one in flight
+        #[arg(long, value_name = "STEP")]
+        after: Option<u64>,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Let a held, stopped or halted run go on
+    #[command(after_help = "Example:\n  spareline resume --config run.toml")]
+    Resume(Options),
+    /// Finish the step in flight, save a checkpoint, and send the hosts home
+    #[command(after_help = "Example:\n  spareline stop --config run.toml --wait")]
+    Stop(Options),
+    /// Let coordinators go on although their log may have lost its end
+    ///
+    /// A majority that restarts with old or empty disks waits, since going on could commit a step
+    /// number a second time. If no better disk will ever come back, this makes it go on from the
+    /// best log in reach. The steps after that log's end are lost. See docs/RUNBOOK.md first.
+    #[command(after_help = "Example:\n  spareline accept-loss --config run.toml --yes")]
+    AcceptLoss {
+        /// Really do it. Without this, the command only says what would be lost
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Return only once it has taken effect
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    use spareline_protocol::Command::{Drain, Hold, Resume, Stop};
+
+    runtime::block_on(async {
+        match command {
+            Command::Drain { host, options } => {
+                let has_left = |status: &Status| {
+                    let record = status.hosts.iter().find(|record| record.name == host);
+                    record
+                        .is_none_or(|host| host.slot.is_none() && host.condition == Condition::Down)
+                };
+                let news = format!("{host} leaves as soon as the run can do without it");
+                options.give(Drain { host: host.clone() }, &news, has_left).await
+            }
+            Command::Hold { after, options } => {
+                let is_held =
+                    |status: &Status| matches!(status.state, State::Held | State::Stopped);
+                options.give(Hold { after: after.map(Step) }, "the run will hold", is_held).await
+            }
+            Command::Resume(options) => {
+                let trains =
+                    |status: &Status| matches!(status.state, State::Training | State::Reduced);
+                options.give(Resume, "the run may go on", trains).await
+            }
+            Command::Stop(options) => {
+                let has_stopped = |status: &Status| status.state == State::Stopped;
+                options.give(Stop, "the run will save and stop", has_stopped).await
+            }
+            Command::AcceptLoss { yes, cluster } => accept_loss(&cluster.client()?, yes).await,
+        }
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Options {
+    async fn give(
+        &self,
+        command: spareline_protocol::Command,
+        news: &str,
+        has_taken_effect: impl Fn(&Status) -> bool,
+    ) -> anyhow::Result<()> {
+        let client = self.cluster.client()?;
+        client.command(command).await?;
+        eprintln!("{news}");
+        if !self.wait {
+            return Ok(());
+        }
+        loop {
+            match client.status(Detail::Hosts).await {
+                Ok(status) if status.current && has_taken_effect(&status) => {
+                    eprintln!("{}: {}", status.state.name(), status.summary);
+                    return Ok(());
+                }
+                Ok(status) if status.state == State::Halted => {
+                    anyhow::bail!("the run has halted: {}", status.summary)
+                }
+                Ok(_) | Err(Error::Unavailable(_)) => tokio::time::sleep(POLL_GAP).await,
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
+
+async fn accept_loss(client: &Client, confirmed: bool) -> anyhow::Result<()> {
+    if !confirmed {
+        let Status { summary, .. } = client.status(Detail::Summary).await?;
+        let cause =
+            format!("this can lose committed steps for good, and needs --yes\n  now: {summary}");
+        return Err(Refusal::new(cause, "read docs/RUNBOOK.md, then pass --yes").into());
+    }
+    eprintln!("accepted at {}", client.accept_loss().await?.join(", "));
+    Ok(())
+}

@@ -1,0 +1,125 @@
+// Polls this coordinator and draws the run.
+
+import { drawChart } from "./chart.js";
+import { byId, capitalized, clock, count, counted, duration, html, slotName } from "./dom.js";
+import { drawIncidents } from "./incidents.js";
+import { drawMap } from "./map.js";
+
+const POLL_MS = 1000;
+const TIMEOUT_MS = 5000;
+const RESYNCS_SHOWN_MAX = 6;
+
+function drawBanner(state, title, summary, advice) {
+  byId("banner").className = state;
+  byId("state").textContent = title;
+  byId("summary").textContent = summary;
+  byId("advice").textContent = advice;
+  document.title = `${title} · Spareline`;
+}
+
+function drawState(status) {
+  const quiet = ["training", "reduced"].includes(status.state) && !status.warnings.length;
+  const advice = status.advice ?? (quiet ? "No action is needed." : "");
+  drawBanner(status.state, capitalized(status.state), status.summary, capitalized(advice));
+  const { restore } = status;
+  byId("progress").hidden = !restore;
+  if (restore) {
+    const replayed = (restore.at - restore.from) / Math.max(1, status.step - restore.from);
+    byId("progress").value = restore.at > restore.from ? replayed : restore.loaded;
+  }
+  byId("warnings").replaceChildren(...status.warnings.map((warning) => html("li", {}, warning)));
+  byId("run").textContent = status.run;
+  const coordinator = ({ name, address, standing }) =>
+    html("li", { class: standing, title: address }, `${name} ${standing}`);
+  byId("coordinators").replaceChildren(...status.coordinators.map(coordinator));
+  byId("source").textContent =
+    `As ${status.coordinator} saw it at ${clock(Date.now() / 1000)} · ` +
+    `epoch ${status.epoch} · term ${status.term} · log index ${count(status.index)}`;
+}
+
+const tile = (label, figure, note, tone = "") =>
+  html(
+    "div",
+    { class: tone },
+    html("dt", {}, label),
+    html("dd", { class: "figure" }, figure),
+    html("dd", { class: "faint" }, note),
+  );
+
+function tierTile(label, tier, { checkpoints, step_s }) {
+  if (!tier) return tile(label, "–", "this run has no store");
+  const late = checkpoints.every_steps > 0 && tier.age_steps > 3 * checkpoints.every_steps;
+  const tone = late ? "warn" : "";
+  if (tier.step === null) return tile(label, "none yet", `${counted(tier.age_steps, "step")} unsaved`, tone);
+  const replay = step_s ? ` · ${duration(tier.age_steps * step_s)} behind` : "";
+  return tile(label, counted(tier.age_steps, "step"), `step ${count(tier.step)}${replay}`, tone);
+}
+
+function drawTiles(status, timeline) {
+  const { census, roster, groups, step_s } = status;
+  const goodput = timeline.goodput === null ? "–" : `${(100 * timeline.goodput).toFixed(1)}%`;
+  const loss = status.loss === null ? "" : ` · loss ${status.loss.toPrecision(4)}`;
+  const short = roster.length < groups && ["reduced", "paused"].includes(status.state);
+  const vacant = census.vacant_slots ? ` · ${counted(census.vacant_slots, "slot")} vacant` : "";
+  byId("tiles").replaceChildren(
+    tile("Committed step", count(status.step), step_s ? `${duration(step_s)} a step${loss}` : ""),
+    tile("Groups training", `${roster.length} of ${groups}`, `pauses below ${status.min_groups}`, short ? status.state : ""),
+    tile("Goodput", goodput, `${duration(timeline.lost_s)} lost in ${duration(timeline.watched_s)}`),
+    tile("Spares ready", count(census.spare), `${counted(census.down, "host")} down${vacant}`, vacant && "warn"),
+    tierTile("Checkpoint age, disks", status.checkpoints.disks, status),
+    tierTile("Checkpoint age, store", status.checkpoints.store, status),
+  );
+}
+
+function drawResyncs({ resyncs }) {
+  const item = ({ host, slot, donor, progress }) =>
+    html(
+      "li",
+      {},
+      html(
+        "div",
+        { class: "row" },
+        html("strong", {}, slotName(slot)),
+        html("span", { class: "grow faint" }, donor ? `${host}, from ${donor}` : host),
+        `${Math.floor(100 * progress)}%`,
+      ),
+      html("progress", { value: progress }),
+    );
+  const more = resyncs.length - RESYNCS_SHOWN_MAX;
+  const rest = more > 0 ? [html("li", { class: "faint" }, `and ${more} more`)] : [];
+  byId("resyncs-card").hidden = resyncs.length === 0;
+  byId("resyncs").replaceChildren(...resyncs.slice(0, RESYNCS_SHOWN_MAX).map(item), ...rest);
+}
+
+async function get(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`${path} answered ${response.status}`);
+  return response.json();
+}
+
+function draw(status, timeline) {
+  document.body.classList.toggle("stale", !status.current);
+  drawState(status);
+  drawTiles(status, timeline);
+  drawResyncs(status);
+  drawMap(status);
+  drawIncidents(timeline);
+  drawChart(byId("chart"), timeline[byId("range").value], timeline);
+}
+
+// Old figures must never pass for live ones.
+function drawSilence(error) {
+  document.body.classList.add("stale");
+  const advice = "The run may be fine: open another coordinator's page, or run `spareline status`.";
+  drawBanner("unreachable", "No answer", `This coordinator does not answer (${error.message})`, advice);
+}
+
+async function poll() {
+  try {
+    await Promise.all([get("status"), get("timeline")]).then((both) => draw(...both), drawSilence);
+  } finally {
+    setTimeout(poll, POLL_MS);
+  }
+}
+
+poll();

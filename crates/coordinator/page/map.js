@@ -1,0 +1,87 @@
+// Every slot of every group, set out by domain, and the hosts without a slot.
+
+import { byId, count, html, slotName } from "./dom.js";
+
+const CHIPS_MAX = 24;
+const CONDITIONS = ["training", "following", "resyncing", "loading", "spare", "benched", "down"];
+
+const describe = (host) => `${host.name} in ${host.domain}: ${host.condition}`;
+
+// A group with many hosts is drawn densely, with one column of cells for each domain.
+function scale(status) {
+  const domains = status.hosts_per_group / status.hosts_per_domain;
+  const dense = status.groups * status.hosts_per_group > 256;
+  const cell = dense ? (status.groups > 96 ? 4 : 7) : 20;
+  const domainWidth = dense ? cell + 2 : status.hosts_per_domain * (cell + 2) + 8;
+  const group = Math.max(dense ? 56 : 96, Math.min(domains, 16) * domainWidth + (dense ? 10 : 8));
+  return { dense, cell, group };
+}
+
+// The domain that most of these hosts are in. The others were borrowed.
+function homeOf(hosts) {
+  const domains = Map.groupBy(hosts.filter(Boolean), (host) => host.domain);
+  return [...domains].sort((a, b) => b[1].length - a[1].length)[0]?.[0];
+}
+
+function domain(slots, seated) {
+  const hosts = slots.map((slot) => seated.get(slotName(slot)));
+  const home = homeOf(hosts);
+  const cells = hosts.map((host, n) =>
+    html("i", {
+      class: `cell ${host?.condition ?? "down"} ${host && host.domain !== home ? "borrowed" : ""}`,
+      title: `${slotName(slots[n])}, ${host ? describe(host) : "vacant"}`,
+    }),
+  );
+  const label = html("small", {}, home ?? "vacant");
+  return html("div", { class: "domain" }, html("div", { class: "cells" }, ...cells), label);
+}
+
+function group(id, status, seated) {
+  const slots = Array.from({ length: status.hosts_per_group }, (_, rank) => ({ group: id, rank }));
+  const blocks = Map.groupBy(slots, (slot) => Math.floor(slot.rank / status.hosts_per_domain));
+  const out = status.roster.length > 0 && !status.roster.includes(id);
+  return html(
+    "div",
+    { class: out ? "group out" : "group" },
+    html("p", {}, html("span", {}, `g${id}`), out && html("span", {}, "out")),
+    html("div", { class: "domains" }, ...[...blocks.values()].map((block) => domain(block, seated))),
+  );
+}
+
+function pool(hosts) {
+  const cell = (host) => html("i", { class: `cell ${host.condition}`, title: describe(host) });
+  const chip = (host) =>
+    html("span", { class: "chip" }, cell(host), host.name, html("span", { class: "faint" }, host.domain));
+  hosts.sort((a, b) => a.domain.localeCompare(b.domain, "en", { numeric: true }));
+  return hosts.map(hosts.length <= CHIPS_MAX ? chip : cell);
+}
+
+function legend(status) {
+  const entry = (kind, words) => html("li", {}, html("i", { class: `cell ${kind}` }), words);
+  const present = CONDITIONS.filter((condition) => status.census[condition] > 0);
+  const entries = present.map((kind) => entry(kind, `${count(status.census[kind])} ${kind}`));
+  const borrowed = document.querySelectorAll("#groups .borrowed").length;
+  return borrowed ? [...entries, entry("training borrowed", `${borrowed} borrowed`)] : entries;
+}
+
+let drawn;
+
+export function drawMap(status) {
+  // Redrawing thousands of cells each second would also dismiss the tooltip being read.
+  const picture = JSON.stringify([status.roster, status.hosts.map((h) => [h.name, h.slot, h.condition])]);
+  if (picture === drawn) return;
+  drawn = picture;
+
+  const { dense, cell, group: groupWidth } = scale(status);
+  const seated = new Map(status.hosts.filter((h) => h.slot).map((h) => [slotName(h.slot), h]));
+  const groups = byId("groups");
+  groups.classList.toggle("dense", dense);
+  groups.style.setProperty("--cell", `${cell}px`);
+  groups.style.setProperty("--group", `${groupWidth}px`);
+  groups.replaceChildren(...Array.from({ length: status.groups }, (_, id) => group(id, status, seated)));
+
+  const unseated = status.hosts.filter((host) => !host.slot);
+  byId("pool-title").textContent = unseated.length ? "Hosts without a slot, by domain" : "";
+  byId("pool").replaceChildren(...pool(unseated));
+  byId("census").replaceChildren(...legend(status));
+}

@@ -1,0 +1,24 @@
+//! The coordinator's end.
+
+use std::io;
+
+use spareline_net::Connection;
+use tokio::sync::oneshot;
+
+use super::{Reply, Request};
+use crate::decider::{Inbox, Input};
+
+/// Answers one operator's requests, one at a time.
+pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
+    while let Some(reply) = ask(&inbox, connection.reader.recv().await?).await {
+        connection.writer.send(&reply).await?;
+    }
+    Ok(())
+}
+
+/// `None` if the decider is too busy, or has stopped.
+pub async fn ask(inbox: &Inbox, request: Request) -> Option<Reply> {
+    let (asker, reply) = oneshot::channel();
+    inbox.send(Input::Admin(request, asker)).await.ok()?;
+    reply.await.ok()
+}

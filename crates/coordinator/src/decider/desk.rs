@@ -1,0 +1,206 @@
+//! Operators' requests.
+//!
+//! A leader that was paused or cut off may not know that it has been replaced. So questions are
+//! answered in *rounds*: the leader probes its peers after the questions have come, and calls its
+//! answer current only if a majority is still in its term. No clock is trusted for that.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use spareline_core::{
+    coordinator::{CommandId, Event, not_leading},
+    ledger::Ledger,
+};
+use spareline_protocol::Refusal;
+use tokio::{sync::oneshot, time::Instant};
+
+use super::Decider;
+use crate::{
+    admin::{Reply, Request, Span},
+    peers::PeerMessage,
+    status::{Detail, Status, Survey},
+};
+
+const WAITING_MAX: usize = 1024;
+const PROBE_PATIENCE: Duration = Duration::from_millis(500);
+/// After a round the desk rests this many times as long as it worked, however eager operators are.
+const REST_FACTOR: u32 = 20;
+
+type Query = (Question, oneshot::Sender<Reply>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Question {
+    Status(Detail),
+    Log,
+    Catalog,
+}
+
+#[derive(Default)]
+pub struct Desk {
+    waiting: Vec<Query>,
+    round: Option<Round>,
+    rest_until: Option<Instant>,
+    commands: BTreeMap<CommandId, oneshot::Sender<Reply>>,
+    commands_issued: u64,
+}
+
+struct Round {
+    /// Random, so that an echo meant for an earlier process cannot count.
+    probe: u64,
+    /// The term that this coordinator led in when the round began.
+    term: Option<u64>,
+    until: Instant,
+    vouchers: BTreeSet<usize>,
+    queries: Vec<Query>,
+}
+
+impl Desk {
+    pub fn wake_at(&self) -> Option<Instant> {
+        match &self.round {
+            Some(round) => Some(round.until),
+            None if self.waiting.is_empty() => None,
+            None => Some(self.rest_until.unwrap_or_else(Instant::now)),
+        }
+    }
+
+    pub fn hear(&mut self, peer: usize, probe: u64, term: Option<u64>) {
+        if let Some(round) = &mut self.round
+            && (round.probe, round.term) == (probe, term)
+        {
+            round.vouchers.insert(peer);
+        }
+    }
+
+    /// A command that fails because its leader was deposed is worth trying on the next.
+    pub fn settle(&mut self, id: CommandId, outcome: Result<(), Refusal>) {
+        let reply = match outcome {
+            Ok(()) => Reply::Done,
+            Err(refusal) if refusal == not_leading() => Reply::NotLeader,
+            Err(refusal) => Reply::Refused(refusal),
+        };
+        self.commands.remove(&id).map(|asker| asker.send(reply));
+    }
+
+    pub fn forget_commands(&mut self) {
+        self.commands.clear();
+    }
+}
+
+impl Decider {
+    /// Dropping `asker` hangs up on it, and it will try again.
+    pub(super) async fn receive(&mut self, request: Request, asker: oneshot::Sender<Reply>) {
+        if self.desk.waiting.len() + self.desk.commands.len() >= WAITING_MAX {
+            return;
+        }
+        match request {
+            Request::Status(detail) => self.desk.waiting.push((Question::Status(detail), asker)),
+            Request::Log => self.desk.waiting.push((Question::Log, asker)),
+            Request::Catalog => self.desk.waiting.push((Question::Catalog, asker)),
+            Request::Command(_) if self.term_led().is_none() => drop(asker.send(Reply::NotLeader)),
+            Request::Command(command) => {
+                tracing::info!(?command, "an operator gave a command");
+                self.desk.commands_issued += 1;
+                let id = CommandId(self.desk.commands_issued);
+                self.desk.commands.insert(id, asker);
+                self.feed(Event::Command(id, command)).await;
+            }
+            Request::AcceptLoss => drop(asker.send(self.accept_loss().await)),
+        }
+    }
+
+    async fn accept_loss(&mut self) -> Reply {
+        let gated = self.life.as_ref().ok().and_then(|life| life.coordinator.replica().gated());
+        let Some(gated) = gated.filter(|gated| gated.can_be_overridden()) else {
+            return Reply::Refused(Refusal::new(
+                "there is no loss to accept: no majority waits for lost entries or for witnesses",
+                "`spareline status` says what the run is waiting for",
+            ));
+        };
+        tracing::warn!(%gated, "an operator accepts that the log may have lost its end");
+        self.feed(Event::AcceptLoss).await;
+        Reply::Done
+    }
+
+    pub(super) fn echo(&self, peer: usize, probe: u64) {
+        let replica = self.life.as_ref().ok().map(|life| life.coordinator.replica().status());
+        let term = replica.filter(|replica| replica.gated.is_none()).map(|replica| replica.term);
+        self.send_to_peer(peer, PeerMessage::Echo { probe, term });
+    }
+
+    fn term_led(&self) -> Option<u64> {
+        let coordinator = &self.life.as_ref().ok()?.coordinator;
+        coordinator.leader().map(|_| coordinator.replica().status().term)
+    }
+
+    pub(super) fn serve_desk(&mut self) {
+        let Some(due) = self.desk.wake_at() else { return };
+        let (now, term) = (Instant::now(), self.term_led());
+        if self.desk.round.is_none() && now >= due {
+            let (probe, queries) = (rand::random(), mem::take(&mut self.desk.waiting));
+            let (until, vouchers) = (now + PROBE_PATIENCE, [self.peers.me].into());
+            self.desk.round = Some(Round { probe, term, until, vouchers, queries });
+            for peer in self.peers.others().filter(|_| term.is_some()) {
+                self.send_to_peer(peer, PeerMessage::Probe(probe));
+            }
+        }
+        let Some(round) = &self.desk.round else { return };
+        let leads = term.is_some() && term == round.term;
+        let current = leads && round.vouchers.len() >= self.peers.majority();
+        if let Some(round) =
+            self.desk.round.take_if(|round| current || !leads || now >= round.until)
+        {
+            self.answer(round.queries, current);
+            self.desk.rest_until = Some(Instant::now() + REST_FACTOR * now.elapsed());
+        }
+    }
+
+    fn answer(&self, queries: Vec<Query>, current: bool) {
+        let life = self.life.as_ref().ok().filter(|_| current);
+        let ledger = life.and_then(|life| life.coordinator.ledger());
+        let mut statuses = BTreeMap::new();
+        for (question, asker) in queries {
+            let _ = asker.send(match (question, ledger) {
+                (Question::Status(detail), _) => {
+                    let build = || Arc::new(self.status(detail, current));
+                    Reply::Status(statuses.entry(detail).or_insert_with(build).clone())
+                }
+                (Question::Log, Some(ledger)) => Reply::Log(spans(ledger)),
+                (Question::Catalog, Some(ledger)) => Reply::Catalog(ledger.catalog().clone()),
+                (Question::Log | Question::Catalog, None) => Reply::NotLeader,
+            });
+        }
+    }
+
+    fn status(&self, detail: Detail, current: bool) -> Status {
+        let survey = Survey {
+            spec: &self.spec,
+            peers: &self.peers,
+            connected: self.peer_links.iter().map(Result::is_ok).collect(),
+            coordinator: match &self.life {
+                Ok(life) => Ok((&life.coordinator, life.now())),
+                Err(outage) => Err(outage.why.as_str()),
+            },
+            current,
+            timeline: &self.chronicle.timeline,
+        };
+        let mut status = survey.status(detail);
+        status.warnings.extend(self.refusals().map(|refusal| refusal.cause.clone()));
+        status
+    }
+}
+
+fn spans(ledger: &Ledger) -> Vec<Span> {
+    let spans = ledger.steps().spans();
+    let lasts = spans.iter().skip(1).map(|(next, _)| next.previous()).chain([ledger.committed()]);
+    (spans.iter().zip(lasts))
+        .map(|((first, groups), last)| Span {
+            first: *first,
+            last,
+            groups: groups.iter().collect(),
+        })
+        .collect()
+}

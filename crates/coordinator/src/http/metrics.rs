@@ -1,0 +1,127 @@
+//! One coordinator's own view, for Prometheus. No label grows with the number of hosts.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::{
+    encoding::prometheus_text::encode,
+    metrics::{
+        counter::ConstCounter,
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+    },
+    registry::Registry,
+};
+
+use crate::{
+    status::{Standing, State, Status},
+    timeline::Story,
+};
+
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+struct Metrics(Registry);
+
+pub fn render(status: &Status, story: &Story) -> String {
+    let run = [("run".into(), status.run.clone().into())];
+    let mut metrics = Metrics(Registry::with_prefix_and_labels("spareline", run.into_iter()));
+    metrics.of_coordinator(status);
+    // One voice speaks for the run, so that sums over coordinators come out right.
+    if status.current {
+        metrics.of_run(status);
+        metrics.of_hosts(status);
+        metrics.of_story(story);
+    }
+    let mut text = String::new();
+    encode(&mut text, &metrics.0).expect("writing to a string cannot fail");
+    text
+}
+
+impl Metrics {
+    fn of_coordinator(&mut self, status: &Status) {
+        let ready = status.is_from_a_voter();
+        self.gauge("leader", "1 if this coordinator leads, with a majority", status.current);
+        self.gauge("ready", "1 if this coordinator counts towards a majority", ready);
+        self.gauge("term", "The Raft term", status.term as f64);
+        self.gauge("log_index", "The last log entry applied here", status.index as f64);
+    }
+
+    fn of_run(&mut self, status: &Status) {
+        let states = State::ALL.map(|state| (state.name(), (state == status.state).into()));
+        self.gauges("state", "1 for the state that the run is in", "state", states);
+        self.gauge("committed_step", "The last committed step", status.step.0 as f64);
+        self.gauge("epoch", "The version of the roster", status.epoch.0 as f64);
+        self.gauge("groups", "The groups of the run", status.groups);
+        self.gauge("groups_min", "Below this many groups, training pauses", status.min_groups);
+        self.gauge("groups_training", "The groups in the roster", status.roster.len() as f64);
+        self.gauge("warnings", "The warnings in the status", status.warnings.len() as f64);
+        self.counter("restores", "Falls back to a checkpoint", status.restores as f64);
+        let optional = [
+            ("loss", "The loss of the last step", status.loss.map(f64::from)),
+            ("step_duration_seconds", "The median time between recent commits", status.step_s),
+            ("last_commit_age_seconds", "The time since the last commit", status.since_commit_s),
+        ];
+        for (name, help, value) in optional {
+            value.inspect(|&value| self.gauge(name, help, value));
+        }
+
+        let checkpoints = &status.checkpoints;
+        let tiers = [("disks", Some(checkpoints.disks)), ("store", checkpoints.store)];
+        let ages =
+            tiers.into_iter().filter_map(|(name, tier)| Some((name, tier?.age_steps as f64)));
+        self.gauges(
+            "checkpoint_age_steps",
+            "Steps since the newest complete checkpoint",
+            "tier",
+            ages,
+        );
+        let every_steps = checkpoints.every_steps as f64;
+        self.gauge("checkpoint_interval_steps", "Steps between saves, or 0", every_steps);
+    }
+
+    fn of_hosts(&mut self, status: &Status) {
+        let hosts = status.census.by_condition().map(|(name, count)| (name, count.into()));
+        self.gauges("hosts", "Hosts by condition", "condition", hosts);
+        self.gauge("vacant_slots", "Slots without a live host", status.census.vacant_slots);
+        let count =
+            |standing| status.coordinators.iter().filter(|c| c.standing == standing).count();
+        let coordinators = Standing::ALL.map(|standing| (standing.name(), count(standing) as f64));
+        self.gauges("coordinators", "Coordinators by standing", "standing", coordinators);
+    }
+
+    fn of_story(&mut self, Story { totals, .. }: &Story) {
+        self.counter(
+            "batches",
+            "Committed batches: one for each group and step",
+            totals.batches as f64,
+        );
+        self.counter("incidents", "Disturbances of training", totals.incidents as f64);
+        self.counter(
+            "watched_seconds",
+            "Time in which the run was meant to train",
+            totals.watched_s,
+        );
+        self.counter("lost_seconds", "Time lost to stalls and absent groups", totals.lost_s);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) {
+        self.0.register(name, help, ConstGauge::new(value.into()));
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (&'static str, f64)>,
+    ) {
+        let family = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
+        for (labelled, value) in values {
+            family.get_or_create(&[(label, labelled)]).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+}

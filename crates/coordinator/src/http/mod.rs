@@ -1,0 +1,189 @@
+//! The status page, the metrics and the probes. They only read, on a thread of their own.
+
+mod listener;
+mod metrics;
+
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{StatusCode, header},
+    response::IntoResponse,
+    routing::get,
+};
+use spareline_net::Network;
+use spareline_protocol::Refusal;
+use tokio::{
+    sync::{Mutex, oneshot},
+    time::timeout,
+};
+
+use crate::{
+    admin::{self, Client, Reply, Request},
+    decider::{Inbox, Input},
+    peers::Peers,
+    status::{Detail, Status},
+    timeline::Story,
+};
+
+/// A decider that takes longer than this is stuck, most likely on its disk.
+const DECIDER_PATIENCE: Duration = Duration::from_secs(3);
+const LEADER_PATIENCE: Duration = Duration::from_secs(1);
+
+const SCRIPT: &str = "text/javascript";
+const FILES: [(&str, &str, &str); 7] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
+    ("/style.css", "text/css", include_str!("../../page/style.css")),
+    ("/main.js", SCRIPT, include_str!("../../page/main.js")),
+    ("/chart.js", SCRIPT, include_str!("../../page/chart.js")),
+    ("/dom.js", SCRIPT, include_str!("../../page/dom.js")),
+    ("/incidents.js", SCRIPT, include_str!("../../page/incidents.js")),
+    ("/map.js", SCRIPT, include_str!("../../page/map.js")),
+];
+
+type Answer<T> = Result<T, (StatusCode, String)>;
+
+/// A bound port that is not served yet.
+pub struct Page {
+    socket: TcpListener,
+    address: SocketAddr,
+    network: Network,
+}
+
+struct Backend {
+    inbox: Inbox,
+    peers: Arc<Peers>,
+    network: Network,
+    /// With the addresses that it was made for.
+    client: Mutex<(Vec<String>, Client)>,
+}
+
+impl Page {
+    pub fn bind(address: SocketAddr, network: &Network) -> Result<Self, Refusal> {
+        network.security().check_listen(address)?;
+        let bind = || {
+            let socket = TcpListener::bind(address)?;
+            socket.set_nonblocking(true)?;
+            io::Result::Ok(Self { address: socket.local_addr()?, socket, network: network.clone() })
+        };
+        bind().map_err(|error| {
+            let cause = format!("cannot serve the status page on {address}: {error}");
+            Refusal::new(cause, "pass a free port of this machine as --http")
+        })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until the result is dropped.
+    pub fn spawn(self, inbox: Inbox, peers: Arc<Peers>) -> io::Result<oneshot::Sender<()>> {
+        let Self { socket, network, .. } = self;
+        let tls = network.security().credentials().map(|set| set.http_server_config().into());
+        let client = Mutex::new((Vec::new(), Client::new(Vec::new(), network.clone())));
+        let router = routes(Backend { inbox, peers, network, client });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let socket = {
+            let _inside = runtime.enter();
+            tokio::net::TcpListener::from_std(socket)?
+        };
+        let (keep_serving, dropped) = oneshot::channel();
+        runtime.spawn(listener::serve(socket, tls, router));
+        thread::Builder::new().name("page".into()).spawn(move || runtime.block_on(dropped))?;
+        Ok(keep_serving)
+    }
+}
+
+fn routes(backend: Backend) -> Router {
+    files()
+        .route("/status", get(status))
+        .route("/timeline", get(timeline))
+        .route("/metrics", get(metrics))
+        .route("/healthz", get(healthz))
+        .route("/readyz", get(readyz))
+        .with_state(Arc::new(backend))
+}
+
+fn files<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
+        let headers = [
+            (header::CONTENT_TYPE, kind),
+            (header::CACHE_CONTROL, "no-cache"),
+            (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:"),
+        ];
+        router.route(path, get(async move || (headers, text)))
+    })
+}
+
+/// Only the leader hears the hosts, so a follower shows the leader's status if it can get it.
+async fn status(State(backend): State<Arc<Backend>>) -> Answer<Json<Arc<Status>>> {
+    let own = backend.status(Detail::Hosts).await?;
+    let leaders = if own.current { None } else { backend.leaders_status().await };
+    Ok(Json(leaders.map_or(own, Arc::new)))
+}
+
+async fn timeline(State(backend): State<Arc<Backend>>) -> Answer<Json<Story>> {
+    backend.story().await.map(Json)
+}
+
+async fn metrics(State(backend): State<Arc<Backend>>) -> Answer<impl IntoResponse> {
+    let text = metrics::render(&*backend.status(Detail::Summary).await?, &backend.story().await?);
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
+}
+
+/// Whether the process works. A paused run is no reason to restart it.
+async fn healthz(State(backend): State<Arc<Backend>>) -> Answer<&'static str> {
+    backend.story().await.map(|_| "ok\n")
+}
+
+/// Whether this coordinator counts towards a majority, so that another may be restarted.
+async fn readyz(State(backend): State<Arc<Backend>>) -> Answer<&'static str> {
+    let status = backend.status(Detail::Summary).await?;
+    let unready = || (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", status.summary));
+    status.is_from_a_voter().then_some("ok\n").ok_or_else(unready)
+}
+
+impl Backend {
+    async fn status(&self, detail: Detail) -> Answer<Arc<Status>> {
+        match timeout(DECIDER_PATIENCE, admin::ask(&self.inbox, Request::Status(detail))).await {
+            Ok(Some(Reply::Status(status))) => Ok(status),
+            _ => Err(stuck()),
+        }
+    }
+
+    async fn story(&self) -> Answer<Story> {
+        let (asker, story) = oneshot::channel();
+        let asking = async {
+            self.inbox.send(Input::Story(asker)).await.ok()?;
+            story.await.ok()
+        };
+        timeout(DECIDER_PATIENCE, asking).await.ok().flatten().ok_or_else(stuck)
+    }
+
+    async fn leaders_status(&self) -> Option<Status> {
+        let mut addresses = self.peers.addresses();
+        addresses.remove(self.peers.me);
+        let mut kept = self.client.lock().await;
+        if kept.0 != addresses {
+            let client = Client::new(addresses.clone(), self.network.clone());
+            *kept = (addresses, client.with_timeout(LEADER_PATIENCE));
+        }
+        let client = kept.1.clone();
+        drop(kept);
+        client.status(Detail::Hosts).await.ok().filter(|status| status.current)
+    }
+}
+
+fn stuck() -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, "the coordinator does not respond; check its disk\n".into())
+}
+
+#[cfg(test)]
+mod browser_tests;

@@ -1,0 +1,79 @@
+//! The control connections of hosts and captains.
+
+use std::collections::BTreeMap;
+
+use spareline_core::coordinator::LinkId;
+use spareline_net::{Connection, Frame, Outbox};
+use spareline_protocol::Up;
+use tokio::sync::oneshot;
+
+use crate::decider::{Inbox, Input};
+
+/// A host that lets this much pile up is cut off, and catches up when it dials again.
+const OUTBOX_BYTES_MAX: usize = 4 << 20;
+
+/// The decider's end of a connection. Dropping it closes the connection.
+pub struct Link {
+    outbox: Outbox,
+    _hang_up: oneshot::Sender<()>,
+}
+
+/// Passes on what a host sends, from its testimony until either side closes.
+pub async fn serve(id: LinkId, connection: Connection, inbox: Inbox) {
+    let Connection { mut reader, writer, .. } = connection;
+    let Ok(testimony @ Up::Testimony(_)) = reader.recv().await else { return };
+    let (_hang_up, hung_up) = oneshot::channel();
+    let link = Link { outbox: writer.spawn(OUTBOX_BYTES_MAX), _hang_up };
+    let reading = async {
+        inbox.send(Input::LinkOpened(id, link)).await?;
+        inbox.send(Input::Up(id, testimony)).await?;
+        while let Ok(up) = reader.recv().await {
+            inbox.send(Input::Up(id, up)).await?;
+        }
+        inbox.send(Input::LinkClosed(id)).await
+    };
+    tokio::select! {
+        _ = reading => {}
+        _ = hung_up => {}
+    }
+}
+
+#[derive(Default)]
+pub struct Links {
+    open: BTreeMap<LinkId, Link>,
+    /// Closed from this end, unknown to the coordinator as yet.
+    cut: Vec<LinkId>,
+}
+
+impl Links {
+    pub fn insert(&mut self, id: LinkId, link: Link) {
+        self.open.insert(id, link);
+    }
+
+    pub fn contains(&self, id: LinkId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    /// Returns whether the link was open.
+    pub fn remove(&mut self, id: LinkId) -> bool {
+        self.open.remove(&id).is_some()
+    }
+
+    pub fn ids(&self) -> Vec<LinkId> {
+        self.open.keys().copied().collect()
+    }
+
+    /// Notices must arrive in order and without gaps, so a link that misses one is closed.
+    pub fn send(&mut self, ids: &[LinkId], frame: &Frame) {
+        for &id in ids {
+            if self.open.get(&id).is_some_and(|link| link.outbox.send(frame.clone()).is_err()) {
+                self.open.remove(&id);
+                self.cut.push(id);
+            }
+        }
+    }
+
+    pub fn take_cut(&mut self) -> Option<LinkId> {
+        self.cut.pop()
+    }
+}

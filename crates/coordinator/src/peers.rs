@@ -1,0 +1,195 @@
+//! The connections between coordinators. Each dials its own to every other, and only sends on it.
+
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use spareline_core::coordinator::ReplicaMessage;
+use spareline_net::{Connection, DialError, Network, Outbox, Purpose};
+use spareline_protocol::{Refusal, RunId};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
+
+use crate::decider::{Inbox, Input};
+
+/// Raft sends again whatever is dropped beyond this.
+const OUTBOX_BYTES_MAX: usize = 16 << 20;
+const REDIAL_MIN: Duration = Duration::from_millis(20);
+const REDIAL_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Replica(ReplicaMessage),
+    /// A leader makes sure that it still is one, before it answers an operator.
+    Probe(u64),
+    /// `term` is missing if the sender is in no state to vouch for it.
+    Echo {
+        probe: u64,
+        term: Option<u64>,
+    },
+}
+
+/// Raft would take another run's entry for its own if the term and the index happened to match.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub run: Option<RunId>,
+    pub message: PeerMessage,
+}
+
+/// The first frame of a connection. The answer is a `Result<(), Refusal>`.
+#[derive(Debug, Serialize, Deserialize)]
+struct Hello {
+    run_name: String,
+    run: Option<RunId>,
+    coordinators: Vec<String>,
+    /// Where the sender is now. This is all it takes to replace a coordinator's machine.
+    address: String,
+}
+
+/// The coordinators of a run, in the order of their names.
+pub struct Peers {
+    pub me: usize,
+    pub names: Vec<String>,
+    /// Set once the log on this disk has begun.
+    pub run: OnceLock<RunId>,
+    run_name: String,
+    addresses: Vec<watch::Sender<String>>,
+    /// Cuts short the wait before the next dial.
+    called: Vec<Notify>,
+}
+
+impl Peers {
+    pub fn new(me: usize, run_name: String, coordinators: Vec<(String, String)>) -> Self {
+        let called = coordinators.iter().map(|_| Notify::new()).collect();
+        let watched = |(name, address)| (name, watch::Sender::new(address));
+        let (names, addresses) = coordinators.into_iter().map(watched).unzip();
+        Self { me, names, run: OnceLock::new(), run_name, addresses, called }
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.addresses.iter().map(|address| address.borrow().clone()).collect()
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.names.len()).filter(|&peer| peer != self.me)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.names.len() / 2 + 1
+    }
+
+    /// Keeps a connection to one peer for good.
+    pub async fn dial(self: Arc<Self>, peer: usize, network: Network, inbox: Inbox) {
+        let mut address = self.addresses[peer].subscribe();
+        let mut wait = REDIAL_MIN;
+        loop {
+            let target = address.borrow_and_update().clone();
+            let outcome = tokio::select! {
+                outcome = self.carry(peer, &target, &network, &inbox) => outcome,
+                _ = address.changed() => continue,
+            };
+            wait = if outcome.is_ok() { REDIAL_MIN } else { REDIAL_MAX.min(2 * wait) };
+            let refusal = match outcome {
+                Ok(()) | Err(DialError::Unreachable(_)) => None,
+                Err(DialError::Refused(why) | DialError::Incompatible(why)) => Some(why),
+            };
+            let _ = inbox.send(Input::PeerLink(peer, Err(refusal))).await;
+            let _ = timeout(wait, self.called[peer].notified()).await;
+        }
+    }
+
+    /// Sends the decider's messages until the connection breaks. Fails if it never stood.
+    async fn carry(
+        &self,
+        peer: usize,
+        address: &str,
+        network: &Network,
+        inbox: &Inbox,
+    ) -> Result<(), DialError> {
+        let Connection { peer_name, mut reader, mut writer, .. } =
+            network.dial(address, Purpose::Raft).await?;
+        let expected = &self.names[peer];
+        if peer_name != *expected {
+            return Err(DialError::Refused(Refusal::new(
+                format!("the coordinator at {address} is {peer_name}, not {expected}"),
+                "give every coordinator the same [coordinators] table",
+            )));
+        }
+        writer.send(&self.hello()).await?;
+        reader.recv::<Result<(), Refusal>>().await?.map_err(DialError::Refused)?;
+        let (outbox, backlog) = Outbox::new(OUTBOX_BYTES_MAX);
+        let _ = inbox.send(Input::PeerLink(peer, Ok(outbox))).await;
+        tokio::select! {
+            _ = backlog.write_to(writer) => {}
+            _ = reader.recv::<()>() => {}
+        }
+        Ok(())
+    }
+
+    /// Passes on what a peer sends.
+    pub async fn serve(self: Arc<Self>, connection: Connection, inbox: Inbox) -> io::Result<()> {
+        let Connection { peer_name, mut reader, mut writer, .. } = connection;
+        let hello: Hello = reader.recv().await?;
+        let verdict = self.admit(&peer_name, &hello);
+        writer.send(&verdict.clone().map(drop)).await?;
+        let Ok(peer) = verdict else { return Ok(()) };
+
+        if *self.addresses[peer].borrow() != hello.address {
+            tracing::info!(
+                coordinator = peer_name,
+                address = hello.address,
+                "a coordinator has moved"
+            );
+            self.addresses[peer].send_replace(hello.address);
+            let _ = inbox.send(Input::PeerMoved).await;
+        }
+        self.called[peer].notify_one();
+        loop {
+            let Envelope { run, message } = reader.recv().await?;
+            if self.is_foreign(run) || inbox.send(Input::Peer(peer, message)).await.is_err() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn hello(&self) -> Hello {
+        Hello {
+            run_name: self.run_name.clone(),
+            run: self.run.get().copied(),
+            coordinators: self.names.clone(),
+            address: self.addresses[self.me].borrow().clone(),
+        }
+    }
+
+    fn is_foreign(&self, run: Option<RunId>) -> bool {
+        run.zip(self.run.get()).is_some_and(|(theirs, ours)| theirs != *ours)
+    }
+
+    fn admit(&self, name: &str, hello: &Hello) -> Result<usize, Refusal> {
+        const SAME_FILE: &str = "give every coordinator the same configuration";
+        let me = &self.names[self.me];
+        if hello.run_name != self.run_name {
+            let (ours, theirs) = (&self.run_name, &hello.run_name);
+            let cause = format!("{me} serves the run {ours:?}, but {name} serves {theirs:?}");
+            return Err(Refusal::new(cause, SAME_FILE));
+        }
+        let peer = self.others().find(|&peer| self.names[peer] == name);
+        let Some(peer) = peer.filter(|_| hello.coordinators == self.names) else {
+            let (ours, theirs) = (self.names.join(", "), hello.coordinators.join(", "));
+            let cause = format!("{me} knows the coordinators {ours}, but {name} knows {theirs}");
+            return Err(Refusal::new(cause, SAME_FILE));
+        };
+        if self.is_foreign(hello.run) {
+            return Err(Refusal::new(
+                format!("the folders of {me} and {name} hold different runs of the same name"),
+                "give the coordinator that has the wrong folder an empty one as --dir",
+            ));
+        }
+        Ok(peer)
+    }
+}

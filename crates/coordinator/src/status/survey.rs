@@ -1,0 +1,270 @@
+//! Draws a [`Status`] from what one coordinator knows.
+
+use spareline_consensus::{Gated, Role};
+use spareline_core::{
+    archive,
+    coordinator::Coordinator,
+    leader::View,
+    ledger::{Ledger, Phase},
+};
+use spareline_node::unix_seconds;
+use spareline_protocol::{Ending, Now, RunSpec, Step};
+
+use super::{
+    Checkpoints, CoordinatorStatus, Detail, RestoreProgress, Standing, State, Status, Tier,
+    hosts::take_census,
+};
+use crate::{peers::Peers, timeline::Timeline};
+
+/// A follower that the leader has not heard for this long is reported as unreachable.
+const PEER_SILENCE_MS: u64 = 2000;
+const GROUPS_NAMED_MAX: usize = 6;
+
+pub struct Survey<'a> {
+    /// As configured here. Once the log has begun, its own counts.
+    pub spec: &'a RunSpec,
+    pub peers: &'a Peers,
+    /// By peer, whether there is a connection to it.
+    pub connected: Vec<bool>,
+    /// With its clock, or why it is out of service.
+    pub coordinator: Result<(&'a Coordinator, Now), &'a str>,
+    pub current: bool,
+    pub timeline: &'a Timeline,
+}
+
+/// The state, its reason, and what to do about it.
+type Verdict = (State, String, Option<String>);
+
+impl Survey<'_> {
+    pub fn status(&self, detail: Detail) -> Status {
+        let coordinator = self.coordinator.ok().map(|(coordinator, _)| coordinator);
+        let replica = coordinator.map(|coordinator| coordinator.replica().status());
+        let ledger = coordinator.and_then(Coordinator::ledger);
+        let spec = ledger.map_or(self.spec, Ledger::spec);
+        let name = |peer: usize| self.peers.names[peer].clone();
+        let leader = replica.as_ref().and_then(|replica| replica.leader);
+        let mut status = Status {
+            coordinator: name(self.peers.me),
+            current: self.current,
+            run: spec.name.clone(),
+            groups: spec.groups,
+            min_groups: spec.min_groups,
+            hosts_per_group: spec.hosts_per_group,
+            hosts_per_domain: spec.hosts_per_domain,
+            step_s: self.timeline.step_s(),
+            since_commit_s: self.timeline.since_commit_s(unix_seconds()),
+            leader: leader.map(|leader| name(leader.0 as usize)),
+            term: replica.as_ref().map_or(0, |replica| replica.term),
+            coordinators: self.coordinators(replica.as_ref()),
+            ..Status::default()
+        };
+        if let Some(ledger) = ledger {
+            read_ledger(&mut status, ledger);
+            take_census(&mut status, ledger, self.view(ledger), detail);
+            status.restore = restore_progress(ledger, self.view(ledger));
+            status.warnings = self.warnings(&status, ledger);
+        }
+        (status.state, status.summary, status.advice) = match ledger {
+            Some(ledger) if self.current => of_run(&status, ledger),
+            _ => self.of_coordinators(&status, replica.as_ref()),
+        };
+        status
+    }
+
+    fn view<'a>(&'a self, ledger: &'a Ledger) -> Option<View<'a>> {
+        let (coordinator, now) = self.coordinator.ok()?;
+        Some(coordinator.leader()?.view(now, ledger))
+    }
+
+    fn coordinators(
+        &self,
+        replica: Option<&spareline_consensus::Status>,
+    ) -> Vec<CoordinatorStatus> {
+        let standing = |nth: usize| {
+            let Some(replica) = replica else {
+                let is_up = nth != self.peers.me && self.connected[nth];
+                return if is_up { Standing::Follower } else { Standing::Unreachable };
+            };
+            let peer = replica.peers.iter().find(|peer| peer.id.0 as usize == nth);
+            // Only a leader hears from everyone.
+            let is_silent = replica.role == Role::Leader
+                && peer.is_some_and(|peer| peer.silent_ms.is_none_or(|ms| ms > PEER_SILENCE_MS));
+            let is_gated = match peer {
+                Some(peer) => !peer.trusted && replica.role != Role::Follower,
+                None => replica.role == Role::Gated,
+            };
+            if nth != self.peers.me && (is_silent || !self.connected[nth]) {
+                Standing::Unreachable
+            } else if replica.leader.is_some_and(|leader| leader.0 as usize == nth) {
+                Standing::Leader
+            } else if is_gated {
+                Standing::Gated
+            } else {
+                Standing::Follower
+            }
+        };
+        let named = self.peers.names.iter().cloned().zip(self.peers.addresses()).enumerate();
+        named
+            .map(|(nth, (name, address))| CoordinatorStatus {
+                name,
+                address,
+                standing: standing(nth),
+            })
+            .collect()
+    }
+
+    /// Why this coordinator cannot speak for the run.
+    fn of_coordinators(
+        &self,
+        status: &Status,
+        replica: Option<&spareline_consensus::Status>,
+    ) -> Verdict {
+        let me = &status.coordinator;
+        let is_new = replica.is_some_and(|replica| replica.last.index == 0);
+        let gated = replica.and_then(|replica| replica.gated.as_ref());
+        let (summary, advice) = match (self.coordinator, gated, &status.leader) {
+            (Err(why), ..) => {
+                (format!("{me} {why}"), "free some space; it then rejoins by itself".into())
+            }
+            (_, Some(gated), _) => {
+                let how =
+                    if gated.can_be_overridden() { " with `spareline accept-loss`" } else { "" };
+                (format!("{me} cannot serve yet: {gated}"), format!("{}{how}", gated.hint()))
+            }
+            _ if self.current => return (State::Starting, "the log is beginning".into(), None),
+            (_, _, Some(leader)) if leader != me => (
+                format!("{me} follows {leader}, which gave no answer; the run may be going on"),
+                format!("check the way to {leader}"),
+            ),
+            _ => (
+                "no coordinator has a majority behind it".into(),
+                "start or reconnect the missing coordinators; training then resumes by itself"
+                    .into(),
+            ),
+        };
+        let is_starting = is_new && matches!(gated, Some(Gated::Asking | Gated::FirstStart { .. }));
+        (if is_starting { State::Starting } else { State::Paused }, summary, Some(advice))
+    }
+
+    fn warnings(&self, status: &Status, ledger: &Ledger) -> Vec<String> {
+        let leader = self.coordinator.ok().and_then(|(coordinator, _)| coordinator.leader());
+        let mut warnings = leader.map(|leader| leader.archivist().warnings()).unwrap_or_default();
+        for CoordinatorStatus { name, address, standing } in &status.coordinators {
+            if matches!(standing, Standing::Gated | Standing::Unreachable) && self.current {
+                warnings.push(format!("coordinator {name} at {address} is {}", standing.name()));
+            }
+        }
+        if let Some(step) = ledger.diverged().last() {
+            warnings.push(format!("a replay left the logged state at step {step}"));
+        }
+        if self.spec != ledger.spec() {
+            let me = &status.coordinator;
+            warnings.push(format!(
+                "{me} has another [run] table than the run began with, and ignores it"
+            ));
+        }
+        warnings
+    }
+}
+
+pub fn read_ledger(status: &mut Status, ledger: &Ledger) {
+    let tier = |tier| {
+        let step = ledger.catalog().newest_in(tier);
+        Tier { step, age_steps: ledger.committed().0.saturating_sub(step.unwrap_or_default().0) }
+    };
+    status.run_id = Some(ledger.run().to_string());
+    status.index = ledger.mark().index;
+    status.step = ledger.committed();
+    status.epoch = ledger.epoch();
+    status.restores = ledger.restore().0;
+    status.roster = ledger.roster().iter().collect();
+    status.loss = ledger.loss().filter(|loss| loss.is_finite());
+    status.checkpoints = Checkpoints {
+        every_steps: ledger.spec().checkpoint_every_steps,
+        disks: tier(archive::Tier::Disks),
+        store: ledger.spec().store.is_some().then(|| tier(archive::Tier::Store)),
+    };
+}
+
+fn restore_progress(ledger: &Ledger, view: Option<View>) -> Option<RestoreProgress> {
+    let is_restoring =
+        ledger.restore().0 > 0 && matches!(ledger.phase(), Phase::Loading(_) | Phase::Replaying);
+    let view = view.filter(|_| is_restoring)?;
+    let loaded = |host| match view.holding(host) {
+        Some(_) => 1.0,
+        None => f32::from(view.session(host).report.gathered_permille.min(1000)) / 1000.0,
+    };
+    let seated = ledger
+        .seating()
+        .hosts()
+        .filter(|(host, record)| record.slot().is_some() && view.is_alive(*host));
+    let (sum, count) =
+        seated.fold((0.0, 0.0), |(sum, count), (host, _)| (sum + loaded(host), count + 1.0));
+    Some(RestoreProgress {
+        from: ledger.restored_from(),
+        at: ledger.position(),
+        loaded: sum / f32::max(count, 1.0),
+    })
+}
+
+fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
+    let Status { step, groups, min_groups, census, .. } = *status;
+    let ready = format!(
+        "{} of {groups} groups are ready, and {min_groups} are needed",
+        census.ready_groups
+    );
+    let staffing = (census.vacant_slots > 0 && census.resyncing == 0
+        || census.vacant_slots > census.spare)
+        .then(|| format!("start or repair hosts; slots without one: {}", census.vacant_slots));
+    match ledger.phase() {
+        Phase::Starting => (State::Starting, format!("gathering hosts: {ready}"), staffing),
+        Phase::Loading(_) if status.restores == 0 => (State::Starting, ready, staffing),
+        Phase::Training if status.roster.len() == groups as usize => (
+            State::Training,
+            format!("all {groups} groups are at work on step {}", step.next()),
+            None,
+        ),
+        Phase::Training => (State::Reduced, reduced(status, ledger), staffing),
+        Phase::BelowQuorum => {
+            (State::Paused, format!("below quorum after step {step}: {ready}"), staffing)
+        }
+        Phase::Loading(from) => {
+            let percent = 100.0 * status.restore.map_or(0.0, |restore| restore.loaded);
+            let source = if from == Step(0) {
+                "step 0".into()
+            } else {
+                format!("the checkpoint of step {from}")
+            };
+            (State::Restoring, format!("loading {source}, {percent:.0}% done: {ready}"), staffing)
+        }
+        Phase::Replaying => (
+            State::Restoring,
+            format!("replaying the log: at step {} of {step}", ledger.position()),
+            None,
+        ),
+        Phase::Held => {
+            let advice = "`spareline resume` lets it go on";
+            (
+                State::Held,
+                format!("an operator holds the run after step {step}"),
+                Some(advice.into()),
+            )
+        }
+        Phase::Stopping => (State::Held, format!("saving step {step} in order to stop"), None),
+        Phase::Ended(Ending::Failed(why)) => (State::Halted, why.cause, Some(why.hint)),
+        Phase::Ended(_) => {
+            (State::Stopped, format!("the run stopped cleanly after step {step}"), None)
+        }
+    }
+}
+
+fn reduced(status: &Status, ledger: &Ledger) -> String {
+    let out = ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group));
+    let mut names: Vec<_> = out.map(|group| group.to_string()).collect();
+    if names.len() > GROUPS_NAMED_MAX {
+        names.truncate(GROUPS_NAMED_MAX);
+        names.push("more".into());
+    }
+    let (training, groups) = (status.roster.len(), status.groups);
+    format!("{training} of {groups} groups train on, without {}", names.join(", "))
+}
