@@ -111,7 +111,6 @@ impl Runtime {
         if matches!(record, Record::Restored { .. }) {
             self.context.hooks.reach(Moment::Restore);
         }
-        self.trainer.note(record);
         records::write(&self.history, mark, record, |peer| self.callers.name_of(peer));
     }
 }

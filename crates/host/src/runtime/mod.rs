@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_core::host::{Config, Event};
+use spareline_core::host::{Config, Event, Host as Machine};
 use spareline_net::{Listener, Network, Role, Security};
 use spareline_node::{Folder, History, Hooks};
 use spareline_protocol::{Ending, Identity, Incarnation, Model, Peer, Refusal, RunId};
@@ -36,8 +36,6 @@ use self::{
     trainer::{Inspection, Trainer},
 };
 use crate::{Options, Snapshotter, desk::Desk, handle::no_resources};
-use machine::Machine;
-mod machine;
 
 /// When this many inputs wait, connections are no longer read.
 const INBOX_MAX: usize = 64;
@@ -199,6 +197,7 @@ impl Runtime {
                     self.handle(Event::Wake);
                 }
             }
+            self.trainer.serve_inspections(self.machine.holds().map(|(at, _)| at));
         }
         let farewell = async {
             self.routes.flushed().await;
@@ -240,7 +239,6 @@ impl Runtime {
             }
         }
         self.peers.forget_encoded();
-        self.trainer.serve_inspections();
     }
 }
 

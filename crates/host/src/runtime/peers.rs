@@ -125,10 +125,9 @@ impl Peers {
 
     /// The most that a sound peer can be owed. Queued frames share the state machine's buffers.
     fn outbox_bytes_max(&self, bulk: bool) -> usize {
-        let Layout { summed_bytes, carried_bytes, state_bytes, .. } = self.layout;
         // In a replay one host may send the parts of all groups, and a follower wants a few sums.
-        let gradients = (summed_bytes + carried_bytes).saturating_mul(self.groups + 8);
-        SLACK_BYTES.saturating_add(if bulk { state_bytes as usize } else { gradients })
+        let gradients = self.layout.gradient_bytes().saturating_mul(self.groups + 8);
+        SLACK_BYTES.saturating_add(if bulk { self.layout.state_bytes as usize } else { gradients })
     }
 
     fn open(&mut self, key: LinkKey, peer: Peer) {

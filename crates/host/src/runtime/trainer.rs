@@ -10,8 +10,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_core::host::{Event, Record, Snapshot, SnapshotId, Task};
-use spareline_protocol::{Ending, Inspected, Rank, Share, Step};
+use spareline_core::host::{Event, Snapshot, SnapshotId, Task};
+use spareline_protocol::{Ending, Inspected, Share, StateId};
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
 
 use super::Local;
@@ -35,8 +35,6 @@ pub(super) struct Trainer {
     /// The thread is the snapshots' own: the next update waits for them, so they must never
     /// queue behind a slow disk. It starts with the first.
     orders: Option<mpsc::Sender<Order>>,
-    /// What the state is, while it is a whole slice.
-    holds: Option<(Rank, Step)>,
     is_changing: bool,
     inspections: VecDeque<Inspection>,
     is_inspected: bool,
@@ -55,7 +53,6 @@ impl Trainer {
             snapshotter,
             local,
             orders: None,
-            holds: None,
             is_changing: false,
             inspections: VecDeque::new(),
             is_inspected: false,
@@ -68,9 +65,6 @@ impl Trainer {
             task,
             Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. }
         );
-        if self.is_changing {
-            self.holds = None;
-        }
         if self.is_changing && self.is_inspected {
             self.deferred = Some((task, false));
         } else {
@@ -89,18 +83,6 @@ impl Trainer {
         self.is_changing = false;
     }
 
-    pub fn note(&mut self, record: &Record) {
-        match *record {
-            Record::Applied { step, slot, .. }
-            | Record::Resynced { step, slot, .. }
-            | Record::Restored { step, slot, .. } => {
-                self.holds = (!self.is_changing).then_some((slot.rank, step));
-            }
-            Record::Discarded { .. } => self.holds = None,
-            Record::Rejected { .. } => {}
-        }
-    }
-
     pub fn snapshot(&mut self, id: SnapshotId, share: Share) {
         self.order((share, Box::new(move |copy| Local::Event(Event::Snapshot(id, copy)))));
     }
@@ -108,7 +90,6 @@ impl Trainer {
     pub fn inspect(&mut self, inspection: Inspection) {
         if self.inspections.len() < INSPECTIONS_MAX {
             self.inspections.push_back(inspection);
-            self.serve_inspections();
         }
     }
 
@@ -117,15 +98,15 @@ impl Trainer {
         if let Some((task, cancelled)) = self.deferred.take() {
             self.desk.assign(task, cancelled);
         }
-        self.serve_inspections();
     }
 
-    pub fn serve_inspections(&mut self) {
+    /// `holds` names the state, if it is a whole slice.
+    pub fn serve_inspections(&mut self, holds: Option<StateId>) {
         while !self.is_changing
             && !self.is_inspected
             && let Some(Inspection { share, reply }) = self.inspections.pop_front()
         {
-            let Some((rank, step)) = self.holds else { continue };
+            let Some(StateId { rank, step, .. }) = holds else { continue };
             self.is_inspected = true;
             let answer = move |copy: Option<Snapshot>| {
                 if let Some(Snapshot { bytes, start, stop, digest }) = copy {
