@@ -1,0 +1,62 @@
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
+
+use indicatif::HumanBytes;
+use serde_json::{Value, json};
+
+use super::shelf::{Found, Place};
+
+/// Show the complete checkpoints, oldest first
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    place: Place,
+    /// Print a JSON array
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let shelf = args.place.search().await?;
+    shelf.unreadable.iter().for_each(|why| eprintln!("warning: {why}"));
+    let mut out = io::stdout().lock();
+    if args.json {
+        writeln!(out, "{:#}", shelf.checkpoints.iter().map(to_json).collect::<Value>())?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    if shelf.checkpoints.is_empty() {
+        eprintln!("there is no complete checkpoint yet");
+    }
+    for of_run in shelf.checkpoints.chunk_by(|a, b| a.run == b.run) {
+        let Found { run, run_name, origin, .. } = &of_run[0];
+        let origin = origin.as_ref().map(|o| format!(", from step {} of run {}", o.step, o.run));
+        writeln!(out, "run {run} ({run_name}){}", origin.unwrap_or_default())?;
+        writeln!(out, "{:>10}  {:>12}  {:>6}  kept in", "step", "size", "shards")?;
+        for found in of_run {
+            let (step, size) = (found.step.0, HumanBytes(found.size_bytes()).to_string());
+            let (shards, tiers) = (found.shards.len(), tiers(found).join(", "));
+            writeln!(out, "{step:>10}  {size:>12}  {shards:>6}  {tiers}")?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn tiers(found: &Found) -> Vec<&'static str> {
+    found.on_disks.then_some("disks").into_iter().chain(found.in_store.then_some("store")).collect()
+}
+
+fn to_json(found: &Found) -> Value {
+    let origin = found.origin.as_ref();
+    json!({
+        "run": found.run.to_string(),
+        "run_name": found.run_name,
+        "origin": origin.map(|o| json!({"store": o.store, "run": o.run.to_string(), "step": o.step})),
+        "step": found.step,
+        "ranks": found.ranks,
+        "size_bytes": found.size_bytes(),
+        "shards": found.shards.len(),
+        "tiers": tiers(found),
+    })
+}

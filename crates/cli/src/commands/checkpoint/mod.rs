@@ -1,0 +1,54 @@
+mod export;
+mod list;
+mod origin;
+mod save;
+mod shelf;
+mod verify;
+
+use std::process::ExitCode;
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+pub use self::origin::FromStore;
+use crate::runtime;
+
+/// List, verify, save or export checkpoints
+///
+/// With --store these read the store alone. With --config or --coordinators they ask the live
+/// run, and see the hosts' disks too.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  spareline checkpoint list --config run.toml
+  spareline checkpoint save --config run.toml --durable
+  spareline checkpoint verify --store s3://bucket/runs
+  spareline checkpoint export --store s3://bucket/runs model.safetensors")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    List(list::Args),
+    Verify(verify::Args),
+    Save(save::Args),
+    Export(export::Args),
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    runtime::block_on(async {
+        match args.action {
+            Action::List(args) => list::run(args).await,
+            Action::Verify(args) => verify::run(args).await,
+            Action::Save(args) => save::run(args).await,
+            Action::Export(args) => export::run(args).await,
+        }
+    })
+}
+
+/// On standard error, and only if that is a terminal.
+fn bytes_bar(message: String, total_bytes: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes}/{total_bytes} {eta}");
+    ProgressBar::new(total_bytes).with_style(style.expect("a fixed template")).with_message(message)
+}

@@ -1,0 +1,73 @@
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::bail;
+use indicatif::ProgressBar;
+use spareline_coordinator::{
+    admin::Client,
+    status::{Detail, State, Status},
+};
+use spareline_protocol::{Command, Refusal, Step};
+use tokio::time::{Instant, sleep};
+
+use crate::options;
+
+const POLL_GAP: Duration = Duration::from_millis(100);
+
+/// Save a checkpoint of a live run now, wait until it is complete, and print its step
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: options::Cluster,
+    /// Wait until the store has it too
+    #[arg(long)]
+    durable: bool,
+    /// Stop waiting after this long. The save goes on
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    timeout_s: u32,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let client = args.cluster.client()?;
+    let status = client.status(Detail::Summary).await?;
+    if args.durable && status.checkpoints.store.is_none() {
+        bail!(Refusal::new("the run has no store", "leave out --durable"));
+    }
+    if status.step == Step(0) || status.state == State::Starting {
+        bail!(Refusal::new("no step has committed yet", "wait until the run is training"));
+    }
+    let spinner = ProgressBar::new_spinner();
+    let saved = wait(&client, &args, status.step, &spinner).await;
+    spinner.finish_and_clear();
+    writeln!(io::stdout(), "{}", saved?)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn wait(client: &Client, args: &Args, wanted: Step, spinner: &ProgressBar) -> anyhow::Result<Step> {
+    let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
+    let mut asked_in_term = None;
+    loop {
+        let Status { checkpoints, term, current, warnings, summary, .. } =
+            client.status(Detail::Summary).await?;
+        let on_disks = checkpoints.disks.step.filter(|&step| step >= wanted);
+        let in_store = checkpoints.store.and_then(|tier| tier.step).filter(|&step| step >= wanted);
+        if let Some(step) = if args.durable { in_store } else { on_disks.max(in_store) } {
+            return Ok(step);
+        }
+        // A request dies with its leader.
+        if current && on_disks.is_none() && asked_in_term.replace(term) != Some(term) {
+            client.command(Command::Save).await?;
+        }
+        let doing = if on_disks.is_some() { "uploading to the store" } else { "saving to disks" };
+        let why = warnings.first().unwrap_or(&summary);
+        if Instant::now() >= deadline {
+            let hint = "`spareline status` shows what is in the way; --timeout-s waits longer";
+            bail!("still {doing} after {} s: {why}\n\nhint: {hint}", args.timeout_s);
+        }
+        spinner.set_message(format!("{doing} ({why})"));
+        sleep(POLL_GAP).await;
+    }
+}

@@ -1,0 +1,102 @@
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
+
+use futures_util::{StreamExt, stream};
+use spareline_protocol::Shard;
+use spareline_store::{Pace, check_remote};
+
+use super::{
+    bytes_bar,
+    shelf::{Found, Holder, Place, Shelf, describe},
+};
+
+/// Each may hold a whole shard from the store in memory.
+const SHARDS_AT_ONCE: usize = 4;
+
+/// Read every copy of every shard and check it; exit 1 unless all are sound
+///
+/// In a live run each host reads its own copies. One that is damaged is removed, and made again.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    place: Place,
+    /// Only this checkpoint
+    #[arg(long, value_name = "N")]
+    step: Option<u64>,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let shelf = args.place.search().await?;
+    let mut all_sound = shelf.unreadable.is_empty();
+    for why in &shelf.unreadable {
+        writeln!(io::stdout(), "{why}")?;
+    }
+    let chosen = if args.step.is_some() || (shelf.checkpoints.is_empty() && all_sound) {
+        std::slice::from_ref(shelf.pick(args.step, "--run")?)
+    } else {
+        &shelf.checkpoints
+    };
+    for found in chosen {
+        let flaws = verify(&shelf, found).await;
+        // A live run clears old checkpoints, perhaps while one is being read.
+        let is_it = |other: &Found| {
+            (other.run, other.step) == (found.run, found.step)
+                && (other.on_disks, other.in_store) >= (found.on_disks, found.in_store)
+        };
+        let verdict = if flaws.is_empty() {
+            format!("{} shards are sound{}", found.shards.len(), scope(&shelf, found))
+        } else if !args.place.search().await?.checkpoints.iter().any(is_it) {
+            "replaced by a newer one meanwhile".into()
+        } else {
+            all_sound = false;
+            format!("bad copies: {}\n  {}", flaws.len(), flaws.join("\n  "))
+        };
+        writeln!(io::stdout(), "run {} step {}: {verdict}", found.run, found.step)?;
+    }
+    Ok(if all_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn scope(shelf: &Shelf, found: &Found) -> &'static str {
+    match (found.on_disks, found.in_store, shelf.store.is_some()) {
+        (true, true, true) => " on the disks and in the store",
+        (true, true, false) => " on the disks; pass --store to check the store",
+        (true, false, _) => " on the disks",
+        (false, _, true) => " in the store",
+        (false, _, false) => " as far as the log knows; pass --store to read them",
+    }
+}
+
+async fn verify(shelf: &Shelf, found: &Found) -> Vec<String> {
+    let bar = &bytes_bar(format!("verifying step {}", found.step), found.size_bytes());
+    let checks = stream::iter(&found.shards).map(|(shard, holders)| async move {
+        let flaws = flaws_of(shelf, found, shard, holders).await;
+        bar.inc(shard.size_bytes);
+        flaws.into_iter().map(|flaw| format!("{}: {flaw}", describe(shard))).collect::<Vec<_>>()
+    });
+    let flaws = checks.buffered(SHARDS_AT_ONCE).concat().await;
+    bar.finish_and_clear();
+    flaws
+}
+
+async fn flaws_of(shelf: &Shelf, found: &Found, shard: &Shard, holders: &[Holder]) -> Vec<String> {
+    let mut flaws = Vec::new();
+    for Holder { name, address } in holders {
+        let Some((network, address)) = shelf.network.as_ref().zip(*address) else {
+            flaws.push(format!("{name} is down"));
+            continue;
+        };
+        match check_remote(network, shard, address).await {
+            Ok(true) => {}
+            Ok(false) => flaws.push(format!("{name} has no sound copy")),
+            Err(error) => flaws.push(format!("{name} does not answer: {error}")),
+        }
+    }
+    if let Some(store) = shelf.store.as_ref().filter(|_| found.in_store)
+        && let Err(error) = store.download(found.run, shard, &Pace::unlimited()).await
+    {
+        flaws.push(error.to_string());
+    }
+    flaws
+}
