@@ -61,8 +61,13 @@ impl Cluster {
 
     /// An operator's way to the coordinators.
     pub fn client(&self) -> Result<Client, Refusal> {
+        Ok(Client::new(self.addresses()?, self.network()?))
+    }
+
+    /// An operator's way to any node.
+    pub fn network(&self) -> Result<Network, Refusal> {
         let security = Security::from_flags(self.credentials.as_deref(), Role::Operator, false)?;
-        Ok(Client::new(self.addresses()?, Network::new("operator", security)))
+        Ok(Network::new("operator", security))
     }
 
     /// Each coordinator's `host:port`.

@@ -5,6 +5,7 @@ use spareline_net::{Role, Security};
 use spareline_protocol::{Refusal, RunSpec};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::checkpoint::FromStore;
 use crate::{options, runtime};
 
 /// Run one of a run's coordinators
@@ -29,6 +30,8 @@ pub struct Args {
     http: Option<SocketAddr>,
     #[command(flatten)]
     spec: SpecFlags,
+    #[command(flatten)]
+    from_store: FromStore,
 }
 
 #[derive(Default, PartialEq, clap::Args)]
@@ -55,10 +58,10 @@ struct SpecFlags {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { cluster, node, listen, http, spec } = args;
+    let Args { cluster, node, listen, http, spec, from_store } = args;
     let file = cluster.resolve()?;
     let credentials = cluster.credentials.as_deref();
-    let config = Config {
+    let mut config = Config {
         name: node.name,
         dir: node.dir,
         spec: spec.lay_over(file.run)?,
@@ -70,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         hooks: node.hooks,
     };
     runtime::block_on(async {
+        from_store.apply(&mut config.spec, &config.dir).await?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let told_to_stop = async {
@@ -78,7 +82,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 _ = interrupt.recv() => {}
             }
         };
-        Server::start(config).await?.run(told_to_stop).await?;
+        let (origin, dir) = (config.spec.origin.clone(), config.dir.clone());
+        let server = Server::start(config).await?;
+        FromStore::remember(origin.as_ref(), &dir)?;
+        server.run(told_to_stop).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

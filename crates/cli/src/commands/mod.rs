@@ -2,6 +2,7 @@
 
 mod audit;
 mod bench;
+mod checkpoint;
 mod completions;
 mod coordinator;
 mod credentials;
@@ -20,6 +21,7 @@ pub enum Command {
     Demo(demo::Args),
     Coordinator(coordinator::Args),
     Host(host::Args),
+    Checkpoint(checkpoint::Args),
     Credentials(credentials::Args),
     Status(status::Args),
     Log(log::Args),
@@ -43,6 +45,7 @@ impl Command {
             Self::Drill(args) => drill::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Host(args) => host::run(args),
+            Self::Checkpoint(args) => checkpoint::run(args),
             Self::Credentials(args) => credentials::run(args),
             Self::Plan(args) => plan::run(args),
             Self::Audit(args) => audit::run(args),

@@ -25,10 +25,13 @@ impl Directions {
 }
 
 impl Archivist {
-    pub(super) fn tend_load(&mut self, scene: &Scene, orders: &mut Vec<Order>) {
+    pub(super) fn tend_load(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
         let Some(checkpoint) = scene.loading.and_then(|step| scene.catalog.get(step)) else {
             return;
         };
+        if checkpoint.in_store {
+            self.download(now, scene, &self.missing_for_restore(scene, checkpoint));
+        }
         for shards in checkpoint.shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank) {
             let holders_of = |shard| {
                 let hosts = self.stock.holders(scene, &shard);
@@ -60,7 +63,9 @@ impl Archivist {
     pub(super) fn download(&mut self, now: Now, scene: &Scene, missing: &[&Placed]) {
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| *shard).collect();
         let waiting = missing.iter().filter(|placed| {
-            !moving.contains(&placed.shard) && self.expected_back(scene, placed).is_empty()
+            !moving.contains(&placed.shard)
+                && !self.damaged_in_store.contains(&placed.shard.id)
+                && self.expected_back(scene, placed).is_empty()
         });
         let waiting: Vec<_> = waiting.map(|placed| placed.shard).collect();
         let Some(step) = waiting.first().map(|shard| shard.id.step) else { return };

@@ -237,7 +237,7 @@ impl Archivist {
         }
         self.catch_up_sessions(now, scene, orders);
         self.tend_saves(now, scene);
-        self.tend_load(scene, orders);
+        self.tend_load(now, scene, orders);
         self.retire_damaged(scene);
         self.survey(now, scene, orders);
         self.tend_upload(now, scene);

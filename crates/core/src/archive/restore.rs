@@ -94,7 +94,7 @@ impl Archivist {
     }
 
     /// The shards that no live host has, except those of lanes that have finished loading them.
-    fn missing_for_restore<'a>(
+    pub(super) fn missing_for_restore<'a>(
         &self,
         scene: &Scene,
         checkpoint: &'a Checkpoint,

@@ -5,10 +5,7 @@ use std::time::Duration;
 use spareline_protocol::{Digest, Ending, GroupSet, HostId, Notice, Now, Refusal, Step};
 
 use super::{
-    Leader, View,
-    ballot::Verdict,
-    recovery::{lost_lane, settled_digests},
-    staffing::Staffing,
+    Leader, View, ballot::Verdict, recovery::settled_digests, staffing::Staffing,
     trouble::casualties,
 };
 use crate::{
@@ -199,8 +196,9 @@ impl Leader {
     fn restore(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
         let view = self.sessions.view(now, ledger);
         let is_loading = ledger.is_loading() && ledger.position() > Step(0);
-        let is_wanted =
-            self.recovery.needs_restore(view) || is_loading && lost_lane(view).is_some();
+        let ready = ledger.spec().group_ids().filter(|&group| view.is_group_ready(group));
+        let is_wanted = self.recovery.needs_restore(view)
+            || is_loading && ledger.roster().is_empty() && ready.count() < view.quorum();
         // With most hosts away, so are their disks, and a good checkpoint would look lost.
         if !is_wanted || !view.has_hands_for_quorum() {
             return None;

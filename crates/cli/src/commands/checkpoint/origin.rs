@@ -39,9 +39,10 @@ impl FromStore {
     /// To be called once the folder is the coordinator's.
     pub fn remember(origin: Option<&Origin>, dir: &Path) -> io::Result<()> {
         match origin {
-            Some(origin) if !dir.join(REMEMBERED).exists() => {
-                spareline_node::write_atomically(&dir.join(REMEMBERED), &serde_json::to_vec(origin)?)
-            }
+            Some(origin) if !dir.join(REMEMBERED).exists() => spareline_node::write_atomically(
+                &dir.join(REMEMBERED),
+                &serde_json::to_vec(origin)?,
+            ),
             _ => Ok(()),
         }
     }

@@ -46,7 +46,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn wait(client: &Client, args: &Args, wanted: Step, spinner: &ProgressBar) -> anyhow::Result<Step> {
+async fn wait(
+    client: &Client,
+    args: &Args,
+    wanted: Step,
+    spinner: &ProgressBar,
+) -> anyhow::Result<Step> {
     let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
     let mut asked_in_term = None;
     loop {

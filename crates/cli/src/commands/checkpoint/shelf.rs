@@ -64,7 +64,8 @@ impl Place {
         let mut shelf = match &self.store {
             Some(location) => Shelf::of_store(location).await?,
             None if self.cluster.config.is_none() && self.cluster.coordinators.is_empty() => {
-                let hint = "pass --store URL, or --config FILE or --coordinators A,B,C for a live run";
+                let hint =
+                    "pass --store URL, or --config FILE or --coordinators A,B,C for a live run";
                 bail!(Refusal::new("there is nowhere to look for checkpoints", hint))
             }
             None => self.search_run().await?,
@@ -186,7 +187,9 @@ impl Shelf {
             None => Err(std::io::Error::other("no host has it")),
         };
         match (from_hosts, self.store.as_ref().filter(|_| found.in_store)) {
-            (Err(_), Some(store)) => Ok(store.download(found.run, shard, &Pace::unlimited()).await?),
+            (Err(_), Some(store)) => {
+                Ok(store.download(found.run, shard, &Pace::unlimited()).await?)
+            }
             (from_hosts, _) => Ok(from_hosts?),
         }
     }
