@@ -10,6 +10,7 @@ mod chronicle;
 mod director;
 mod disk;
 mod fleet;
+mod forecast;
 mod harvest;
 mod launch;
 mod layout;

@@ -35,6 +35,8 @@ pub enum Target {
     Lane(Rank),
     Domain(DomainId),
     AnySlot,
+    /// The host whose resync will end last.
+    Joiner,
     AnySpare,
     AnyDomain,
     AllHosts,
@@ -65,6 +67,17 @@ pub(crate) fn check_count(faults: f64) -> Result<(), Refusal> {
 }
 
 impl Rates {
+    /// For a plan whose faults are listed, not drawn.
+    pub const NONE: Self = Self {
+        hosts_per_day: 0.0,
+        silent_share: 0.0,
+        hung_share: 0.0,
+        domains_per_day: 0.0,
+        leaders_per_day: 0.0,
+        blackouts_per_day: 0.0,
+        repair_hours: 0.0,
+    };
+
     pub(crate) fn draw_kind(&self, rng: &mut StdRng) -> Kind {
         match rng.random::<f64>() {
             draw if draw < self.silent_share => Kind::Silence,

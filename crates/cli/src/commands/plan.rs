@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::Context;
+use spareline_drill::Scenario;
 use spareline_plan::{Fault, Plan, Projection, Trace};
 use spareline_protocol::Refusal;
 
@@ -16,11 +17,17 @@ Examples:
   spareline plan                          Kestrel: 3,456 hosts for six weeks
   spareline plan --scale 10 --html plan.html
   spareline plan --print-plan > ours.toml && $EDITOR ours.toml && spareline plan ours.toml
-  spareline plan --trace faults.json --trace-servers 400 --faults-per-day 40")]
+  spareline plan --trace faults.json --trace-servers 400 --faults-per-day 40
+  spareline plan --scenario scenarios/repack.toml")]
 pub struct Args {
     /// A cluster, its faults and their costs. What it leaves out is as at Kestrel
     #[arg(value_name = "PLAN.toml")]
     file: Option<PathBuf>,
+    /// Project a drill's scenario, to compare with what the drill measures
+    #[arg(long, value_name = "FILE", conflicts_with_all = [
+        "file", "scale", "days", "faults_per_day", "repair_hours", "spares_per_domain", "trace",
+    ])]
+    scenario: Option<PathBuf>,
     /// Multiply the groups, and the faults with them
     #[arg(long, value_name = "TIMES", value_parser = clap::value_parser!(u32).range(1..))]
     scale: Option<u32>,
@@ -77,6 +84,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 impl Args {
     fn question(&self) -> anyhow::Result<(Plan, Vec<Fault>)> {
+        if let Some(path) = &self.scenario {
+            let mut scenario = Scenario::read(path)?;
+            scenario.seed = self.seed.unwrap_or(scenario.seed);
+            return Ok(scenario.to_plan());
+        }
         let mut plan = match &self.file {
             Some(path) => Plan::parse(&read(path)?)
                 .with_context(|| format!("{} is not a sound plan", path.display()))?,

@@ -60,7 +60,7 @@ impl<'a> Fleet<'a> {
     pub fn resolve(&self, target: Target, dice: &mut StdRng) -> Vec<HostId> {
         let spec = self.floor.spec;
         let host = |slot| self.floor.seats[spec.slot_index(slot)].map(|seated| seated.host);
-        let seated = |slots: &mut dyn Iterator<Item = Slot>| {
+        let seated = |slots: &mut dyn Iterator<Item = Slot>| -> Vec<HostId> {
             slots.filter(|&slot| spec.has_slot(slot)).filter_map(host).collect()
         };
         match target {
@@ -74,6 +74,11 @@ impl<'a> Fleet<'a> {
             Target::AnySlot => {
                 let seat = self.floor.seats[dice.random_range(0..spec.slot_count())];
                 seat.map(|seated| seated.host).into_iter().collect()
+            }
+            Target::Joiner => {
+                let ready_s = |host: &HostId| self.machines[host.index()].ready_s;
+                let last = seated(&mut spec.slots()).into_iter();
+                last.max_by(|a, b| ready_s(a).total_cmp(&ready_s(b))).into_iter().collect()
             }
             Target::AnySpare if !self.floor.spares.is_empty() => {
                 vec![self.floor.spares[dice.random_range(0..self.floor.spares.len())].host]

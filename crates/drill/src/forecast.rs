@@ -1,0 +1,93 @@
+//! A scenario as a question for the planner, so that its answer can be held against a drill's.
+
+use spareline_plan::{Cluster, Fault, Kind, Plan, Rates, Target as Aim};
+use spareline_protocol::DomainId;
+
+use crate::scenario::{Action, Scenario, Target};
+use crate::schedule::{Blow, blows};
+
+/// The link of a scenario without a cap: so fast that the host is the limit.
+const LOOPBACK_GBIT: f64 = 100.0;
+/// A simulated host has nothing to load.
+const START_S: f64 = 0.1;
+
+impl Scenario {
+    /// The scenario's cluster, and its faults at the times at which a drill deals them.
+    ///
+    /// Whom a random target strikes is drawn afresh, and `when` is taken to be at once.
+    pub fn to_plan(&self) -> (Plan, Vec<Fault>) {
+        let (spec, base) = (self.spec(), Plan::default());
+        let step_s = self.description().ideal_step_s().unwrap_or_default().max(1e-6);
+        let capped = |mbit: u64, per_unit: f64| (mbit > 0).then(|| mbit as f64 / per_unit);
+        let cluster = Cluster {
+            groups: spec.groups,
+            hosts_per_group: spec.hosts_per_group,
+            hosts_per_domain: spec.hosts_per_domain,
+            spares_per_domain: self.cluster.spares_per_domain,
+            min_groups: spec.min_groups,
+            borrow_spares: spec.borrow_spares,
+            state_gb: self.model.parameters as f64 * 12e-9,
+            step_s,
+            checkpoint_every_steps: spec.checkpoint_every_steps,
+            start_s: START_S,
+            spare_warmup_s: self.cluster.spare_warmup_s,
+            link_gbit: capped(spec.link_mbit, 1e3).unwrap_or(LOOPBACK_GBIT),
+            store_gb_s: capped(spec.store_mbit, 8e3).unwrap_or(base.cluster.disk_gb_s),
+            ..base.cluster
+        };
+        let mut costs = base.costs;
+        costs.bulk_gb_s = costs.bulk_gb_s.min(capped(spec.resync_mbit, 8e3).unwrap_or(f64::MAX));
+        let seconds = self.run.seconds.or(self.run.steps.map(|steps| steps as f64 * step_s));
+        let (name, days) = (self.name.clone(), seconds.unwrap_or_default() / 86_400.0);
+        let plan =
+            Plan { name, seed: self.seed, days, cluster, costs, faults: Rates::NONE, ..base };
+        (plan, blows(self).iter().filter_map(fault).collect())
+    }
+}
+
+/// `None` for what is meant to cost no throughput.
+fn fault(Blow { fault, due, .. }: &Blow) -> Option<Fault> {
+    let kind = match fault.action {
+        Action::Kill | Action::Flip | Action::Nan => Kind::Crash,
+        Action::Pause | Action::Isolate => Kind::Silence,
+        Action::Hang | Action::Slow => Kind::Hang,
+        Action::Corrupt | Action::DiskFull | Action::Drain | Action::StoreDown => return None,
+    };
+    // A host with a flipped bit is as good as new once it has resynced.
+    let for_s = if fault.action == Action::Flip { Some(0.0) } else { fault.for_s };
+    let targets = fault.targets.iter().flat_map(|&target| aims(target)).collect();
+    Some(Fault { at_s: due.as_secs_f64(), kind, targets, for_s: for_s.unwrap_or(f64::INFINITY) })
+}
+
+fn aims(target: Target) -> Vec<Aim> {
+    match target {
+        Target::Slot(slot) => vec![Aim::Slot(slot)],
+        Target::Group(group) => vec![Aim::Group(group)],
+        Target::Lane(rank) => vec![Aim::Lane(rank)],
+        Target::Domain(domain) => vec![Aim::Domain(DomainId(domain))],
+        Target::AnyHost | Target::ResyncSource => vec![Aim::AnySlot],
+        Target::Joiner => vec![Aim::Joiner],
+        Target::AnySpare => vec![Aim::AnySpare],
+        Target::AnyDomain => vec![Aim::AnyDomain],
+        Target::AllHosts => vec![Aim::AllHosts],
+        Target::Follower => Vec::new(),
+        Target::Leader | Target::Coordinator(_) | Target::AnyCoordinator => vec![Aim::Leader],
+        Target::AllCoordinators => vec![Aim::Coordinators],
+        Target::Everything => vec![Aim::AllHosts, Aim::Coordinators],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_plan::{Policy, Projection};
+
+    use super::*;
+
+    #[test]
+    fn the_repack_drill_would_lose_three_groups_without_repacking() {
+        let text = include_str!("../../../scenarios/repack.toml");
+        let (plan, faults) = Scenario::parse(text, "repack.toml").unwrap().to_plan();
+        let projection = Projection::new(plan, &faults).unwrap();
+        assert_eq!(Policy::ALL.map(|policy| projection.outcome(policy).groups_at_end), [6, 5, 3]);
+    }
+}
