@@ -70,6 +70,19 @@ impl Client {
         }
     }
 
+    /// The log of the coordinator that knows the most. Unlike [`Self::log`] this needs no
+    /// majority: every step in it has committed, but the latest may be missing.
+    pub async fn known_log(&self) -> Result<Vec<Span>, Error> {
+        let deadline = Instant::now() + self.timeout;
+        let (best, _) = self.survey(Detail::Summary, deadline).await?;
+        match timeout_at(deadline, self.lines[best].ask(&Request::KnownLog)).await {
+            Ok(Ok(Reply::Log(spans))) => Ok(spans),
+            Ok(Ok(_)) => Err(unexpected()),
+            Ok(Err(error)) => Err(error),
+            Err(_) => Err(sum_up(Vec::new())),
+        }
+    }
+
     pub async fn catalog(&self) -> Result<Catalog, Error> {
         match self.ask_leader(Request::Catalog).await? {
             Reply::Catalog(catalog) => Ok(catalog),

@@ -17,6 +17,8 @@ use crate::status::{Detail, Status};
 pub(crate) enum Request {
     Status(Detail),
     Log,
+    /// As far as this coordinator has applied it, whether or not it leads.
+    KnownLog,
     Catalog,
     Command(Command),
     AcceptLoss,

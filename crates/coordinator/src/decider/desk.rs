@@ -99,6 +99,10 @@ impl Decider {
         match request {
             Request::Status(detail) => self.desk.waiting.push((Question::Status(detail), asker)),
             Request::Log => self.desk.waiting.push((Question::Log, asker)),
+            Request::KnownLog => {
+                let ledger = self.life.as_ref().ok().and_then(|life| life.coordinator.ledger());
+                drop(asker.send(Reply::Log(ledger.map(spans).unwrap_or_default())));
+            }
             Request::Catalog => self.desk.waiting.push((Question::Catalog, asker)),
             Request::Command(_) if self.term_led().is_none() => drop(asker.send(Reply::NotLeader)),
             Request::Command(command) => {

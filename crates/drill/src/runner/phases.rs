@@ -200,7 +200,7 @@ impl Drill {
         if self.lookout.view().status.current && !self.is_hold_settled() {
             bail!("the leader has not logged the hold");
         }
-        let log = self.lookout.client().log().await?;
+        let log = self.lookout.client().known_log().await?;
         let step = log.last().map_or(Step(0), |span| span.last);
         crop.log = Some(log);
         self.read_chronicle();
