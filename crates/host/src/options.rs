@@ -62,7 +62,7 @@ impl Options {
     }
 
     /// The address to listen on, and the IP address to give to peers.
-    pub(crate) fn addresses(&self) -> Result<(SocketAddr, IpAddr), Refusal> {
+    pub fn addresses(&self) -> Result<(SocketAddr, IpAddr), Refusal> {
         let listening = self.listen.map(|address| address.ip()).filter(|ip| !ip.is_unspecified());
         let advertised = self.advertise.or(listening).map_or_else(|| self.outward_ip(), Ok)?;
         // An address that was given may be a router's, which this machine cannot bind.

@@ -13,6 +13,7 @@ mod log;
 mod plan;
 mod status;
 mod steer;
+mod run;
 
 use std::process::ExitCode;
 
@@ -29,6 +30,7 @@ pub enum Command {
     Steer(steer::Command),
     Drill(drill::Args),
     Bench(bench::Args),
+    Run(run::Args),
     Plan(plan::Args),
     Audit(audit::Args),
     Completions(completions::Args),
@@ -47,6 +49,7 @@ impl Command {
             Self::Host(args) => host::run(args),
             Self::Checkpoint(args) => checkpoint::run(args),
             Self::Credentials(args) => credentials::run(args),
+            Self::Run(args) => run::run(args),
             Self::Plan(args) => plan::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Completions(args) => completions::run(args),

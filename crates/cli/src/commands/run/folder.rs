@@ -1,0 +1,175 @@
+//! The folder of a run: its settings, its nodes' data, and the record that an audit reads.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::{self, Path, PathBuf},
+};
+
+use anyhow::Context;
+use serde_json::{Value, json};
+use spareline_coordinator::admin::Span;
+use spareline_node::write_atomically;
+use spareline_protocol::{Refusal, RunSpec, Step};
+
+use super::Args;
+use crate::config::ConfigFile;
+
+const LOCK: &str = "run.lock";
+const CONFIG: &str = "run.toml";
+/// Below the ports that the system gives to outgoing connections, one of which could otherwise
+/// take a coordinator's while it restarts.
+const PORTS: std::ops::Range<u16> = 10_000..30_000;
+
+pub struct RunFolder {
+    path: PathBuf,
+    pub spec: RunSpec,
+    /// Each coordinator's address, by name.
+    pub coordinators: BTreeMap<String, String>,
+    _lock: File,
+}
+
+impl RunFolder {
+    pub fn open(args: &Args) -> anyhow::Result<Self> {
+        let path = path::absolute(&args.dir)?;
+        let before = saved_config(&path)?;
+        let store = Some(path.join("store").to_string_lossy().into_owned());
+        let fresh = RunSpec { groups: 2, store, ..RunSpec::default() };
+        let spec = args.spec(before.run.clone().unwrap_or(fresh))?;
+        if let Some(before) = &before.run {
+            check_same_run(before, &spec)?;
+        }
+        let lock = lock(&path)?;
+
+        let mut coordinators = before.coordinators;
+        if coordinators.is_empty() {
+            coordinators =
+                (0..args.coordinators).map(|i| (format!("c{i}"), String::new())).collect();
+        }
+        let mut held = Vec::new();
+        for address in coordinators.values_mut() {
+            let listener = TcpListener::bind(&*address).or_else(|_| free_port())?;
+            *address = listener.local_addr()?.to_string();
+            held.push(listener);
+        }
+        let folder = Self { path, spec, coordinators, _lock: lock };
+        folder.describe().with_context(|| format!("cannot write to {}", folder.path.display()))?;
+        Ok(folder)
+    }
+
+    fn describe(&self) -> anyhow::Result<()> {
+        for part in ["nodes", "history", "logs"] {
+            fs::create_dir_all(self.path.join(part))?;
+        }
+        let spec = &self.spec;
+        let config =
+            ConfigFile { run: Some(spec.clone()), coordinators: self.coordinators.clone() };
+        write_atomically(&self.config(), toml::to_string(&config)?.as_bytes())?;
+        let run = spareline_audit::Run {
+            name: spec.name.clone(),
+            groups: spec.groups,
+            ranks: spec.hosts_per_group,
+            min_groups: spec.min_groups,
+            ..Default::default()
+        };
+        Ok(run.save(&self.path)?)
+    }
+
+    pub fn config(&self) -> PathBuf {
+        self.path.join(CONFIG)
+    }
+
+    /// Holds a data folder for each node, under its name.
+    pub fn nodes(&self) -> PathBuf {
+        self.path.join("nodes")
+    }
+
+    pub fn history(&self, node: &str) -> PathBuf {
+        self.path.join(format!("history/{node}.jsonl"))
+    }
+
+    pub fn log(&self, node: &str) -> PathBuf {
+        self.path.join(format!("logs/{node}.log"))
+    }
+
+    pub fn write_nodes(&self, nodes: &[Value]) -> anyhow::Result<()> {
+        Ok(write_atomically(&self.path.join("nodes.json"), &serde_json::to_vec_pretty(nodes)?)?)
+    }
+
+    pub fn write_steps(&self, log: &[Span]) -> anyhow::Result<()> {
+        let lines = log.iter().flat_map(|span| {
+            let line = |step| format!("{}\n", json!({ "step": step, "groups": span.groups }));
+            (span.first.0..=span.last.0).map(line)
+        });
+        Ok(write_atomically(&self.path.join("steps.jsonl"), lines.collect::<String>().as_bytes())?)
+    }
+
+    /// Whether this host has lately applied this step.
+    pub fn has_applied(&self, host: &str, step: Step) -> bool {
+        let text = tail(&self.history(host), 0);
+        let mut events = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        events.any(|event| event["event"] == "applied" && event["step"] == step.0)
+    }
+}
+
+/// The end of a file, but nothing before `start`. A file that cannot be read is empty.
+pub fn tail(path: &Path, start: u64) -> String {
+    const TAIL_BYTES: u64 = 16 << 10;
+    let read = || {
+        let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES).max(start)))?;
+        file.read_to_end(&mut bytes).map(|_| bytes)
+    };
+    String::from_utf8_lossy(&read().unwrap_or_default()).into_owned()
+}
+
+pub fn free_address() -> io::Result<SocketAddr> {
+    free_port()?.local_addr()
+}
+
+fn free_port() -> io::Result<TcpListener> {
+    let draw = |_| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(PORTS)));
+    TcpListener::bind(&(0..100).map(draw).collect::<Vec<_>>()[..])
+}
+
+fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
+    let has = |name: &str| path.join(name).exists();
+    match [CONFIG, "run.json", "nodes.json", "steps.jsonl"].into_iter().find(|name| has(name)) {
+        Some(name) if !has(LOCK) => Err(Refusal::new(
+            format!("{} has a {name} that `spareline run` did not write", path.display()),
+            "pass a new folder as --dir",
+        )),
+        Some(CONFIG) => ConfigFile::read(&path.join(CONFIG)),
+        _ => Ok(ConfigFile::default()),
+    }
+}
+
+/// These decide which samples a logged step stands for.
+fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
+    let settings = |spec: &RunSpec| {
+        let (groups, ranks) = (spec.groups.into(), spec.hosts_per_group.into());
+        [("groups", groups), ("hosts-per-group", ranks), ("seed", spec.seed)]
+    };
+    match settings(before).into_iter().zip(settings(now)).find(|(before, now)| before != now) {
+        Some(((flag, before), (_, now))) => Err(Refusal::new(
+            format!("--{flag} is {now}, but the run in this folder has {before}"),
+            "leave it out to resume that run, or pass a new folder as --dir",
+        )),
+        None => Ok(()),
+    }
+}
+
+fn lock(path: &Path) -> Result<File, Refusal> {
+    let file = fs::create_dir_all(path).and_then(|()| File::create(path.join(LOCK)));
+    let file = file.map_err(|error| {
+        let cause = format!("cannot use {} for the run: {error}", path.display());
+        Refusal::new(cause, "pass a folder that this user may write to as --dir")
+    })?;
+    file.try_lock().map_err(|_| {
+        let cause = format!("another `spareline run` is using {}", path.display());
+        Refusal::new(cause, "stop it first, or pass another --dir")
+    })?;
+    Ok(file)
+}

@@ -1,0 +1,106 @@
+//! `spareline run`: a training script and its coordinators, as processes of this machine.
+
+mod folder;
+mod process;
+mod supervisor;
+
+use std::{ffi::OsString, path::PathBuf, process::ExitCode};
+
+use spareline_protocol::{Refusal, RunSpec};
+
+use self::{folder::RunFolder, supervisor::Supervisor};
+use crate::runtime::block_on;
+
+/// Train a PyTorch script on this machine, and restart whatever dies.
+///
+/// Running it again on the same folder resumes the run, with the settings that it had. Ctrl-C
+/// finishes the step and saves; a second one stops at once.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  spareline run --groups 3 --spares 1 --dir runs/gpt examples/gpt.py --steps 200
+  spareline run --groups 2 --hosts-per-group 2 --dir runs/fsdp examples/gpt_fsdp.py
+  spareline status --config runs/gpt/run.toml")]
+pub struct Args {
+    /// Where the run keeps its log, its checkpoints and its record
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// Data-parallel replicas [default: 2]
+    #[arg(long, value_name = "N")]
+    groups: Option<u32>,
+    /// Processes that shard one replica with FSDP2 [default: 1]
+    #[arg(long, value_name = "N")]
+    hosts_per_group: Option<u32>,
+    /// Processes that wait, with the model built, to take a failed one's place
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    spares: u32,
+    /// Pause below this many groups [default: 1]
+    #[arg(long, value_name = "N")]
+    min_groups: Option<u32>,
+    /// Coordinator processes, when the run is new
+    #[arg(long, default_value_t = 3, value_name = "1|3|5")]
+    coordinators: u8,
+    /// Decides the order of the data and each batch's random numbers [default: 0]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Steps between checkpoints; 0 saves only at the end [default: 100]
+    #[arg(long, value_name = "STEPS")]
+    checkpoint_every: Option<u64>,
+    /// The durable tier: a folder or an s3:// URL [default: DIR/store]
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    /// Let a replay go on from a state that differs from the logged one, and log that it did
+    #[arg(long)]
+    accept_divergence: bool,
+    /// The interpreter for the script
+    #[arg(long, env = "SPARELINE_PYTHON", default_value = "python3", value_name = "PROGRAM")]
+    python: PathBuf,
+    /// The script, and its own arguments
+    #[arg(required = true, trailing_var_arg = true, value_name = "SCRIPT")]
+    script: Vec<OsString>,
+}
+
+/// Far more than one machine can hold, but a typo must not start a million interpreters.
+const HOSTS_MAX: u64 = 1024;
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.check()?;
+    let folder = RunFolder::open(&args)?;
+    block_on(async { Supervisor::start(&args, folder)?.run().await })
+}
+
+impl Args {
+    fn check(&self) -> Result<(), Refusal> {
+        let script = PathBuf::from(&self.script[0]);
+        if !script.is_file() {
+            let cause = format!("there is no script at {}", script.display());
+            return Err(Refusal::new(cause, "put the script after spareline's own options"));
+        }
+        if ![1, 3, 5].contains(&self.coordinators) {
+            let cause = format!("--coordinators is {}", self.coordinators);
+            return Err(Refusal::new(cause, "choose 1, 3 or 5"));
+        }
+        Ok(())
+    }
+
+    /// The flags, laid over the settings that the run had or would have by default.
+    fn spec(&self, before: RunSpec) -> Result<RunSpec, Refusal> {
+        let spec = RunSpec {
+            groups: self.groups.unwrap_or(before.groups),
+            hosts_per_group: self.hosts_per_group.unwrap_or(before.hosts_per_group),
+            min_groups: self.min_groups.unwrap_or(before.min_groups),
+            seed: self.seed.unwrap_or(before.seed),
+            checkpoint_every_steps: self.checkpoint_every.unwrap_or(before.checkpoint_every_steps),
+            store: self.store.clone().or(before.store),
+            accept_divergence: self.accept_divergence,
+            ..before
+        };
+        spec.validate()?;
+        let hosts = spec.slot_count() as u64 + u64::from(self.spares);
+        if hosts > HOSTS_MAX {
+            let cause = format!("that would start {hosts} training processes on this machine");
+            return Err(Refusal::new(cause, "see docs/PYTORCH.md for a run on several machines"));
+        }
+        Ok(spec)
+    }
+}

@@ -1,0 +1,139 @@
+//! One node of the run, through all the processes that it has been.
+
+use std::{
+    env,
+    fs::File,
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::{Child, Command, ExitStatus, Stdio},
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde_json::{Value, json};
+use spareline_protocol::{Refusal, Slot};
+
+use super::{
+    Args,
+    folder::{RunFolder, free_address, tail},
+};
+
+pub struct Node {
+    pub name: String,
+    pub is_host: bool,
+    command: Command,
+    /// Its entry in `nodes.json`.
+    pub entry: Value,
+    log: PathBuf,
+    /// Where in the log the latest process began.
+    log_start: u64,
+    life: Life,
+}
+
+enum Life {
+    Running(Child),
+    Due(Instant),
+    Over,
+}
+
+impl Node {
+    pub fn coordinator(folder: &RunFolder, name: &str) -> anyhow::Result<Self> {
+        let (dir, http) = (folder.nodes().join(name), free_address()?);
+        let mut command = Command::new(crate::program()?);
+        command.args(["coordinator", "--name", name, "--http", &http.to_string()]);
+        command.arg("--config").arg(folder.config()).arg("--dir").arg(&dir);
+        command.env_remove("SPARELINE_COORDINATORS").stdout(Stdio::null());
+        let http = format!("http://{http}");
+        let entry = json!({ "name": name, "role": "coordinator", "dir": dir, "http": http });
+        Ok(Self::new(folder, name, command, entry))
+    }
+
+    /// Each host is a failure domain of its own: here it is processes that fail, one by one.
+    pub fn host(folder: &RunFolder, args: &Args, index: usize, slot: Option<Slot>) -> Self {
+        let (name, domain) = (format!("h{index}"), format!("d{index}"));
+        let coordinators: Vec<_> = folder.coordinators.values().cloned().collect();
+        let mut command = Command::new(&args.python);
+        command.args(&args.script).env("SPARELINE_DIR", folder.nodes()).envs([
+            ("SPARELINE_COORDINATORS", coordinators.join(",")),
+            ("SPARELINE_NAME", name.clone()),
+            ("SPARELINE_DOMAIN", domain.clone()),
+            ("SPARELINE_SLOT", slot.map_or("spare".into(), |slot| slot.to_string())),
+            ("LOCAL_RANK", index.to_string()),
+        ]);
+        // The number of threads changes the order of a sum, so it must not follow the machine.
+        let defaults =
+            [("OMP_NUM_THREADS", "1"), ("GLOO_SOCKET_IFNAME", "lo"), ("PYTHONUNBUFFERED", "1")];
+        command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
+        let dir = folder.nodes().join(&name);
+        let entry = json!({ "name": name, "role": "host", "domain": domain, "dir": dir });
+        Self::new(folder, &name, command, entry)
+    }
+
+    fn new(folder: &RunFolder, name: &str, mut command: Command, entry: Value) -> Self {
+        command.env("SPARELINE_HISTORY", folder.history(name)).env_remove("SPARELINE_CREDENTIALS");
+        // In a process group of its own, it does not hear the Ctrl-C that asks for a clean stop.
+        command.stdin(Stdio::null()).process_group(0);
+        // SAFETY: the closure makes one system call, and neither allocates nor locks.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        Self {
+            name: name.to_owned(),
+            is_host: entry["role"] == "host",
+            command,
+            entry,
+            log: folder.log(name),
+            log_start: 0,
+            life: Life::Due(Instant::now()),
+        }
+    }
+
+    /// Returns whether it has started a process.
+    pub fn start_if_due(&mut self) -> anyhow::Result<bool> {
+        if !matches!(self.life, Life::Due(at) if at <= Instant::now()) {
+            return Ok(false);
+        }
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        self.log_start = log.metadata()?.len();
+        let child = self.command.stderr(log).spawn().map_err(|error| {
+            let cause = format!("cannot start {}: {error}", self.command.get_program().display());
+            Refusal::new(cause, "pass the interpreter that has spareline and torch as --python")
+        })?;
+        self.entry["pid"] = child.id().into();
+        self.life = Life::Running(child);
+        Ok(true)
+    }
+
+    /// How its process has ended, if it just has. The node is then over until it is restarted.
+    pub fn reap(&mut self) -> Option<ExitStatus> {
+        let Life::Running(child) = &mut self.life else { return None };
+        let status = child.try_wait().ok()??;
+        self.life = Life::Over;
+        Some(status)
+    }
+
+    pub fn restart_after(&mut self, delay: Duration) {
+        self.life = Life::Due(Instant::now() + delay);
+    }
+
+    pub fn is_over(&self) -> bool {
+        matches!(self.life, Life::Over)
+    }
+
+    /// The end of what its latest process wrote to stderr.
+    pub fn last_words(&self) -> String {
+        tail(&self.log, self.log_start)
+    }
+
+    pub fn kill(&mut self) {
+        if let Life::Running(mut child) = std::mem::replace(&mut self.life, Life::Over) {
+            // Both fail only for a process that is gone already.
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

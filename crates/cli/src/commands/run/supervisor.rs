@@ -1,0 +1,183 @@
+//! Keeps a run's processes going until it ends, or until restarting them is of no use.
+
+use std::{
+    os::unix::process::ExitStatusExt,
+    process::{ExitCode, ExitStatus},
+    time::{Duration, Instant},
+};
+
+use anyhow::anyhow;
+use rustix::process::Signal;
+use spareline_coordinator::{
+    admin::Client,
+    status::{Detail, State, Status},
+};
+use spareline_net::{Network, Role, Security};
+use spareline_protocol::Command;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{Args, folder::RunFolder, process::Node};
+
+const TICK: Duration = Duration::from_millis(100);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const PROGRESS_EVERY: Duration = Duration::from_secs(2);
+/// After the end, how long a host without the final weights has to notice. It may be hung.
+const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
+const INTERRUPTED: u8 = 130;
+
+pub struct Supervisor {
+    nodes: Vec<Node>,
+    folder: RunFolder,
+    client: Client,
+    status: Status,
+    reported_at: Instant,
+    /// Since the last new commit. A process that someone killed has not crashed.
+    crashes: usize,
+    /// When the first host came home from a run that had stopped.
+    ended_at: Option<Instant>,
+}
+
+impl Supervisor {
+    pub fn start(args: &Args, folder: RunFolder) -> anyhow::Result<Self> {
+        let coordinators = folder.coordinators.keys().map(|name| Node::coordinator(&folder, name));
+        let mut nodes = coordinators.collect::<anyhow::Result<Vec<_>>>()?;
+        let slots = folder.spec.slots().map(Some).chain((0..args.spares).map(|_| None));
+        nodes.extend(slots.enumerate().map(|(index, slot)| Node::host(&folder, args, index, slot)));
+        let network = Network::new("run", Security::from_flags(None, Role::Operator, false)?);
+        let client = Client::new(folder.coordinators.values().cloned().collect(), network);
+        eprintln!("status page: {}", nodes[0].entry["http"].as_str().unwrap_or_default());
+        eprintln!("logs: {}", folder.log("*").display());
+        let (status, reported_at) = (Status::default(), Instant::now());
+        Ok(Self { nodes, folder, client, status, reported_at, crashes: 0, ended_at: None })
+    }
+
+    pub async fn run(mut self) -> anyhow::Result<ExitCode> {
+        let outcome = self.supervise().await;
+        match self.client.log().await {
+            Ok(log) => self.folder.write_steps(&log)?,
+            Err(error) => tracing::debug!(%error, "steps.jsonl is not written"),
+        }
+        outcome
+    }
+
+    async fn supervise(&mut self) -> anyhow::Result<ExitCode> {
+        let mut interrupts = signal(SignalKind::interrupt())?;
+        let mut terminations = signal(SignalKind::terminate())?;
+        let mut is_stopping = false;
+        while !self.hosts().all(Node::is_over) {
+            self.start_due()?;
+            let is_signalled = tokio::select! {
+                () = tokio::time::sleep(TICK) => false,
+                _ = interrupts.recv() => true,
+                _ = terminations.recv() => true,
+            };
+            if is_signalled && (std::mem::replace(&mut is_stopping, true) || !self.stop().await) {
+                return Ok(INTERRUPTED.into());
+            }
+            self.tend().await?;
+        }
+        if self.ended_at.is_none() {
+            return Err(anyhow!(
+                "every process of the script has ended, but the run has not: {}\n\n\
+                 hint: loop over run.batches(loader, steps=...) to its end",
+                self.status.summary
+            ));
+        }
+        Ok(if is_stopping { INTERRUPTED.into() } else { ExitCode::SUCCESS })
+    }
+
+    /// Asks for a clean stop, if there is any progress to be saved by one.
+    async fn stop(&self) -> bool {
+        if !matches!(self.status.state, State::Training | State::Reduced) {
+            return false;
+        }
+        eprintln!("finishing the step and saving; Ctrl-C again stops at once");
+        self.client.command(Command::Stop).await.is_ok()
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.is_host)
+    }
+
+    fn start_due(&mut self) -> anyhow::Result<()> {
+        let mut has_started = false;
+        for node in &mut self.nodes {
+            has_started |= node.start_if_due()?;
+        }
+        if has_started {
+            let entries: Vec<_> = self.nodes.iter().map(|node| node.entry.clone()).collect();
+            self.folder.write_nodes(&entries)?;
+        }
+        Ok(())
+    }
+
+    async fn tend(&mut self) -> anyhow::Result<()> {
+        // Exits are gathered first, so that the status that explains them is no older than they.
+        let nodes = self.nodes.iter_mut().enumerate();
+        let exits: Vec<_> = nodes.filter_map(|(index, node)| Some((index, node.reap()?))).collect();
+        if let Ok(status) =
+            self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Summary).await
+        {
+            self.observe(status);
+        }
+        for (index, exit) in exits {
+            self.on_exit(index, exit)?;
+        }
+        let has_gone_home = self.hosts().any(Node::is_over);
+        if self.status.state == State::Stopped && has_gone_home {
+            self.ended_at.get_or_insert_with(Instant::now);
+        }
+        if self.ended_at.is_some_and(|at| at.elapsed() > STRAGGLER_GRACE) {
+            let hosts = self.nodes.iter_mut().filter(|node| node.is_host && !node.is_over());
+            // The others are in the code after their loop, which may take as long as it likes.
+            let stragglers = hosts.filter(|h| !self.folder.has_applied(&h.name, self.status.step));
+            stragglers.for_each(Node::kill);
+        }
+        Ok(())
+    }
+
+    fn observe(&mut self, status: Status) {
+        let before = &self.status;
+        let has_advanced = status.step > before.step;
+        if has_advanced {
+            self.crashes = 0;
+        }
+        let has_changed = (status.state, &status.roster) != (before.state, &before.roster);
+        if has_changed || has_advanced && self.reported_at.elapsed() > PROGRESS_EVERY {
+            let loss = status.loss.map_or(String::new(), |loss| format!("loss {loss:.4}"));
+            eprintln!("step {:<7} {loss:<12} {}", status.step.0, status.summary);
+            self.reported_at = Instant::now();
+        }
+        self.status = status;
+    }
+
+    fn on_exit(&mut self, index: usize, exit: ExitStatus) -> anyhow::Result<()> {
+        let hosts = self.hosts().count();
+        let node = &mut self.nodes[index];
+        if node.is_host && exit.success() {
+            return Ok(());
+        }
+        let kills = [Signal::KILL, Signal::TERM, Signal::HUP].map(Signal::as_raw);
+        let has_crashed = !exit.success() && !exit.signal().is_some_and(|s| kills.contains(&s));
+        self.crashes += usize::from(has_crashed);
+        // Once more than there are hosts: a mishap that strikes them all gets its second chance.
+        let is_hopeless = self.crashes > hosts
+            || matches!(self.status.state, State::Stopped | State::Halted)
+            || !node.is_host && exit.code() == Some(crate::error::BAD_INPUT.into());
+        if has_crashed && is_hopeless {
+            eprint!("{}", node.last_words());
+            return Err(anyhow!(
+                "{} has failed ({exit}), and restarting it would not help\n\n\
+                 hint: fix the error above; the same command then resumes the run",
+                node.name
+            ));
+        }
+        if self.ended_at.is_none() || !node.is_host {
+            let log = self.folder.log(&node.name);
+            let see = if has_crashed { format!("; see {}", log.display()) } else { String::new() };
+            eprintln!("{} has ended ({exit}), and is restarted{see}", node.name);
+            node.restart_after(TICK * 5 * u32::from(has_crashed));
+        }
+        Ok(())
+    }
+}

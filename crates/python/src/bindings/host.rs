@@ -1,0 +1,205 @@
+//! A [`spareline_host::Host`] for a trainer that is written in Python.
+
+use std::{
+    fmt::Display,
+    path::PathBuf,
+    str::FromStr,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use anyhow::Context;
+use pyo3::prelude::*;
+use spareline_host::{self as host, Cancel, Next, Snapshotter};
+use spareline_protocol::{Digest, Ending, GroupId, Model, Refusal, Share, Step, Wish};
+
+use super::{
+    failure,
+    memory::Bytes,
+    task::{Done, Task},
+};
+
+/// How long Ctrl-C may go unnoticed.
+const SIGNAL_POLL: Duration = Duration::from_millis(50);
+
+#[pyclass(frozen, module = "spareline._native")]
+pub struct Options(host::Options);
+
+#[pymethods]
+impl Options {
+    #[new]
+    #[expect(clippy::too_many_arguments, reason = "Python passes them by keyword")]
+    fn new(
+        coordinators: Vec<String>,
+        name: String,
+        domain: String,
+        dir: PathBuf,
+        run: Option<String>,
+        slot: Option<&str>,
+        listen: Option<&str>,
+        advertise: Option<&str>,
+        history: Option<PathBuf>,
+        credentials: Option<PathBuf>,
+        insecure_network: bool,
+    ) -> PyResult<Self> {
+        let wish = match slot {
+            Some("spare") => Wish::Spare,
+            _ => parse("SLOT", slot, "g3r1, or spare")?.map_or(Wish::Any, Wish::Slot),
+        };
+        // The coordinators' own list has their names too, and the same variable serves both.
+        let address = |entry: String| entry.rsplit('=').next().map(str::to_owned);
+        Ok(Self(host::Options {
+            coordinators: coordinators.into_iter().filter_map(address).collect(),
+            name,
+            domain,
+            dir,
+            run_name: run,
+            wish,
+            listen: parse("LISTEN", listen, "10.0.0.5:7500")?,
+            advertise: parse("ADVERTISE", advertise, "10.0.0.5")?,
+            history,
+            credentials,
+            insecure_network,
+            ..host::Options::default()
+        }))
+    }
+
+    fn listen_ip(&self, py: Python<'_>) -> PyResult<String> {
+        let (listen, _) = py.detach(|| self.0.addresses()).map_err(failure)?;
+        Ok(listen.ip().to_string())
+    }
+}
+
+fn parse<T>(variable: &str, text: Option<&str>, example: &str) -> PyResult<Option<T>>
+where
+    T: FromStr<Err: Display>,
+{
+    text.map(str::parse).transpose().map_err(|error| {
+        let cause = format!("cannot read SPARELINE_{variable}: {error}");
+        failure(Refusal::new(cause, format!("write it as in {example}")))
+    })
+}
+
+#[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub struct Snapshot {
+    bytes: Bytes,
+    start: u64,
+    stop: u64,
+    digest: u64,
+}
+
+#[pymethods]
+impl Snapshot {
+    #[new]
+    fn new(bytes: Bytes, start: u64, stop: u64, digest: u64) -> Self {
+        Self { bytes, start, stop, digest }
+    }
+}
+
+/// The Python function that takes snapshots. It is locked before the GIL, never while holding it.
+#[derive(Default)]
+struct Snapshots(Mutex<Option<Py<PyAny>>>);
+
+impl Snapshotter for Snapshots {
+    fn snapshot(&self, share: Share) -> anyhow::Result<host::Snapshot> {
+        let take = lock(&self.0);
+        let take = take.as_ref().context("the trainer has no state")?;
+        let Snapshot { bytes, start, stop, digest } = Python::attach(|py| {
+            let copy = take.call1(py, (share.index, share.of)).and_then(|c| Ok(c.extract(py)?));
+            copy.inspect_err(|error| error.display(py)).ok().context("the trainer failed")
+        })?;
+        Ok(host::Snapshot { bytes: bytes.0, start, stop, digest: Digest(digest) })
+    }
+}
+
+#[pyclass(frozen, module = "spareline._native")]
+pub struct Host {
+    /// `None` once closed.
+    running: Mutex<Option<Arc<host::Host>>>,
+    cancel: Cancel,
+    snapshots: Arc<Snapshots>,
+    /// That of the latest `Compute`, which an `Exchange` follows.
+    group: Mutex<GroupId>,
+}
+
+#[pymethods]
+impl Host {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        options: &Options,
+        parameters: u64,
+        facts: Vec<(String, String)>,
+        last_step: Option<u64>,
+        trainer_port: u16,
+    ) -> PyResult<Self> {
+        let options =
+            host::Options { last_step: last_step.map(Step), trainer_port, ..options.0.clone() };
+        let snapshots = Arc::new(Snapshots::default());
+        let start = || host::Host::start(options, Model { parameters, facts }, snapshots.clone());
+        let host = py.detach(start).map_err(failure)?;
+        let cancel = host.cancel_token();
+        let running = Mutex::new(Some(Arc::new(host)));
+        Ok(Self { running, cancel, snapshots, group: Mutex::default() })
+    }
+
+    /// Waits without the GIL. Raises for Ctrl-C, and if the run cannot go on.
+    fn next_task(&self, py: Python<'_>) -> PyResult<Task> {
+        let host = self.running()?;
+        loop {
+            match py.detach(|| host.next_task(SIGNAL_POLL)) {
+                Next::Idle => py.check_signals()?,
+                Next::End(Ending::Stopped(step)) => return Ok(Task::End { step: Some(step.0) }),
+                Next::End(Ending::Relieved) => return Ok(Task::End { step: None }),
+                Next::End(Ending::Failed(refusal)) => return Err(failure(refusal)),
+                Next::Task(task) => {
+                    if let host::Task::Compute { crew, .. } = &task {
+                        *lock(&self.group) = crew.slot.group;
+                    }
+                    match Task::new(task, *lock(&self.group)) {
+                        Some(task) => return Ok(task),
+                        None => host.finish(host::Done::Failed),
+                    }
+                }
+            }
+        }
+    }
+
+    fn answer(&self, done: Done) -> PyResult<()> {
+        self.running().map(|host| host.finish(done.into()))
+    }
+
+    /// Whether the result of the task in hand is no longer wanted.
+    fn cancelled(&self) -> bool {
+        self.cancel.is_cancelled()
+    }
+
+    /// `take` is called on another thread, with a share's index and the number of shares.
+    fn serve_snapshots(&self, py: Python<'_>, take: Py<PyAny>) {
+        py.detach(|| *lock(&self.snapshots.0) = Some(take));
+    }
+
+    fn leave(&self) -> PyResult<()> {
+        self.running().map(|host| host.leave())
+    }
+
+    /// After this no thread of the host enters Python, so the interpreter may shut down.
+    fn close(&self, py: Python<'_>) {
+        let host = lock(&self.running).take();
+        py.detach(|| {
+            drop(host);
+            lock(&self.snapshots.0).take()
+        });
+    }
+}
+
+impl Host {
+    fn running(&self) -> PyResult<Arc<host::Host>> {
+        lock(&self.running).clone().ok_or_else(|| failure("this host has left the run"))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

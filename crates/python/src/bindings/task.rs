@@ -1,0 +1,236 @@
+//! The trainer's contract, [`host::Task`] and [`host::Done`], as Python classes.
+
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use spareline_host as host;
+use spareline_protocol::{self as protocol, Digest, GroupId, Round};
+
+use super::{failure, memory::Bytes, tensors::Sum};
+
+#[pyclass(frozen, module = "spareline._native")]
+pub enum Task {
+    Prepare {
+        rank: u32,
+        ranks: u32,
+        groups: u32,
+        seed: u64,
+        origin: Option<Origin>,
+    },
+    Seed {},
+    Install {
+        shards: Vec<Bytes>,
+    },
+    Digest {},
+    Warm {
+        mates: Mates,
+    },
+    Compute {
+        step: u64,
+        group: u32,
+        batch: u64,
+        mates: Mates,
+    },
+    /// `peers` are the roster's hosts in this lane. `place`, and for each part of the sum its entry
+    /// in `workers`, are positions among them. `parts` are this host's own.
+    Exchange {
+        restore: u64,
+        epoch: u64,
+        peers: Vec<Peer>,
+        place: usize,
+        workers: Vec<usize>,
+        parts: Vec<Bytes>,
+    },
+    Measure {
+        total: Sum,
+    },
+    Apply {
+        step: u64,
+        total: Sum,
+        norm_squared: f64,
+        whole: bool,
+    },
+    /// The host has no more work: the run stopped after `step`, or goes on without this host.
+    End {
+        step: Option<u64>,
+    },
+}
+
+#[pyclass(frozen, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub enum Done {
+    Prepared {
+        summed_bytes: usize,
+        carried_bytes: usize,
+        state_bytes: u64,
+        shares_max: u32,
+        own_exchange: bool,
+        measures_sum: bool,
+    },
+    Changed {},
+    Digest {
+        digest: u64,
+    },
+    Warm {},
+    Computed {
+        gradient: Bytes,
+        finite: bool,
+        digest: u64,
+        loss: Option<f32>,
+    },
+    Exchanged {
+        total: Bytes,
+    },
+    Measured {
+        norm_squared: f64,
+    },
+    Applied {
+        digest: u64,
+    },
+    Failed {},
+}
+
+/// Where another host's torch.distributed store is.
+#[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub struct Peer {
+    ip: String,
+    trainer_port: u16,
+}
+
+/// The hosts of this host's group, by rank.
+#[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub struct Mates {
+    group: u32,
+    version: u64,
+    peers: Vec<Peer>,
+}
+
+/// The checkpoint of another run that is this run's step 0.
+#[pyclass(frozen, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub struct Origin(protocol::Origin);
+
+#[pymethods]
+impl Origin {
+    /// Calls `each` with every shard of every rank, since that run may have cut its model otherwise.
+    fn read(&self, py: Python<'_>, each: Py<PyAny>) -> PyResult<()> {
+        let pass_on =
+            |_: &_, file| Ok(Python::attach(|py| each.call1(py, (Bytes(file),)).map(drop))?);
+        let outcome = py.detach(|| spareline_store::read_origin(&self.0, |_| true, pass_on));
+        outcome.map(drop).map_err(|error| {
+            error
+                .downcast()
+                .unwrap_or_else(|error| failure(format!("cannot read the origin: {error:#}")))
+        })
+    }
+}
+
+#[pymethods]
+impl Peer {
+    #[new]
+    fn new(ip: String, trainer_port: u16) -> Self {
+        Self { ip, trainer_port }
+    }
+}
+
+impl Task {
+    /// `own_group` is that of the host's latest seat. `None` if the task cannot be done.
+    pub fn new(task: host::Task, own_group: GroupId) -> Option<Self> {
+        Some(match task {
+            host::Task::Prepare { slot, spec } => Self::Prepare {
+                rank: slot.rank.0,
+                ranks: spec.hosts_per_group,
+                groups: spec.groups,
+                seed: spec.seed,
+                origin: spec.origin.map(Origin),
+            },
+            host::Task::Seed => Self::Seed {},
+            host::Task::Install(shards) => {
+                Self::Install { shards: shards.into_iter().map(Bytes).collect() }
+            }
+            host::Task::Digest => Self::Digest {},
+            host::Task::Warm(crew) => Self::Warm { mates: crew.into() },
+            host::Task::Compute { step, part, crew } => Self::Compute {
+                step: step.0,
+                group: part.group.0,
+                batch: part.batch,
+                mates: crew.into(),
+            },
+            host::Task::Exchange { round, lane, parts } => {
+                let parts = parts.into_iter().map(|(_, part)| Bytes(part)).collect();
+                Self::exchange(&round, &lane, own_group, parts)?
+            }
+            host::Task::Measure(sum) => Self::Measure { total: Sum(sum) },
+            host::Task::Apply { step, sum, norm_squared, whole } => {
+                Self::Apply { step: step.0, total: Sum(sum), norm_squared, whole }
+            }
+        })
+    }
+
+    fn exchange(
+        round: &Round,
+        lane: &[Option<protocol::Peer>],
+        own_group: GroupId,
+        parts: Vec<Bytes>,
+    ) -> Option<Self> {
+        let place = |group| round.roster.iter().position(|listed| listed == group);
+        let peer = |group: GroupId| lane.get(group.index())?.map(Peer::from);
+        Some(Self::Exchange {
+            restore: round.restore.0,
+            epoch: round.epoch.0,
+            peers: round.roster.iter().map(peer).collect::<Option<_>>()?,
+            place: place(own_group)?,
+            workers: round.parts().map(|(_, worker)| place(worker)).collect::<Option<_>>()?,
+            parts,
+        })
+    }
+}
+
+impl From<protocol::Peer> for Peer {
+    fn from(peer: protocol::Peer) -> Self {
+        Self::new(peer.address.ip().to_string(), peer.trainer_port)
+    }
+}
+
+impl From<host::Crew> for Mates {
+    fn from(crew: host::Crew) -> Self {
+        let peers = crew.peers.into_iter().map(Peer::from).collect();
+        Self { group: crew.slot.group.0, version: crew.version, peers }
+    }
+}
+
+impl From<Done> for host::Done {
+    fn from(done: Done) -> Self {
+        match done {
+            Done::Prepared {
+                summed_bytes,
+                carried_bytes,
+                state_bytes,
+                shares_max,
+                own_exchange,
+                measures_sum,
+            } => Self::Prepared(host::Layout {
+                summed_bytes,
+                carried_bytes,
+                state_bytes,
+                shares_max,
+                own_exchange,
+                measures_sum,
+            }),
+            Done::Changed {} => Self::Changed,
+            Done::Digest { digest } => Self::Digest(Digest(digest)),
+            Done::Warm {} => Self::Warm { after: Duration::ZERO },
+            Done::Computed { gradient, finite, digest, loss } => {
+                Self::Computed { gradient: gradient.0, finite, digest: Digest(digest), loss }
+            }
+            Done::Exchanged { total } => Self::Exchanged(total.0),
+            Done::Measured { norm_squared } => Self::Measured(norm_squared),
+            // A third pass over the state in every step would buy little: the next vote shows
+            // any damage done since the last.
+            Done::Applied { digest } => Self::Applied { before: None, after: Digest(digest) },
+            Done::Failed {} => Self::Failed,
+        }
+    }
+}

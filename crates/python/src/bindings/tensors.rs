@@ -1,0 +1,96 @@
+//! Work on raw tensors. All of it runs without the GIL.
+
+use std::collections::HashMap;
+
+use pyo3::{exceptions::PyValueError, prelude::*};
+use safetensors::{SafeTensors, tensor::TensorView};
+use spareline_host as host;
+
+use super::memory::{Bytes, Memory};
+use crate::passes;
+
+/// A tensor's name, safetensors type, shape and bytes.
+type Tensor<Data> = (String, String, Vec<usize>, Data);
+type Metadata = HashMap<String, String>;
+
+/// Each run is a key, the size of a word, and the words.
+#[pyfunction]
+pub fn digest(py: Python<'_>, runs: Vec<(u64, usize, Memory)>) -> u64 {
+    let digests = runs.iter().map(|(key, word_bytes, words)| match word_bytes {
+        1 => passes::digest::<1>(*key, words.as_ref()),
+        2 => passes::digest::<2>(*key, words.as_ref()),
+        _ => passes::digest::<4>(*key, words.as_ref()),
+    });
+    py.detach(|| digests.fold(0, u64::wrapping_add))
+}
+
+#[pyfunction]
+pub fn is_finite(py: Python<'_>, floats: Memory) -> bool {
+    py.detach(|| spareline_host::all_finite(floats.as_ref()))
+}
+
+#[pyfunction]
+pub fn write_shard(
+    py: Python<'_>,
+    tensors: Vec<Tensor<Memory>>,
+    metadata: Metadata,
+) -> PyResult<Bytes> {
+    let mut views = Vec::new();
+    for (name, dtype, shape, data) in &tensors {
+        let dtype = serde_json::from_value(dtype.as_str().into()).map_err(invalid)?;
+        views.push((name, TensorView::new(dtype, shape.clone(), data.as_ref()).map_err(invalid)?));
+    }
+    let file = py.detach(|| safetensors::serialize(views, Some(metadata))).map_err(invalid)?;
+    Ok(Bytes(file.into()))
+}
+
+#[pyfunction]
+pub fn read_shard(file: Bytes) -> PyResult<(Vec<Tensor<Bytes>>, Metadata)> {
+    let (header_bytes, header) = SafeTensors::read_metadata(&file.0).map_err(invalid)?;
+    let data = file.0.slice(size_of::<u64>() + header_bytes..);
+    let tensors = header.tensors().into_iter().map(|(name, info)| {
+        let (start, stop) = info.data_offsets;
+        (name, info.dtype.to_string(), info.shape.clone(), Bytes(data.slice(start..stop)))
+    });
+    Ok((tensors.collect(), header.metadata().clone().unwrap_or_default()))
+}
+
+/// The sum of a step's gradients, in the blocks that it arrived in.
+#[pyclass(frozen, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub struct Sum(pub host::Sum);
+
+#[pymethods]
+impl Sum {
+    #[new]
+    fn new(blocks: Vec<Bytes>, count: u32) -> Self {
+        Self(host::Sum { blocks: blocks.into_iter().map(|block| block.0).collect(), count })
+    }
+
+    #[getter]
+    fn count(&self) -> u32 {
+        self.0.count
+    }
+
+    fn average_into(
+        &self,
+        py: Python<'_>,
+        mut target: Memory,
+        summed_bytes: usize,
+    ) -> PyResult<()> {
+        let (target, host::Sum { blocks, count }) = (target.writable()?, &self.0);
+        if target.len() != blocks.iter().map(|block| block.len()).sum::<usize>() {
+            return Err(invalid("the sum is not of the gradient's size"));
+        }
+        py.detach(|| passes::average_into(target, blocks, summed_bytes, *count));
+        Ok(())
+    }
+
+    fn norm_squared(&self, py: Python<'_>, floats: usize) -> f64 {
+        py.detach(|| passes::norm_squared(&self.0.blocks, floats, self.0.count))
+    }
+}
+
+fn invalid(error: impl ToString) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}

@@ -1,0 +1,106 @@
+//! Passes over a whole gradient or state, which run at the speed of memory.
+
+use bytes::Bytes;
+
+/// Independent running sums, so that the compiler can use vector instructions.
+const LANES: usize = 8;
+
+/// The sum of `word[i] * (key + 2i)`, wrapping, over signed little-endian words of `WIDTH` bytes.
+pub fn digest<const WIDTH: usize>(key: u64, bytes: &[u8]) -> u64 {
+    let (words, _) = bytes.as_chunks::<WIDTH>();
+    let (rows, rest) = words.as_chunks::<LANES>();
+    // Multiplying 64-bit lanes is slow. But as in Fletcher's checksum, adding up the running sums
+    // weights each word by the number of rows from it to the end.
+    let (mut sums, mut sums_of_sums) = ([0u64; LANES], [0u64; LANES]);
+    for row in rows {
+        for lane in 0..LANES {
+            sums[lane] = sums[lane].wrapping_add(extend(row[lane]));
+            sums_of_sums[lane] = sums_of_sums[lane].wrapping_add(sums[lane]);
+        }
+    }
+    let weight = |i: usize| key.wrapping_add(2 * (rows.len() * LANES + i) as u64);
+    let lanes = (0..LANES).map(|lane| {
+        let excess = sums_of_sums[lane].wrapping_mul(2 * LANES as u64);
+        sums[lane].wrapping_mul(weight(lane)).wrapping_sub(excess)
+    });
+    let tail = rest.iter().enumerate().map(|(i, &word)| extend(word).wrapping_mul(weight(i)));
+    lanes.chain(tail).fold(0, u64::wrapping_add)
+}
+
+fn extend<const WIDTH: usize>(word: [u8; WIDTH]) -> u64 {
+    let mut wide = [0; 4];
+    wide[4 - WIDTH..].copy_from_slice(&word);
+    i64::from(i32::from_le_bytes(wide) >> (32 - 8 * WIDTH)) as u64
+}
+
+/// Joins the blocks of a sum into `target`, dividing the floats in its first `summed_bytes`.
+pub fn average_into(target: &mut [u8], blocks: &[Bytes], summed_bytes: usize, count: u32) {
+    let (mut start, count) = (0, count as f32);
+    for block in blocks {
+        let summed = summed_bytes.saturating_sub(start).min(block.len());
+        let (averages, carried) = target[start..start + block.len()].split_at_mut(summed);
+        for (average, sum) in averages.as_chunks_mut().0.iter_mut().zip(floats(block)) {
+            *average = (sum / count).to_le_bytes();
+        }
+        carried.copy_from_slice(&block[summed..]);
+        start += block.len();
+    }
+}
+
+/// The squared norm of the first `length` averaged floats. It does not depend on where the blocks
+/// are cut, which changes with the roster, and so a replay clips by the same factor.
+pub fn norm_squared(blocks: &[Bytes], length: usize, count: u32) -> f64 {
+    let square = |sum: f32| f64::from(sum / count as f32).powi(2);
+    let (mut totals, mut start) = ([0.0; LANES], 0);
+    for block in blocks {
+        let block = &block[..block.len().min(4 * (length - start))];
+        let (rows, rest) = block.as_chunks::<{ 4 * LANES }>();
+        for row in rows {
+            totals.iter_mut().zip(floats(row)).for_each(|(total, sum)| *total += square(sum));
+        }
+        totals.iter_mut().zip(floats(rest)).for_each(|(total, sum)| *total += square(sum));
+        totals.rotate_left(rest.len() / 4);
+        start += block.len() / 4;
+    }
+    totals.iter().sum()
+}
+
+fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
+    bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    fn cut(floats: &[f32], carried: &[u8], at: usize) -> Vec<Bytes> {
+        let mut first: Bytes = floats.iter().flat_map(|float| float.to_le_bytes()).collect();
+        let second = first.split_off(4 * at.min(floats.len()));
+        vec![first, [&second, carried].concat().into()]
+    }
+
+    proptest! {
+        #[test]
+        fn the_digest_is_the_weighted_sum(key: u64, words in vec(any::<i16>(), 0..100)) {
+            let bytes: Vec<_> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+            let term = |(&word, i): (&i16, u64)| (word as u64).wrapping_mul(key.wrapping_add(2 * i));
+            let expected = words.iter().zip(0..).map(term).fold(0, u64::wrapping_add);
+            prop_assert_eq!(digest::<2>(key, &bytes), expected);
+        }
+
+        #[test]
+        fn the_norm_does_not_depend_on_the_cut(sums in vec(-1e6f32..1e6, 1..100), at in 0..100usize) {
+            let norm = |at| norm_squared(&cut(&sums, &[7; 5], at), sums.len() - 1, 3);
+            prop_assert_eq!(norm(at), norm(0));
+        }
+    }
+
+    #[test]
+    fn only_summed_floats_are_divided() {
+        let mut target = [0; 15];
+        average_into(&mut target, &cut(&[3.0, 6.0, -9.0], &[1, 2, 3], 1), 12, 3);
+        assert_eq!(target[..], cut(&[1.0, 2.0, -3.0], &[1, 2, 3], 0).concat());
+    }
+}

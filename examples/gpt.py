@@ -1,0 +1,46 @@
+"""Trains a small GPT on groups of one process. Kill any of them, and the run goes on.
+
+spareline run --groups 3 --spares 1 --dir runs/gpt examples/gpt.py --steps 200
+"""
+
+import argparse
+import os
+
+import torch
+from torch.nn.functional import cross_entropy
+from torch.utils.data import DataLoader
+
+import spareline
+from model import GPT, Text
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("--steps", type=int, default=200)
+parser.add_argument("--batch-size", type=int, default=16)
+parser.add_argument("--width", type=int, default=64, help="a multiple of 32")
+parser.add_argument("--layers", type=int, default=2)
+parser.add_argument("--context", type=int, default=64)
+parser.add_argument("--device", default="cpu")
+parser.add_argument("--exchange", default="spareline", choices=["spareline", "gloo", "nccl"])
+args = parser.parse_args()
+
+# After a restore, Spareline replays the steps since the checkpoint. They must come out the same.
+os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
+torch.use_deterministic_algorithms(True)
+
+torch.manual_seed(0)  # Every host builds the same initial model.
+model = GPT(args.width, args.layers, args.context).to(args.device)
+optimizer = torch.optim.AdamW(model.parameters(), lr=0.3 / args.width)
+scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, start_factor=0.1, total_iters=20)
+loader = DataLoader(Text(args.context), batch_size=args.batch_size, shuffle=True)
+
+run = spareline.Run(
+    model, optimizer, state={"scheduler": scheduler}, clip_norm=1.0, exchange=args.exchange
+)
+for inputs, targets in run.batches(loader, steps=args.steps):
+    logits = model(inputs.to(args.device))
+    loss = cross_entropy(logits.flatten(0, 1), targets.to(args.device).flatten())
+    loss.backward()
+    run.step(loss)
+
+if run.group == 0:
+    print(model.eval().write("The ", 200))

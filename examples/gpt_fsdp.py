@@ -1,0 +1,46 @@
+"""Trains the GPT of gpt.py on groups of several processes, which shard it with FSDP2.
+
+spareline run --groups 2 --hosts-per-group 2 --spares 1 --dir runs/fsdp examples/gpt_fsdp.py
+"""
+
+import argparse
+import os
+
+import torch
+from torch.distributed.fsdp import fully_shard
+from torch.nn.functional import cross_entropy
+from torch.utils.data import DataLoader
+
+import spareline
+from model import GPT, Text
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("--steps", type=int, default=200)
+parser.add_argument("--batch-size", type=int, default=8, help="for each process")
+parser.add_argument("--device", default="cpu")
+parser.add_argument("--backend", choices=["gloo", "nccl"], help="inside a group")
+args = parser.parse_args()
+
+# After a restore, Spareline replays the steps since the checkpoint. They must come out the same.
+os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
+torch.use_deterministic_algorithms(True)
+
+torch.manual_seed(0)  # Every host builds the same initial model.
+model = GPT()
+loader = DataLoader(Text(model.context), batch_size=args.batch_size, shuffle=True)
+
+# In place of init_process_group. A spare waits here until it is needed, and learns its rank.
+crew = spareline.Crew(model, steps=args.steps, device=args.device, backend=args.backend)
+for block in model.blocks:
+    fully_shard(block, mesh=crew.mesh)
+fully_shard(model, mesh=crew.mesh)
+
+optimizer = torch.optim.AdamW(model.parameters(), lr=5e-3)
+scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, start_factor=0.1, total_iters=20)
+
+run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, clip_norm=1.0, crew=crew)
+for inputs, targets in run.batches(loader):
+    logits = model(inputs.to(args.device))
+    loss = cross_entropy(logits.flatten(0, 1), targets.to(args.device).flatten())
+    loss.backward()
+    run.step(loss)

@@ -1,0 +1,23 @@
+"""Fault-tolerant data-parallel training for PyTorch. `Run` is the place to start."""
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+from spareline._native import SparelineError
+
+if TYPE_CHECKING:
+    from spareline.crew import Crew
+    from spareline.data import Part
+    from spareline.run import Run
+    from spareline.update import Commit
+
+__all__ = ["Commit", "Crew", "Part", "Run", "SparelineError"]
+
+_HOMES = {"Commit": "update", "Crew": "crew", "Part": "data", "Run": "run"}
+
+
+def __getattr__(name: str) -> object:
+    # The `spareline` command lives in this package too, and must start without importing torch.
+    if name not in _HOMES:
+        raise AttributeError(f"module 'spareline' has no attribute {name!r}")
+    return getattr(import_module(f"spareline.{_HOMES[name]}"), name)

@@ -1,0 +1,173 @@
+from collections.abc import Callable, Sequence
+from os import PathLike
+from typing import TypeAlias, final
+
+import numpy as np
+from numpy.typing import NDArray
+from typing_extensions import Buffer
+
+_Memory: TypeAlias = Buffer | NDArray[np.uint8]
+
+class SparelineError(Exception): ...
+
+def main(args: Sequence[str]) -> int: ...
+def digest(runs: Sequence[tuple[int, int, _Memory]]) -> int: ...
+def is_finite(floats: _Memory) -> bool: ...
+def write_shard(
+    tensors: Sequence[tuple[str, str, list[int], _Memory]], metadata: dict[str, str]
+) -> Bytes: ...
+def read_shard(file: Bytes) -> tuple[list[tuple[str, str, list[int], Bytes]], dict[str, str]]: ...
+
+@final
+class Bytes:
+    def __new__(cls, memory: _Memory) -> Bytes: ...
+    def __buffer__(self, flags: int, /) -> memoryview: ...
+
+@final
+class Sum:
+    count: int
+    def __new__(cls, blocks: Sequence[Bytes], count: int) -> Sum: ...
+    def average_into(self, target: _Memory, summed_bytes: int) -> None: ...
+    def norm_squared(self, floats: int) -> float: ...
+
+@final
+class Snapshot:
+    bytes: Bytes
+    start: int
+    stop: int
+    digest: int
+    def __new__(cls, bytes: Bytes, start: int, stop: int, digest: int) -> Snapshot: ...
+
+@final
+class Peer:
+    ip: str
+    trainer_port: int
+    def __new__(cls, ip: str, trainer_port: int) -> Peer: ...
+
+@final
+class Mates:
+    group: int
+    version: int
+    peers: list[Peer]
+
+@final
+class Origin:
+    def read(self, each: Callable[[Bytes], None]) -> None: ...
+
+class Task:
+    class Prepare(Task):
+        rank: int
+        ranks: int
+        groups: int
+        seed: int
+        origin: Origin | None
+
+    class Seed(Task): ...
+
+    class Install(Task):
+        __match_args__ = ("shards",)
+        shards: list[Bytes]
+
+    class Digest(Task): ...
+
+    class Warm(Task):
+        __match_args__ = ("mates",)
+        mates: Mates
+
+    class Compute(Task):
+        step: int
+        group: int
+        batch: int
+        mates: Mates
+
+    class Exchange(Task):
+        restore: int
+        epoch: int
+        peers: list[Peer]
+        place: int
+        workers: list[int]
+        parts: list[Bytes]
+
+    class Measure(Task):
+        __match_args__ = ("total",)
+        total: Sum
+
+    class Apply(Task):
+        step: int
+        total: Sum
+        norm_squared: float
+        whole: bool
+
+    class End(Task):
+        step: int | None
+
+class Done:
+    class Prepared(Done):
+        def __init__(
+            self,
+            summed_bytes: int,
+            carried_bytes: int,
+            state_bytes: int,
+            shares_max: int,
+            own_exchange: bool,
+            measures_sum: bool,
+        ) -> None: ...
+
+    class Changed(Done): ...
+
+    class Digest(Done):
+        def __init__(self, digest: int) -> None: ...
+
+    class Warm(Done): ...
+
+    class Computed(Done):
+        def __init__(
+            self, gradient: Bytes, finite: bool, digest: int, loss: float | None
+        ) -> None: ...
+
+    class Exchanged(Done):
+        def __init__(self, total: Bytes) -> None: ...
+
+    class Measured(Done):
+        def __init__(self, norm_squared: float) -> None: ...
+
+    class Applied(Done):
+        def __init__(self, digest: int) -> None: ...
+
+    class Failed(Done): ...
+
+@final
+class Options:
+    def __new__(
+        cls,
+        *,
+        coordinators: Sequence[str],
+        name: str,
+        domain: str,
+        dir: PathLike[str],
+        run: str | None,
+        slot: str | None,
+        listen: str | None,
+        advertise: str | None,
+        history: str | None,
+        credentials: str | None,
+        insecure_network: bool,
+    ) -> Options: ...
+    def listen_ip(self) -> str: ...
+
+@final
+class Host:
+    def __new__(
+        cls,
+        options: Options,
+        parameters: int,
+        facts: Sequence[tuple[str, str]],
+        last_step: int | None,
+        trainer_port: int,
+    ) -> Host: ...
+    def next_task(self) -> Task: ...
+    def answer(self, done: Done) -> None: ...
+    def cancelled(self) -> bool: ...
+    def serve_snapshots(self, take: Callable[[int, int], Snapshot]) -> None: ...
+    def leave(self) -> None: ...
+    def close(self) -> None: ...

@@ -1,0 +1,88 @@
+"""This process as a host of the run, set up from its environment."""
+
+import atexit
+import os
+import signal
+import socket
+import threading
+from pathlib import Path
+
+from torch import nn
+
+from spareline import _native
+from spareline.errors import refusal
+
+
+def setting(name: str) -> str | None:
+    return os.environ.get(f"SPARELINE_{name}") or None
+
+
+def required(name: str) -> str:
+    value = setting(name)
+    if value is None:
+        raise refusal(
+            f"SPARELINE_{name} is not set",
+            "start the script with `spareline run`, or set SPARELINE_COORDINATORS and "
+            "SPARELINE_DIR to join a cluster",
+        )
+    return value
+
+
+def host_name() -> str:
+    return setting("NAME") or f"{socket.gethostname()}-{os.environ.get('LOCAL_RANK', '0')}"
+
+
+def host_folder() -> Path:
+    """Each host of a machine has its own, under SPARELINE_DIR."""
+    return Path(required("DIR")) / host_name()
+
+
+class Connection:
+    def __init__(
+        self, model: nn.Module, facts: list[tuple[str, str]], steps: int | None, *, rendezvous: bool
+    ) -> None:
+        if steps is not None and steps < 1:
+            raise refusal(f"steps is {steps}", "ask for one step or more, or leave it out")
+        options = _native.Options(
+            coordinators=required("COORDINATORS").split(","),
+            name=host_name(),
+            domain=setting("DOMAIN") or socket.gethostname(),
+            dir=host_folder(),
+            run=setting("RUN"),
+            slot=setting("SLOT"),
+            listen=setting("LISTEN"),
+            advertise=setting("ADVERTISE"),
+            history=setting("HISTORY"),
+            credentials=setting("CREDENTIALS"),
+            insecure_network=setting("INSECURE_NETWORK") in ("1", "true"),
+        )
+        trainer_port = 0
+        if rendezvous:
+            from spareline.channel import Rendezvous
+
+            self._rendezvous = Rendezvous(options.listen_ip())
+            trainer_port = self._rendezvous.port
+        parameters = sum(parameter.numel() for parameter in model.parameters())
+        self.host = _native.Host(options, parameters, facts, steps, trainer_port)
+        # A preemption notice then hands the slot over, unless the script has its own handler.
+        if _on_main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
+            signal.signal(signal.SIGTERM, self._leave)
+            os.register_at_fork(after_in_child=self._release_sigterm)
+        atexit.register(self.close)
+
+    def close(self) -> None:
+        atexit.unregister(self.close)
+        self.host.close()
+        self._release_sigterm()
+
+    def _leave(self, *_: object) -> None:
+        self._release_sigterm()
+        self.host.leave()
+
+    def _release_sigterm(self) -> None:
+        if _on_main_thread() and signal.getsignal(signal.SIGTERM) == self._leave:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+def _on_main_thread() -> bool:
+    return threading.current_thread() is threading.main_thread()

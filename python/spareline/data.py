@@ -1,0 +1,83 @@
+"""Which samples and which random numbers each part of a step gets.
+
+Both follow from the run's seed, the group and the number of earlier steps that list the group.
+The step log alone thus decides them: a group that sits out skips nothing, and any host can redo
+any group's part.
+"""
+
+import random
+from dataclasses import dataclass, replace
+from hashlib import blake2b
+
+import numpy as np
+import torch
+
+_MASK = (1 << 64) - 1
+
+
+@dataclass(frozen=True)
+class Part:
+    """One rank's piece of one group's contribution to a step."""
+
+    #: The group whose data this is. In a replay it need not be this host's own.
+    group: int
+    #: How many earlier steps list that group.
+    batch: int
+    rank: int
+    groups: int
+    ranks: int
+    run_seed: int
+
+    @property
+    def seed(self) -> int:
+        """What `torch`, `random` and `numpy.random` are seeded with when the loop's body starts."""
+        return self.seed_for("compute")
+
+    def seed_for(self, purpose: str) -> int:
+        return derive_seed(self.run_seed, self.group, self.batch, self.rank, purpose)
+
+    def indices(self, size: int, samples: int, *, shuffle: bool = True) -> list[int]:
+        """The `size` indices that this part takes from a dataset of `samples`.
+
+        The epochs, one after another, are cut into batches and dealt to the groups in turn. So
+        every epoch has each sample exactly once, whatever pace the groups keep.
+        """
+        first = ((self.batch * self.groups + self.group) * self.ranks + self.rank) * size
+        places = [divmod(position, samples) for position in range(first, first + size)]
+        if not shuffle:
+            return [index for _, index in places]
+        keys = {epoch: derive_seed(self.run_seed, epoch, "shuffle") for epoch in dict(places)}
+        return [_permute(index, samples, keys[epoch]) for epoch, index in places]
+
+    def following(self) -> "Part":
+        return replace(self, batch=self.batch + 1)
+
+
+def derive_seed(*words: object) -> int:
+    text = "/".join(map(str, words))
+    return int.from_bytes(blake2b(text.encode(), digest_size=8).digest(), "little") >> 1
+
+
+def seed_everything(seed: int) -> None:
+    # torch.manual_seed would record a stack trace for every kind of device that is not in use.
+    torch.default_generator.manual_seed(seed)
+    if torch.cuda.is_initialized():
+        torch.cuda.manual_seed(seed)
+    random.seed(seed)
+    np.random.seed(seed % (1 << 32))
+
+
+def _permute(index: int, count: int, key: int) -> int:
+    """A Feistel network over 0..count: a shuffle that needs no table, however large the dataset."""
+    half_bits = ((count - 1).bit_length() + 1) // 2
+    half = (1 << half_bits) - 1
+    while True:
+        left, right = index >> half_bits, index & half
+        for turn in range(4):
+            mixed = (right + key + (turn << 56)) * 0x9E3779B97F4A7C15 & _MASK
+            mixed = (mixed ^ mixed >> 32) * 0xD6E8FEB86659FD93 & _MASK
+            left, right = right, left ^ (mixed >> 32 & half)
+        index = left << half_bits | right
+        # The network permutes up to four times too many values. Going on leads back into range.
+        if index < count:
+            return index

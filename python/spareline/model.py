@@ -1,0 +1,74 @@
+"""A model's tensors under the names of its `state_dict`, and the facts that hosts must share."""
+
+from collections.abc import Iterator
+
+import torch
+from torch import Tensor, nn
+
+from spareline import digest
+from spareline.errors import refusal
+from spareline.tensors import is_sharded, local
+from spareline.tree import check_savable
+
+# torch.compile and activation checkpointing add these. Without them an export fits a plain model.
+_WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module"}
+_TRAINABLE = {torch.float32, torch.bfloat16, torch.float16}
+
+
+def parameters(model: nn.Module) -> dict[str, nn.Parameter]:
+    """Every parameter once: a tied one goes by its first name."""
+    if isinstance(model, nn.parallel.DistributedDataParallel):
+        raise refusal(
+            "the model is wrapped in DistributedDataParallel",
+            "pass the plain model: Spareline averages the gradients between groups itself",
+        )
+    found = {_plain(name): parameter for name, parameter in model.named_parameters()}
+    for name, parameter in found.items():
+        if nn.parameter.is_lazy(parameter):
+            raise refusal(
+                f"`{name}` has no shape yet", "run one forward pass before the run starts"
+            )
+        check_savable(parameter, name)
+        if parameter.requires_grad and parameter.dtype not in _TRAINABLE:
+            raise refusal(
+                f"`{name}` is {parameter.dtype}, but gradients travel as float32",
+                "train in float32, bfloat16 or float16",
+            )
+    return found
+
+
+def modules(model: nn.Module) -> Iterator[tuple[str, nn.Module]]:
+    """Every module, with the prefix of its entries in the `state_dict`."""
+    for path, module in model.named_modules():
+        name = _plain(path)
+        yield (f"{name}." if name else ""), module
+
+
+def buffer_places(model: nn.Module) -> dict[str, tuple[nn.Module, str]]:
+    """Where the persistent buffers are. A forward pass may replace the tensors themselves."""
+    places = {}
+    for prefix, module in modules(model):
+        for attribute, buffer in module.named_buffers(recurse=False):
+            if attribute not in module._non_persistent_buffers_set:
+                check_savable(buffer, prefix + attribute)
+                places[prefix + attribute] = (module, attribute)
+    return places
+
+
+def facts(model: nn.Module) -> list[tuple[str, str]]:
+    """Each tensor with its type, shape and initial value."""
+    buffers = {name: getattr(*place) for name, place in buffer_places(model).items()}
+    return [(name, _describe(name, t)) for name, t in (parameters(model) | buffers).items()]
+
+
+def _describe(name: str, tensor: Tensor) -> str:
+    words = [f"{str(tensor.dtype).removeprefix('torch.')}{list(tensor.shape)}"]
+    if isinstance(tensor, nn.Parameter) and not tensor.requires_grad:
+        words.insert(0, "frozen")
+    if not tensor.is_meta and not is_sharded(tensor):
+        words.append(f"with initial digest {digest.of_tensors({name: local(tensor)}):016x}")
+    return " ".join(words)
+
+
+def _plain(path: str) -> str:
+    return ".".join(word for word in path.split(".") if word not in _WRAPPERS)

@@ -1,0 +1,200 @@
+"""The training loop's view of a run."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, get_args
+
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.utils.data import DataLoader
+
+from spareline._native import Done, Task
+from spareline.connection import Connection, host_folder
+from spareline.data import Part, seed_everything
+from spareline.errors import refusal
+from spareline.exchange import Exchange
+from spareline.feed import Feed
+from spareline.model import facts
+from spareline.trainer import Recipe, Trainer, Transport
+from spareline.update import Commit
+
+if TYPE_CHECKING:
+    from spareline.crew import Crew
+
+_REHEARSAL = Part(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
+
+
+class Run:
+    """Trains a model as one host of a Spareline run.
+
+        run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, clip_norm=1.0)
+        for inputs, targets in run.batches(loader, steps=1000):
+            loss = criterion(model(inputs), targets)
+            loss.backward()
+            run.step(loss)
+
+    The loop's body only computes a gradient, and may run any number of times for one step. Waiting
+    as a spare, resyncs, restores and updates all happen inside `batches` and `step`.
+
+    Args:
+        model: The same on every host, initial weights included.
+        optimizer: One or several. They step only on a commit.
+        state: Whatever else a new host needs: dicts, and objects with `state_dict` and
+            `load_state_dict`. Learning-rate schedulers among them advance with each commit.
+        clip_norm: The largest 2-norm of the gradient, once averaged over the groups.
+        on_step: Changes `state` after each step. It runs on every host, in replays too.
+        exchange: How gradients travel between groups: by Spareline's own connections, or over a
+            torch.distributed backend.
+        crew: For a model that is sharded with FSDP2.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: Optimizer | Sequence[Optimizer],
+        *,
+        state: Mapping[str, object] | None = None,
+        clip_norm: float | None = None,
+        on_step: Callable[[Commit], object] | None = None,
+        exchange: Transport = "spareline",
+        crew: "Crew | None" = None,
+    ) -> None:
+        if exchange not in get_args(Transport):
+            raise refusal(f"exchange is {exchange!r}", f"choose one of {get_args(Transport)}")
+        optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
+        self._recipe = Recipe(model, optimizers, state or {}, clip_norm, on_step, exchange, crew)
+        self._trainer = Trainer(self._recipe, host_folder())
+        self._connection: Connection | None = None
+        self._exchange: Exchange | None = None
+        self._waiting: Task | None = None
+        self._part: Part | None = None
+        self._started = False
+        #: The group that this host last computed in. It can change after a fault.
+        self.group: int | None = None
+
+    @property
+    def part(self) -> Part:
+        """What the loop's body is computing, until it calls `step`."""
+        if self._part is None:
+            raise refusal(
+                "no batch is being computed",
+                "call run.step() once for each batch of run.batches(), after all backward passes",
+            )
+        return self._part
+
+    @property
+    def rehearsing(self) -> bool:
+        """Whether this is the loop's first pass, which only warms the host up."""
+        return self._part is _REHEARSAL
+
+    def batches(
+        self, source: DataLoader[Any] | Callable[[Part], Any], *, steps: int | None = None
+    ) -> Iterator[Any]:
+        """Yields each batch that this host must compute, with the random generators seeded.
+
+        The loop ends when the run stops. The model then has the final weights; a host that lacks
+        them, such as a spare, exits with status 0 instead.
+
+        Args:
+            source: A loader over a map-style dataset, or a function that gives the same batch
+                whenever it is given the same part.
+            steps: The run stops cleanly after this step. With a `Crew`, tell that instead.
+        """
+        if self._started:
+            raise refusal("batches() was called twice", "use one loop: it runs through all epochs")
+        if steps is not None and self._recipe.crew is not None:
+            raise refusal("the crew has already joined the run", "pass steps to spareline.Crew")
+        self._started = True
+        feed = Feed(source) if isinstance(source, DataLoader) else source
+        try:
+            # Compiling and autotuning happen now, while no other group waits for this one.
+            yield from self._offer(feed, _REHEARSAL)
+            connection = self._join(feed, steps)
+            while isinstance(task := self._serve(connection), Task.Compute):
+                self._waiting, self.group = None, task.mates.group
+                if part := self._trainer.begin(task):
+                    yield from self._offer(feed, part)
+                else:
+                    connection.host.answer(Done.Failed())
+        finally:
+            self._close()
+
+    def step(self, loss: Tensor | float | None = None) -> Commit | None:
+        """Hands in the gradient, and waits for the step to be committed and applied.
+
+        Returns `None` if there is another batch to compute first, as in a replay.
+        """
+        part, self._part = self.part, None
+        if part is _REHEARSAL:
+            self._trainer.finish_rehearsal()
+            return None
+        assert self._connection is not None
+        self._connection.host.answer(self._trainer.finish(loss))
+        task = self._serve(self._connection, until_applied=True)
+        return self._trainer.commit if isinstance(task, Task.Apply) else None
+
+    def _offer(self, feed: Callable[[Part], Any], part: Part) -> Iterator[Any]:
+        if not isinstance(feed, Feed):
+            seed_everything(part.seed_for("data"))
+        batch = feed(part)
+        self._trainer.clear()
+        seed_everything(part.seed)
+        self._part = part
+        yield batch
+        if self._part is not None:
+            raise refusal(
+                "the loop went on to the next batch without calling run.step()",
+                "call it once for each batch; to accumulate, split the batch inside the loop",
+            )
+
+    def _join(self, feed: object, steps: int | None) -> Connection:
+        recipe, trainer = self._recipe, self._trainer
+        own_exchange = recipe.exchange != "spareline"
+        if recipe.crew is not None:
+            connection, self._waiting = recipe.crew.connection, recipe.crew.seat
+        else:
+            shared = facts(recipe.model) + trainer.facts()
+            shared += feed.facts() if isinstance(feed, Feed) else []
+            connection = Connection(recipe.model, shared, steps, rendezvous=own_exchange)
+        if own_exchange:
+            self._exchange = Exchange(
+                trainer.gradients, recipe.exchange, trainer.state.device, connection.host.cancelled
+            )
+        connection.host.serve_snapshots(trainer.state.snapshot)
+        self._connection = connection
+        return connection
+
+    def _serve(self, connection: Connection, *, until_applied: bool = False) -> Task:
+        """Answers tasks up to one that is the loop's: `Compute` or `End`. That is kept waiting."""
+        while True:
+            task = self._waiting or connection.host.next_task()
+            if isinstance(task, Task.End):
+                self._leave_unless_final(task)
+            if isinstance(task, Task.Compute | Task.End):
+                self._waiting = task
+                return task
+            self._waiting = None
+            connection.host.answer(self._answer(task))
+            if until_applied and isinstance(task, Task.Apply) and task.whole:
+                return task
+
+    def _answer(self, task: Task) -> Done:
+        if not isinstance(task, Task.Exchange):
+            return self._trainer.serve(task)
+        assert self._exchange is not None
+        total = self._exchange.add_up(task)
+        return Done.Failed() if total is None else Done.Exchanged(total)
+
+    def _leave_unless_final(self, end: Task.End) -> None:
+        """The code after the loop would take stale weights for the result."""
+        commit = self._trainer.commit
+        if commit is None or commit.step != end.step:
+            raise SystemExit(0)
+
+    def _close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+        if self._exchange is not None:
+            self._exchange.close(patience_s=1)
+        if self._recipe.crew is not None:
+            self._recipe.crew.group.finished = True
+        self._trainer.close()

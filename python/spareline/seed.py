@@ -1,0 +1,27 @@
+"""The state that the script built, kept on disk: a run without a checkpoint falls back to it."""
+
+import tempfile
+from pathlib import Path
+
+from spareline import _native
+from spareline.state import State
+
+_SHARE_BYTES = 1 << 28
+
+
+class Seed:
+    def __init__(self, state: State, folder: Path) -> None:
+        self._state = state
+        folder.mkdir(parents=True, exist_ok=True)
+        # It has no name, so it goes with the process however that ends.
+        self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
+        shares = 1 + state.size_bytes() // _SHARE_BYTES
+        self._sizes = [self._file.write(state.snapshot(i, shares).bytes) for i in range(shares)]
+
+    def install(self) -> None:
+        self._file.seek(0)
+        for size in self._sizes:
+            self._state.install(_native.Bytes(self._file.read(size)))
+
+    def close(self) -> None:
+        self._file.close()

@@ -1,0 +1,189 @@
+"""Everything that a commit changes on this host, and how it is cut into shares."""
+
+from bisect import bisect_left
+from collections.abc import Mapping, Sequence
+from itertools import accumulate
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from spareline import _native, shard, tree
+from spareline.buffers import Buffers
+from spareline.errors import refusal
+from spareline.extras import Extras
+from spareline.model import parameters
+from spareline.shard import Content, Piece, Shard
+from spareline.tensors import Staging, local, local_offset
+
+# Optimizer state appears only with the first step, so its size is guessed: Adam's two moments.
+_STATE_PER_PARAMETER = 3
+
+
+class State:
+    """A share is a run of whole parameters with their optimizer state. Share 0 also has the rest.
+
+    Snapshots are taken on another thread while the user's code runs. They read only what `settle`
+    noted after the last change, and never call into the user's objects.
+    """
+
+    def __init__(
+        self, model: nn.Module, optimizers: Sequence[Optimizer], extras: Mapping[str, object]
+    ) -> None:
+        self.parameters = parameters(model)
+        self.device = _device_of(self.parameters)
+        self.buffers = Buffers(model)
+        self.extras = Extras(model, optimizers, extras)
+        self._owners = _owners(self.parameters, optimizers)
+        self._staging = Staging(self.device)
+        sizes = (local(parameter).numel() for parameter in self.parameters.values())
+        first = sum(map(local_offset, self.parameters.values()))
+        self._starts = list(accumulate(sizes, initial=first))
+        self.settle()
+
+    def settle(self) -> int:
+        """Notes the state after a change, and returns its digest."""
+        self._units = [self._read(name) for name in self.parameters]
+        self._extras = self.extras.read()
+        return self.digest()
+
+    def digest(self) -> int:
+        return self._share(0, len(self._units), with_rest=True).digest()
+
+    def size_bytes(self) -> int:
+        trained = sum(local(self.parameters[name]).nbytes for name in self._owners)
+        everything = sum(local(parameter).nbytes for parameter in self.parameters.values())
+        return everything + trained * (_STATE_PER_PARAMETER - 1) + self.buffers.size_bytes
+
+    def extras_hold_tensors(self) -> bool:
+        return any(t.numel() > 1 for c in self._extras.values() for t in c.tensors.values())
+
+    def changed_extras(self) -> list[str]:
+        """The names of those whose values, tensors aside, differ from the settled ones."""
+        now = self.extras.read()
+        # Compared as text, because a NaN does not equal itself.
+        return [name for name in now if repr(now[name].values) != repr(self._extras[name].values)]
+
+    def versions(self) -> dict[str, int]:
+        """Autograd's count of the writes to each tensor."""
+        tensors = self._share(0, len(self._units), with_rest=True).tensors
+        return {name: tensor._version for name, tensor in tensors.items()}
+
+    def snapshot(self, index: int, of: int) -> _native.Snapshot:
+        first, last = self._cut(index, of), self._cut(index + 1, of)
+        file = shard.write(self._share(first, last, with_rest=index == 0), self._staging)
+        return _native.Snapshot(file, self._starts[first], self._starts[last], Shard(file).digest())
+
+    def install(self, file: _native.Bytes) -> None:
+        """Overwrites what the shard holds of this host's slice. `settle` must follow."""
+        source = Shard(file)
+        for name, piece in source.pieces.items():
+            target = self.parameters.get(name, self.buffers.committed.get(name))
+            if target is not None:
+                _check_fit(name, piece, target)
+                piece.copy_to(target)
+        for name in self._owners:
+            if _path(name) in source.values:
+                self._install_optimizer_state(name, source)
+        self.extras.install(source, self.device)
+        self.buffers.reset()
+
+    def _cut(self, index: int, of: int) -> int:
+        """The first parameter of a share."""
+        if index == of:
+            return len(self.parameters)
+        first, last = self._starts[0], self._starts[-1]
+        return bisect_left(self._starts, first + (last - first) * index // of)
+
+    def _share(self, first: int, last: int, *, with_rest: bool) -> Content:
+        content = Content()
+        rest = [Content(self.buffers.committed), *self._extras.values()] if with_rest else []
+        for part in [*self._units[first:last], *rest]:
+            content.update(part)
+        return content
+
+    def _read(self, name: str) -> Content:
+        parameter = self.parameters[name]
+        content = Content({name: parameter})
+        if name in self._owners:
+            held = self._owners[name].state.get(parameter, {})
+            content.values[_path(name)] = tree.encode(held, _path(name), content.tensors)
+        return content
+
+    def _install_optimizer_state(self, name: str, source: Shard) -> None:
+        parameter, optimizer = self.parameters[name], self._owners[name]
+        existing = self._read(name).tensors
+
+        def restore(path: str, on_cpu: bool) -> Tensor:
+            piece = source.pieces[path]
+            if piece.shape != parameter.shape or on_cpu != parameter.is_cpu:
+                return piece.to_tensor("cpu" if on_cpu else self.device)
+            # Sharded like its parameter, so an earlier shard may have filled another part of it.
+            target = existing.get(path)
+            if target is None or (target.shape, target.dtype) != (piece.shape, piece.dtype):
+                target = torch.empty_like(parameter, dtype=piece.dtype)
+            return piece.copy_to(target)
+
+        # Replaced, not merged: a joiner's optimizer may have made state that the run's has not.
+        held = tree.decode(source.values[_path(name)], restore)
+        optimizer.state.pop(parameter, None)
+        if held:
+            optimizer.state[parameter] = held
+
+
+def _path(name: str) -> str:
+    return f"optimizer.{name}"
+
+
+def _check_fit(name: str, piece: Piece, target: Tensor) -> None:
+    if (piece.dtype, piece.shape) != (target.dtype, target.shape):
+        raise refusal(
+            f"`{name}` is {piece.dtype}{list(piece.shape)} in the checkpoint, "
+            f"but {target.dtype}{list(target.shape)} in the model",
+            "build the model that the checkpoint was saved from",
+        )
+
+
+def _device_of(named: Mapping[str, nn.Parameter]) -> torch.device:
+    if not any(parameter.requires_grad for parameter in named.values()):
+        raise refusal("the model has nothing to train", "leave some parameter's requires_grad set")
+    device = next(iter(named.values())).device
+    for name, parameter in named.items():
+        if parameter.device != device or device.type not in ("cpu", "cuda"):
+            raise refusal(
+                f"`{name}` is on {parameter.device}",
+                "move the whole model to the CPU, or to one CUDA device for each process",
+            )
+    return device
+
+
+def _owners(
+    named: Mapping[str, nn.Parameter], optimizers: Sequence[Optimizer]
+) -> dict[str, Optimizer]:
+    names = {id(parameter): name for name, parameter in named.items()}
+    owners = {}
+    for optimizer in optimizers:
+        kind = type(optimizer).__name__
+        if isinstance(optimizer, torch.optim.LBFGS | torch.optim.SparseAdam):
+            raise refusal(
+                f"{kind} cannot step from one dense gradient",
+                "use an optimizer that can, such as AdamW or SGD",
+            )
+        strays: list[object] = [key for key in optimizer.state if id(key) not in names]
+        strays += optimizer.state_dict().keys() - {"state", "param_groups"}
+        if strays:
+            raise refusal(
+                f"`{strays[0]}` in the state of {kind} cannot be saved: it is no parameter's",
+                "keep what all parameters share in the optimizer's param_groups",
+            )
+        for index, group in enumerate(optimizer.param_groups):
+            for parameter in group["params"]:
+                name = names.get(id(parameter))
+                if name is None or name in owners:
+                    raise refusal(
+                        f"a tensor of shape {list(parameter.shape)} in param_groups[{index}] of "
+                        f"{kind} is not a parameter of the model, or has two optimizers",
+                        "build the optimizer from model.parameters(), after any sharding",
+                    )
+                owners[name] = optimizer
+    return owners

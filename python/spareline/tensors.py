@@ -1,0 +1,114 @@
+"""Tensors as bytes: the local piece of a sharded one, and the way to and from a device."""
+
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import TypeAlias
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from spareline._native import Bytes
+
+Memory: TypeAlias = NDArray[np.uint8]
+
+#: What safetensors calls the types that it can hold.
+DTYPE_NAMES = {
+    torch.bool: "BOOL",
+    torch.uint8: "U8",
+    torch.int8: "I8",
+    torch.int16: "I16",
+    torch.int32: "I32",
+    torch.int64: "I64",
+    torch.float8_e4m3fn: "F8_E4M3",
+    torch.float8_e5m2: "F8_E5M2",
+    torch.float16: "F16",
+    torch.bfloat16: "BF16",
+    torch.float32: "F32",
+    torch.float64: "F64",
+    torch.complex64: "C64",
+}
+DTYPES = {name: dtype for dtype, name in DTYPE_NAMES.items()}
+
+
+def is_sharded(tensor: Tensor) -> bool:
+    # Importing DTensor takes a second, and nobody has one without having imported it.
+    module = sys.modules.get("torch.distributed.tensor")
+    return module is not None and isinstance(tensor, module.DTensor)
+
+
+def local(tensor: Tensor) -> Tensor:
+    """The elements of `tensor` that this process holds, outside autograd."""
+    if is_sharded(tensor):
+        tensor = tensor._local_tensor  # type: ignore[attr-defined]
+    return tensor.detach()
+
+
+def local_offset(tensor: Tensor) -> int:
+    """Where the local piece begins in the flattened whole. FSDP2 cuts along dimension 0."""
+    if not is_sharded(tensor) or tensor.numel() == 0:
+        return 0
+    mesh = tensor.device_mesh  # type: ignore[attr-defined]
+    rows = tensor.shape[0]
+    rows_before: int = min(rows, mesh.get_local_rank() * -(-rows // mesh.size()))
+    return rows_before * (tensor.numel() // rows)
+
+
+def as_bytes(tensor: Tensor) -> Tensor:
+    """The elements in row-major order. A view, if the tensor is contiguous."""
+    if tensor.numel() == 0:
+        return tensor.new_empty(0, dtype=torch.uint8)
+    # A tensor of one element counts as contiguous whatever its stride, which `view` would refuse.
+    return tensor.contiguous().as_strided((tensor.numel(),), (1,)).view(torch.uint8)
+
+
+def memory(tensor: Tensor) -> Memory:
+    """The bytes of a CPU tensor, for the native code."""
+    return as_bytes(tensor).numpy()
+
+
+def as_memory(data: Bytes) -> Memory:
+    """A read-only view."""
+    return np.frombuffer(memoryview(data), np.uint8)
+
+
+def overwrite(target: Tensor, start: int, source: Memory) -> None:
+    """Copies `source` over the bytes of `target` from `start` on."""
+    flat = as_bytes(target)
+    window = flat[start : start + len(source)]
+    if target.is_cpu:
+        np.copyto(window.numpy(), source)
+    else:
+        pinned = torch.empty(len(source), dtype=torch.uint8, pin_memory=True)
+        np.copyto(pinned.numpy(), source)
+        window.copy_(pinned)
+    if not target.is_contiguous():
+        target.copy_(flat.view(target.dtype).view(target.shape))
+
+
+class Staging:
+    """Copies from a GPU into pinned memory on a side stream, so that compute is not held up."""
+
+    def __init__(self, device: torch.device) -> None:
+        self._stream = torch.cuda.Stream(device) if device.type == "cuda" else None
+
+    @contextmanager
+    def beside(self, pinned: Tensor, source: Tensor) -> Iterator[None]:
+        """Fills `pinned` from `source`, as queued work leaves it, while the body runs."""
+        assert self._stream is not None
+        self._stream.wait_stream(torch.cuda.current_stream(source.device))
+        with torch.cuda.stream(self._stream):
+            pinned.copy_(source, non_blocking=True)
+        yield
+        self._stream.synchronize()
+
+    def to_host(self, tensors: list[Tensor]) -> list[Tensor]:
+        """These tensors on the CPU. No queued work may still be writing to them."""
+        if self._stream is None:
+            return [tensor.cpu() for tensor in tensors]
+        with torch.cuda.stream(self._stream):
+            copies = [tensor.to("cpu", non_blocking=True) for tensor in tensors]
+        self._stream.synchronize()
+        return copies

@@ -1,0 +1,204 @@
+"""Answers the host's tasks with a PyTorch model. Only `Compute` needs the user's loop."""
+
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal
+
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from spareline._native import Done, Origin, Task
+from spareline.data import Part
+from spareline.errors import refusal
+from spareline.gradients import Gradients
+from spareline.seed import Seed
+from spareline.state import State
+from spareline.tensors import is_sharded
+from spareline.update import Commit, Update
+
+if TYPE_CHECKING:
+    from spareline.crew import Crew
+
+Transport = Literal["spareline", "gloo", "nccl"]
+
+
+@dataclass(frozen=True)
+class Recipe:
+    """What the user hands over. `Run` explains each field."""
+
+    model: nn.Module
+    optimizers: Sequence[Optimizer]
+    state: Mapping[str, object]
+    clip_norm: float | None = None
+    on_step: Callable[[Commit], object] | None = None
+    exchange: Transport = "spareline"
+    crew: "Crew | None" = None
+
+
+class Trainer:
+    def __init__(self, recipe: Recipe, folder: Path) -> None:
+        self.state = State(recipe.model, recipe.optimizers, recipe.state)
+        _check_sharding(self.state, recipe.crew)
+        self.gradients = Gradients(self.state)
+        self._recipe = recipe
+        self._crew = recipe.crew
+        self._update = Update(
+            self.state, self.gradients, recipe.optimizers, recipe.clip_norm, recipe.on_step
+        )
+        self._seed = Seed(self.state, folder)
+        self._digest = self.state.digest()
+        self._versions = self.state.versions()
+        self._seat: Task.Prepare | None = None
+        #: The step that led to the present state, if this host applied it to a whole slice.
+        self.commit: Commit | None = None
+
+    def facts(self) -> list[tuple[str, str]]:
+        """What must be the same on all hosts, apart from the model's tensors."""
+        recipe = self._recipe
+        facts = [
+            ("optimizer", ", ".join(type(each).__name__ for each in recipe.optimizers)),
+            ("clip_norm", str(recipe.clip_norm)),
+            ("exchange", recipe.exchange),
+        ]
+        for index, optimizer in enumerate(recipe.optimizers):
+            for number, group in enumerate(optimizer.param_groups):
+                where = f"optimizer[{index}].param_groups[{number}]"
+                facts += [(f"{where}.{k}", str(v)) for k, v in group.items() if "param" not in k]
+        for name, content in self.state.extras.read().items():
+            facts.append((name, f"state with initial digest {content.digest():016x}"))
+        return facts
+
+    def serve(self, task: Task) -> Done:
+        match task:
+            case Task.Prepare():
+                return self._prepare(task)
+            case Task.Seed():
+                self._seed.install()
+                if origin := self._origin():
+                    origin.read(self.state.install)
+                self._settle(None)
+                return Done.Changed()
+            case Task.Install(shards):
+                for shard in shards:
+                    self.state.install(shard)
+                self._settle(None)
+                return Done.Changed()
+            case Task.Digest():
+                return Done.Digest(self.state.digest())
+            case Task.Warm(mates):
+                # Without mates a host warms up alone, which the rehearsal has seen to.
+                is_warm = self._crew is None or not mates.peers or self._crew.meet(mates)
+                return Done.Warm() if is_warm else Done.Failed()
+            case Task.Measure(total):
+                return Done.Measured(self.gradients.norm_squared(total))
+            case Task.Apply():
+                return self._apply(task)
+        raise AssertionError(f"{task} is for the loop to answer")
+
+    def begin(self, task: Task.Compute) -> Part | None:
+        """The part to compute, or `None` if the crew cannot."""
+        assert self._seat is not None
+        seat = self._seat
+        if self._crew is not None and not self._crew.agrees_on(task):
+            return None
+        return Part(task.group, task.batch, seat.rank, seat.groups, seat.ranks, seat.seed)
+
+    def clear(self) -> None:
+        """Undoes what earlier passes left behind, an evaluation's included."""
+        self.gradients.clear()
+        self.state.buffers.reset()
+
+    def finish(self, loss: Tensor | float | None) -> Done:
+        gradient = self.gradients.collect(loss)
+        self._check_untouched(gradient.digest)
+        if self._crew is not None and self._crew.broken:
+            return Done.Failed()
+        return Done.Computed(gradient.data, gradient.finite, gradient.digest, gradient.loss)
+
+    def finish_rehearsal(self) -> None:
+        """Tries the optimizers too, whose state exists only after a step, and undoes it all."""
+        self._check_untouched(self.state.digest())
+        if all(parameter.grad is None for parameter in self.gradients.parameters):
+            raise refusal("no parameter has a gradient", "call loss.backward() before run.step()")
+        with self._alone():
+            self._update.step_optimizers()
+        self.state.settle()
+        self.gradients.collect(None)
+        self._seed.install()
+        self._settle(None)
+
+    def close(self) -> None:
+        self.clear()
+        self._update.close()
+        self._seed.close()
+
+    def _prepare(self, seat: Task.Prepare) -> Done:
+        if self._crew is None and seat.ranks > 1:
+            raise refusal(
+                f"the run has {seat.ranks} hosts in each group, but the model is not sharded",
+                "shard it over the mesh of a spareline.Crew, or set hosts_per_group to 1",
+            )
+        if self._crew is not None and seat.rank != self._crew.seat.rank:
+            self._crew.start_over()
+        self._seat = seat
+        # A joiner applies steps while it has only some shares. Tensors among the extras, such as
+        # an average of the weights, may depend on all of them, so then there is only one.
+        entangled = self._recipe.on_step is not None and self.state.extras_hold_tensors()
+        return Done.Prepared(
+            summed_bytes=self.gradients.summed_bytes,
+            carried_bytes=self.state.buffers.size_bytes,
+            state_bytes=self.state.size_bytes(),
+            shares_max=1 if entangled else len(self.state.parameters),
+            own_exchange=self._recipe.exchange != "spareline",
+            measures_sum=self._measures(),
+        )
+
+    def _origin(self) -> Origin | None:
+        return None if self._seat is None else self._seat.origin
+
+    def _measures(self) -> bool:
+        return self._crew is not None and self._recipe.clip_norm is not None
+
+    def _apply(self, task: Task.Apply) -> Done:
+        with self._alone():
+            norm_squared = task.norm_squared if self._measures() else None
+            commit = self._update.apply(task.step, task.total, norm_squared)
+        self._settle(commit if task.whole else None)
+        return Done.Applied(self._digest)
+
+    def _alone(self) -> AbstractContextManager[None]:
+        return nullcontext() if self._crew is None else self._crew.group.forbidden()
+
+    def _settle(self, commit: Commit | None) -> None:
+        self._digest = self.state.settle()
+        self._versions = self.state.versions()
+        self.commit = commit
+
+    def _check_untouched(self, digest: int) -> None:
+        """Tells a mistake in the loop, which would recur on every host, from damaged memory."""
+        changed = self.state.changed_extras()
+        if digest != self._digest:
+            versions = self.state.versions()
+            changed += [name for name in versions if versions[name] != self._versions[name]]
+        if changed:
+            raise refusal(
+                f"the loop changed `{changed[0]}` outside a commit",
+                "run.step() advances the schedulers; make other changes in Run(on_step=...), "
+                "which every host calls once for each step",
+            )
+
+
+def _check_sharding(state: State, crew: "Crew | None") -> None:
+    for name, parameter in state.parameters.items():
+        if crew is None:
+            fits = not is_sharded(parameter)
+        else:
+            placements = getattr(parameter, "placements", ())
+            fits = [placement.is_shard(0) for placement in placements] == [True]
+        if not fits:
+            raise refusal(
+                f"`{name}` is not sharded along dimension 0 over the mesh of the run's crew",
+                "call fully_shard(model, mesh=crew.mesh) on the root, and pass Run(crew=crew)",
+            )

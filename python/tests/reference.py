@@ -1,0 +1,87 @@
+"""One plain PyTorch process that follows a step log. Spareline only names the samples and seeds."""
+
+import random
+from collections import Counter
+from functools import reduce
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.utils.data import default_collate
+
+import workload
+from spareline import Part
+
+
+def parts_of(log: list[list[int]], groups: int, ranks: int) -> list[list[list[Part]]]:
+    """By step, then by group, then by rank."""
+    earlier, parts = Counter(), []
+    for listed in log:
+        parts.append(
+            [[Part(g, earlier[g], rank, groups, ranks, 0) for rank in range(ranks)] for g in listed]
+        )
+        earlier.update(listed)
+    return parts
+
+
+def follow(
+    log: list[list[int]], groups: int, ranks: int = 1, device: str = "cpu"
+) -> tuple[dict[str, Tensor], list[float]]:
+    """The final `state_dict`, and a loss for each step."""
+    torch.set_num_threads(1)
+    model = workload.build_model(sharded=ranks > 1).to(device)
+    optimizer, scheduler = workload.build_optimizer(model)
+    losses = []
+    for step in parts_of(log, groups, ranks):
+        before = [buffer.clone() for buffer in model.buffers()]
+        results = [[_compute(model, part, before) for part in crew] for crew in step]
+        for name, parameter in model.named_parameters():
+            crews = [_mean([gradients[name] for gradients, _, _ in crew]) for crew in results]
+            average = _mean(crews)
+            parameter.grad = None if average is None else average.to(parameter)
+        _, buffers, loss = results[0][0]
+        _set_buffers(model, buffers)
+        _clip(model, ranks)
+        optimizer.step()
+        scheduler.step()
+        losses.append(loss)
+    return model.cpu().state_dict(), losses
+
+
+def _compute(model, part: Part, buffers: list[Tensor]):
+    _set_buffers(model, buffers)
+    model.zero_grad()
+    dataset = workload.Points()
+    _seed(part.seed_for("data"))
+    indices = part.indices(workload.BATCH_SIZE, len(dataset))
+    _, points, labels = default_collate([dataset[index] for index in indices])
+    _seed(part.seed)
+    loss = workload.backward(model, points, labels)
+    gradients = {name: parameter.grad for name, parameter in model.named_parameters()}
+    return gradients, [buffer.clone() for buffer in model.buffers()], float(loss)
+
+
+def _mean(gradients: list[Tensor | None]) -> Tensor | None:
+    present = [gradient.float().cpu() for gradient in gradients if gradient is not None]
+    return reduce(torch.add, present) / len(gradients) if present else None
+
+
+def _clip(model, ranks: int) -> None:
+    if ranks == 1:
+        torch.nn.utils.clip_grad_norm_(model.parameters(), workload.CLIP_NORM)
+        return
+    # The ranks of a sharded model add up their squares in float64.
+    squares = sum(p.grad.double().square().sum() for p in model.parameters() if p.grad is not None)
+    norm = squares.sqrt().float()
+    torch.nn.utils.clip_grads_with_norm_(model.parameters(), workload.CLIP_NORM, norm)
+
+
+def _set_buffers(model, values: list[Tensor]) -> None:
+    for buffer, value in zip(model.buffers(), values, strict=True):
+        buffer.copy_(value)
+
+
+def _seed(seed: int) -> None:
+    torch.manual_seed(seed)
+    random.seed(seed)
+    np.random.seed(seed % 2**32)

@@ -1,0 +1,73 @@
+"""The training script that the tests run on real processes."""
+
+import argparse
+import json
+import os
+import time
+from pathlib import Path
+
+import torch
+from torch.utils.data import DataLoader
+
+import spareline
+import workload
+
+parser = argparse.ArgumentParser()
+parser.add_argument("out", type=Path)
+parser.add_argument("--steps", type=int)
+parser.add_argument("--fsdp", action="store_true")
+parser.add_argument("--device", default="cpu")
+parser.add_argument("--exchange", default="spareline")
+parser.add_argument("--workers", type=int, default=0)
+parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
+parser.add_argument("--crash-at", type=int, help="the batch that no host gets past")
+parser.add_argument("--odd-host", help="the host whose model differs")
+args = parser.parse_args()
+name = os.environ.get("SPARELINE_NAME", "far")
+
+model = workload.build_model(args.fsdp).to(args.device)
+if name == args.odd_host:
+    model.unused.data[0] = 2
+crew = None
+if args.fsdp:
+    from torch.distributed.fsdp import fully_shard
+
+    crew = spareline.Crew(model, steps=args.steps, device=args.device, backend="gloo")
+    fully_shard(model.first, mesh=crew.mesh)
+    fully_shard(model, mesh=crew.mesh)
+optimizer, scheduler = workload.build_optimizer(model)
+loader = DataLoader(workload.Points(), workload.BATCH_SIZE, shuffle=True, num_workers=args.workers)
+counters = {"batches": 0}
+
+
+def count(commit: spareline.Commit) -> None:
+    counters["batches"] += commit.groups
+
+
+run = spareline.Run(
+    model,
+    optimizer,
+    state={"scheduler": scheduler, "counters": counters},
+    clip_norm=workload.CLIP_NORM,
+    on_step=count,
+    exchange=args.exchange,
+    crew=crew,
+)
+seen = open(args.out / f"{name}.seen.jsonl", "a", buffering=1)  # noqa: SIM115
+for indices, points, labels in run.batches(loader, steps=None if crew else args.steps):
+    part = run.part
+    if not run.rehearsing:
+        print(json.dumps([part.group, part.batch, part.rank, indices.tolist()]), file=seen)
+    if part.batch == args.crash_at:
+        raise ZeroDivisionError("this batch is cursed")
+    while (args.out / f"{name}.hang").exists():
+        time.sleep(0.05)
+    if args.noisy:
+        points += int.from_bytes(os.urandom(2)) * 1e-7
+    loss = workload.backward(model, points, labels)
+    time.sleep(0.03)
+    run.step(loss)
+
+if not args.fsdp:
+    weights = model.cpu().state_dict()
+    torch.save({"weights": weights, "counters": counters}, args.out / f"{name}.final.pt")

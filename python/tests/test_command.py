@@ -1,0 +1,104 @@
+"""`spareline run` from start to end, and the ways in which it can end."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from signal import SIGINT, SIGKILL
+
+import pytest
+from safetensors.torch import load_model
+
+from cluster import PATIENCE_S, SCRIPT, SPARELINE, Cluster
+from test_faults import check
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+
+
+def test_running_again_resumes(cluster: Cluster):
+    cluster.start("--groups 2 --spares 1", "--steps 12")
+    cluster.finish()
+    assert len(cluster.log()) == 12
+    assert len(list(cluster.out.glob("*.final.pt"))) == 2, "a spare has no weights to save"
+    cluster.start("", "--steps 20")
+    cluster.finish()
+    assert len(cluster.log()) == 20
+    check(cluster, groups=2)
+
+
+@pytest.mark.parametrize(("script", "ranks"), [("gpt.py", 1), ("gpt_fsdp.py", 2)])
+def test_an_example_learns_and_its_export_loads(cluster: Cluster, monkeypatch, script, ranks):
+    options = f"--groups {3 - ranks} --hosts-per-group {ranks}"
+    cluster.launch(options, EXAMPLES / script, "--steps", "40")
+    cluster.finish()
+    cluster.export()
+
+    monkeypatch.syspath_prepend(EXAMPLES)
+    from torch.nn.functional import cross_entropy
+
+    from model import GPT, Text
+
+    model, (inputs, targets) = GPT().eval(), Text(64)[0]
+    untrained = cross_entropy(model(inputs[None])[0], targets)
+    load_model(model, cluster.out / "export.safetensors")
+    assert cross_entropy(model(inputs[None])[0], targets) < 0.7 * untrained
+
+
+def test_a_replay_that_differs_stops_unless_it_is_accepted(cluster: Cluster):
+    cluster.start("--groups 1 --checkpoint-every 0", "--noisy")
+    cluster.train(groups=1)
+    cluster.send(SIGKILL, "h0")
+    cluster.finish(1)
+    assert "use_deterministic_algorithms" in cluster.output()
+    assert "accept" in cluster.output()
+
+    cluster.start("--accept-divergence", "--noisy")
+    cluster.train(groups=1)
+    cluster.stop()
+    assert cluster.events("diverged")
+
+
+def test_a_script_that_crashes_everywhere_ends_with_its_traceback(cluster: Cluster):
+    cluster.start("--groups 2", "--crash-at 3")
+    cluster.finish(1)
+    assert "ZeroDivisionError: this batch is cursed" in cluster.output()
+
+
+def test_a_model_that_differs_is_refused_by_name(cluster: Cluster):
+    cluster.start("--groups 2", "--odd-host h1")
+    cluster.finish(1)
+    assert "`unused` is float32[3] with initial digest" in cluster.output()
+
+
+def test_hosts_join_under_torchrun_and_answer_ctrl_c(cluster: Cluster):
+    cluster.start("--groups 2")
+    cluster.train(groups=2)
+    addresses = [coordinator["address"] for coordinator in cluster.status()["coordinators"]]
+    settings = {"SPARELINE_COORDINATORS": ",".join(addresses), "SPARELINE_DIR": cluster.out / "far"}
+    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=1"]
+    command += ["--master-port=0", SCRIPT, cluster.out]
+    with subprocess.Popen(command, env=os.environ | settings, stderr=subprocess.PIPE) as torchrun:
+        try:
+            cluster.until("it was a spare", lambda: cluster.status()["census"]["spare"])
+            cluster.send(SIGKILL, "h1")
+            cluster.until("it had the slot", lambda: cluster.holder(1) != "h1")
+            cluster.train(groups=2)
+        finally:
+            torchrun.send_signal(SIGINT)
+        assert b"KeyboardInterrupt" in torchrun.communicate(timeout=PATIENCE_S)[1]
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        (["--groups", "2", "--min-groups", "3", SCRIPT], "min_groups is 3"),
+        (["missing.py"], "no script at missing.py"),
+        (["--python", "no-such-python", SCRIPT], "cannot start no-such-python"),
+    ],
+)
+def test_bad_input_gets_a_hint(tmp_path, options, cause):
+    command = [SPARELINE, "run", "--dir", tmp_path, *options]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 2
+    assert cause in done.stderr
+    assert "hint:" in done.stderr

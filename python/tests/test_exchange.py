@@ -1,0 +1,66 @@
+"""The exchange over torch.distributed, with threads for hosts."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import reduce
+from types import SimpleNamespace
+
+import pytest
+import torch
+
+from conftest import NEEDS_GPU
+from spareline._native import Bytes, Peer, Task
+from spareline.channel import Rendezvous
+from spareline.exchange import Exchange
+
+
+@pytest.fixture
+def peer(monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    rendezvous = Rendezvous("127.0.0.1")
+    yield Peer("127.0.0.1", rendezvous.port)
+
+
+def exchange(floats: int, backend: str = "gloo", cancelled=lambda: False) -> Exchange:
+    layout = SimpleNamespace(summed_bytes=4 * floats, size_bytes=4 * floats + 3)
+    device = torch.device("cuda:0" if backend == "nccl" else "cpu")
+    return Exchange(layout, backend, device, cancelled)
+
+
+@pytest.mark.parametrize("floats", [2, 1001])
+@pytest.mark.parametrize(
+    ("backend", "hosts", "workers"),
+    [
+        ("gloo", 4, [0, 1, 2, 3]),
+        ("gloo", 3, [1, 0, 1, 1, 0]),  # A replay: one host has three parts, and one has none.
+        # NCCL refuses two ranks on one GPU.
+        pytest.param("nccl", 1, [0, 0, 0], marks=NEEDS_GPU),
+    ],
+)
+def test_parts_are_added_in_ascending_order(peer, floats, backend, hosts, workers):
+    parts = [torch.randn(floats) * 10**i for i in range(len(workers))]
+    packed = [part.numpy().tobytes() + bytes([i + 1] * 3) for i, part in enumerate(parts)]
+
+    def add_up(place: int) -> bytes:
+        own = [Bytes(part) for part, by in zip(packed, workers, strict=True) if by == place]
+        total = exchanges[place].add_up(Task.Exchange(0, 1, [peer] * hosts, place, workers, own))
+        return bytes(total)
+
+    exchanges = [exchange(floats, backend) for _ in range(hosts)]
+    with ThreadPoolExecutor(hosts) as pool:
+        totals = list(pool.map(add_up, range(hosts)))
+    for each in exchanges:
+        each.close(patience_s=10)
+    assert set(totals) == {reduce(torch.add, parts).numpy().tobytes() + b"\1\1\1"}
+
+
+def test_a_cancel_frees_a_host_whose_peer_stands_still(peer):
+    cancel_at = float("inf")
+    ours, theirs = exchange(2, cancelled=lambda: time.monotonic() > cancel_at), exchange(2)
+    tasks = [Task.Exchange(0, 1, [peer] * 2, place, [0, 1], [Bytes(bytes(11))]) for place in (0, 1)]
+    with ThreadPoolExecutor(2) as pool:
+        assert all(pool.map(Exchange.add_up, [ours, theirs], tasks))
+    cancel_at = time.monotonic() + 0.2
+    assert ours.add_up(tasks[0]) is None
+    theirs.close(patience_s=10)
+    ours.close(patience_s=10)

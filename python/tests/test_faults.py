@@ -1,0 +1,153 @@
+"""Real processes under real faults must end with the weights of one process that had none."""
+
+import time
+from collections import Counter
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import torch
+
+import reference
+import workload
+from cluster import Cluster, lines
+
+
+def test_kills_a_zombie_a_dead_leader_and_a_blackout(cluster: Cluster):
+    options = "--groups 3 --spares 1 --checkpoint-every 40"
+    cluster.start(options, "--workers 1")
+    cluster.train(groups=3)
+
+    zombie, wakes_at = cluster.holder(2), time.monotonic() + 40
+    cluster.send(SIGSTOP, zombie)
+    cluster.until("the spare had resynced", lambda: cluster.events("resynced"))
+    cluster.train(groups=3)
+    for group in (0, 1):
+        cluster.send(SIGKILL, cluster.holder(group))
+        cluster.train(groups=2, steps=1)
+        cluster.train(groups=3)
+    cluster.send(SIGKILL, cluster.leader())
+    cluster.train(groups=3)
+    time.sleep(max(0, wakes_at - time.monotonic()))
+    cluster.send(SIGCONT, zombie)
+    cluster.send(SIGKILL, cluster.holder(1))
+    cluster.until("the zombie was back", lambda: cluster.events("resynced", zombie))
+    cluster.train(groups=3)
+    assert not cluster.events("restore")
+
+    # Without a spare left over, the steps to replay have groups missing.
+    cluster.send(SIGKILL, cluster.holder(0), cluster.holder(2))
+    cluster.train(groups=2, steps=1)
+    cluster.black_out()
+    cluster.start(options, "--workers 1")
+    cluster.train(groups=3)
+    cluster.stop()
+    assert cluster.events("restore")
+    check(cluster, groups=3)
+
+
+def test_a_hang_in_python_is_noticed(cluster: Cluster, device: str):
+    cluster.start("--groups 2", f"--device {device}")
+    cluster.train(groups=2)
+    hang = cluster.out / f"{cluster.holder(0)}.hang"
+    hang.touch()
+    cluster.train(groups=1)
+    hang.unlink()
+    cluster.train(groups=2)
+    cluster.stop()
+    check(cluster, groups=2, device=device)
+
+
+def test_gradients_over_gloo(cluster: Cluster, device: str):
+    options = "--groups 3 --checkpoint-every 0", f"--exchange gloo --device {device}"
+    cluster.start(*options)
+    cluster.train(groups=3)
+    survivor = cluster.holder(2)
+    pid = cluster.pids()[survivor]
+    cluster.send(SIGKILL, cluster.holder(0))
+    cluster.train(groups=2, steps=1)
+    cluster.train(groups=3)
+    zombie = cluster.holder(1)
+    cluster.send(SIGSTOP, zombie)
+    cluster.train(groups=2)
+    cluster.send(SIGCONT, zombie)
+    cluster.train(groups=3)
+    assert cluster.pids()[survivor] == pid
+    assert all(2 in groups for groups in cluster.commits().values())
+
+    cluster.black_out()
+    cluster.start(*options)
+    cluster.train(groups=3)
+    cluster.stop()
+    check(cluster, groups=3, device=device)
+
+
+def test_fsdp2_under_the_same_faults(cluster: Cluster):
+    options = "--groups 2 --hosts-per-group 2 --spares 1 --checkpoint-every 40"
+    cluster.start(options, "--fsdp")
+    cluster.train(groups=2)
+    pids, mate = cluster.pids(), cluster.holder(1, rank=0)
+
+    zombie, wakes_at = cluster.holder(1, rank=1), time.monotonic() + 40
+    cluster.send(SIGSTOP, zombie)
+    cluster.train(groups=1, steps=1)
+    cluster.train(groups=2)
+    cluster.send(SIGKILL, cluster.holder(1, rank=1))
+    cluster.train(groups=1, steps=1)
+    cluster.train(groups=2)
+    cluster.send(SIGKILL, cluster.leader())
+    cluster.train(groups=2)
+    assert cluster.pids()[mate] == pids[mate], "the healthy host of a broken group stays"
+
+    # The zombie was sharded for rank 1, and the only slot left for it is of rank 0.
+    time.sleep(max(0, wakes_at - time.monotonic()))
+    cluster.send(SIGCONT, zombie)
+    cluster.send(SIGSTOP, mate)
+    cluster.until("the zombie was back", lambda: cluster.events("resynced", zombie))
+    cluster.train(groups=2)
+    assert all(0 in groups for groups in cluster.commits().values())
+    assert not cluster.events("restore")
+
+    cluster.black_out()
+    cluster.start(options, "--fsdp")
+    cluster.train(groups=2)
+    cluster.stop()
+    assert cluster.events("restore")
+    check(cluster, groups=2, ranks=2)
+
+
+def check(cluster: Cluster, groups: int, ranks: int = 1, device: str = "cpu") -> None:
+    cluster.command("audit", cluster.dir)
+    log = cluster.log()
+    expected, losses = reference.follow(log, groups, ranks, device)
+    assert sum(losses[-5:]) < sum(losses[:5])
+    # A tied weight is exported once, as safetensors' `load_model` expects.
+    assert_identical(cluster.export(), {k: v for k, v in expected.items() if k != "right.weight"})
+    finals = [torch.load(file) for file in cluster.out.glob("*.final.pt")]
+    assert finals or ranks > 1
+    for final in finals:
+        assert_identical(final["weights"], expected)
+        assert final["counters"] == {"batches": sum(map(len, log))}
+    account_for_samples(cluster, log, groups, ranks)
+
+
+def assert_identical(actual: dict[str, torch.Tensor], expected: dict[str, torch.Tensor]) -> None:
+    assert actual.keys() == expected.keys()
+    for name, tensor in expected.items():
+        bits = [t.reshape(-1).view(torch.uint8) for t in (actual[name], tensor)]
+        assert torch.equal(*bits), name
+
+
+def account_for_samples(cluster: Cluster, log: list[list[int]], groups: int, ranks: int) -> None:
+    """By what the loops were really given: no part is skipped, and no epoch repeats a sample."""
+    given = {}
+    for file in cluster.out.glob("*.seen.jsonl"):
+        for *part, indices in lines(file):
+            assert given.setdefault(tuple(part), indices) == indices, "a redone part differs"
+    epochs: dict[int, Counter] = {}
+    for group, batches in Counter(group for listed in log for group in listed).items():
+        for batch in range(batches):
+            for rank in range(ranks):
+                first = ((batch * groups + group) * ranks + rank) * workload.BATCH_SIZE
+                for place, index in enumerate(given[group, batch, rank], first):
+                    epochs.setdefault(place // workload.SAMPLES, Counter())[index] += 1
+    assert all(max(epoch.values()) == 1 for epoch in epochs.values())
+    assert len(epochs[0]) == workload.SAMPLES

@@ -1,0 +1,185 @@
+"""The trainer's contract with the host, without a cluster."""
+
+import copy
+
+import pytest
+import torch
+from torch import nn
+from torch.optim.swa_utils import AveragedModel
+
+import spareline
+import workload
+from spareline import SparelineError, digest
+from spareline._native import Bytes, Sum, Task
+from spareline.data import seed_everything
+from spareline.trainer import Recipe, Trainer
+
+OPTIMIZERS = {
+    "adamw": lambda p: torch.optim.AdamW(p, lr=0.01),
+    "fused": lambda p: torch.optim.Adam(p, lr=0.01, fused=True),
+    "sgd": lambda p: torch.optim.SGD(p, lr=0.01, momentum=0.9, nesterov=True),
+    "nadam": torch.optim.NAdam,
+    "adafactor": torch.optim.Adafactor,
+    "adagrad": torch.optim.Adagrad,
+}
+
+
+class Host:
+    """A trainer, driven as the only group of a run."""
+
+    def __init__(self, folder, device="cpu", optimizer="adamw", **options):
+        self.model = workload.build_model().to(device)
+        self.optimizer = OPTIMIZERS[optimizer](self.model.parameters())
+        scheduler = torch.optim.lr_scheduler.MultiStepLR(self.optimizer, [2, 4])
+        state = {"scheduler": scheduler, **options.pop("state", {})}
+        self.trainer = Trainer(Recipe(self.model, [self.optimizer], state, 0.5, **options), folder)
+        self.state = self.trainer.state
+
+    def compute(self, step: int):
+        self.trainer.clear()
+        seed_everything(step)
+        loss = workload.backward(self.model, torch.randn(8, 7), torch.randint(3, (8,)))
+        return self.trainer.finish(loss)
+
+    def apply(self, step: int, done, whole: bool = True) -> int:
+        return self.trainer.serve(Task.Apply(step, Sum([done.gradient], 1), 0.0, whole)).digest
+
+
+@pytest.mark.parametrize("optimizer", OPTIMIZERS)
+def test_a_joiner_gathers_shares_of_different_steps(tmp_path, device, optimizer):
+    donor, joiner = Host(tmp_path, device, optimizer), Host(tmp_path, device, optimizer)
+    for step in range(100, 130):  # Stale state, some of which the donor does not have yet.
+        joiner.apply(step, joiner.compute(step))
+    for step, index in enumerate(range(5), 1):
+        joiner.trainer.serve(Task.Install([donor.state.snapshot(index, 5).bytes]))
+        done = donor.compute(step)
+        ours, theirs = joiner.apply(step, done, whole=False), donor.apply(step, done)
+    assert ours == theirs
+    assert joiner.apply(6, joiner.compute(6)) == donor.apply(6, donor.compute(6))
+
+
+@pytest.mark.parametrize("shares", [1, 3, 50])
+def test_shares_cover_the_model_and_their_digests_add_up(tmp_path, device, shares):
+    host = Host(tmp_path, device)
+    whole = host.apply(1, host.compute(1))
+    assert host.compute(2).digest == whole, "a forward pass must leave the state as it is"
+    snapshots = [host.state.snapshot(index, shares) for index in range(shares)]
+    assert sum(snapshot.digest for snapshot in snapshots) % digest.MODULUS == whole
+    total = sum(parameter.numel() for parameter in host.model.parameters())
+    assert [s.start for s in snapshots] + [total] == [0] + [s.stop for s in snapshots]
+
+
+def test_the_seed_is_kept(tmp_path, device):
+    host = Host(tmp_path, device)
+    seeded = host.state.digest()
+    assert host.apply(1, host.compute(1)) != seeded
+    host.trainer.serve(Task.Seed())
+    assert host.state.digest() == seeded
+    assert not host.optimizer.state
+
+
+def test_a_gradient_stays_as_it_is_while_the_runtime_holds_it(tmp_path, device):
+    host = Host(tmp_path, device)
+    held = host.compute(1).gradient
+    before = bytes(held)
+    for step in range(1, 4):
+        host.apply(step, host.compute(step))
+    assert bytes(held) == before
+
+
+def test_damage_shows_in_the_digest_and_a_nan_in_the_gradient(tmp_path, device):
+    host = Host(tmp_path, device)
+    sound = host.compute(1)
+    host.model.frozen.data[0] = float("nan")
+    damaged = host.compute(1)
+    assert (sound.finite, damaged.finite) == (True, False)
+    assert sound.digest != damaged.digest
+
+
+def test_an_average_of_the_weights_is_resynced_in_one_piece(tmp_path):
+    average = AveragedModel(nn.Linear(2, 2))
+    host = Host(tmp_path, state={"average": average}, on_step=lambda _: None)
+    assert host.trainer.serve(Task.Prepare(0, 1, 1, 0, None)).shares_max == 1
+
+
+def test_parameters_keep_their_memory_format(tmp_path, device):
+    models = [nn.Conv2d(3, 4, 2).to(device, memory_format=torch.channels_last) for _ in range(2)]
+    donor, joiner = (
+        Trainer(Recipe(m, [torch.optim.Adam(m.parameters())], {}), tmp_path) for m in models
+    )
+    models[0](torch.ones(1, 3, 4, 4, device=device)).sum().backward()
+    donor.serve(Task.Apply(1, Sum([donor.finish(None).gradient], 1), 0.0, True))
+    joiner.serve(Task.Install([donor.state.snapshot(0, 1).bytes]))
+    assert joiner.state.digest() == donor.state.digest()
+    assert torch.equal(models[0].weight, models[1].weight)
+
+
+@pytest.mark.parametrize("dtype", [torch.bool, torch.bfloat16, torch.float32, torch.int64])
+def test_both_ways_to_a_digest_agree(device, dtype, monkeypatch):
+    monkeypatch.setattr(digest, "_BATCH_WORDS_MAX", 100)
+    tensors = {str(n): (torch.randn(n) * 1e3).to(dtype) for n in (0, 1, 7, 64, 333)}
+    moved = {name: tensor.to(device) for name, tensor in tensors.items()}
+    assert digest.with_torch(moved) == digest.of_tensors(tensors)
+
+
+@pytest.mark.parametrize("garbage", [b"", b"\xff" * 64, b"\x02" + b"\0" * 7 + b"[]"])
+def test_garbage_is_no_shard(tmp_path, garbage):
+    with pytest.raises(ValueError):
+        Host(tmp_path).state.install(Bytes(garbage))
+
+
+class TestMistakes:
+    """They are refused by name, before the host has joined any run."""
+
+    @pytest.fixture(autouse=True)
+    def parts(self, tmp_path, monkeypatch):
+        monkeypatch.setenv("SPARELINE_DIR", str(tmp_path))
+        monkeypatch.delenv("SPARELINE_COORDINATORS", raising=False)
+        self.model = nn.Linear(2, 1)
+        self.optimizer = torch.optim.SGD(self.model.parameters(), lr=0.1)
+
+    def loop(self, mistake=lambda: None, **options):
+        run = spareline.Run(self.model, self.optimizer, **options)
+        for batch in run.batches(lambda part: torch.ones(2)):
+            self.model(batch).sum().backward()
+            mistake()
+            run.step()
+
+    def test_state_that_cannot_be_saved(self):
+        with (
+            pytest.raises(SparelineError, match=r"notes\.file` is a TextIOWrapper"),
+            open(__file__) as file,
+        ):
+            self.loop(state={"notes": {"file": file}})
+        with pytest.raises(SparelineError, match=r"state\['tokens'\] is a int"):
+            self.loop(state={"tokens": 0})
+
+    def test_optimizer_state_that_appears_with_the_first_step(self):
+        def remember(optimizer, *_):
+            optimizer.state[self.model.bias]["rule"] = print
+
+        self.optimizer.register_step_post_hook(remember)
+        with pytest.raises(SparelineError, match=r"optimizer\.bias\.rule"):
+            self.loop()
+
+    def test_an_optimizer_of_another_model(self):
+        self.model = copy.deepcopy(self.model)
+        with pytest.raises(SparelineError, match="not a parameter of the model"):
+            self.loop()
+
+    def test_a_step_of_the_loops_own(self):
+        with pytest.raises(SparelineError, match=r"optimizer\.step\(\)"):
+            self.loop(lambda: self.optimizer.step())
+
+    def test_a_counter_that_the_loop_advances(self):
+        counters = {"tokens": 0}
+        with pytest.raises(SparelineError, match="changed `counters`"):
+            self.loop(lambda: counters.update(tokens=2), state={"counters": counters})
+
+    def test_a_parameter_that_the_loop_changes(self):
+        with pytest.raises(SparelineError, match="changed `bias`"):
+            self.loop(lambda: nn.init.zeros_(self.model.bias))
+
+    def test_a_script_that_is_started_by_itself(self):
+        with pytest.raises(SparelineError, match="spareline run"):
+            self.loop()
