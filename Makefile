@@ -21,7 +21,7 @@ check: lint test
 
 lint: $(VENV)/.ready
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo clippy --workspace --all-targets --features spareline-python/bindings --locked -- -D warnings
 	ruff format --check
 	ruff check
 	mypy

@@ -4,7 +4,6 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
-import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor

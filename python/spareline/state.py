@@ -41,11 +41,10 @@ class State:
         self._starts = list(accumulate(sizes, initial=first))
         self.settle()
 
-    def settle(self) -> int:
-        """Notes the state after a change, and returns its digest."""
+    def settle(self) -> None:
+        """Notes the state after a change."""
         self._units = [self._read(name) for name in self.parameters]
         self._extras = self.extras.read()
-        return self.digest()
 
     def digest(self) -> int:
         return self._share(0, len(self._units), with_rest=True).digest()

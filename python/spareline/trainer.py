@@ -48,7 +48,8 @@ class Trainer:
             self.state, self.gradients, recipe.optimizers, recipe.clip_norm, recipe.on_step
         )
         self._seed = Seed(self.state, folder)
-        self._digest = self.state.digest()
+        #: `None` while the state is being put together, when a pass over all of it would be wasted.
+        self._digest: int | None = self.state.digest()
         self._versions = self.state.versions()
         self._seat: Task.Prepare | None = None
         #: The step that led to the present state, if this host applied it to a whole slice.
@@ -78,15 +79,15 @@ class Trainer:
                 self._seed.install()
                 if origin := self._origin():
                     origin.read(self.state.install)
-                self._settle(None)
+                self._digest = self.commit = None
                 return Done.Changed()
             case Task.Install(shards):
                 for shard in shards:
                     self.state.install(shard)
-                self._settle(None)
+                self._digest = self.commit = None
                 return Done.Changed()
             case Task.Digest():
-                return Done.Digest(self.state.digest())
+                return Done.Digest(self._settle() if self._digest is None else self.state.digest())
             case Task.Warm(mates):
                 # Without mates a host warms up alone, which the rehearsal has seen to.
                 is_warm = self._crew is None or not mates.peers or self._crew.meet(mates)
@@ -127,7 +128,7 @@ class Trainer:
         self.state.settle()
         self.gradients.collect(None)
         self._seed.install()
-        self._settle(None)
+        self._settle()
 
     def close(self) -> None:
         self.clear()
@@ -165,16 +166,17 @@ class Trainer:
         with self._alone():
             norm_squared = task.norm_squared if self._measures() else None
             commit = self._update.apply(task.step, task.total, norm_squared)
-        self._settle(commit if task.whole else None)
-        return Done.Applied(self._digest)
+        self.commit = commit if task.whole else None
+        return Done.Applied(self._settle() if task.whole else 0)
 
     def _alone(self) -> AbstractContextManager[None]:
         return nullcontext() if self._crew is None else self._crew.group.forbidden()
 
-    def _settle(self, commit: Commit | None) -> None:
-        self._digest = self.state.settle()
+    def _settle(self) -> int:
+        self.state.settle()
         self._versions = self.state.versions()
-        self.commit = commit
+        self._digest = self.state.digest()
+        return self._digest
 
     def _check_untouched(self, digest: int) -> None:
         """Tells a mistake in the loop, which would recur on every host, from damaged memory."""

@@ -53,8 +53,9 @@ def test_a_joiner_gathers_shares_of_different_steps(tmp_path, device, optimizer)
     for step, index in enumerate(range(5), 1):
         joiner.trainer.serve(Task.Install([donor.state.snapshot(index, 5).bytes]))
         done = donor.compute(step)
-        ours, theirs = joiner.apply(step, done, whole=False), donor.apply(step, done)
-    assert ours == theirs
+        joiner.apply(step, done, whole=False)
+        expected = donor.apply(step, done)
+    assert joiner.trainer.serve(Task.Digest()).digest == expected
     assert joiner.apply(6, joiner.compute(6)) == donor.apply(6, donor.compute(6))
 
 
@@ -74,7 +75,7 @@ def test_the_seed_is_kept(tmp_path, device):
     seeded = host.state.digest()
     assert host.apply(1, host.compute(1)) != seeded
     host.trainer.serve(Task.Seed())
-    assert host.state.digest() == seeded
+    assert host.trainer.serve(Task.Digest()).digest == seeded
     assert not host.optimizer.state
 
 
@@ -110,7 +111,7 @@ def test_parameters_keep_their_memory_format(tmp_path, device):
     models[0](torch.ones(1, 3, 4, 4, device=device)).sum().backward()
     donor.serve(Task.Apply(1, Sum([donor.finish(None).gradient], 1), 0.0, True))
     joiner.serve(Task.Install([donor.state.snapshot(0, 1).bytes]))
-    assert joiner.state.digest() == donor.state.digest()
+    assert joiner.serve(Task.Digest()).digest == donor.state.digest()
     assert torch.equal(models[0].weight, models[1].weight)
 
 
