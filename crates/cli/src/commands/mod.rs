@@ -11,15 +11,16 @@ mod drill;
 mod host;
 mod log;
 mod plan;
+mod run;
 mod status;
 mod steer;
-mod run;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Demo(demo::Args),
+    Run(run::Args),
     Coordinator(coordinator::Args),
     Host(host::Args),
     Checkpoint(checkpoint::Args),
@@ -30,7 +31,6 @@ pub enum Command {
     Steer(steer::Command),
     Drill(drill::Args),
     Bench(bench::Args),
-    Run(run::Args),
     Plan(plan::Args),
     Audit(audit::Args),
     Completions(completions::Args),
