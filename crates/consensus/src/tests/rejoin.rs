@@ -1,6 +1,6 @@
 //! The gate, case by case.
 
-use super::{judge::Hosts, world::World};
+use super::{judge::Hosts, machine::Process, world::World};
 use crate::{Declined, Gated, Image, ReplicaId};
 
 fn three(without_gate: bool) -> World {
@@ -45,16 +45,13 @@ fn forget_a_term(without_gate: bool) -> World {
     let mut world = three(without_gate);
     let [deposed, a, b] = world.cast();
     let old = [world.disk(0), world.disk(1), world.disk(2)];
-    let sleeper = world.machines[deposed].process.take();
+    let sleeper = world.machines[deposed].process.take().unwrap();
     world.expect_progress();
     let successor = world.leader().unwrap();
     let forgetful = a + b - successor;
     world.isolate(successor);
     world.restart_with(forgetful, old[forgetful].clone());
-    // Its clock stood still too, so no timeout can be what saves us.
-    world.machines[deposed].process = sleeper;
-    let asleep_since = world.replica(deposed).wake_at().as_millis() as u64;
-    world.process(deposed).started_ms = world.now_ms - asleep_since;
+    world.wake(deposed, sleeper);
     world.run(10_000);
     world
 }
@@ -169,4 +166,55 @@ fn a_replaced_machine_that_comes_back_is_turned_away() {
     world.machines[replaced] = new_machine;
     world.expect_progress();
     assert_eq!(world.judge.elections(), 1);
+}
+
+#[test]
+fn a_restarted_replica_has_no_vote_in_the_term_that_it_finds() {
+    let mut world = three(false);
+    let [_, follower, _] = world.cast();
+    world.restart_with(follower, Image::default());
+    world.expect_progress();
+    assert_eq!(world.disk(follower).state.vote, Some(ReplicaId(follower as u32)));
+}
+
+/// What the gate cannot prevent. Two replicas commit entries that no host hears of. Then one falls
+/// asleep, and the other forgets them and goes on with the third. Returns the sleeper.
+fn lose_an_unheard_branch(seed: u64) -> (World, usize, Process) {
+    let mut world = World::new(3, seed).launched();
+    let [forgetful, sleeper, bystander] = world.cast();
+    world.judge.strict = false;
+    world.weather.deafness = 1.0;
+    let old = world.disk(forgetful);
+    world.kill(bystander);
+    world.start(forgetful);
+    world.run(4_000);
+    let process = world.machines[sleeper].process.take().unwrap();
+    world.restart_with(forgetful, old);
+    world.weather.deafness = 0.0;
+    world.start(bystander);
+    world.expect_progress();
+    world.run(500);
+    (world, sleeper, process)
+}
+
+#[test]
+fn a_lost_branch_yields_to_the_one_that_hosts_acted_on_even_with_a_higher_term() {
+    let mut higher_terms = 0;
+    for seed in 0..30 {
+        let (mut world, sleeper, process) = lose_an_unheard_branch(seed);
+        let leader = world.leader().unwrap();
+        higher_terms += u32::from(process.replica.status().term > world.disk(leader).state.term);
+        world.kill(leader);
+        // The sleeper may wake as a leader. What it would tell hosts is beyond the gate.
+        world.weather.deafness = 1.0;
+        world.wake(sleeper, process);
+        world.run(5_000);
+        world.weather.deafness = 0.0;
+        world.start(leader);
+        world.expect_progress();
+        world.load = 0.0;
+        world.run(500);
+        assert!(world.processes().all(|process| process.history == world.judge.acted), "{seed}");
+    }
+    assert!(higher_terms > 0);
 }

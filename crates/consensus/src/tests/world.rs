@@ -99,6 +99,12 @@ impl World {
         self.start(index);
     }
 
+    /// Puts back a process whose clock stood still, so that no timeout can be what saves the day.
+    pub fn wake(&mut self, index: usize, mut process: Process) {
+        process.started_ms = self.now_ms - process.replica.wake_at().as_millis() as u64;
+        self.machines[index].process = Some(process);
+    }
+
     pub fn disk(&self, index: usize) -> Image {
         self.machines[index].disk.clone()
     }
