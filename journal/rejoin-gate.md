@@ -50,7 +50,7 @@ that loses, repeats and delays. Then it heals and demands progress. Each seed ru
 | A minority lost at a time | Dead until all replicas are back | No commit is lost |
 | Any lost at any time | Truthful, but often deaf | Nothing that a host acted on is lost unnoticed |
 
-The first design passed 300 seeds, and failed 17 of the first 30,000 runs. Over several rounds:
+The first design passed 300 seeds, and failed 16 of the first 30,000 runs. Over several rounds:
 
 - **Terms were reused** when all disks went back together. We had leapt only if a replica was absent.
 - **The repeated survey dropped the best log**, whose owner was slower to enter the new term.
@@ -90,4 +90,5 @@ on argument alone.
    credentials is believed, so a host that invents a mark can keep a restarted majority waiting.
 7. **Chance.** Two leaps from one term land on the same one about once in a million.
 
-A folder from another run counts as a lost branch: it is erased, not refused.
+The gate does not know runs apart. To it, a folder from another run is one more branch of the log,
+and the branch that loses is erased, not refused.
