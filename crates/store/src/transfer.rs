@@ -38,13 +38,22 @@ pub async fn fetch_remote(
     shard: &Shard,
     holders: &[SocketAddr],
 ) -> io::Result<Bytes> {
+    let attempt = |holder, silence_max| fetch_from(network, *shard, holder, silence_max);
+    from_holders(holders, attempt).await
+}
+
+/// Tries each holder, and then those that were only slow once more, with more patience.
+pub(crate) async fn from_holders<T, F: Future<Output = io::Result<T>>>(
+    holders: &[SocketAddr],
+    attempt: impl Fn(SocketAddr, Duration) -> F,
+) -> io::Result<T> {
     let mut last_error = io::Error::other("no host has it");
     let mut candidates = holders.to_vec();
     let passes = [SILENCE_BRIEF, SILENCE_MAX];
     for silence_max in passes.into_iter().skip(usize::from(holders.len() == 1)) {
         for holder in std::mem::take(&mut candidates) {
-            match fetch_from(network, shard, holder, silence_max).await {
-                Ok(bytes) => return Ok(bytes),
+            match attempt(holder, silence_max).await {
+                Ok(fetched) => return Ok(fetched),
                 Err(error) => {
                     candidates.extend((error.kind() == io::ErrorKind::TimedOut).then_some(holder));
                     last_error = io::Error::new(error.kind(), format!("{holder}: {error}"));
@@ -75,25 +84,75 @@ async fn ask(network: &Network, holder: SocketAddr, request: Request) -> io::Res
 
 async fn fetch_from(
     network: &Network,
-    shard: &Shard,
+    shard: Shard,
     holder: SocketAddr,
     silence_max: Duration,
 ) -> io::Result<Bytes> {
-    let mut connection =
-        timeout(silence_max, ask(network, holder, Request::Send(*shard))).await??;
-    let mut bytes = buffer_for(shard)?;
-    while (bytes.len() as u64) < shard.size_bytes {
-        match timeout(silence_max, connection.reader.recv_with_payload()).await?? {
-            (Answer::Bytes, payload) if !payload.is_empty() => bytes.extend_from_slice(&payload),
-            _ => return Err(io::Error::other("it has no such shard")),
-        }
+    let mut incoming = Incoming::open(network, shard, holder, silence_max).await?;
+    let mut bytes = buffer_for(&shard)?;
+    while let Some(frame) = incoming.frame().await? {
+        bytes.extend_from_slice(&frame);
     }
     let bytes = Bytes::from(bytes);
-    if is_sound(shard, &bytes).await {
-        return Ok(bytes);
+    if is_sound(&shard, &bytes).await { Ok(bytes) } else { Err(incoming.denounce()) }
+}
+
+/// A shard on its way from one holder, not yet verified.
+pub(crate) struct Incoming {
+    network: Network,
+    shard: Shard,
+    holder: SocketAddr,
+    silence_max: Duration,
+    connection: Connection,
+    received_bytes: u64,
+}
+
+impl Incoming {
+    pub async fn open(
+        network: &Network,
+        shard: Shard,
+        holder: SocketAddr,
+        silence_max: Duration,
+    ) -> io::Result<Self> {
+        let connection = timeout(silence_max, ask(network, holder, Request::Send(shard))).await??;
+        Ok(Self {
+            network: network.clone(),
+            shard,
+            holder,
+            silence_max,
+            connection,
+            received_bytes: 0,
+        })
     }
-    // The holder does not hash what it sends. Unless it is told, it goes on listing the shard.
-    let (network, shard) = (network.clone(), *shard);
-    tokio::spawn(async move { check_remote(&network, &shard, holder).await });
-    Err(io::Error::new(io::ErrorKind::InvalidData, "its copy is damaged"))
+
+    async fn frame(&mut self) -> io::Result<Option<Bytes>> {
+        if self.received_bytes >= self.shard.size_bytes {
+            return Ok(None);
+        }
+        match timeout(self.silence_max, self.connection.reader.recv_with_payload()).await?? {
+            (Answer::Bytes, payload) if !payload.is_empty() => {
+                self.received_bytes += payload.len() as u64;
+                Ok(Some(payload))
+            }
+            _ => Err(io::Error::other("it has no such shard")),
+        }
+    }
+
+    /// The next frames, up to about `bytes_max`. None at all when the shard is whole.
+    pub async fn frames(&mut self, bytes_max: usize) -> io::Result<Vec<Bytes>> {
+        let (mut frames, until) = (Vec::new(), self.received_bytes + bytes_max as u64);
+        while self.received_bytes < until
+            && let Some(frame) = self.frame().await?
+        {
+            frames.push(frame);
+        }
+        Ok(frames)
+    }
+
+    /// The holder does not hash what it sends. Unless it is told, it goes on listing the shard.
+    pub fn denounce(self) -> io::Error {
+        let Self { network, shard, holder, .. } = self;
+        tokio::spawn(async move { check_remote(&network, &shard, holder).await });
+        io::Error::new(io::ErrorKind::InvalidData, "its copy is damaged")
+    }
 }

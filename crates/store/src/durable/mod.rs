@@ -12,7 +12,7 @@ mod pace;
 use std::{collections::BTreeMap, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::Hooks;
 use spareline_protocol::{Manifest, RunId, Shard, Step};
@@ -25,6 +25,8 @@ const MANIFEST: &str = "manifest.json";
 const PART_BYTES: u64 = 8 << 20;
 const PARTS_MAX: u64 = 10_000;
 const PARTS_IN_FLIGHT: usize = 4;
+/// Uploads run beside training, which leaves little memory.
+const UPLOAD_PARTS_IN_FLIGHT: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -125,32 +127,36 @@ impl Store {
         }
     }
 
-    pub async fn upload(
+    /// Uploads what `read` gives for each range of the shard, in order. If a read fails, the
+    /// store gets nothing.
+    pub async fn upload<E: From<StoreError>, F: Future<Output = Result<Bytes, E>>>(
         &self,
         run: RunId,
         shard: &Shard,
-        bytes: Bytes,
+        mut read: impl FnMut(Range<u64>) -> F,
         pace: &Pace,
-    ) -> Result<(), StoreError> {
-        let (path, size_bytes) = (object(run, shard), bytes.len() as u64);
+    ) -> Result<(), E> {
+        let (path, size_bytes) = (object(run, shard), shard.size_bytes);
         if size_bytes <= PART_BYTES {
             pace.admit(&(0..size_bytes)).await;
+            let bytes = read(0..size_bytes).await?;
             self.reach()?.put(&path, bytes.into()).await.map_err(unavailable)?;
             return Ok(());
         }
         let upload = self.reach()?.put_multipart(&path).await.map_err(unavailable)?;
         let mut unfinished = Unfinished(Some(upload));
         let upload = unfinished.0.as_mut().expect("it was just set");
-        let sends = parts(size_bytes).map(|range| {
-            let send =
-                upload.put_part(bytes.slice(range.start as usize..range.end as usize).into());
+        let reads = stream::iter(parts(size_bytes))
+            .then(|range| read(range.clone()).map_ok(|bytes| (range, bytes)));
+        let sends = reads.map_ok(|(range, bytes)| {
+            let send = upload.put_part(bytes.into());
             async move {
                 pace.admit(&range).await;
                 self.reach()?;
-                send.await.map_err(unavailable)
+                Ok(send.await.map_err(unavailable)?)
             }
         });
-        stream::iter(sends).buffered(PARTS_IN_FLIGHT).try_collect::<()>().await?;
+        sends.try_buffered(UPLOAD_PARTS_IN_FLIGHT).try_collect::<()>().await?;
         upload.complete().await.map_err(unavailable)?;
         unfinished.0 = None;
         Ok(())

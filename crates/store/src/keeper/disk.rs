@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -55,8 +56,18 @@ impl Keeper {
     }
 
     pub(super) async fn write(&self, shard: Shard, bytes: Bytes, cause: Cause) -> io::Result<()> {
+        self.write_with(shard, cause, move |keeper, path| keeper.write_file(path, &bytes)).await
+    }
+
+    /// Lists a shard once `make_durable` has put its file at the given path.
+    pub(super) async fn write_with(
+        &self,
+        shard: Shard,
+        cause: Cause,
+        make_durable: impl FnOnce(&Self, &Path) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
         self.in_turn(&self.0.writing, move |keeper| {
-            if let Err(error) = keeper.write_file(&keeper.path_of(&shard), &bytes) {
+            if let Err(error) = make_durable(keeper, &keeper.path_of(&shard)) {
                 tracing::warn!(id = ?shard.id, %error, "cannot write a checkpoint shard");
                 keeper.change(|state| state.disk_trouble = Some(error.to_string()));
                 return Err(error);
@@ -76,6 +87,11 @@ impl Keeper {
     }
 
     fn write_file(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        self.prepare_folder()?;
+        write_atomically(path, bytes)
+    }
+
+    pub(super) fn prepare_folder(&self) -> io::Result<()> {
         self.0.config.hooks.check_disk()?;
         if !self.0.folder.exists() {
             fs::create_dir_all(&self.0.folder)?;
@@ -84,7 +100,7 @@ impl Keeper {
                 File::open(parent)?.sync_all()?;
             }
         }
-        write_atomically(path, bytes)
+        Ok(())
     }
 
     fn record_stored(&self, shard: &Shard) {
@@ -136,13 +152,22 @@ impl Keeper {
         offset: u64,
         then: impl FnOnce(Vec<u8>) -> T + Send + 'static,
     ) -> io::Result<T> {
+        self.read_range(shard, offset..shard.size_bytes.min(offset + READ_BYTES_MAX), then).await
+    }
+
+    pub(super) async fn read_range<T: Send + 'static>(
+        &self,
+        shard: Shard,
+        range: Range<u64>,
+        then: impl FnOnce(Vec<u8>) -> T + Send + 'static,
+    ) -> io::Result<T> {
         self.in_turn(&self.0.reading, move |keeper| {
             let file = File::open(keeper.path_of(&shard))?;
             if file.metadata()?.len() != shard.size_bytes {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "its size has changed"));
             }
-            let mut bytes = vec![0; (shard.size_bytes - offset).min(READ_BYTES_MAX) as usize];
-            file.read_exact_at(&mut bytes, offset)?;
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            file.read_exact_at(&mut bytes, range.start)?;
             Ok(then(bytes))
         })
         .await

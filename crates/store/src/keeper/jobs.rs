@@ -1,5 +1,8 @@
 //! Carrying out the leader's list of jobs.
 
+use std::sync::Arc;
+
+use futures_util::TryFutureExt;
 use spareline_protocol::{Job, Outcome, Shard, Source, Step, Ticket};
 use tokio::task::AbortHandle;
 
@@ -86,8 +89,7 @@ impl Keeper {
         if self.has(&source.shard) {
             return Ok(());
         }
-        let bytes = self.fetch_from_holders(&source).await.map_err(failed)?;
-        self.write(source.shard, bytes, Cause::Copied).await.map_err(failed)
+        self.copy_in(&source).await.map_err(failed)
     }
 
     /// What it finds shows in the inventory.
@@ -106,9 +108,9 @@ impl Keeper {
             return Ok(());
         }
         let pace = Pace::at(bytes_per_s).over(self.0.config.network.clone());
-        let bytes = self.read(shard).await;
-        let bytes = bytes.ok_or_else(|| Outcome::Failed("cannot read the shard".into()))?;
-        Ok(store.upload(run, &shard, bytes, &pace).await?)
+        let hasher = Arc::default();
+        let read = |range| self.read_out(shard, range, Arc::clone(&hasher)).map_err(failed);
+        store.upload(run, &shard, read, &pace).await
     }
 
     async fn durable(&self) -> Result<&Store, Outcome> {

@@ -10,6 +10,7 @@ mod disk;
 mod jobs;
 mod name;
 mod serve;
+mod stream;
 
 use std::{
     collections::BTreeMap,
@@ -30,7 +31,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use self::{disk::Cause, jobs::Assigned};
 use crate::{Store, blocking, fetch_remote, lock};
 
-/// Shards that a host has on their way in at once, each whole in memory.
+/// Shards that a host has on their way in at once.
 const FETCHES_MAX: usize = 4;
 
 pub struct Config {

@@ -1,11 +1,14 @@
 use std::{
     fs,
+    future::{Ready, ready},
     io::{self, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
+    ops::Range,
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use spareline_protocol::{Origin, Step};
 use spareline_store::{Pace, Store, StoreError, read_origin};
 use tempfile::tempdir;
@@ -19,7 +22,7 @@ async fn exercise(store: &Store) {
     for (step, size_bytes) in [(1, 1000), (2, 1000), (3, 17_000_001), (4, 1000), (5, 1000)] {
         let (shard, snapshot) = shard(step, size_bytes);
         assert!(matches!(store.publish(&manifest(shard)).await, Err(StoreError::Damaged(_))));
-        store.upload(RUN, &shard, snapshot.bytes.clone(), &pace).await.unwrap();
+        store.upload(RUN, &shard, ranges_of(snapshot.bytes.clone()), &pace).await.unwrap();
         assert!(store.download(RUN, &shard, &pace).await.unwrap() == snapshot.bytes);
         if ![2, 5].contains(&step) {
             store.publish(&manifest(shard)).await.unwrap();
@@ -35,7 +38,7 @@ async fn exercise(store: &Store) {
     assert_eq!(store.steps(RUN).await.unwrap(), [3, 4, 5].map(Step));
 
     let (sound, _) = shard(4, 1000);
-    store.upload(RUN, &sound, shard(9, 1000).1.bytes, &pace).await.unwrap();
+    store.upload(RUN, &sound, ranges_of(shard(9, 1000).1.bytes), &pace).await.unwrap();
     assert!(matches!(store.download(RUN, &sound, &pace).await, Err(StoreError::Damaged(_))));
 }
 
@@ -65,7 +68,7 @@ async fn a_transfer_is_never_faster_than_its_pace() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path().to_str().unwrap()).unwrap();
     let ((shard, snapshot), began) = (shard(1, 20_000_000), Instant::now());
-    store.upload(RUN, &shard, snapshot.bytes, &Pace::at(40_000_000)).await.unwrap();
+    store.upload(RUN, &shard, ranges_of(snapshot.bytes), &Pace::at(40_000_000)).await.unwrap();
     store.download(RUN, &shard, &Pace::at(40_000_000)).await.unwrap();
     assert!(began.elapsed() >= Duration::from_secs(1));
 }
@@ -134,4 +137,8 @@ async fn a_bucket_is_a_store() {
     assert!(matches!(moto.open("s3://missing").runs().await, Err(StoreError::Unavailable(_))));
     drop(moto);
     assert!(matches!(store.manifest(RUN, Step(3)).await, Err(StoreError::Unavailable(_))));
+}
+
+fn ranges_of(bytes: Bytes) -> impl Fn(Range<u64>) -> Ready<Result<Bytes, StoreError>> {
+    move |range| ready(Ok(bytes.slice(range.start as usize..range.end as usize)))
 }
