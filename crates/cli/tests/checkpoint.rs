@@ -1,0 +1,182 @@
+//! Stopping, resuming, exporting and starting anew from the store, with real processes.
+
+use std::{
+    fs::{self, File},
+    net::TcpListener,
+    path::{Path, PathBuf},
+    process::{Child, Command},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use serde_json::Value;
+use tempfile::tempdir;
+
+const PARAMETERS: usize = 100_003;
+
+fn spareline(dir: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_spareline"));
+    command.current_dir(dir).args(arguments.split_whitespace());
+    command
+}
+
+/// What the command prints on both streams, after checking its exit code.
+fn output(dir: &Path, arguments: &str, code: i32) -> String {
+    let output = spareline(dir, arguments).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(code), "spareline {arguments}\n{text}");
+    text
+}
+
+fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(120), "waited in vain until {what}");
+        sleep(Duration::from_millis(20));
+    }
+}
+
+/// Two groups that are both needed, so that every step has the same sum in every run.
+struct Run {
+    dir: PathBuf,
+    hosts: Vec<Child>,
+    coordinator: Child,
+}
+
+impl Run {
+    fn start(dir: &Path, ranks: usize, coordinator_flags: &str, host_flags: &str) -> Self {
+        fs::create_dir_all(dir).unwrap();
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let config = format!(
+            "[run]\ngroups = 2\nmin_groups = 2\nhosts_per_group = {ranks}\n\
+             parameters = {PARAMETERS}\nstore = 'store'\ncheckpoint_every_steps = 0\n\
+             [coordinators]\nc0 = '{address}'"
+        );
+        if !dir.join("run.toml").exists() {
+            fs::write(dir.join("run.toml"), config).unwrap();
+        }
+        let node = |command: &str, name: &str, flags: &str| {
+            let shared = format!("--config run.toml --name {name} --dir {name}");
+            let mut node = spareline(dir, &format!("{command} {shared} {flags}"));
+            node.stderr(File::create(dir.join(format!("{name}.log"))).unwrap()).spawn().unwrap()
+        };
+        let host_flags = format!("--compute-ms 5 {host_flags}");
+        let hosts = (0..2 * ranks).map(|nth| node("host", &format!("h{nth}"), &host_flags));
+        let coordinator_flags = format!("--history history.jsonl {coordinator_flags}");
+        let coordinator = node("coordinator", "c0", &coordinator_flags);
+        Self { dir: dir.to_owned(), hosts: hosts.collect(), coordinator }
+    }
+
+    fn steps_of(&self, event: &str) -> Vec<u64> {
+        let history = fs::read_to_string(self.dir.join("history.jsonl")).unwrap_or_default();
+        let lines = history.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        lines
+            .filter(|line| line["event"] == event)
+            .filter_map(|line| line["step"].as_u64())
+            .collect()
+    }
+
+    fn finish(mut self) -> Self {
+        for host in &mut self.hosts {
+            wait_until("the hosts exit", || host.try_wait().unwrap().is_some());
+            assert!(host.wait().unwrap().success());
+        }
+        self
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        for node in self.hosts.iter_mut().chain([&mut self.coordinator]) {
+            let _ = node.kill();
+            let _ = node.wait();
+        }
+        if std::thread::panicking() {
+            eprintln!("{}", fs::read_to_string(self.dir.join("c0.log")).unwrap_or_default());
+        }
+    }
+}
+
+/// The bytes of the exported tensors, which leaves out the header with the run's id.
+fn export(dir: &Path, flags: &str) -> Vec<u8> {
+    output(dir, &format!("checkpoint export out.safetensors {flags}"), 0);
+    let bytes = fs::read(dir.join("out.safetensors")).unwrap();
+    fs::remove_file(dir.join("out.safetensors")).unwrap();
+    bytes[8 + u64::from_le_bytes(bytes[..8].try_into().unwrap()) as usize..].to_vec()
+}
+
+#[test]
+fn a_stopped_run_resumes_as_if_it_had_never_stopped() {
+    let [stopped, straight] = [(); 2].map(|()| tempdir().unwrap());
+    let dir = stopped.path();
+    let run = Run::start(dir, 2, "", "");
+    wait_until("a step commits", || !run.steps_of("committed").is_empty());
+    let saved = output(dir, "checkpoint save --config run.toml --durable", 0);
+    let listed = output(dir, "checkpoint list --config run.toml", 0);
+    assert!(listed.contains(&format!(" {} ", saved.trim())) && listed.contains("disks, store"));
+    let verified = output(dir, "checkpoint verify --config run.toml", 0);
+    assert!(verified.contains("sound on the disks and in the store"), "{verified}");
+    let live = export(dir, "--config run.toml");
+    assert!(live.len() == 4 * PARAMETERS && live == export(dir, "--store store"));
+
+    output(dir, "stop --config run.toml --wait", 0);
+    let run = run.finish();
+    let last = *run.steps_of("committed").last().unwrap();
+    assert_eq!(run.steps_of("durable").last(), Some(&last));
+    drop(run);
+
+    let to_the_end = format!("--steps {}", last + 7);
+    let run = Run::start(dir, 2, "", &to_the_end).finish();
+    assert_eq!(run.steps_of("restore"), [last]);
+    Run::start(straight.path(), 1, "", &to_the_end).finish();
+    let everything = "--store store --optimizer";
+    assert!(export(dir, everything) == export(straight.path(), everything));
+}
+
+#[test]
+fn a_new_run_starts_from_the_store_alone_with_other_ranks() {
+    let temp = tempdir().unwrap();
+    let [parent, wide, narrow] = ["parent", "wide", "narrow"].map(|name| temp.path().join(name));
+    Run::start(&parent, 2, "", "--steps 5").finish();
+    Run::start(&wide, 3, "--from-store ../parent/store", "--steps 5").finish();
+    Run::start(&narrow, 1, "--from-store ../parent/store", "--steps 5").finish();
+
+    let everything = "--store store --optimizer";
+    assert!(export(&wide, everything) == export(&narrow, everything));
+    assert!(export(&wide, everything) != export(&parent, everything));
+    let list =
+        |dir| output(dir, "checkpoint list --store store --json", 0).parse::<Value>().unwrap();
+    assert_eq!(list(&wide)[0]["origin"]["run"], list(&parent)[0]["run"]);
+
+    // The same command line goes on working once the parent's store is gone.
+    fs::remove_dir_all(&parent).unwrap();
+    Run::start(&wide, 3, "--from-store ../parent/store", "--steps 8").finish();
+    assert_eq!(list(&wide)[1]["step"], 8);
+}
+
+#[test]
+fn damage_and_bad_input_are_named() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    Run::start(dir, 1, "", "--steps 3").finish();
+    assert!(output(dir, "checkpoint list --config run.toml", 0).contains("only its store"));
+    for (arguments, complaint) in [
+        ("list", "nowhere to look"),
+        ("list --store missing", "cannot use missing as the store"),
+        ("export run.toml --store store", "cannot write run.toml"),
+        ("export out --store store --step 2", "no complete checkpoint of step 2"),
+        ("verify --store store --run other", "no complete checkpoint"),
+    ] {
+        let said = output(dir, &format!("checkpoint {arguments}"), 2);
+        assert!(said.contains(complaint) && said.contains("hint: "), "{said}");
+    }
+
+    let last_in = |dir: PathBuf| fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()).max();
+    let shard = last_in(dir.join("store")).and_then(last_in).and_then(last_in).unwrap();
+    let mut bytes = fs::read(&shard).unwrap();
+    bytes[5000] ^= 1;
+    fs::write(shard, bytes).unwrap();
+    assert!(output(dir, "checkpoint verify --store store", 1).contains("wrong checksum"));
+    assert!(output(dir, "checkpoint export out --store store", 1).contains("wrong checksum"));
+    assert!(!dir.join("out").exists());
+}
