@@ -113,7 +113,7 @@ class Cluster:
 
     def export(self) -> dict[str, Tensor]:
         file = self.out / "export.safetensors"
-        self.command("checkpoint", "export", "--store", self.dir / "store", "--out", file)
+        self.command("checkpoint", "export", file, "--store", self.dir / "store")
         return load_file(file)
 
     def close(self) -> None:

@@ -122,6 +122,13 @@ impl RunSpec {
         Err(Refusal { cause, hint })
     }
 
+    /// This spec, with those keys of `wanted` that may change during a run.
+    #[must_use]
+    pub fn amended(&self, wanted: &Self) -> Self {
+        let Self { accept_divergence, borrow_spares, checkpoint_every_steps, .. } = *wanted;
+        Self { accept_divergence, borrow_spares, checkpoint_every_steps, ..self.clone() }
+    }
+
     pub fn group_ids(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {
         (0..self.groups).map(GroupId)
     }

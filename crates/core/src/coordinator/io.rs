@@ -7,7 +7,7 @@ use crate::ledger::Change;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Used only if this coordinator begins the log. After that, the log's own spec counts.
+    /// Begins the log. After that the log's own spec counts, but for [`RunSpec::amended`].
     pub spec: RunSpec,
     /// Likewise. Draw it at random.
     pub run: RunId,

@@ -34,12 +34,14 @@ struct State {
     ledger: Option<Ledger>,
     /// When the run last ended, by that leader's wall clock.
     ended_unix_ms: u64,
+    /// When its spec was last set, likewise.
+    specified_unix_ms: u64,
 }
 
 struct Office {
     term: u64,
     since: Now,
-    /// `None` while the entry that begins the run is on its way.
+    /// `None` while the entry that begins or amends the run is on its way.
     leader: Option<Leader>,
 }
 
@@ -247,11 +249,10 @@ impl Coordinator {
             Output::Reset => self.state = State::default(),
             Output::Leading { term } => {
                 self.office = Some(Office { term, since: now, leader: None });
-                if self.state.ledger.is_none() {
-                    let (run, spec) = (self.config.run, self.config.spec.clone());
-                    self.propose(now, Entry::Begin { run, spec });
+                match self.opening_entry() {
+                    Some(entry) => self.propose(now, entry),
+                    None => self.take_office(now),
                 }
-                self.take_office(now);
             }
             Output::Following => {
                 let leader = self.office.take().and_then(|office| office.leader);
@@ -259,6 +260,15 @@ impl Coordinator {
                 self.effects.extend(open.map(|id| Effect::Answer(id, Err(not_leading()))));
             }
         }
+    }
+
+    /// What the log must hold before this coordinator leads.
+    fn opening_entry(&self) -> Option<Entry> {
+        let (run, spec) = (self.config.run, self.config.spec.clone());
+        let Some(ledger) = &self.state.ledger else { return Some(Entry::Begin { run, spec }) };
+        // One that has been running since before the last change has the old configuration.
+        let is_newer = self.config.started_unix_ms > self.state.specified_unix_ms;
+        (is_newer && ledger.spec().amended(&spec) != *ledger.spec()).then_some(Entry::Amend(spec))
     }
 
     fn take_office(&mut self, now: Now) {
@@ -273,6 +283,10 @@ impl Coordinator {
         // Skipping an entry would fork the ledger, so one that cannot be read stops the process.
         let Stamped { unix_ms, entry } = postcard::from_bytes(data).expect("the log holds entries");
         let changed = |change| Effect::Changed { mark, unix_ms, change };
+        let is_amendment = matches!(entry, Entry::Amend(_));
+        if is_amendment || matches!(entry, Entry::Begin { .. }) {
+            self.state.specified_unix_ms = unix_ms;
+        }
         let Some(ledger) = &mut self.state.ledger else {
             if let Entry::Begin { run, spec } = entry {
                 self.state.ledger = Some(Ledger::new(run, spec, mark));
@@ -290,6 +304,9 @@ impl Coordinator {
             leader.on_applied(now, ledger, &changes);
         }
         self.effects.extend(changes.into_iter().map(changed));
+        if is_amendment {
+            self.take_office(now);
+        }
 
         self.entries_since_snapshot += 1;
         if self.entries_since_snapshot >= self.config.snapshot_every_entries {

@@ -37,6 +37,7 @@ impl Ledger {
                 self.hold = Some(Hold { after, then_stop });
                 self.set_roster(self.roster.clone(), false, out);
             }
+            Entry::Amend(wanted) => self.spec = self.spec.amended(&wanted),
             Entry::End(ending) => self.end(ending, out),
             Entry::Resume => {
                 if self.ending.take().is_some() {

@@ -51,6 +51,8 @@ pub enum Entry {
     },
     End(Ending),
     Resume,
+    /// Takes over those keys of this spec that may change during a run.
+    Amend(RunSpec),
 }
 
 /// The outcome of a round in which every host voted.

@@ -32,14 +32,15 @@ pub struct RunFolder {
 }
 
 impl RunFolder {
-    pub fn open(args: &Args) -> anyhow::Result<Self> {
+    pub async fn open(args: &Args) -> anyhow::Result<Self> {
         let path = path::absolute(&args.dir)?;
         let before = saved_config(&path)?;
         let store = Some(path.join("store").to_string_lossy().into_owned());
         let fresh = RunSpec { groups: 2, store, ..RunSpec::default() };
-        let spec = args.spec(before.run.clone().unwrap_or(fresh))?;
-        if let Some(before) = &before.run {
-            check_same_run(before, &spec)?;
+        let mut spec = args.spec(before.run.clone().unwrap_or(fresh))?;
+        match &before.run {
+            Some(before) => check_same_run(before, &spec)?,
+            None => args.from_store.apply(&mut spec, &path).await?,
         }
         let lock = lock(&path)?;
 
@@ -146,11 +147,16 @@ fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
     }
 }
 
-/// These decide which samples a logged step stands for.
+/// Refuses flags that the log of the run would silently overrule.
 fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
     let settings = |spec: &RunSpec| {
-        let (groups, ranks) = (spec.groups.into(), spec.hosts_per_group.into());
-        [("groups", groups), ("hosts-per-group", ranks), ("seed", spec.seed)]
+        [
+            ("groups", spec.groups.to_string()),
+            ("hosts-per-group", spec.hosts_per_group.to_string()),
+            ("min-groups", spec.min_groups.to_string()),
+            ("seed", spec.seed.to_string()),
+            ("store", spec.store.clone().unwrap_or_default()),
+        ]
     };
     match settings(before).into_iter().zip(settings(now)).find(|(before, now)| before != now) {
         Some(((flag, before), (_, now))) => Err(Refusal::new(

@@ -9,6 +9,7 @@ use std::{ffi::OsString, path::PathBuf, process::ExitCode};
 use spareline_protocol::{Refusal, RunSpec};
 
 use self::{folder::RunFolder, supervisor::Supervisor};
+use super::checkpoint::FromStore;
 use crate::runtime::block_on;
 
 /// Train a PyTorch script on this machine, and restart whatever dies.
@@ -58,6 +59,8 @@ pub struct Args {
     /// The script, and its own arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "SCRIPT")]
     script: Vec<OsString>,
+    #[command(flatten)]
+    from_store: FromStore,
 }
 
 /// Far more than one machine can hold, but a typo must not start a million interpreters.
@@ -65,8 +68,7 @@ const HOSTS_MAX: u64 = 1024;
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.check()?;
-    let folder = RunFolder::open(&args)?;
-    block_on(async { Supervisor::start(&args, folder)?.run().await })
+    block_on(async { Supervisor::start(&args, RunFolder::open(&args).await?)?.run().await })
 }
 
 impl Args {
