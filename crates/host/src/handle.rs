@@ -44,7 +44,7 @@ impl Host {
         snapshotter: Arc<dyn Snapshotter>,
     ) -> Result<Self, Refusal> {
         options.validate()?;
-        allocator::keep_freed_blocks();
+        allocator::keep_freed_blocks(options.one_heap);
         spareline_node::raise_open_files_limit();
         let desk = Arc::new(Desk::default());
         let (local, local_inbox) = unbounded_channel();

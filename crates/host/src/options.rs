@@ -41,6 +41,9 @@ pub struct Options {
     pub hooks: Option<PathBuf>,
     /// Take over SIGTERM: the first is a [`leave`](crate::Host::leave), the second ends the host.
     pub leave_on_sigterm: bool,
+    /// Have all threads of the process share one heap, so that what one frees another can use.
+    /// It saves tens of megabytes, but suits only a trainer with few threads.
+    pub one_heap: bool,
 }
 
 impl Options {

@@ -87,6 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         history,
         hooks,
         leave_on_sigterm: true,
+        one_heap: true,
     };
     match spareline_workload::train(options, workload)? {
         Ending::Stopped(step) => tracing::info!(%step, "the run has stopped"),
