@@ -1,0 +1,98 @@
+# A node drain takes one host at a time, so that each finds a spare to hand over to.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: spareline-host
+  labels: &labels
+    app.kubernetes.io/name: spareline
+    app.kubernetes.io/component: host
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: *labels
+---
+# A StatefulSet, so that a host that comes back has its name and finds its checkpoint shards.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: spareline-host
+  labels: &labels
+    app.kubernetes.io/name: spareline
+    app.kubernetes.io/component: host
+spec:
+  # Hosts reach each other by IP address, so this service need not exist.
+  serviceName: spareline-host
+  # The run's eight slots, and two spares.
+  replicas: 10
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: *labels
+  template:
+    metadata:
+      labels: *labels
+    spec:
+      # On SIGTERM a host trains on until a spare has its state. Allow for a whole resync.
+      terminationGracePeriodSeconds: 300
+      topologySpreadConstraints:
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: *labels
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        # A simulated host. A PyTorch script reads the same variables: change the image and args.
+        - name: host
+          image: spareline:0.1.0
+          args: [host, --parameters=1000000, --compute-ms=200]
+          env:
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: SPARELINE_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: SPARELINE_DOMAIN
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            - name: SPARELINE_COORDINATORS
+              value: "spareline-coordinator-0.spareline-coordinator:7400,\
+                spareline-coordinator-1.spareline-coordinator:7400,\
+                spareline-coordinator-2.spareline-coordinator:7400"
+            - {name: SPARELINE_LISTEN, value: "$(POD_IP):7401"}
+            - {name: SPARELINE_CREDENTIALS, value: /etc/spareline/credentials}
+            - {name: SPARELINE_DIR, value: /var/lib/spareline/data}
+            - {name: SPARELINE_LOG_FORMAT, value: json}
+          ports:
+            - {name: peers, containerPort: 7401}
+          # No liveness probe: the leader notices a hang far sooner, and works around it.
+          readinessProbe:
+            tcpSocket: {port: peers}
+          resources:
+            requests: {cpu: 500m, memory: 256Mi}
+            limits: {memory: 1Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: credentials, mountPath: /etc/spareline/credentials, readOnly: true}
+            - {name: data, mountPath: /var/lib/spareline}
+      volumes:
+        - name: credentials
+          secret:
+            secretName: spareline-credentials
+            defaultMode: 288 # 0440
+            # Only this role's key reaches the pod.
+            items:
+              - {key: ca.pem, path: ca.pem}
+              - {key: host.pem, path: host.pem}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 10Gi}

@@ -1,0 +1,108 @@
+#!/bin/bash
+# Runs Spareline as one Slurm job: a host for each task, and coordinators on the first nodes.
+#
+#   sbatch --nodes 20 spareline.sbatch RUN_DIR python train.py
+#   sbatch --nodes 20 spareline.sbatch RUN_DIR spareline host
+#
+# RUN_DIR is on a file system that all nodes share, and holds run.toml with its [run] table. Tasks
+# beyond the run's slots are its spares. To resume a run, submit it again with the same RUN_DIR.
+#
+#SBATCH --job-name=spareline
+#SBATCH --ntasks-per-node=1
+# The loss of a node must not end the job.
+#SBATCH --no-kill
+# Five minutes before the time limit, save and stop.
+#SBATCH --signal=B:USR1@300
+#
+# The functions are called on other nodes, by srun.
+# shellcheck disable=SC2317,SC2329
+set -euo pipefail
+
+: "${SPARELINE_PORT:=7400}" "${SPARELINE_HTTP_PORT:=8400}"
+# On each node's own disk, for its checkpoint shards.
+: "${SPARELINE_LOCAL_DIR:=/var/tmp/spareline-$USER}"
+
+if (($# < 2)) || [[ ! -f $1/run.toml ]]; then
+    printf 'error: %s\n\nhint: %s\n' "a folder with run.toml and a command are needed" \
+        "sbatch --nodes N spareline.sbatch RUN_DIR python train.py" >&2
+    exit 2
+fi
+run_dir=$(realpath "$1")
+shift
+# Runs that share a node must not share a folder on it.
+local_dir=$SPARELINE_LOCAL_DIR/$(sha256sum <<<"$run_dir" | cut -c1-12)
+
+# Restarts a node that dies. It gives up on bad input, and on five short lives in a row.
+supervise() {
+    local short_lives=0 status
+    while true; do
+        SECONDS=0 status=0
+        "$@" || status=$?
+        short_lives=$((SECONDS < 60 ? short_lives + 1 : 0))
+        if ((status == 0 || status == 2 || short_lives == 5)); then
+            return "$status"
+        fi
+        echo "exited with status $status; restarting" >&2
+        sleep $((1 << short_lives))
+    done
+}
+
+coordinator() {
+    local name=c$SLURM_PROCID addresses
+    IFS=, read -ra addresses <<<"$SPARELINE_COORDINATORS"
+    local ip
+    ip=$(getent ahostsv4 "${addresses[SLURM_PROCID]%:*}" | awk '{print $1; exit}')
+    supervise spareline coordinator --name "$name" --dir "$run_dir/coordinators/$name" \
+        --history "$run_dir/history/$name.jsonl" --http "$ip:$SPARELINE_HTTP_PORT"
+}
+
+host() {
+    # With topology.conf this reads spine.leaf.node, and the leaf switch is the failure domain.
+    local path=${SLURM_TOPOLOGY_ADDR:-$SLURMD_NODENAME}
+    local switches=${path%."$SLURMD_NODENAME"}
+    export SPARELINE_DOMAIN=${switches##*.}
+    export SPARELINE_NAME=$SLURMD_NODENAME-$SLURM_LOCALID LOCAL_RANK=$SLURM_LOCALID
+    export SPARELINE_DIR=$local_dir/$SPARELINE_NAME
+    export SPARELINE_HISTORY=$run_dir/history/$SPARELINE_NAME.jsonl
+    supervise "$@"
+}
+
+mkdir -p "$run_dir"/{history,logs}
+export SPARELINE_CONFIG=$run_dir/run.toml SPARELINE_CREDENTIALS=$run_dir/credentials
+[[ -d $SPARELINE_CREDENTIALS ]] || spareline credentials "$SPARELINE_CREDENTIALS" >/dev/null
+
+mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+nodes=("${nodes[@]:0:${#nodes[@]} < 3 ? 1 : 3}")
+addresses=()
+for node in "${nodes[@]}"; do
+    address=$(sinfo --noheader --Node --nodes "$node" --Format NodeAddr:255 | awk 'NR == 1 {print $1}')
+    addresses+=("$address:$SPARELINE_PORT")
+done
+SPARELINE_COORDINATORS=$(IFS=, && echo "${addresses[*]}")
+export SPARELINE_COORDINATORS SPARELINE_HTTP_PORT run_dir local_dir
+export -f supervise coordinator host
+# For operators: `source RUN_DIR/env`, then `spareline status`.
+printf 'export SPARELINE_%s=%q\n' COORDINATORS "$SPARELINE_COORDINATORS" \
+    CREDENTIALS "$SPARELINE_CREDENTIALS" >"$run_dir/env"
+
+survive=(--overlap --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL --open-mode=append)
+srun "${survive[@]}" --job-name coordinators --output "$run_dir/logs/c%t.log" \
+    --nodes ${#nodes[@]} --ntasks ${#nodes[@]} --ntasks-per-node 1 \
+    --nodelist "$(IFS=, && echo "${nodes[*]}")" bash -c coordinator &
+coordinators=$!
+srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N-task%t.log" \
+    bash -c 'host "$@"' host "$@" &
+hosts=$!
+
+# Without coordinators, as when run.toml is refused, the hosts would wait for the time limit.
+trap 'spareline stop || true' USR1
+ended=
+while [[ -z ${ended:-} ]]; do
+    status=0
+    wait -n -p ended "$coordinators" "$hosts" || status=$?
+done
+if [[ $ended == "$coordinators" ]]; then
+    echo "every coordinator has ended; see $run_dir/logs" >&2
+    exit $((status ? status : 1))
+fi
+exit "$status"

@@ -1,0 +1,110 @@
+"""Runs the manifests' own commands and probes as processes, each pod on a loopback address."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+import yaml
+
+MANIFESTS = Path(__file__).parents[1] / "kubernetes"
+# Another network for each process, so that two test runs do not meet at the fixed ports.
+NETWORK = f"127.{os.getpid() % 250 + 2}.{os.getpid() // 250 % 250}"
+
+
+def manifest(file: str, kind: str) -> dict:
+    objects = yaml.safe_load_all((MANIFESTS / file).read_text())
+    return next(found for found in objects if found["kind"] == kind)
+
+
+def without_dns(text: str) -> str:
+    name = r"spareline-coordinator-(\d)\.spareline-coordinator"
+    return re.sub(name, lambda match: f"{NETWORK}.{int(match[1]) + 1}", text)
+
+
+class Pod:
+    def __init__(self, spareline: Path, keys: Path, stateful_set: dict, nth: int, ip: str) -> None:
+        self.name, self.ip = f"{stateful_set['metadata']['name']}-{nth}", ip
+        self.root = keys.parent / self.name
+        spec = stateful_set["spec"]["template"]["spec"]
+        self.container = spec["containers"][0]
+        self.mount(spec["volumes"], keys)
+        fields = {"metadata.name": self.name, "status.podIP": ip, "spec.nodeName": f"node{nth}"}
+        self.env: dict[str, str] = {}
+        for variable in self.container["env"]:
+            value = variable.get("value") or fields[variable["valueFrom"]["fieldRef"]["fieldPath"]]
+            self.env[variable["name"]] = self.expand(value)
+        args = map(self.expand, self.container["args"])
+        self.process = subprocess.Popen([spareline, *args], env=self.env)
+
+    def mount(self, volumes: list[dict], keys: Path) -> None:
+        sources = {volume["name"]: volume for volume in volumes}
+        for mount in self.container["volumeMounts"]:
+            folder, source = (
+                Path(f"{self.root}{mount['mountPath']}"),
+                sources.get(mount["name"], {}),
+            )
+            folder.mkdir(parents=True)
+            for item in source.get("secret", {}).get("items", []):
+                shutil.copy(keys / item["key"], folder / item["path"])
+            if "configMap" in source:
+                for file, text in manifest("run.yaml", "ConfigMap")["data"].items():
+                    (folder / file).write_text(without_dns(text))
+
+    def expand(self, text: str) -> str:
+        text = re.sub(r"/(etc|var/lib)/spareline", lambda match: f"{self.root}{match[0]}", text)
+        text = re.sub(r"\$\((\w+)\)", lambda match: self.env[match[1]], text)
+        return without_dns(text).replace("0.0.0.0", self.ip)
+
+    def passes(self, probe: str) -> bool:
+        command = map(self.expand, self.container[probe]["exec"]["command"])
+        in_the_pod = ["--noproxy", "*", "--connect-to", f"localhost::{self.ip}:"]
+        return subprocess.run([*command, *in_the_pod], capture_output=True).returncode == 0
+
+
+@pytest.fixture
+def pods(spareline, tmp_path):
+    subprocess.run([spareline, "credentials", tmp_path / "keys"], check=True)
+    pods: list[Pod] = []
+    try:
+        for file in ["coordinators.yaml", "hosts.yaml"]:
+            stateful_set = manifest(file, "StatefulSet")
+            for nth in range(stateful_set["spec"]["replicas"]):
+                ip = f"{NETWORK}.{len(pods) + 1}"
+                pods.append(Pod(spareline, tmp_path / "keys", stateful_set, nth, ip))
+        yield {pod.name: pod for pod in pods}
+    finally:
+        for pod in pods:
+            pod.process.kill()
+            pod.process.wait()
+
+
+def test_the_pods_train_pass_their_probes_and_leave_on_sigterm(
+    pods, spareline, tmp_path, wait_until
+):
+    def status() -> dict:
+        access = ["--coordinators", pods["spareline-host-0"].env["SPARELINE_COORDINATORS"]]
+        access += ["--credentials", tmp_path / "keys"]
+        asked = subprocess.run(
+            [spareline, "status", "--hosts", "--json", *access], stdout=subprocess.PIPE
+        )
+        return json.loads(asked.stdout or "{}")
+
+    def trains_beyond(step: int) -> bool:
+        now = status()
+        return now.get("state") == "training" and now["step"] > step
+
+    wait_until("it trains", lambda: trains_beyond(3))
+    for pod in (pod for pod in pods.values() if "coordinator" in pod.name):
+        wait_until(f"{pod.name} is ready", lambda pod=pod: pod.passes("readinessProbe"))
+        assert pod.passes("livenessProbe")
+
+    before = status()
+    for name in [next(host["name"] for host in before["hosts"] if host["slot"]), before["leader"]]:
+        pods[name].process.terminate()
+        assert pods[name].process.wait(timeout=120) == 0
+    step = status().get("step", before["step"])
+    wait_until("it trains on", lambda: trains_beyond(step + 3))

@@ -1,0 +1,161 @@
+"""Submits the batch script to a real slurmctld and seven slurmd, in namespaces of their own."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or not all(map(shutil.which, ["slurmctld", "slurmd", "sbatch", "munged"])),
+    reason="needs root, and Debian's slurmctld, slurmd, slurm-client and munge",
+)
+
+SCRIPT = Path(__file__).parents[1] / "slurm/spareline.sbatch"
+NODES = range(7)
+RUN = """
+[run]
+name = "on-slurm"
+seed = 7
+groups = 2
+hosts_per_group = 2
+hosts_per_domain = 2
+min_groups = 1
+parameters = 10_000
+"""
+SLURM_CONF = """
+ClusterName=test
+SlurmctldHost=localhost(127.0.0.1)
+AuthInfo=socket={dir}/munge.socket
+StateSaveLocation={dir}/state
+SlurmctldPidFile={dir}/slurmctld.pid
+SlurmdPidFile={dir}/%n.pid
+SlurmdSpoolDir={dir}/spool-%n
+ProctrackType=proctrack/linuxproc
+SlurmdParameters=config_overrides
+TopologyPlugin=topology/tree
+MailProg=/bin/true
+PartitionName=all Nodes=ALL Default=YES
+"""
+TOPOLOGY_CONF = """
+SwitchName=rack0 Nodes=n[0-2]
+SwitchName=rack1 Nodes=n[3-6]
+SwitchName=spine Switches=rack[0-1]
+"""
+
+
+class Slurm:
+    """Its daemons and jobs see only a loopback of their own, and all end with their first."""
+
+    def __init__(self, folder: Path, spareline: Path) -> None:
+        self.folder = folder
+        self.env = os.environ | {
+            "SLURM_CONF": f"{folder}/slurm.conf",
+            "SPARELINE_LOCAL_DIR": f"{folder}/local",
+            "PATH": f"{spareline.parent}:{os.environ['PATH']}",
+        }
+        nodes = [f"NodeName=n{n} NodeAddr=127.0.1.{n + 1} Port={7000 + n} CPUs=2\n" for n in NODES]
+        (folder / "slurm.conf").write_text(SLURM_CONF.format(dir=folder) + "".join(nodes))
+        (folder / "topology.conf").write_text(TOPOLOGY_CONF)
+        boot = f"""
+            hostname localhost; ip link set lo up; ip address add 127.0.1.1/8 dev lo
+            mungekey --keyfile munge.key
+            munged --force --key-file $PWD/munge.key --socket $PWD/munge.socket \
+                --pid-file $PWD/munge.pid --log-file $PWD/munge.log --seed-file $PWD/munge.seed
+            slurmctld -L $PWD/slurmctld.log
+            for n in $(seq 0 {NODES[-1]}); do slurmd -N n$n -L $PWD/n$n.log; done
+            echo booted; read -r
+        """
+        unshare = "unshare --net --uts --pid --mount-proc --fork --kill-child bash -ec".split()
+        pipe = subprocess.PIPE
+        self.init = subprocess.Popen(
+            [*unshare, boot], cwd=folder, env=self.env, stdin=pipe, stdout=pipe
+        )
+        assert self.init.stdout.readline() == b"booted\n"
+
+    def shell(self, line: str, check: bool = True) -> str:
+        pid = self.init.pid
+        enter = f"nsenter -t {pid} -n -u -m --pid=/proc/{pid}/ns/pid_for_children".split()
+        command = [*enter, "bash", "-ec", f"cd {self.folder}; {line}"]
+        done = subprocess.run(command, env=self.env, capture_output=True, text=True, timeout=120)
+        assert done.returncode == 0 or not check, done.stdout + done.stderr
+        return done.stdout.strip()
+
+    def submit(self) -> str:
+        return self.shell(f"sbatch --parsable -N 7 {SCRIPT} run spareline host --compute-ms 100")
+
+    def has_ended(self, job: str, state: str) -> bool:
+        return self.shell(f"squeue --noheader --states all --jobs {job} --format %T") == state
+
+    def status(self) -> dict:
+        printed = self.shell("source run/env; spareline status --hosts --json", check=False)
+        return json.loads(printed) if printed else {"state": None, "step": 0, "hosts": []}
+
+    def trains_beyond(self, step: int) -> bool:
+        status = self.status()
+        return status["state"] == "training" and status["step"] > step
+
+
+@pytest.fixture
+def slurm(spareline, wait_until):
+    # Not pytest's folder, whose long name would not fit the path of a socket.
+    with tempfile.TemporaryDirectory() as folder:
+        slurm = Slurm(Path(folder), spareline)
+        try:
+            wait_until("the nodes are idle", lambda: slurm.shell("sinfo -h -o %t") == "idle")
+            (slurm.folder / "run").mkdir()
+            yield slurm
+        finally:
+            slurm.init.communicate(b"\n")
+            for log in sorted([*slurm.folder.glob("*.out"), *slurm.folder.glob("run/logs/*")]):
+                print(log.name, log.read_text()[-1500:], sep="\n")
+
+
+def test_a_job_survives_faults_stops_in_time_and_resumes(slurm, wait_until):
+    (slurm.folder / "run/run.toml").write_text(RUN)
+    job = slurm.submit()
+    wait_until("it trains", lambda: slurm.trains_beyond(10))
+    wait_until("all hosts have joined", lambda: len(slurm.status()["hosts"]) == len(NODES))
+    assert {host["domain"] for host in slurm.status()["hosts"]} == {"rack0", "rack1"}
+
+    # A host and the leader crash, and come back.
+    status = slurm.status()
+    host = next(host["name"] for host in status["hosts"] if host["slot"])
+    victim = f"SPARELINE_NAME={host}|--name.{status['leader']}"
+    slurm.shell(
+        "for p in $(pgrep -x spareline); do"
+        f"  if cat /proc/$p/{{environ,cmdline}} | tr '\\0' ' ' | grep -qE '{victim}';"
+        "  then kill -KILL $p; fi; done"
+    )
+    wait_until("it recovers", lambda: slurm.trains_beyond(status["step"] + 50))
+    assert "restarting" in (slurm.folder / f"run/logs/{status['leader']}.log").read_text()
+
+    # Slurm loses a node that has a slot.
+    status = slurm.status()
+    node = max(host["name"] for host in status["hosts"] if host["slot"]).split("-")[0]
+    slurm.shell(f"scontrol update NodeName={node} State=DOWN Reason=test")
+    wait_until("it recovers", lambda: slurm.trains_beyond(status["step"] + 50))
+
+    # The warning that comes before the time limit.
+    step = slurm.status()["step"]
+    slurm.shell(f"scancel --batch --signal USR1 {job}")
+    wait_until("the job ends", lambda: slurm.has_ended(job, "COMPLETED"))
+
+    slurm.shell(f"scontrol update NodeName={node} State=RESUME")
+    job = slurm.submit()
+    wait_until("it resumes", lambda: slurm.trains_beyond(step + 20))
+    slurm.shell(f"scancel --batch --signal USR1 {job}")
+    wait_until("the job ends", lambda: slurm.has_ended(job, "COMPLETED"))
+    slurm.shell(
+        "spareline audit run --groups 2 --ranks 2 --min-groups 1 --seed 7 --parameters 10000"
+    )
+
+
+def test_a_job_with_an_impossible_run_fails_at_once(slurm, wait_until):
+    (slurm.folder / "run/run.toml").write_text(RUN.replace("min_groups = 1", "min_groups = 3"))
+    job = slurm.submit()
+    wait_until("the job fails", lambda: slurm.has_ended(job, "FAILED"))
+    assert "min_groups is 3" in (slurm.folder / "run/logs/c0.log").read_text()
