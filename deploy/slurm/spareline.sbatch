@@ -94,15 +94,15 @@ srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N-task%t.log" \
     bash -c 'host "$@"' host "$@" &
 hosts=$!
 
-# Without coordinators, as when run.toml is refused, the hosts would wait for the time limit.
 trap 'spareline stop || true' USR1
+# Wait for either step: without coordinators, as when run.toml is refused, the hosts never end.
 ended=
 while [[ -z ${ended:-} ]]; do
-    status=0
-    wait -n -p ended "$coordinators" "$hosts" || status=$?
+    wait -n -p ended "$coordinators" "$hosts" || true
 done
-if [[ $ended == "$coordinators" ]]; then
-    echo "every coordinator has ended; see $run_dir/logs" >&2
-    exit $((status ? status : 1))
+
+# The run's state is the verdict. The tasks' exit codes would count every node that it survived.
+if [[ $ended == "$coordinators" ]] || ! spareline status --json | grep '"state": *"stopped"' >/dev/null; then
+    echo "the run has not stopped cleanly; see $run_dir/logs" >&2
+    exit 1
 fi
-exit "$status"
