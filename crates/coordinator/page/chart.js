@@ -4,6 +4,7 @@ import { clock, svg } from "./dom.js";
 import { headline } from "./incidents.js";
 
 const MARGIN = { left: 40, right: 42, top: 22, bottom: 20 };
+const NUMBERED_MAX = 24;
 const DAY_S = 86400;
 
 // The rate between each point and the next. A stall that still lasts is drawn as far as now.
@@ -40,16 +41,22 @@ function axes({ x, y, start, end, top }) {
   });
 }
 
-function mark(incident, { x, y }, numbered) {
-  const at = x(incident.started_t);
-  return svg(
-    "g",
-    { class: "mark" },
-    svg("title", {}, `${clock(incident.started_t)} ${headline(incident)}`),
-    numbered && svg("line", { x1: at, x2: at, y1: 10, y2: y(0) }),
-    svg("circle", { cx: at, cy: 10, r: numbered ? 9 : 3 }),
-    numbered && svg("text", { x: at, y: 13.5, "text-anchor": "middle" }, `${incident.id}`),
-  );
+// Newest first. Numbers that would overlap move to the left, and too many become dots.
+function marks(incidents, { x, y }) {
+  const numbered = incidents.length <= NUMBERED_MAX;
+  let label = Infinity;
+  return incidents.toReversed().map((incident) => {
+    const at = x(incident.started_t);
+    label = numbered ? Math.min(at, label - 19) : at;
+    return svg(
+      "g",
+      { class: "mark" },
+      svg("title", {}, `${clock(incident.started_t)} ${headline(incident)}`),
+      numbered && svg("line", { x1: at, x2: at, y1: y(1), y2: y(0) }),
+      svg("circle", { cx: label, cy: 10, r: numbered ? 9 : 3 }),
+      numbered && svg("text", { x: label, y: 13.5, "text-anchor": "middle" }, `${incident.id}`),
+    );
+  });
 }
 
 export function drawChart(chart, points, timeline) {
@@ -74,6 +81,6 @@ export function drawChart(chart, points, timeline) {
     svg("polygon", { class: "area", points: `${x(start)},${y(0)} ${steps} ${x(end)},${y(0)}` }),
     svg("polyline", { class: "throughput", points: steps }),
     svg("polyline", { class: "goodput", points: goodput }),
-    ...incidents.map((incident) => mark(incident, frame, incidents.length <= 24)),
+    ...marks(incidents, frame),
   );
 }

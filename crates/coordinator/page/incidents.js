@@ -1,6 +1,6 @@
 // What went wrong, newest first: each incident's cause, phases and cost.
 
-import { byId, clock, duration, html } from "./dom.js";
+import { byId, clock, count, duration, html } from "./dom.js";
 
 const SHOWN_MAX = 50;
 const PHASES = { vacant: "waiting for a host", loading: "loading the checkpoint" };
@@ -27,7 +27,7 @@ function phases(incident, now) {
 function item(incident, now) {
   const open = incident.ended_t === null;
   const more = incident.causes_left_out ? [`and ${incident.causes_left_out} more`] : [];
-  const cost = `cost ${duration(incident.cost_s)} of training${open ? " so far" : ""}`;
+  const cost = `cost ${duration(incident.cost_s)}${open ? " so far" : ""}`;
   return html(
     "li",
     { class: open ? "open" : "" },
@@ -39,7 +39,7 @@ function item(incident, now) {
     ),
     ...[...incident.causes.slice(1), ...more].map((cause) => html("p", { class: "faint" }, cause)),
     ...phases(incident, now),
-    html("p", { class: "faint" }, `${clock(incident.started_t)} · after step ${incident.step} · ${cost}`),
+    html("p", { class: "faint" }, `${clock(incident.started_t)} · step ${count(incident.step)} · ${cost}`),
   );
 }
 
@@ -49,5 +49,5 @@ export function drawIncidents({ incidents, now_t }) {
   const shown = [...open.reverse(), ...ended.reverse()].slice(0, SHOWN_MAX);
   const none = html("li", { class: "faint" }, "None since this coordinator started.");
   byId("incidents").replaceChildren(...(shown.length ? shown.map((i) => item(i, now_t)) : [none]));
-  byId("incidents-note").textContent = open.length ? `${open.length} open` : "";
+  byId("incidents-note").textContent = open.length ? `${open.length} open` : "cost: training time lost";
 }

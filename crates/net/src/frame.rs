@@ -53,6 +53,11 @@ impl Frame {
         Self { perishable: true, ..self }
     }
 
+    /// The bytes as they go on the wire.
+    pub fn to_vec(&self) -> Vec<u8> {
+        [&self.head[..], &self.payload[..]].concat()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.head.len() + self.payload.len()
     }

@@ -65,7 +65,9 @@ pub struct Decider {
     life: Result<Life, Outage>,
     chronicle: Chronicle,
     desk: Desk,
-    stop_by: Option<Instant>,
+    /// Set once a leader has been told to stop.
+    hand_over_by: Option<Instant>,
+    is_stopping: bool,
 }
 
 /// A coordinator that cannot write must not acknowledge, nor go on from what it failed to write.
@@ -106,7 +108,8 @@ impl Decider {
             life: Err(Outage { why: String::new(), retry_at: Instant::now() }),
             chronicle: Chronicle::new(history),
             desk: Desk::default(),
-            stop_by: None,
+            hand_over_by: None,
+            is_stopping: false,
         };
         decider.begin_life()?;
         Ok(decider)
@@ -128,6 +131,9 @@ impl Decider {
             }
             self.serve_desk();
         }
+        if let Some(successor) = self.hand_over_by.and(self.successor()) {
+            tracing::info!(to = self.peers.names[successor], "handed over");
+        }
         // The last messages are still in their outboxes.
         yield_now().await;
         Ok(())
@@ -140,11 +146,18 @@ impl Decider {
         }
     }
 
+    fn leader(&self) -> Option<usize> {
+        Some(self.life.as_ref().ok()?.coordinator.replica().leader()?.0 as usize)
+    }
+
+    fn successor(&self) -> Option<usize> {
+        self.leader().filter(|&leader| leader != self.peers.me)
+    }
+
+    /// A leader stays until its successor is elected, who may need its vote.
     fn may_stop(&self) -> bool {
-        let me = ReplicaId(self.peers.me as u32);
-        let leads = |life: &Life| life.coordinator.replica().leader() == Some(me);
-        let must_hand_over = self.life.as_ref().is_ok_and(leads) && self.peers.names.len() > 1;
-        self.stop_by.is_some_and(|deadline| !must_hand_over || Instant::now() >= deadline)
+        let is_over = |deadline| self.successor().is_some() || Instant::now() >= deadline;
+        self.is_stopping && self.hand_over_by.is_none_or(is_over)
     }
 
     /// Takes in all that has arrived, also while this process was paused or waiting for its disk.
@@ -186,8 +199,12 @@ impl Decider {
             Input::Admin(request, reply) => self.receive(request, reply).await,
             Input::Story(reply) => drop(reply.send(self.chronicle.timeline.story(unix_seconds()))),
             Input::Stop => {
-                self.stop_by.get_or_insert(Instant::now() + HAND_OVER_MAX);
-                self.feed(Event::HandOver).await;
+                self.is_stopping = true;
+                if self.leader() == Some(self.peers.me) && self.peer_links.iter().any(Result::is_ok)
+                {
+                    self.hand_over_by.get_or_insert(Instant::now() + HAND_OVER_MAX);
+                    self.feed(Event::HandOver).await;
+                }
             }
         }
         Ok(())

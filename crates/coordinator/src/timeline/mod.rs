@@ -173,7 +173,10 @@ impl Timeline {
         self.is_stalled = false;
         for incident in &mut self.open {
             incident.groups = incident.groups.without(groups);
-            incident.review(self.now_t);
+            // What is left of the step after its stall is ordinary work.
+            let has_only_stalled = incident.phases.len() == 1;
+            let t = if has_only_stalled { incident.started_t + stall_s } else { self.now_t };
+            incident.review(t.min(self.now_t));
         }
         self.retire();
         self.totals.batches += groups.len() as u64;

@@ -1,0 +1,183 @@
+//! Three coordinators and some hosts, each a process of the real command.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{Read, Write},
+    net::{Ipv4Addr, TcpStream},
+    path::PathBuf,
+    process::{Child, Command, Output},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use spareline_coordinator::status::{Standing, State, Status};
+use tempfile::TempDir;
+
+pub const COORDINATORS: [&str; 3] = ["c0", "c1", "c2"];
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Cluster {
+    /// A loopback address of its own, so that fixed ports cannot clash with other tests'.
+    pub ip: Ipv4Addr,
+    pub dir: TempDir,
+    /// Added to every command.
+    pub flags: &'static str,
+    nodes: BTreeMap<String, Child>,
+}
+
+impl Cluster {
+    /// Three groups of one host, of which two must train. Nothing is started.
+    pub fn new() -> Self {
+        let [a, b, c]: [u8; 3] = rand::random();
+        let ip = Ipv4Addr::new(127, a.max(1), b, c.clamp(1, 254));
+        let cluster = Self { ip, dir: TempDir::new().unwrap(), flags: "", nodes: BTreeMap::new() };
+        let config = format!(
+            "[run]\nname = 'test'\ngroups = 3\nmin_groups = 2\nparameters = 1000\n\
+             checkpoint_every_steps = 20\n\n\
+             [coordinators]\nc0 = '{ip}:7400'\nc1 = '{ip}:7401'\nc2 = '{ip}:7402'\n"
+        );
+        fs::write(cluster.path("run.toml"), config).unwrap();
+        cluster
+    }
+
+    /// With the hosts h0 to h2.
+    pub fn training() -> Self {
+        let mut cluster = Self::new();
+        cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+        cluster.until_whole();
+        cluster
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_spareline"));
+        command.current_dir(self.dir.path()).env_clear().env("SPARELINE_CONFIG", "run.toml");
+        command.args(line.split_whitespace()).args(self.flags.split_whitespace());
+        command
+    }
+
+    pub fn start(&mut self, names: &[&str]) {
+        names.iter().for_each(|name| self.start_with(name, ""));
+    }
+
+    pub fn start_with(&mut self, name: &str, flags: &str) {
+        let role = match name.strip_prefix('c') {
+            Some(nth) => format!("coordinator --http {}:840{nth}", self.ip),
+            None => "host --compute-ms 30".into(),
+        };
+        let line =
+            format!("{role} --name {name} --dir {name} --history history/{name}.jsonl {flags}");
+        let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
+        let child = self.command(&line).stderr(log.unwrap()).spawn().unwrap();
+        assert!(self.nodes.insert(name.into(), child).is_none(), "{name} runs already");
+    }
+
+    pub fn log_of(&self, name: &str) -> String {
+        fs::read_to_string(self.path(&format!("{name}.log"))).unwrap()
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        kill_process(Pid::from_child(&self.nodes[name]), signal).unwrap();
+    }
+
+    pub fn kill(&mut self, names: &[&str]) {
+        names.iter().for_each(|name| self.signal(name, Signal::KILL));
+        for name in names {
+            self.exit_code(name);
+        }
+    }
+
+    /// Waits for the node to end.
+    pub fn exit_code(&mut self, name: &str) -> Option<i32> {
+        let node = self.nodes.get_mut(name).unwrap();
+        let code = eventually(&format!("{name} ends"), || node.try_wait().unwrap()).code();
+        self.nodes.remove(name);
+        code
+    }
+
+    pub fn try_run(&self, line: &str) -> Output {
+        self.command(line).output().unwrap()
+    }
+
+    /// Runs a command that must succeed, and returns what it printed.
+    pub fn run(&self, line: &str) -> String {
+        let output = self.try_run(line);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Runs a command that must be refused as bad input, and returns the error.
+    pub fn refusal(&self, line: &str) -> String {
+        let output = self.try_run(line);
+        let text = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(2), "{line}: {text}");
+        let error = &text[text.find("error:").unwrap()..];
+        assert!(error.contains("\n\nhint: "), "{error}");
+        error.replace(&self.ip.to_string(), "IP").replace(self.dir.path().to_str().unwrap(), "DIR")
+    }
+
+    pub fn until(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        let status = || serde_json::from_slice(&self.try_run("status --json").stdout).ok();
+        eventually(what, || status().filter(&holds))
+    }
+
+    /// Waits until every coordinator votes and every group has done some more steps.
+    pub fn until_whole(&self) -> Status {
+        let is_whole = |status: &Status| {
+            let votes = |standing| matches!(standing, Standing::Leader | Standing::Follower);
+            status.state == State::Training && status.coordinators.iter().all(|c| votes(c.standing))
+        };
+        let step = self.until("the run is whole", is_whole).step;
+        self.until("it trains on", |status| is_whole(status) && status.step.0 > step.0 + 3)
+    }
+
+    /// The status code and the body.
+    pub fn get(&self, coordinator: &str, path: &str) -> Option<(u16, String)> {
+        let mut stream =
+            TcpStream::connect(format!("{}:840{}", self.ip, &coordinator[1..])).ok()?;
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
+        let mut response = String::new();
+        stream.read_to_string(&mut response).ok()?;
+        let (head, body) = response.split_once("\r\n\r\n")?;
+        Some((head.split(' ').nth(1)?.parse().ok()?, body.into()))
+    }
+
+    /// Holds the run, and has the histories checked against its log.
+    pub fn audit(&self) {
+        self.run("hold --wait");
+        fs::write(self.path("steps.jsonl"), self.run("log --json")).unwrap();
+        let output =
+            self.try_run("audit . --groups 3 --ranks 1 --min-groups 2 --seed 0 --parameters 1000");
+        let printed = [output.stdout, output.stderr].concat();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&printed));
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for node in self.nodes.values_mut() {
+            let _ = node.kill();
+            let _ = node.wait();
+        }
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("the nodes' logs are in {}", self.dir.path().display());
+        }
+    }
+}
+
+pub fn eventually<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(outcome) = poll() {
+            return outcome;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        sleep(Duration::from_millis(50));
+    }
+}

@@ -1,0 +1,103 @@
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    process::{Command, Output},
+};
+
+use serde_json::Value;
+use spareline_coordinator::status::{State, Status};
+
+use crate::cluster::{COORDINATORS, Cluster, eventually};
+
+const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+
+/// `None` if the tool is not installed.
+fn run_if_installed(command: &mut Command) -> Option<Output> {
+    match command.output() {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            eprintln!("skipped: {:?} is not installed", command.get_program());
+            None
+        }
+        output => Some(output.unwrap()),
+    }
+}
+
+#[test]
+fn every_coordinator_s_page_tells_of_a_fault() {
+    let mut cluster = Cluster::training();
+    cluster.kill(&["h1"]);
+    let reduced = cluster.until("it is reduced", |status| status.state == State::Reduced);
+    assert!(reduced.advice.unwrap().contains("start or repair hosts"));
+    for name in COORDINATORS {
+        eventually("the page has the leader's status", || {
+            let status: Status = serde_json::from_str(&cluster.get(name, "/status")?.1).ok()?;
+            (status.current && status.census.down == 1).then_some(())
+        });
+        eventually("the timeline has the incident", || {
+            let story: Value = serde_json::from_str(&cluster.get(name, "/timeline")?.1).ok()?;
+            story["incidents"].to_string().contains("on h1: its connection closed").then_some(())
+        });
+        assert!(cluster.get(name, "/").unwrap().1.contains("<title>Spareline"));
+    }
+}
+
+#[test]
+fn the_metrics_are_well_formed_and_are_the_ones_that_the_alerts_use() {
+    let cluster = Cluster::training();
+    let metrics = eventually("a leader is scraped", || {
+        let mut scrapes = COORDINATORS.into_iter().filter_map(|name| cluster.get(name, "/metrics"));
+        scrapes.find(|(_, text)| text.contains("spareline_leader{run=\"test\"} 1"))
+    });
+    let (alerts, metrics) = (fs::read_to_string(ALERTS).unwrap(), metrics.1);
+    let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    for name in words.filter(|word| word.starts_with("spareline_")) {
+        assert!(metrics.contains(&format!("\n{name}{{")), "{name} is not a metric");
+    }
+    assert!(!metrics.contains("h0"), "no label may name a host");
+
+    fs::write(cluster.path("metrics"), metrics).unwrap();
+    let scrape = File::open(cluster.path("metrics")).unwrap();
+    let checks = [
+        run_if_installed(Command::new("promtool").args(["check", "metrics"]).stdin(scrape)),
+        run_if_installed(Command::new("promtool").args(["check", "rules", ALERTS])),
+    ];
+    for output in checks.into_iter().flatten() {
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[test]
+fn with_credentials_only_operators_see_the_page() {
+    let mut cluster = Cluster::new();
+    cluster.run(&format!("credentials keys --page-name {}", cluster.ip));
+    cluster.flags = "--credentials keys";
+    cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+    cluster.until_whole();
+    assert_eq!(cluster.get("c0", "/status"), None);
+
+    for (flags, is_let_in) in
+        [("--cert operator.pem", true), ("--cert host.pem", false), ("", false)]
+    {
+        let mut curl = Command::new("curl");
+        curl.current_dir(cluster.path("keys")).args([
+            "--noproxy",
+            "*",
+            "--fail",
+            "--cacert",
+            "ca.pem",
+        ]);
+        curl.args(flags.split_whitespace()).arg(format!("https://{}:8400/status", cluster.ip));
+        let Some(output) = run_if_installed(&mut curl) else { return };
+        assert_eq!(output.status.success(), is_let_in, "{flags}: {output:?}");
+    }
+}
+
+#[test]
+fn logs_can_be_json() {
+    let mut cluster = Cluster::new();
+    cluster.start_with("c0", "--log-format json");
+    cluster.until("it answers", |_| true);
+    let log = cluster.log_of("c0");
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(lines.iter().any(|line| line["name"] == "c0" && line["level"] == "INFO"));
+}

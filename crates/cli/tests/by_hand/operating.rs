@@ -1,0 +1,78 @@
+use rustix::process::Signal;
+use spareline_coordinator::status::State;
+
+use crate::cluster::{COORDINATORS, Cluster};
+
+#[test]
+fn nodes_start_in_any_order_and_the_status_says_who_is_missing() {
+    let mut cluster = Cluster::new();
+    cluster.start(&["h0", "c2"]);
+    let alone = cluster.until("c2 misses the others", |status| status.summary.contains("c0, c1"));
+    assert_eq!((alone.state, alone.current), (State::Starting, false));
+    cluster.start(&["c0", "c1"]);
+    cluster.until("hosts are missed", |status| status.summary.contains("1 of 3 groups are ready"));
+    cluster.start(&["h2", "h1"]);
+    cluster.until_whole();
+    cluster.audit();
+}
+
+#[test]
+fn an_operator_holds_drains_stops_and_starts_again() {
+    let mut cluster = Cluster::training();
+    cluster.run("hold --wait");
+    let log = cluster.run("log --json");
+    assert!(cluster.run("status").starts_with("held: "));
+    assert_eq!(cluster.run("log --json"), log);
+    cluster.run("resume --wait");
+
+    cluster.start(&["h3"]);
+    cluster.until("h3 is a spare", |status| status.census.spare == 1);
+    cluster.run("drain h1 --wait");
+    assert_eq!(cluster.exit_code("h1"), Some(0));
+    assert!(cluster.refusal("drain h7").contains("no host `h7`"));
+
+    cluster.run("stop --wait");
+    let stopped = cluster.until("it has stopped", |status| status.state == State::Stopped);
+    assert_eq!(stopped.checkpoints.disks.step, Some(stopped.step));
+    for name in ["h0", "h2", "h3"].into_iter().chain(COORDINATORS) {
+        if name.starts_with('c') {
+            cluster.signal(name, Signal::TERM);
+        }
+        assert_eq!(cluster.exit_code(name), Some(0), "{name}");
+    }
+
+    cluster.start(&["h3", "c1", "h0", "c0", "h2", "c2"]);
+    assert!(cluster.until_whole().step > stopped.step);
+    cluster.audit();
+}
+
+#[test]
+fn a_leader_that_is_told_to_stop_hands_over_first() {
+    let mut cluster = Cluster::training();
+    let before = cluster.until_whole();
+    cluster.signal(&before.coordinator, Signal::TERM);
+    assert_eq!(cluster.exit_code(&before.coordinator), Some(0));
+    assert!(cluster.log_of(&before.coordinator).contains("handed over"));
+    cluster.until("another leads", |status| status.current && status.step.0 > before.step.0 + 10);
+    cluster.audit();
+}
+
+#[test]
+fn a_replaced_leader_does_not_answer_as_if_it_were_current() {
+    let cluster = Cluster::training();
+    let old = cluster.until_whole();
+    cluster.signal(&old.coordinator, Signal::STOP);
+    cluster.until("another leads", |status| status.current && status.step.0 > old.step.0 + 10);
+
+    // It wakes alone, with nobody left to tell it that it was deposed.
+    let others = || COORDINATORS.into_iter().filter(|name| *name != old.coordinator);
+    others().for_each(|name| cluster.signal(name, Signal::STOP));
+    cluster.signal(&old.coordinator, Signal::CONT);
+    let stale = cluster.until("it answers", |_| true);
+    assert_eq!((stale.current, stale.state), (false, State::Paused));
+    assert!(!cluster.try_run("log").status.success());
+
+    others().for_each(|name| cluster.signal(name, Signal::CONT));
+    cluster.until_whole();
+    cluster.audit();
+}

@@ -1,0 +1,90 @@
+use std::fs;
+
+use spareline_coordinator::status::State;
+
+use crate::cluster::{COORDINATORS, Cluster};
+
+#[test]
+fn a_coordinator_with_a_damaged_log_catches_up_and_counts_again() {
+    let mut cluster = Cluster::training();
+    cluster.kill(&["c1"]);
+    let path = cluster.path("c1/log.redb");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes.iter_mut().skip(4096).step_by(61).for_each(|byte| *byte ^= 0x5a);
+    fs::write(&path, bytes).unwrap();
+
+    cluster.start(&["c1"]);
+    cluster.until_whole();
+    assert!(cluster.path("c1/log.redb.damaged").exists());
+    let step = cluster.until_whole().step;
+    cluster.kill(&["c0"]);
+    cluster.until("c1 and c2 go on", |status| status.step.0 > step.0 + 20);
+    cluster.audit();
+}
+
+#[test]
+fn every_coordinator_is_replaced_at_a_new_address_while_the_hosts_train() {
+    let mut cluster = Cluster::training();
+    for (nth, name) in COORDINATORS.into_iter().enumerate() {
+        cluster.kill(&[name]);
+        fs::remove_dir_all(cluster.path(name)).unwrap();
+        // The nodes that are running never read this.
+        let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+        let config = config.replace(&format!(":740{nth}"), &format!(":750{nth}"));
+        fs::write(cluster.path("run.toml"), config).unwrap();
+        cluster.start(&[name]);
+        cluster.until_whole();
+    }
+    assert_eq!(cluster.until_whole().restores, 0);
+    cluster.audit();
+}
+
+#[test]
+fn a_majority_with_old_disks_waits_until_the_newer_disk_is_back() {
+    let (mut cluster, step) = with_old_disks();
+    cluster.start(&["c2"]);
+    assert!(cluster.until_whole().step.0 > step);
+    cluster.audit();
+}
+
+#[test]
+fn an_operator_may_accept_the_loss_of_the_log_s_end() {
+    let (mut cluster, _) = with_old_disks();
+    assert!(cluster.refusal("accept-loss").contains("needs --yes"));
+    cluster.run("accept-loss --yes");
+    // The hosts' state is ahead of the log, so they are sent home.
+    let kept = cluster.until("the run halts", |status| status.state == State::Halted).step;
+    for name in ["h0", "h1", "h2"] {
+        assert_eq!(cluster.exit_code(name), Some(2));
+    }
+    cluster.run("resume");
+    cluster.start(&["h0", "h1", "h2"]);
+    cluster.until("it trains", |status| status.state == State::Training && status.step > kept);
+    assert!(cluster.refusal("accept-loss --yes").contains("no loss to accept"));
+}
+
+/// c0 and c1 run on disks from before the step that is returned. c2 has a sound one, and is dead.
+fn with_old_disks() -> (Cluster, u64) {
+    let mut cluster = Cluster::training();
+    let copy_logs = |cluster: &Cluster, from, to| {
+        for name in ["c0", "c1"] {
+            fs::copy(cluster.path(name).join(from), cluster.path(name).join(to)).unwrap();
+        }
+    };
+    cluster.run("hold --wait");
+    copy_logs(&cluster, "log.redb", "backup");
+    cluster.run("resume");
+    cluster.until_whole();
+    let step = cluster.until_whole().step.0;
+    cluster.kill(&COORDINATORS);
+    copy_logs(&cluster, "backup", "log.redb");
+
+    cluster.start(&["c0", "c1"]);
+    let gated =
+        cluster.until("the loss is seen", |status| status.summary.contains("was committed"));
+    assert_eq!((gated.state, gated.current), (State::Paused, false));
+    assert!(gated.advice.unwrap().contains("spareline accept-loss"));
+    assert_eq!(cluster.get("c0", "/readyz").unwrap().0, 503);
+    assert_eq!(cluster.get("c0", "/healthz").unwrap().0, 200);
+    (cluster, step)
+}

@@ -1,0 +1,92 @@
+# Prometheus alert rules. Scrape /metrics on every coordinator, as the job `spareline`.
+# Only the leader reports on the run, so most rules take the maximum over the coordinators.
+# A single failed host pages nobody: the run deals with it. docs/RUNBOOK.md has the remedies.
+groups:
+  - name: spareline
+    rules:
+      - alert: SparelineNoLeader
+        expr: max by (run) (spareline_leader) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.run }} is paused: no coordinator has a majority"
+          runbook: docs/RUNBOOK.md#no-majority
+
+      - alert: SparelineCoordinatorsGone
+        expr: max(up{job="spareline"}) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No coordinator can be scraped
+          runbook: docs/RUNBOOK.md#no-majority
+
+      - alert: SparelineHalted
+        expr: max by (run) (spareline_state{state="halted"}) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.run }} has halted, and waits for an operator"
+          runbook: docs/RUNBOOK.md#halted
+
+      - alert: SparelineBelowQuorum
+        expr: max by (run) (spareline_state{state="paused"}) == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.run }} is paused: too few groups are ready"
+          runbook: docs/RUNBOOK.md#below-quorum
+
+      - alert: SparelineStepStuck
+        expr: >
+          max by (run) (spareline_last_commit_age_seconds - 10 * spareline_step_duration_seconds) > 60
+          and on (run) max by (run) (spareline_state{state=~"training|reduced"}) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.run }} has groups at work, but commits nothing"
+          runbook: docs/RUNBOOK.md#a-step-does-not-finish
+
+      - alert: SparelineSlowStart
+        expr: max by (run) (spareline_state{state=~"starting|restoring"}) == 1
+        for: 20m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.run }} has been starting or restoring for 20 minutes"
+          runbook: docs/RUNBOOK.md#restoring
+
+      - alert: SparelineSlotsVacant
+        expr: >
+          max by (run) (spareline_vacant_slots) > 0
+          and on (run) max by (run) (spareline_state{state="reduced"}) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.run }} has {{ $value }} slots that no spare can fill"
+          runbook: docs/RUNBOOK.md#reduced
+
+      - alert: SparelineGoodputLow
+        expr: >
+          sum by (run) (increase(spareline_lost_seconds_total[1h]))
+          / sum by (run) (increase(spareline_watched_seconds_total[1h])) > 0.05
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.run }} lost {{ $value | humanizePercentage }} of the last hour"
+          runbook: docs/RUNBOOK.md#reduced
+
+      - alert: SparelineCheckpointOld
+        expr: >
+          max by (run, tier) (spareline_checkpoint_age_steps)
+          > on (run) group_left 5 * (max by (run) (spareline_checkpoint_interval_steps) > 0)
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.run }}'s newest checkpoint in {{ $labels.tier }} is {{ $value }} steps old"
+          runbook: docs/RUNBOOK.md#old-checkpoints
+
+      - alert: SparelineCoordinatorMissing
+        expr: sum by (run) (spareline_coordinators{standing=~"gated|unreachable"}) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.run }} goes on with {{ $value }} of its coordinators missing"
+          runbook: docs/RUNBOOK.md#replacing-a-coordinator
