@@ -5,6 +5,7 @@
 //! the loops from being vectorised.
 
 use multiversion::multiversion;
+use spareline_protocol::Digest;
 
 /// The most parameters that one call takes.
 pub const RUN: usize = 2048;
@@ -57,21 +58,21 @@ impl Noise {
     }
 }
 
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 pub fn fill(values: &mut [f32], noise: Noise) {
-    for (index, value) in values.iter_mut().enumerate() {
+    for (value, index) in values.iter_mut().zip(0..RUN) {
         *value = noise.at(index);
     }
 }
 
 /// Writes one group's part, and returns the sum of the squared errors.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 pub fn part(p: &[f32], target: Noise, batch: Noise, out: &mut [Word]) -> f32 {
     let mut squares = [0.0; RUN];
-    for (index, ((p, out), square)) in p.iter().zip(out).zip(&mut squares).enumerate() {
-        let error = p - target.at(index);
-        *square = error * error;
-        *out = (error + 0.25 * batch.at(index)).to_le_bytes();
+    for index in 0..p.len().min(out.len()).min(RUN) {
+        let error = p[index] - target.at(index);
+        squares[index] = error * error;
+        out[index] = (error + 0.25 * batch.at(index)).to_le_bytes();
     }
     let mut sums = [0.0f32; 32];
     for squares in squares.as_chunks::<32>().0 {
@@ -80,29 +81,69 @@ pub fn part(p: &[f32], target: Noise, batch: Noise, out: &mut [Word]) -> f32 {
     sums.iter().sum()
 }
 
-/// One step of the optimizer, with the sum of `count` parts.
-#[multiversion(targets("x86_64+avx2"))]
-pub fn update(p: &mut [f32], m: &mut [f32], v: &mut [f32], sum: &[Word], count: f32) {
+/// One step of the optimizer with the sum of `count` parts, on a run that begins at the parameter
+/// `first`. Returns the run's digests before and after, which cost little while memory is awaited.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub fn update(
+    p: &mut [f32],
+    m: &mut [f32],
+    v: &mut [f32],
+    sum: &[Word],
+    count: f32,
+    first: u64,
+) -> (Digest, Digest) {
     const RATE: f32 = 1.0 / (1 << 9) as f32;
     const EPSILON: f32 = 1.0 / (1 << 20) as f32;
-    for (((p, m), v), sum) in p.iter_mut().zip(m).zip(v).zip(sum) {
+    let (mut before, mut after) = (Tally::default(), Tally::default());
+    for ((((p, m), v), sum), &weight) in p.iter_mut().zip(m).zip(v).zip(sum).zip(&WEIGHTS) {
+        before.add([*p, *m, *v].map(f32::to_bits), weight);
         let g = f32::from_le_bytes(*sum) / count;
         *m = 0.875 * *m + 0.125 * g;
         *v = 0.984375 * *v + 0.015625 * (g * g);
         *p -= (RATE * *m) / (v.sqrt() + EPSILON);
+        after.add([*p, *m, *v].map(f32::to_bits), weight);
     }
+    (before.digest(first), after.digest(first))
 }
 
-/// What the `nth` tensor (p, m or v) adds to the digest, for a run that begins at `first`.
-#[multiversion(targets("x86_64+avx2"))]
-pub fn digest(words: &[Word], first: u64, nth: usize) -> u64 {
-    // The weight 6i + 2n + 1 is split at the run's start, which leaves 32-bit multiplications.
-    let (mut plain, mut weighted) = (0u64, 0u64);
-    for (index, word) in (0..RUN as u32).zip(words) {
-        let bits = u64::from(u32::from_le_bytes(*word));
-        plain = plain.wrapping_add(bits);
-        weighted = weighted.wrapping_add(bits.wrapping_mul(u64::from(index)));
+/// Of a run of p, m and v that begins at the parameter `first`.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub fn digest(p: &[Word], m: &[Word], v: &[Word], first: u64) -> Digest {
+    let mut tally = Tally::default();
+    for (((p, m), v), &weight) in p.iter().zip(m).zip(v).zip(&WEIGHTS) {
+        tally.add([*p, *m, *v].map(u32::from_le_bytes), weight);
     }
-    let first_weight = first.wrapping_mul(6).wrapping_add(2 * nth as u64 + 1);
-    plain.wrapping_mul(first_weight).wrapping_add(weighted.wrapping_mul(6))
+    tally.digest(first)
+}
+
+/// 6j + 1 for each place j in a run. Read from a table, the weights are known to have 32 bits,
+/// and processors multiply those much faster than 64.
+static WEIGHTS: [u32; RUN] = {
+    let (mut weights, mut place) = ([0; RUN], 0);
+    while place < RUN {
+        weights[place] = 6 * place as u32 + 1;
+        place += 1;
+    }
+    weights
+};
+
+/// The digest of a run as if it began at parameter 0, and what it takes to move it elsewhere.
+#[derive(Default)]
+struct Tally {
+    weighted: u64,
+    plain: u64,
+}
+
+impl Tally {
+    #[inline(always)]
+    fn add(&mut self, [p, m, v]: [u32; 3], weight: u32) {
+        let term = |bits: u32, more| u64::from(bits) * u64::from(weight.wrapping_add(more));
+        let terms = term(p, 0).wrapping_add(term(m, 2)).wrapping_add(term(v, 4));
+        self.weighted = self.weighted.wrapping_add(terms);
+        self.plain = self.plain.wrapping_add(u64::from(p) + u64::from(m) + u64::from(v));
+    }
+
+    fn digest(self, first: u64) -> Digest {
+        Digest(self.weighted.wrapping_add(self.plain.wrapping_mul(first).wrapping_mul(6)))
+    }
 }

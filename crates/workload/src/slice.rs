@@ -32,10 +32,10 @@ pub(crate) fn piece(size: u64, index: u32, count: u32) -> Range<u64> {
     bound(index.into())..bound(u128::from(index) + 1)
 }
 
-/// What the `nth` tensor adds to the digest, for words that begin at the parameter `first`.
-pub(crate) fn digest_of(words: &[Word], first: u64, nth: usize) -> Digest {
-    let runs = words.chunks(RUN).zip((first..).step_by(RUN));
-    runs.map(|(run, first)| Digest(kernels::digest(run, first, nth))).sum()
+/// The digest of equally long stretches of p, m and v that begin at the parameter `first`.
+pub(crate) fn digest_of([p, m, v]: [&[Word]; 3], first: u64) -> Digest {
+    let runs = p.chunks(RUN).zip(m.chunks(RUN)).zip(v.chunks(RUN)).zip((first..).step_by(RUN));
+    runs.map(|(((p, m), v), first)| kernels::digest(p, m, v, first)).sum()
 }
 
 impl Slice {
@@ -70,7 +70,9 @@ impl Slice {
     /// Sets the state to step 0.
     pub fn seed(&mut self) {
         let [p, m, v] = &mut self.tensors;
-        kernels::fill(p, Noise::parameters(self.seed).skip(self.start));
+        for (run, first) in p.chunks_mut(RUN).zip((self.start..).step_by(RUN)) {
+            kernels::fill(run, Noise::parameters(self.seed).skip(first));
+        }
         m.fill(0.0);
         v.fill(0.0);
     }
@@ -81,8 +83,7 @@ impl Slice {
 
     fn digest_in(&self, range: Range<usize>) -> Digest {
         let first = self.start + range.start as u64;
-        let tensors = self.tensors.iter().enumerate();
-        tensors.map(|(nth, tensor)| digest_of(cast_slice(&tensor[range.clone()]), first, nth)).sum()
+        digest_of(self.tensors.each_ref().map(|tensor| cast_slice(&tensor[range.clone()])), first)
     }
 
     /// Writes a group's part to `gradient`, which has [`Self::gradient_bytes`] bytes.
@@ -109,11 +110,11 @@ impl Slice {
         let (mut before, mut after, mut offset) = (0u64, 0u64, 0);
         for words in sum.blocks.iter().flat_map(|block| block.as_chunks().0.chunks(RUN)) {
             let run = offset..offset + words.len();
-            offset = run.end;
-            before = before.wrapping_add(self.digest_in(run.clone()).0);
             let [p, m, v] = self.tensors.each_mut().map(|tensor| &mut tensor[run.clone()]);
-            kernels::update(p, m, v, words, sum.count as f32);
-            after = after.wrapping_add(self.digest_in(run).0);
+            let first = self.start + offset as u64;
+            let (old, new) = kernels::update(p, m, v, words, sum.count as f32, first);
+            (before, after) = (before.wrapping_add(old.0), after.wrapping_add(new.0));
+            offset = run.end;
         }
         (Digest(before), Digest(after))
     }

@@ -7,7 +7,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use safetensors::{Dtype, tensor::TensorView};
 use serde_json::{Value, json};
 use spareline_host::Snapshot;
-use spareline_protocol::{Digest, Origin, Refusal, Shard, Share};
+use spareline_protocol::{Origin, Refusal, Shard, Share};
 use spareline_store::{PIECES_KEY, pieces, read_origin};
 
 use crate::slice::{Slice, digest_of, piece};
@@ -31,9 +31,8 @@ impl Slice {
         let metadata = HashMap::from([(PIECES_KEY.to_owned(), places.to_string())]);
         let bytes = safetensors::serialize(views, Some(metadata))?;
 
-        let copies = self.tensors_in(&bytes)?.into_iter().enumerate();
-        let digests = copies.map(|(nth, (first, data))| digest_of(data.as_chunks().0, first, nth));
-        let digest = digests.sum::<Digest>();
+        let copies = self.tensors_in(&bytes)?;
+        let digest = digest_of([0, 1, 2].map(|nth| copies[nth].1.as_chunks().0), start);
         Ok(Snapshot { bytes: bytes.into(), start, stop, digest })
     }
 
