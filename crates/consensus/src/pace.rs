@@ -44,8 +44,9 @@ impl Pace {
         self.now.saturating_sub(then)
     }
 
-    pub fn next_tick(&self) -> Now {
-        self.called_at.map_or(Now::ZERO, |at| at + TICK)
+    /// The driver's time at which this clock will show `then`, barring a stall.
+    pub fn when(&self, then: Now) -> Now {
+        self.called_at.unwrap_or_default() + then.saturating_sub(self.now)
     }
 }
 

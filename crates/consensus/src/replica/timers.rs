@@ -14,26 +14,33 @@ use spareline_protocol::Now;
 
 use super::{Replica, Standing};
 use crate::{
-    pace::{HEARTBEAT, patience},
+    ReplicaId,
+    pace::{HEARTBEAT, TICK, patience},
     peer::Peer,
 };
 
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(3);
+/// Long enough for a follower to win an election on a healthy network.
+const TURN: Duration = Duration::from_millis(40);
 
 #[derive(Debug, Default)]
 pub(super) struct Timers {
+    tick_at: Now,
     pub heartbeat_at: Now,
     pub ask_at: Now,
     /// When the wait began: for a leader's next word, for votes, or for a majority's answers.
     pub waiting_since: Now,
     /// A share of the patience that is added to it, so that candidates seldom collide.
     jitter: f64,
+    /// Cuts the wait short, because the leader has hung up.
+    campaign_at: Option<Now>,
 }
 
 impl Replica {
     /// Call this every [`crate::TICK`], or at [`Replica::wake_at`].
     pub fn tick(&mut self, now: Now) {
         self.pace.advance(now);
+        self.timers.tick_at = now + TICK;
         self.tick_gate();
         if self.is_elected() {
             self.tick_leader();
@@ -44,9 +51,25 @@ impl Replica {
         }
     }
 
+    /// The connection to a peer has closed. If that is the leader, its process has most likely
+    /// died, and there is no need to wait out its silence. If it lives, the pre-vote fails.
+    pub fn on_hang_up(&mut self, now: Now, peer: ReplicaId) {
+        self.pace.advance(now);
+        if self.leader() == Some(peer) && self.peers.contains_key(&peer) {
+            self.stand_down(self.term());
+            // All followers learn of it at once, so they take turns instead of drawing lots.
+            let earlier =
+                self.peers.keys().filter(|&&other| other != peer && other < self.config.me);
+            self.timers.campaign_at =
+                Some(self.pace.now + TURN / 8 + TURN * earlier.count() as u32);
+        }
+    }
+
     /// When the next [`Replica::tick`] is due.
     pub fn wake_at(&self) -> Now {
-        self.pace.next_tick()
+        let campaign_at =
+            self.timers.campaign_at.filter(|_| matches!(self.standing, Standing::Trusted));
+        campaign_at.map_or(Now::MAX, |at| self.pace.when(at)).min(self.timers.tick_at)
     }
 
     fn tick_leader(&mut self) {
@@ -82,7 +105,9 @@ impl Replica {
 
     fn is_election_due(&self) -> bool {
         let timeout = self.patience().mul_f64(1.0 + self.timers.jitter);
-        self.peers.is_empty() || self.pace.since(self.timers.waiting_since) >= timeout
+        self.peers.is_empty()
+            || self.timers.campaign_at.is_some_and(|at| self.pace.now >= at)
+            || self.pace.since(self.timers.waiting_since) >= timeout
     }
 
     /// A follower waits for its leader. Everyone else waits for the slowest peer that lives.
@@ -100,6 +125,7 @@ impl Replica {
 
     pub(super) fn restart_election_timer(&mut self) {
         self.timers.waiting_since = self.pace.now;
+        self.timers.campaign_at = None;
         self.timers.jitter = self.rng.random_range(0.0..0.7);
     }
 

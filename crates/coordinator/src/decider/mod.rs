@@ -187,7 +187,13 @@ impl Decider {
                     self.feed(Event::LinkClosed(id)).await;
                 }
             }
-            Input::PeerLink(peer, link) => self.set_peer_link(peer, link)?,
+            Input::PeerLink(peer, link) => {
+                let has_hung_up = self.peer_links[peer].is_ok() && link.is_err();
+                self.set_peer_link(peer, link)?;
+                if has_hung_up {
+                    self.feed(Event::ReplicaHungUp(peer)).await;
+                }
+            }
             Input::PeerMoved => self.feed(Event::Addresses(self.peers.addresses())).await,
             Input::Peer(peer, PeerMessage::Replica(message)) => {
                 self.feed(Event::FromReplica(peer, message)).await;

@@ -45,6 +45,8 @@ pub enum Event {
     Up(LinkId, Up),
     LinkClosed(LinkId),
     FromReplica(usize, ReplicaMessage),
+    /// The connection to another coordinator has closed.
+    ReplicaHungUp(usize),
     Command(CommandId, Command),
     /// A replaced coordinator has a new address.
     Addresses(Vec<String>),

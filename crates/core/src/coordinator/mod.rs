@@ -112,6 +112,7 @@ impl Coordinator {
             Event::FromReplica(from, ReplicaMessage::Adrift(count)) => {
                 self.on_adrift(now, from, count)
             }
+            Event::ReplicaHungUp(peer) => self.replica.on_hang_up(now, ReplicaId(peer as u32)),
             Event::Command(id, command) => match self.leading() {
                 Some((leader, ledger)) => leader.on_command(now, ledger, id, command),
                 None => self.effects.push(Effect::Answer(id, Err(not_leading()))),

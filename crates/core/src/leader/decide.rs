@@ -113,7 +113,7 @@ impl Leader {
     fn fence(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
         let view = self.sessions.view(now, ledger);
         let mut lineup = unchanged(ledger);
-        let mut faults = casualties(view);
+        let mut faults = casualties(view, self.lateness.is_overdue(view, &self.tempo));
         match self.non_finite.judge(view) {
             Ok(mut found) => faults.append(&mut found),
             Err(refusal) => return Some(Entry::End(Ending::Failed(refusal))),
@@ -130,7 +130,10 @@ impl Leader {
             return None;
         }
 
-        let mut blockers = self.lateness.hung(view, &self.tempo);
+        let mut blockers = self.lateness.quiet(view, &self.tempo);
+        if blockers.is_empty() || lineup.roster.len() == view.quorum() {
+            blockers = self.lateness.late(view, &self.tempo);
+        }
         blockers.append(&mut self.links.culprits(view));
         let group = |fault: &Fault| ledger.seating().host(fault.host).slot().map(|slot| slot.group);
         for crew in blockers.chunk_by(|a, b| group(a) == group(b)) {

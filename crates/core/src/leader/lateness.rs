@@ -28,33 +28,69 @@ const SLOW_BY_MIN: Duration = Duration::from_millis(20);
 pub(super) struct Lateness {
     /// By group, when it was asked for the step in flight.
     asked_at: Vec<Now>,
+    /// They have a sum to fetch before they can begin.
+    newcomers: GroupSet,
     slow_steps: Vec<u32>,
 }
 
 impl Lateness {
     pub fn new(now: Now, groups: usize) -> Self {
-        Self { asked_at: vec![now; groups], slow_steps: vec![0; groups] }
+        Self {
+            asked_at: vec![now; groups],
+            newcomers: GroupSet::default(),
+            slow_steps: vec![0; groups],
+        }
     }
 
-    pub fn ask(&mut self, now: Now, groups: &GroupSet) {
+    pub fn begin_step(&mut self, now: Now) {
+        self.asked_at.fill(now);
+        self.newcomers = GroupSet::default();
+    }
+
+    pub fn admit(&mut self, now: Now, groups: &GroupSet) {
         groups.iter().for_each(|group| self.asked_at[group.index()] = now);
+        self.newcomers.extend(groups.iter());
     }
 
     pub fn excuse(&mut self, lost: Duration) {
         self.asked_at.iter_mut().for_each(|asked_at| *asked_at += lost);
     }
 
+    /// Whether the step has had its usual time. Until then, waiting for a host costs nothing.
+    pub fn is_overdue(&self, view: View, tempo: &Tempo) -> bool {
+        let mut roster = view.ledger.roster().iter();
+        roster.any(|group| view.now >= self.asked_at[group.index()] + tempo.step.get())
+    }
+
+    /// The few hosts that an overdue step is waiting for, and that have stopped reporting.
+    pub fn quiet(&self, view: View, tempo: &Tempo) -> Vec<Fault> {
+        if !self.is_overdue(view, tempo) {
+            return Vec::new();
+        }
+        let is_quiet = |host| view.session(host).silent_for(view.now) > tempo.haste();
+        let quiet: Vec<_> = view.workers().filter(|&(_, host)| is_quiet(host)).collect();
+        let groups: GroupSet = quiet.iter().map(|&(group, _)| group).collect();
+        // Many at once is a hiccup of the network, which haste would turn into many faults.
+        let is_few = groups.len() <= (view.ledger.roster().len() / 8).max(1);
+        let quiet = quiet.into_iter().filter(|_| is_few);
+        quiet.map(|(_, host)| Fault { host, cause: Cause::Silent }).collect()
+    }
+
     /// The hosts that should long have had their gradient.
-    pub fn hung(&self, view: View, tempo: &Tempo) -> Vec<Fault> {
+    pub fn late(&self, view: View, tempo: &Tempo) -> Vec<Fault> {
         let Some(due) = due(view, tempo) else { return Vec::new() };
         let mut faults = Vec::new();
         for group in view.ledger.roster().iter() {
+            let due = if self.newcomers.contains(group) { due.lenient } else { due.strict };
             if view.now > self.asked_at[group.index()] + due {
                 let late: Vec<_> =
                     view.crew(group).filter(|&host| took(view, host).is_none()).collect();
-                let is_all = late.len() > 1 && late.len() == view.crew(group).count();
-                let cause = if is_all { Cause::CrewLate } else { Cause::Hung };
-                faults.extend(late.into_iter().map(|host| Fault { host, cause }));
+                // The first guess is a cheap one: the host keeps its seat unless it proves stuck.
+                let is_habit = |host| view.ledger.seating().host(host).strikes > 0;
+                let is_alone = late.len() == 1;
+                let cause =
+                    |host| if is_alone && is_habit(host) { Cause::Hung } else { Cause::Late };
+                faults.extend(late.into_iter().map(|host| Fault { host, cause: cause(host) }));
             }
         }
         faults
@@ -103,8 +139,14 @@ pub(super) fn took(view: View, host: HostId) -> Option<Duration> {
     report.computed.filter(|done| (report.restore, done.step) == wanted).map(|done| done.took)
 }
 
-/// How long after being asked a group must have finished, going by those that have.
-fn due(view: View, tempo: &Tempo) -> Option<Duration> {
+/// How long after being asked a group must have finished.
+struct Due {
+    strict: Duration,
+    lenient: Duration,
+}
+
+/// Goes by the groups that have finished. `None` if none can be late.
+fn due(view: View, tempo: &Tempo) -> Option<Due> {
     let (ledger, roster) = (view.ledger, view.ledger.roster());
     let group_took = |group| {
         view.crew(group).try_fold(Duration::ZERO, |most, host| Some(most.max(took(view, host)?)))
@@ -116,14 +158,21 @@ fn due(view: View, tempo: &Tempo) -> Option<Duration> {
     let usual = median(finished.iter().copied())
         .or_else(|| median(view.workers().filter_map(|(_, host)| took(view, host))))?;
     let scale = usual.max(tempo.step.get());
-    let allowance = match finished.len() {
+    let spread = (tempo.spread.get() * 3).max(tempo.spread.largest().unwrap_or_default() * 3 / 2);
+    let lenient = match finished.len() {
         0 => LEADERLESS_ALLOWANCE + scale * 10,
         few if few * 2 < roster.len() => view.patience * 2 + (scale * 3).min(ALLOWANCE_MAX),
-        _ => (scale / 2).max(tempo.spread.get() * 2).min(ALLOWANCE_MAX).max(view.patience),
+        _ => (scale / 2).max(spread).min(ALLOWANCE_MAX).max(view.patience),
     };
+    // A fenced group misses about two steps. Waiting for it is worth that much, and no more.
+    let worth = (scale * 2 / roster.len() as u32).max(scale / 4);
+    let is_clear = tempo.spread.largest().is_some() && finished.len() * 4 >= roster.len() * 3;
+    let strict = if is_clear { worth.max(spread).max(tempo.haste()).min(lenient) } else { lenient };
+
     let warm_up = if ledger.is_loading() { FIRST_STEP_ALLOWANCE } else { Duration::ZERO };
-    let logged = ledger.steps().groups(ledger.position().next());
-    let absent_parts = logged.map_or(0, |logged| logged.without(roster).len());
-    let parts_max = 1 + absent_parts.div_ceil(roster.len()) as u32;
-    Some(if logged.is_some() { scale * parts_max } else { usual } + allowance + warm_up)
+    let base = match ledger.steps().groups(ledger.position().next()) {
+        Some(logged) => scale * (1 + logged.without(roster).len().div_ceil(roster.len()) as u32),
+        None => usual,
+    };
+    Some(Due { strict: base + warm_up + strict, lenient: base + warm_up + lenient })
 }

@@ -319,10 +319,13 @@ impl Leader {
         let (mut is_new_round, mut is_new_step, mut is_routine) = (false, false, true);
         for change in changes {
             match *change {
-                Change::Committed { .. } | Change::Replayed { .. } => is_new_step = true,
+                Change::Committed { .. } | Change::Replayed { .. } => {
+                    is_new_step = true;
+                    self.lateness.begin_step(now);
+                }
                 Change::Roster { ref entered, ref roster, .. } => {
                     is_new_round = true;
-                    self.lateness.ask(now, entered);
+                    self.lateness.admit(now, entered);
                     self.step_began = self.step_began.filter(|_| !roster.is_empty());
                 }
                 Change::Joined(host) => self.on_joined(now, ledger, host),
@@ -375,7 +378,6 @@ impl Leader {
         });
         if is_new_step {
             self.step_began = (!ledger.roster().is_empty()).then_some(now);
-            self.lateness.ask(now, ledger.roster());
             let orders =
                 self.with_scene(now, ledger, |archivist, scene| archivist.on_step(now, scene));
             self.relay(ledger, orders);

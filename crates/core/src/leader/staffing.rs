@@ -194,7 +194,7 @@ impl Staffing<'_> {
         let (session, record) = (view.session(host), view.ledger.seating().host(host));
         let is_unfit = || match record.blamed {
             Some(Cause::Hung | Cause::Slow | Cause::Unreachable | Cause::NonFinite) => true,
-            Some(Cause::CrewLate) => session.report.stuck,
+            Some(Cause::Late) => session.report.stuck,
             Some(Cause::Corrupt | Cause::TrainerFailed | Cause::FellBehind) => record.strikes > 2,
             Some(Cause::Closed | Cause::Silent | Cause::BadBatch) | None => false,
         };

@@ -7,6 +7,10 @@ use std::{collections::VecDeque, time::Duration};
 use spareline_protocol::{GroupId, Now, RunSpec};
 
 const PATIENCE_MIN: Duration = Duration::from_millis(700);
+/// The wait for a host that the step is waiting for too, on a cluster that has proved quiet.
+const HASTE_MIN: Duration = Duration::from_millis(350);
+/// It takes this long to tell a quiet cluster from a lull.
+const NOISE_KNOWN_AFTER: Duration = Duration::from_secs(3);
 const PATIENCE_MAX: Duration = Duration::from_secs(6);
 /// A bout of noise is remembered for one to two of these.
 const NOISE_WINDOW: Duration = Duration::from_secs(15);
@@ -37,6 +41,11 @@ impl Typical {
     pub fn get(&self) -> Duration {
         self.value
     }
+
+    /// `None` until there are enough samples to go by.
+    pub fn largest(&self) -> Option<Duration> {
+        self.samples.iter().max().copied().filter(|_| self.samples.len() > SAMPLES_MAX / 2)
+    }
 }
 
 #[derive(Debug)]
@@ -45,7 +54,9 @@ pub(super) struct Tempo {
     /// How much longer the slowest group computes than the median one.
     pub spread: Typical,
     patience: Duration,
-    patience_min: Duration,
+    haste: Duration,
+    heartbeat: Duration,
+    began: Now,
     /// By group, the longest gap between heartbeats in this window and in the one before.
     gaps: Vec<[Duration; 2]>,
     window_began: Now,
@@ -53,23 +64,32 @@ pub(super) struct Tempo {
 
 impl Tempo {
     pub fn new(now: Now, spec: &RunSpec, step_time: Duration) -> Self {
-        let patience_min = PATIENCE_MIN.max(spec.heartbeat() * 4);
         let mut step = Typical::default();
         if !step_time.is_zero() {
             step.push(step_time);
         }
-        Self {
+        let mut tempo = Self {
             step,
             spread: Typical::default(),
-            patience: patience_min,
-            patience_min,
+            patience: PATIENCE_MIN,
+            haste: PATIENCE_MIN,
+            heartbeat: spec.heartbeat(),
+            began: now,
             gaps: vec![Default::default(); spec.groups as usize],
             window_began: now,
-        }
+        };
+        tempo.update(now);
+        tempo
     }
 
+    /// How long a silence must last to count.
     pub fn patience(&self) -> Duration {
         self.patience
+    }
+
+    /// The shorter wait for a host that holds up the step, when every moment costs everyone.
+    pub fn haste(&self) -> Duration {
+        self.haste
     }
 
     pub fn note_gap(&mut self, group: GroupId, gap: Duration) {
@@ -87,8 +107,15 @@ impl Tempo {
             self.window_began = now;
             self.gaps.iter_mut().for_each(|gaps| *gaps = [Duration::ZERO, gaps[0]]);
         }
-        let noise = median(self.gaps.iter().map(|gaps| gaps[0].max(gaps[1])));
-        self.patience = (noise.unwrap_or_default() * 5 / 2).clamp(self.patience_min, PATIENCE_MAX);
+        let mut gaps: Vec<_> = self.gaps.iter().map(|gaps| gaps[0].max(gaps[1])).collect();
+        gaps.sort_unstable();
+        let (usual, second_worst) =
+            (gaps[(gaps.len() - 1) / 2], gaps[gaps.len().saturating_sub(2)]);
+        self.patience = (usual * 5 / 2).max(self.heartbeat * 4).clamp(PATIENCE_MIN, PATIENCE_MAX);
+        let haste = (self.heartbeat + second_worst.saturating_sub(self.heartbeat) * 4)
+            .max(self.heartbeat * 3);
+        let is_known = now >= self.began + NOISE_KNOWN_AFTER;
+        self.haste = if is_known { haste.clamp(HASTE_MIN, self.patience) } else { self.patience };
     }
 }
 
@@ -96,19 +123,20 @@ impl Tempo {
 mod tests {
     use super::*;
 
-    fn patience_after(gaps_ms: &[u64]) -> Duration {
+    fn after(gaps_ms: &[u64]) -> (u128, u128) {
         let spec = RunSpec { groups: gaps_ms.len() as u32, ..RunSpec::default() };
         let mut tempo = Tempo::new(Now::ZERO, &spec, Duration::ZERO);
         for (group, &gap) in spec.group_ids().zip(gaps_ms) {
             tempo.note_gap(group, Duration::from_millis(gap));
         }
-        tempo.update(Now::ZERO);
-        tempo.patience()
+        tempo.update(NOISE_KNOWN_AFTER);
+        (tempo.haste().as_millis(), tempo.patience().as_millis())
     }
 
     #[test]
     fn noise_everywhere_raises_patience_but_one_sick_group_does_not() {
-        assert_eq!(patience_after(&[600, 600, 100, 600]), Duration::from_millis(1500));
-        assert_eq!(patience_after(&[100, 1300, 100, 100]), PATIENCE_MIN);
+        assert_eq!(after(&[600, 600, 100, 600]), (1500, 1500));
+        assert_eq!(after(&[100, 200, 100, 220]), (500, 700));
+        assert_eq!(after(&[100, 1300, 100, 100]), (350, 700));
     }
 }

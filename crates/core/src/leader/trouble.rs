@@ -20,15 +20,19 @@ pub(super) fn fresh_trouble(view: View<'_>, host: HostId) -> Option<&TroubleKind
     is_fresh.then_some(&trouble.kind)
 }
 
-/// The seated hosts that are plainly unable to work.
-pub(super) fn casualties(view: View) -> Vec<Fault> {
+/// The seated hosts that are plainly unable to work. While no step `is_overdue`, a silent one
+/// harms nobody, and gets until it would be replaced.
+pub(super) fn casualties(view: View, is_overdue: bool) -> Vec<Fault> {
+    let is_long_gone = |host| view.session(host).silent_for(view.now) > view.patience * 2;
     let mut faults = Vec::new();
     for group in view.ledger.spec().group_ids() {
         let is_working = view.ledger.roster().contains(group);
         let is_all_there = || view.crew(group).all(|host| view.is_alive(host));
         let cause = |host| match (view.presence(host), fresh_trouble(view, host)) {
             (Presence::Closed, _) if is_working => Some(Cause::Closed),
-            (Presence::Silent, _) if is_working => Some(Cause::Silent),
+            (Presence::Silent, _) if is_working && (is_overdue || is_long_gone(host)) => {
+                Some(Cause::Silent)
+            }
             (Presence::Alive, Some(TroubleKind::Corrupt)) => Some(Cause::Corrupt),
             (Presence::Alive, Some(TroubleKind::Failed)) if is_working || is_all_there() => {
                 Some(Cause::TrainerFailed)

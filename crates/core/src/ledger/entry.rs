@@ -93,9 +93,9 @@ pub struct Fault {
 pub enum Cause {
     Closed,
     Silent,
+    /// Far behind its peers in one step. It may only have had a hiccup, or be waiting for a mate.
+    Late,
     Hung,
-    /// The whole crew is late. One hung host may be blocking the rest in a collective.
-    CrewLate,
     Slow,
     Unreachable,
     Corrupt,
@@ -112,7 +112,7 @@ impl fmt::Display for Cause {
             Self::Closed => "its connection closed",
             Self::Silent => "it went silent",
             Self::Hung => "its work did not finish",
-            Self::CrewLate => "its whole group was late",
+            Self::Late => "it was far behind its peers",
             Self::Slow => "it was slow step after step",
             Self::Unreachable => "its lane could not reach it",
             Self::Corrupt => "its state was corrupt",
