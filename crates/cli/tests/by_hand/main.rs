@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod cluster;
+mod hosts;
 mod monitoring;
 mod operating;
 mod recovery;

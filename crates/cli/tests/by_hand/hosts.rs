@@ -1,0 +1,190 @@
+//! A host's own command line, its signals, and what reaches its port.
+
+use std::{
+    fs,
+    io::Write,
+    net::{SocketAddr, TcpListener, TcpStream},
+};
+
+use bytes::Bytes;
+use rustix::process::Signal;
+use spareline_coordinator::status::Status;
+use spareline_net::{DialError, Introduction, Network, Purpose, Role, Security};
+use spareline_protocol::{
+    Digest, Epoch, GroupId, Incarnation, Inspected, Peer, PeerMessage, Rank, RestoreId, RunId,
+    Share, StateId, Step,
+};
+
+use crate::cluster::Cluster;
+
+const WHOLE: Share = Share { index: 0, of: 1 };
+
+/// The address of h0, and what a peer would say in calling it.
+fn call_to_h0(status: &Status) -> (String, Introduction) {
+    let hex = |text: &Option<String>| u64::from_str_radix(text.as_ref().unwrap(), 16).unwrap();
+    let host = status.hosts.iter().find(|host| host.name == "h0").unwrap();
+    let nowhere = SocketAddr::from(([127, 0, 0, 1], 1));
+    let call = Introduction {
+        run: RunId(hex(&status.run_id)),
+        from: Peer { incarnation: Incarnation(666), address: nowhere, trainer_port: 0 },
+        to: Incarnation(hex(&host.incarnation)),
+    };
+    (host.address.unwrap().to_string(), call)
+}
+
+fn history_of(cluster: &Cluster, name: &str) -> String {
+    fs::read_to_string(cluster.path(&format!("history/{name}.jsonl"))).unwrap()
+}
+
+#[test]
+fn a_host_refuses_what_could_never_work() {
+    let cluster = Cluster::new();
+    let taken = TcpListener::bind((cluster.ip, 0)).unwrap();
+    fs::create_dir(cluster.path("home")).unwrap();
+    fs::write(cluster.path("home/thesis.tex"), "years of work").unwrap();
+    for (flags, cause) in [
+        ("--name ../h0 --dir h0", "cannot be the name of a host"),
+        ("--name h0 --dir h0 --domain a/b", "cannot be the name of a domain"),
+        ("--name h0 --dir home", "not a Spareline node's"),
+        ("--name h0 --dir run.toml", "cannot use run.toml as a data folder"),
+        ("--name h0 --dir h0 --listen 0.0.0.0:0", "--insecure-network"),
+        ("--name h0 --dir h0 --advertise 10.1.2.3", "--insecure-network"),
+        ("--name h0 --dir h0 --credentials nowhere", "nowhere/ca.pem"),
+        (&format!("--name h0 --dir h0 --listen {}", taken.local_addr().unwrap()), "cannot listen"),
+    ] {
+        let refusal = cluster.refusal(&format!("host {flags}"));
+        assert!(refusal.contains(cause), "{flags}: {refusal}");
+    }
+    assert_eq!(fs::read_dir(cluster.path("home")).unwrap().count(), 1);
+}
+
+#[test]
+fn a_folder_in_use_or_from_another_run_is_refused_and_unharmed() {
+    let (ours, mut theirs) = (Cluster::training(), Cluster::training());
+    assert!(ours.refusal("host --name h9 --dir h0").contains("in use"));
+    theirs.kill(&["h0"]);
+    let mark = fs::read(theirs.path("h0/mark")).unwrap();
+    let line = format!("host --name h9 --dir {}", theirs.path("h0").display());
+    assert!(ours.refusal(&line).contains("folder is from run"));
+    assert_eq!(fs::read(theirs.path("h0/mark")).unwrap(), mark);
+}
+
+#[test]
+fn on_sigterm_a_host_hands_over_and_no_step_lacks_its_group() {
+    let mut cluster = Cluster::training();
+    cluster.start(&["h3"]);
+    cluster.until("h3 is a spare", |status| status.census.spare == 1);
+    cluster.signal("h1", Signal::TERM);
+    assert_eq!(cluster.exit_code("h1"), Some(0));
+    cluster.until_whole();
+    cluster.audit();
+    let steps = fs::read_to_string(cluster.path("steps.jsonl")).unwrap();
+    assert!(steps.lines().all(|line| line.replace(' ', "").contains("[0,1,2]")), "{steps}");
+}
+
+#[tokio::test]
+async fn nothing_that_reaches_a_host_s_port_changes_the_run() {
+    let cluster = Cluster::training();
+    let status = cluster.until_whole();
+    let (address, call) = call_to_h0(&status);
+    let connect = || TcpStream::connect(&address).unwrap();
+    let _idle: Vec<_> = (0..300).map(|_| connect()).collect();
+    for size in (0..100).map(|nth| nth * nth) {
+        // Being hung up on is the expected answer.
+        let _ = connect().write_all(&rand::random_iter().take(size).collect::<Vec<u8>>());
+    }
+
+    let stranger = Network::new("stranger", Security::Loopback);
+    for purpose in [
+        Purpose::Lane(Introduction { run: RunId(1), ..call }),
+        Purpose::Relay(Introduction { to: Incarnation(1), ..call }),
+        Purpose::Admin,
+    ] {
+        assert!(matches!(stranger.dial(&address, purpose).await, Err(DialError::Refused(_))));
+    }
+    let mut lane = stranger.dial(&address, Purpose::Lane(call)).await.unwrap();
+    for (message, payload) in forgeries(status.epoch, status.step) {
+        lane.writer.send_with_payload(&message, payload).await.unwrap();
+    }
+    for purpose in [Purpose::Bulk(call), Purpose::Relay(call), Purpose::Shards, Purpose::Inspect] {
+        let mut connection = stranger.dial(&address, purpose).await.unwrap();
+        connection.writer.send(&[u8::MAX; 32]).await.unwrap();
+        assert!(connection.reader.recv::<()>().await.is_err(), "{purpose:?} stays open");
+    }
+    let mut inspector = stranger.dial(&address, Purpose::Inspect).await.unwrap();
+    for (share, exists) in [(Share { index: 0, of: 0 }, false), (WHOLE, true)] {
+        inspector.writer.send(&share).await.unwrap();
+        assert_eq!(inspector.reader.recv::<Option<Inspected>>().await.unwrap().is_some(), exists);
+    }
+
+    cluster.until("the forged steps are past", |later| later.step.0 > status.step.0 + FORGED_STEPS);
+    assert!(history_of(&cluster, "h0").contains(r#""from":"stranger""#));
+    assert!(!history_of(&cluster, "h0").contains("discarded"));
+    cluster.audit();
+}
+
+const FORGED_STEPS: u64 = 100;
+
+/// Well-formed frames of the right size for the coming steps, and some with absurd numbers.
+fn forgeries(epoch: Epoch, from: Step) -> Vec<(PeerMessage, Bytes)> {
+    let steps = (from.0..from.0 + FORGED_STEPS).chain([0, u64::MAX]).map(Step);
+    let messages = steps.flat_map(|step| {
+        let at = StateId { restore: RestoreId(0), rank: Rank(0), step };
+        let share = Share { index: u32::MAX - 1, of: u32::MAX };
+        [0, u32::MAX].into_iter().flat_map(move |block| {
+            [
+                PeerMessage::Part { epoch, step, block, group: GroupId(block) },
+                PeerMessage::Summed { epoch, step, block },
+                PeerMessage::Sum { at, block },
+                PeerMessage::WantSum { at, blocks: vec![block; 3] },
+                PeerMessage::WantState { at, share },
+                PeerMessage::State { at, share: WHOLE, digest: Digest(0) },
+            ]
+        })
+    });
+    messages.map(|message| (message, Bytes::from(vec![0x42; 4000]))).collect()
+}
+
+#[tokio::test]
+async fn with_credentials_each_role_can_do_only_its_own_work() {
+    let mut cluster = Cluster::new();
+    cluster.run("credentials keys");
+    cluster.run("credentials other");
+    assert!(cluster.refusal("credentials keys").contains("exists already"));
+    cluster.flags = "--credentials keys";
+    cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+    let (address, call) = call_to_h0(&cluster.until_whole());
+
+    // What a thief would find on a host, under every name that might help.
+    fs::create_dir(cluster.path("stolen")).unwrap();
+    for (from, to) in [("ca", "ca"), ("host", "operator"), ("host", "coordinator")] {
+        let path = |folder, name| cluster.path(&format!("{folder}/{name}.pem"));
+        fs::copy(path("keys", from), path("stolen", to)).unwrap();
+    }
+    cluster.flags = "";
+    for (line, cause) in [
+        ("stop", "demands credentials"),
+        ("stop --credentials stolen", "not for the role of operator"),
+        ("coordinator --name c1 --dir x --credentials stolen", "not for the role of coordinator"),
+        ("host --name h9 --dir h9", "demands credentials"),
+        ("host --name h9 --dir h9 --credentials other", "other credentials"),
+    ] {
+        let refusal = cluster.refusal(line);
+        assert!(refusal.contains(cause), "{line}: {refusal}");
+    }
+
+    let coordinator = format!("{}:7400", cluster.ip);
+    for (role, address, purpose, is_let_in) in [
+        (Role::Operator, &address, Purpose::Inspect, true),
+        (Role::Operator, &address, Purpose::Lane(call), false),
+        (Role::Host, &address, Purpose::Inspect, false),
+        (Role::Host, &coordinator, Purpose::Admin, false),
+        (Role::Host, &coordinator, Purpose::Raft, false),
+    ] {
+        let security = Security::from_flags(Some(&cluster.path("keys")), role, false).unwrap();
+        let dialled = Network::new("c1", security).dial(address, purpose).await;
+        assert_eq!(dialled.is_ok(), is_let_in, "{role} {purpose:?}");
+    }
+    cluster.flags = "--credentials keys";
+    cluster.until_whole();
+}
