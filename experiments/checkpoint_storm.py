@@ -3,7 +3,7 @@
     python experiments/checkpoint_storm.py target/release/spareline
 
 It needs `moto_server` on PATH, and takes about five minutes. Every contender writes to the same
-S3 server through the same capped pipe, which also counts what passes. Spareline is the real
+S3 server through the same capped pipe. Spareline is the real
 thing, run by a drill. The others have a sleep for a step and, from each host, a
 real upload for a save, with no cost for taking the snapshot.
 """
@@ -20,20 +20,33 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 GROUPS, RANKS, PARAMETERS = 6, 4, 16_000_000
 STATE_BYTES = 12 * PARAMETERS
 STEP_S, EVERY_STEPS, RUN_S, STORE_MBIT = 0.5, 8, 60, 200
+# moto checks no signature, but lets nobody replace an object without one.
+HEADERS = {
+    "Content-Type": "application/octet-stream",
+    "Authorization": "AWS4-HMAC-SHA256 Credential=test/20260101/us-east-1/s3/aws4_request",
+}
+
+
+class Times(NamedTuple):
+    """When each step committed, and when each checkpoint was whole in the store."""
+
+    commits: list[float]
+    durable: list[float]
 
 
 class Pipe:
     """A TCP proxy whose connections share one cap on the bytes that they carry to the store."""
 
     def __init__(self, store_port: int) -> None:
-        self.store_port, self.free_at, self.sent_bytes = store_port, 0.0, 0
+        self.store_port, self.free_at = store_port, 0.0
         loop = asyncio.new_event_loop()
         server = loop.run_until_complete(asyncio.start_server(self.serve, "127.0.0.1"))
         self.port: int = server.sockets[0].getsockname()[1]
@@ -50,7 +63,6 @@ class Pipe:
                     now = time.monotonic()
                     # Timers fire late, so a busy pipe may make up for a little.
                     self.free_at = max(self.free_at, now - 0.05) + len(chunk) * 8e-6 / STORE_MBIT
-                    self.sent_bytes += len(chunk)
                     await asyncio.sleep(self.free_at - now)
                 to.write(chunk)
                 await to.drain()
@@ -58,7 +70,7 @@ class Pipe:
 
 def put(port: int, path: str, body: bytes) -> None:
     with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
-        connection.request("PUT", path, body, {"Content-Type": "application/octet-stream"})
+        connection.request("PUT", path, body, HEADERS)
         status = connection.getresponse().status
         assert status == 200, f"PUT {path}: {status}"
 
@@ -80,11 +92,17 @@ def s3_server() -> Iterator[int]:
             server.terminate()
 
 
-def flush(pipe: Pipe, host_bytes: int, in_background: bool) -> list[float]:
+def flush(pipe: Pipe, host_bytes: int, in_background: bool) -> Times:
     """Each host uploads at every save. A background save waits for the one before it."""
     body, hosts = bytes(host_bytes), GROUPS * RANKS
     commits: list[float] = []
     uploads: list[Future[None]] = []
+    ends: list[float] = []
+
+    def upload_one(host: int) -> None:
+        put(pipe.port, f"/bucket/h{host}", body)
+        ends.append(time.monotonic())
+
     with ThreadPoolExecutor(hosts) as pool:
         while not commits or commits[-1] - commits[0] < RUN_S:
             time.sleep(STEP_S)
@@ -92,13 +110,13 @@ def flush(pipe: Pipe, host_bytes: int, in_background: bool) -> list[float]:
             if len(commits) % EVERY_STEPS == 0:
                 for upload in uploads:
                     upload.result()
-                uploads = [pool.submit(put, pipe.port, f"/bucket/h{h}", body) for h in range(hosts)]
+                uploads = [pool.submit(upload_one, host) for host in range(hosts)]
                 for upload in [] if in_background else uploads:
                     upload.result()
-    return commits
+    return Times(commits, ends[hosts - 1 :: hosts])
 
 
-def spareline(pipe: Pipe, program: str) -> list[float]:
+def spareline(pipe: Pipe, program: str) -> Times:
     scenario = f"""
         name = "storm"
         seed = 7
@@ -124,27 +142,26 @@ def spareline(pipe: Pipe, program: str) -> list[float]:
         command = [program, "drill", f"{folder}/storm.toml", "--dir", f"{folder}/record"]
         subprocess.run(command, env=os.environ | settings, check=True, stdout=sys.stderr)
         lines = Path(folder, "record/history/c0.jsonl").read_text().splitlines()
-    return [event["t"] for event in map(json.loads, lines) if event["event"] == "committed"]
+    events = [json.loads(line) for line in lines]
+    return Times(*([e["t"] for e in events if e["event"] == k] for k in ("committed", "durable")))
 
 
 def main(program: str) -> None:
     whole, share = STATE_BYTES // RANKS, STATE_BYTES // (RANKS * GROUPS)
-    contenders = {
+    contenders: dict[str, Callable[[Pipe], Times]] = {
         "every host flushes its slice, and waits": lambda pipe: flush(pipe, whole, False),
         "each flushes its share, and waits": lambda pipe: flush(pipe, share, False),
         "each flushes its share in the background": lambda pipe: flush(pipe, share, True),
         "Spareline": lambda pipe: spareline(pipe, program),
     }
-    print("| | Steps | Goodput | Longest gap between commits | Sent to the store |\n|-|-|-|-|-|")
+    print("| | Steps | Goodput | Longest gap | Checkpoints in the store |\n|-|-|-|-|-|")
     with s3_server() as port:
         for name, contender in contenders.items():
-            pipe = Pipe(port)
-            commits = contender(pipe)
+            commits, durable = contender(Pipe(port))
             goodput = (len(commits) - 1) * STEP_S / (commits[-1] - commits[0])
             gap = max(later - earlier for earlier, later in itertools.pairwise(commits))
-            figures = (
-                f"{len(commits)} | {goodput:.0%} | {gap:.1f} s | {pipe.sent_bytes / 1e6:.0f} MB"
-            )
+            stored = sum(at <= commits[0] + RUN_S for at in durable)
+            figures = f"{len(commits)} | {goodput:.0%} | {gap:.1f} s | {stored}"
             print(f"| {name} | {figures} |", flush=True)
 
 

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, GroupSet, Origin, Peer, Rank, RestoreId, RunId, Step};
 
+/// A larger shard moves to and from the store in parts. S3 wants at least 5 MiB in each.
+pub const STORE_PART_BYTES: u64 = 8 << 20;
+
 /// One of `of` near-equal pieces of a slice. The trainer decides where to cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Share {

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{Chore, Duty, HostId, Job, Now, Outcome, Shard, Ticket};
+use spareline_protocol::{Chore, Duty, HostId, Job, Now, Outcome, STORE_PART_BYTES, Shard, Ticket};
 
 use super::{Order, Scene};
 
@@ -134,18 +134,25 @@ impl Jobs {
     ///
     /// A transfer keeps its rate to the end, so that no message is needed to stay in the budget.
     /// What is unspent goes to those that begin, so the last few shards of a checkpoint go fast.
-    pub fn allowance(&self, scene: &Scene, waiting: usize) -> (usize, u64) {
+    pub fn allowance(&self, scene: &Scene, waiting: &[Shard]) -> (usize, u64) {
         let (open, spent) =
             self.transfers().fold((0, 0), |(open, spent), (_, rate)| (open + 1, spent + rate));
-        let free = TRANSFERS_MAX.saturating_sub(open);
+        let free = waiting.len().min(TRANSFERS_MAX.saturating_sub(open));
         let budget = scene.spec.store_mbit.saturating_mul(125_000);
         if budget == 0 {
-            return (waiting.min(free), 0);
+            return (free, 0);
+        }
+        // Each transfer gets at least a request a second. So all their first requests together
+        // are about a second of the budget, and none lives on crumbs and outlasts the others.
+        let largest = waiting.iter().map(|shard| shard.size_bytes).max().unwrap_or(0);
+        let mut rate_min =
+            largest.min(STORE_PART_BYTES).clamp(budget / TRANSFERS_MAX as u64, budget);
+        if scene.spec.link_mbit > 0 {
+            // A host could not use more beside its gradients.
+            rate_min = rate_min.min(scene.spec.link_mbit.saturating_mul(125_000) / 4);
         }
         let unspent = budget.saturating_sub(spent);
-        // Crumbs of the budget would make a transfer that outlasts all the others.
-        let affordable = (unspent / (budget / TRANSFERS_MAX as u64)) as usize;
-        match waiting.min(free).min(affordable) {
+        match free.min((unspent / rate_min) as usize) {
             0 => (0, 0),
             count => (count, unspent / count as u64),
         }

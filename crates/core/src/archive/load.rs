@@ -77,7 +77,7 @@ impl Archivist {
             Job::Download { shard, .. } => shard.id.step != step,
             _ => matches!(job, Job::Upload { .. }),
         });
-        let (count, bytes_per_s) = self.jobs.allowance(scene, waiting.len());
+        let (count, bytes_per_s) = self.jobs.allowance(scene, &waiting);
         for shard in waiting.into_iter().take(count) {
             let able = scene
                 .living()

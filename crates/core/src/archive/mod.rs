@@ -45,10 +45,8 @@ use self::{
 
 /// The second is for when the newest turns out to be damaged.
 const KEPT_PER_TIER: usize = 2;
-/// Each look at the cluster walks every shard, so a larger one is looked at less often.
+/// A look walks the shards that are being saved or uploaded, so a larger cluster is looked at less often.
 const LOOK_GAP_PER_HOST: Duration = Duration::from_micros(20);
-/// With no news from any keeper, only hosts coming and going can call for work.
-const IDLE_GAP_PER_HOST: Duration = Duration::from_micros(200);
 const ASK_FOR_INVENTORY_AFTER: Duration = Duration::from_secs(1);
 const INCIDENT_SHOWN_FOR: Duration = Duration::from_secs(300);
 const WARNINGS_OF_A_KIND_MAX: usize = 8;
@@ -61,7 +59,6 @@ pub struct Archivist {
     rota: Rota,
     restore: Option<RestoreId>,
     last_look: Option<Now>,
-    has_news: bool,
     welcomed: BTreeSet<HostId>,
     unreported: BTreeMap<HostId, Unreported>,
     /// Since when enough hosts have been alive to make a quorum.
@@ -77,6 +74,8 @@ pub struct Archivist {
     retry_at: Now,
     /// Checkpoints that a restore could not use as things stand.
     out_of_reach: BTreeSet<Step>,
+    /// When the disks were last surveyed, and a fingerprint of what that depended on.
+    last_survey: Option<(Now, u64)>,
 
     upload: Option<Upload>,
     store: StoreHealth,
@@ -109,7 +108,6 @@ impl Archivist {
             rota: Rota::default(),
             restore: None,
             last_look: None,
-            has_news: true,
             welcomed: BTreeSet::new(),
             unreported: BTreeMap::new(),
             quorate_since: None,
@@ -119,6 +117,7 @@ impl Archivist {
             saves_overtaken: 0,
             retry_at: now,
             out_of_reach: BTreeSet::new(),
+            last_survey: None,
             upload: None,
             store: StoreHealth::default(),
             swept: Vec::new(),
@@ -134,7 +133,6 @@ impl Archivist {
     }
 
     pub fn on_inventory(&mut self, now: Now, host: HostId, inventory: Inventory) {
-        self.has_news = true;
         self.unreported.remove(&host);
         if self.stock.update(host, &inventory) {
             self.report(now, format!("{host} found a damaged shard on its disk"));
@@ -148,7 +146,6 @@ impl Archivist {
 
     /// The host has a new session, perhaps with a new disk, and may have missed orders.
     pub fn on_welcome(&mut self, host: HostId) {
-        self.has_news = true;
         self.stock.forget(host);
         self.jobs.resend(host);
         self.directions.forget(host);
@@ -157,7 +154,6 @@ impl Archivist {
 
     /// Asks for a checkpoint of the present state or a later one.
     pub fn request_save(&mut self) {
-        self.has_news = true;
         self.save_requested = true;
     }
 
@@ -166,10 +162,8 @@ impl Archivist {
         self.follow(now, scene);
         self.inquiry = None;
         let mut orders = Vec::new();
-        if !self.saves.is_empty() {
-            // The step that just committed brings the digests that the last save waits for.
-            self.look(now, scene, &mut orders);
-        }
+        // A save that is done or torn must not be in the way of this step's.
+        self.tend_saves(now, scene);
         self.begin_save(now, scene, &mut orders);
         orders
     }
@@ -177,10 +171,11 @@ impl Archivist {
     /// To be called every few tens of milliseconds.
     pub fn poll(&mut self, now: Now, scene: &Scene) -> Vec<Order> {
         self.follow(now, scene);
-        let busy = self.has_news || !self.saves.is_empty() || self.is_restoring(scene);
-        let gap = if busy { LOOK_GAP_PER_HOST } else { IDLE_GAP_PER_HOST };
         let mut orders = Vec::new();
-        if self.last_look.is_none_or(|last| now >= last + gap * scene.hosts.len() as u32) {
+        if self
+            .last_look
+            .is_none_or(|last| now >= last + LOOK_GAP_PER_HOST * scene.hosts.len() as u32)
+        {
             self.look(now, scene, &mut orders);
             if scene.paused && now >= self.retry_at {
                 self.begin_save(now, scene, &mut orders);
@@ -220,14 +215,13 @@ impl Archivist {
             self.saves.clear();
             self.directions = Directions::default();
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. } | Job::Copy(_)));
-            self.has_news = true;
         }
         self.last_loaded = scene.loading.or(self.last_loaded);
         self.drop_lapsed_inquiry(now, scene);
     }
 
     fn look(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
-        (self.last_look, self.has_news) = (Some(now), false);
+        self.last_look = Some(now);
         let quorum = scene.spec.min_groups as usize * scene.spec.hosts_per_group as usize;
         let is_quorate = scene.living().count() >= quorum;
         self.quorate_since = is_quorate.then(|| self.quorate_since.unwrap_or(now));

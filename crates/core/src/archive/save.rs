@@ -54,6 +54,10 @@ impl Save {
     }
 }
 
+fn interval_of(scene: &Scene, step: Step) -> Option<u64> {
+    step.0.checked_div(scene.spec.checkpoint_every_steps)
+}
+
 /// A bit that flipped between a host's vote and its snapshot shows here.
 fn check(shards: &[Placed], logged: &[Digest]) -> Result<(), String> {
     for lane in shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank) {
@@ -111,9 +115,8 @@ impl Archivist {
             .filter(|&step| step <= scene.position)
             .max()
             .unwrap_or_default();
-        let interval_of = |step: Step| step.0.checked_div(scene.spec.checkpoint_every_steps);
         self.wanted.is_some_and(|wanted| last < wanted && wanted <= scene.position)
-            || interval_of(scene.position) > interval_of(last)
+            || interval_of(scene, scene.position) > interval_of(scene, last)
     }
 
     /// Cuts each slice among the hosts that have it, or names a lane that has nobody.

@@ -19,6 +19,8 @@ pub struct Stock {
     holders: BTreeMap<Shard, Vec<HostId>>,
     troubles: BTreeMap<HostId, String>,
     benched_until: BTreeMap<HostId, Now>,
+    /// Rises with each inventory, and with each that is forgotten.
+    pub version: u64,
 }
 
 struct Disk {
@@ -44,6 +46,7 @@ impl Stock {
     }
 
     pub fn forget(&mut self, host: HostId) {
+        self.version += 1;
         self.troubles.remove(&host);
         for shard in self.disks.remove(&host).into_iter().flat_map(|disk| disk.shards) {
             self.unlist(host, &shard);

@@ -13,6 +13,10 @@ use super::{
 pub(super) const BRIEF_ABSENCE: Duration = Duration::from_secs(2);
 /// Repairs share the network with training, so a large loss is mended a little at a time.
 const REPAIRS_MAX: usize = 256;
+/// A survey walks every shard of every checkpoint. These keep it to a small part of the leader's
+/// time when things change, and to next to nothing when they do not.
+const SURVEY_GAP_PER_HOST: Duration = Duration::from_micros(400);
+const IDLE_SURVEY_GAP_PER_HOST: Duration = Duration::from_millis(4);
 
 impl Archivist {
     /// The shards of which a copy is being made, each with the host that makes it.
@@ -55,7 +59,7 @@ impl Archivist {
     /// Goes through the checkpoints on disks, newest first.
     pub(super) fn survey(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
         // A restore needs the network, and whatever it might fall back to.
-        if self.is_restoring(scene) {
+        if self.is_restoring(scene) || !self.is_survey_due(now, scene) {
             return;
         }
         self.out_of_reach.clear();
@@ -84,6 +88,31 @@ impl Archivist {
             }
         }
         self.clear_disks(scene, orders);
+    }
+
+    fn is_survey_due(&mut self, now: Now, scene: &Scene) -> bool {
+        let (at, was) = self.last_survey.unzip();
+        let has_passed =
+            |gap: Duration| at.is_none_or(|at| now >= at + gap * scene.hosts.len() as u32);
+        if !has_passed(SURVEY_GAP_PER_HOST) {
+            return false;
+        }
+        let hosts = scene.hosts.iter().map(|view| match view.slot {
+            _ if !view.alive => u64::from(view.absent_for < BRIEF_ABSENCE),
+            None => 2,
+            Some(slot) => 3 + u64::from(slot.rank.0),
+        });
+        let checkpoints =
+            scene.catalog.iter().flat_map(|c| [c.step.0, c.on_disks.into(), c.in_store.into()]);
+        let mix = |hash: u64, value: u64| {
+            (hash.rotate_left(5) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        };
+        let fingerprint = hosts.chain(checkpoints).fold(self.stock.version, mix);
+        let is_due = was != Some(fingerprint) || has_passed(IDLE_SURVEY_GAP_PER_HOST);
+        if is_due {
+            self.last_survey = Some((now, fingerprint));
+        }
+        is_due
     }
 
     fn repair(&mut self, now: Now, scene: &Scene, checkpoint: &Checkpoint) {

@@ -62,7 +62,7 @@ impl Archivist {
             .into_iter()
             .filter(|shard| !moving.contains(&shard.id) && ready(shard))
             .collect();
-        let (count, bytes_per_s) = self.jobs.allowance(scene, waiting.len());
+        let (count, bytes_per_s) = self.jobs.allowance(scene, &waiting);
         for shard in waiting.into_iter().take(count) {
             let load =
                 |&host: &HostId| (self.stock.is_benched(now, host), self.jobs.count_on(host));

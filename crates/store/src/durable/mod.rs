@@ -15,14 +15,15 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::Hooks;
-use spareline_protocol::{Manifest, RunId, Shard, Step};
+use spareline_protocol::{Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
 pub use self::pace::Pace;
 use crate::{blocking, buffer_for, is_sound};
 
 const MANIFEST: &str = "manifest.json";
-/// A larger shard moves in parts. S3 wants 5 MiB or more in each, and at most 10,000 of them.
-const PART_BYTES: u64 = 8 << 20;
+/// A folder takes parts of any size, and small ones make for an even pace.
+const FOLDER_PART_BYTES: u64 = 1 << 20;
+/// S3's limit.
 const PARTS_MAX: u64 = 10_000;
 const PARTS_IN_FLIGHT: usize = 4;
 /// Uploads run beside training, which leaves little memory.
@@ -71,6 +72,10 @@ impl Store {
     fn reach(&self) -> Result<&dyn ObjectStore, StoreError> {
         let is_up = self.hooks.switches().can_reach_store();
         is_up.then_some(&*self.objects).ok_or_else(|| unavailable("it refuses requests"))
+    }
+
+    fn part_bytes(&self) -> u64 {
+        if self.folder.is_some() { FOLDER_PART_BYTES } else { STORE_PART_BYTES }
     }
 
     /// The runs that have anything here.
@@ -137,16 +142,17 @@ impl Store {
         pace: &Pace,
     ) -> Result<(), E> {
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
-        if size_bytes <= PART_BYTES {
+        if size_bytes <= self.part_bytes() {
             pace.admit(&(0..size_bytes)).await;
             let bytes = read(0..size_bytes).await?;
             self.reach()?.put(&path, bytes.into()).await.map_err(unavailable)?;
+            pace.pay_for(size_bytes).await;
             return Ok(());
         }
         let upload = self.reach()?.put_multipart(&path).await.map_err(unavailable)?;
         let mut unfinished = Unfinished(Some(upload));
         let upload = unfinished.0.as_mut().expect("it was just set");
-        let reads = stream::iter(parts(size_bytes))
+        let reads = stream::iter(parts(size_bytes, self.part_bytes()))
             .then(|range| read(range.clone()).map_ok(|bytes| (range, bytes)));
         let sends = reads.map_ok(|(range, bytes)| {
             let send = upload.put_part(bytes.into());
@@ -159,6 +165,7 @@ impl Store {
         sends.try_buffered(UPLOAD_PARTS_IN_FLIGHT).try_collect::<()>().await?;
         upload.complete().await.map_err(unavailable)?;
         unfinished.0 = None;
+        pace.pay_for(size_bytes).await;
         Ok(())
     }
 
@@ -174,7 +181,7 @@ impl Store {
             return Err(StoreError::Damaged(format!("{path} is missing or has the wrong size")));
         }
         let mut bytes = buffer_for(shard).map_err(unavailable)?;
-        let reads = parts(shard.size_bytes).map(|range| async move {
+        let reads = parts(shard.size_bytes, self.part_bytes()).map(|range| async move {
             pace.admit(&range).await;
             Ok::<_, StoreError>(self.reach()?.get_range(path, range).await?)
         });
@@ -186,6 +193,7 @@ impl Store {
         if !is_sound(shard, &bytes).await {
             return Err(StoreError::Damaged(format!("{path} has the wrong checksum")));
         }
+        pace.pay_for(shard.size_bytes).await;
         Ok(bytes)
     }
 
@@ -259,8 +267,8 @@ fn object(run: RunId, shard: &Shard) -> Path {
     folder(run, shard.id.step).join(manifest::object_name(shard))
 }
 
-fn parts(size_bytes: u64) -> impl Iterator<Item = Range<u64>> {
-    let part_bytes = PART_BYTES.max(size_bytes.div_ceil(PARTS_MAX));
+fn parts(size_bytes: u64, part_bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let part_bytes = part_bytes.max(size_bytes.div_ceil(PARTS_MAX));
     let starts = (0..size_bytes).step_by(part_bytes as usize);
     starts.map(move |start| start..size_bytes.min(start + part_bytes))
 }

@@ -28,16 +28,21 @@ impl Pace {
         Self { link: Some(network), ..self }
     }
 
-    /// Waits until this range of the transfer may go.
+    /// Waits until this range of the transfer may go: until the bytes before it are paid for.
     ///
-    /// Bytes are paid for before they move. Paid for afterwards, the first part of every transfer
-    /// would reach the store in the same instant, which is the storm that the budget is against.
+    /// Paying first would leave the store idle while all transfers wait, and then hit it with all
+    /// of them at once. The archivist opens few enough that their first parts are a small burst.
     pub(super) async fn admit(&self, range: &std::ops::Range<u64>) {
         if let Some(link) = &self.link {
             link.admit_bulk((range.end - range.start) as usize).await;
         }
+        self.pay_for(range.start).await;
+    }
+
+    /// A transfer ends with this, since its part of the budget then goes to the next.
+    pub(super) async fn pay_for(&self, bytes: u64) {
         if self.bytes_per_s > 0 {
-            let due_s = (range.end as f64 / self.bytes_per_s as f64).min(u32::MAX.into());
+            let due_s = (bytes as f64 / self.bytes_per_s as f64).min(u32::MAX.into());
             sleep_until(self.began + Duration::from_secs_f64(due_s)).await;
         }
     }

@@ -18,7 +18,7 @@ use crate::{RUN, manifest, shard};
 /// What the archivist relies on, of either kind of store.
 async fn exercise(store: &Store) {
     let pace = Pace::unlimited();
-    // Step 3 goes in three parts. Steps 2 and 5 get no manifest.
+    // Step 3 goes in parts. Steps 2 and 5 get no manifest.
     for (step, size_bytes) in [(1, 1000), (2, 1000), (3, 17_000_001), (4, 1000), (5, 1000)] {
         let (shard, snapshot) = shard(step, size_bytes);
         assert!(matches!(store.publish(&manifest(shard)).await, Err(StoreError::Damaged(_))));

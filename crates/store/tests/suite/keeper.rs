@@ -168,8 +168,8 @@ async fn a_shard_goes_through_the_store_to_an_empty_disk() {
 async fn a_job_that_is_no_longer_listed_stops() {
     let [dir, store] = [(); 2].map(|()| tempdir().unwrap());
     let mut host = Host::start(dir.path(), Some(store.path()));
-    let (shard, _) = host.save(5, 1000).await;
-    let upload = Job::Upload { shard, bytes_per_s: 2000 };
+    let (shard, _) = host.save(5, 9_000_000).await;
+    let upload = Job::Upload { shard, bytes_per_s: 18_000_000 };
     host.keeper.chore(Chore::Jobs(vec![(Ticket::default(), upload)]));
     assert_eq!(host.run(Job::Verify(Step(5))).await, Outcome::Done);
     tokio::time::sleep(Duration::from_secs(1)).await;

@@ -100,11 +100,11 @@ fn lost_and_damaged_copies_are_made_again() {
 #[test]
 fn a_slow_store_finishes_what_it_began_and_then_skips() {
     let mut rig = Rig::new(4, 2);
-    // Eight shards of 1 MiB take 4.8 s, which is 24 steps.
+    // Eight shards of 1 MiB take 4.8 s at the least, which is 24 steps.
     rig.spec.store_mbit = 14;
     rig.run_to(100);
     assert_eq!(rig.complete.len(), 9);
-    assert_eq!(rig.durable, [10, 30, 50]);
+    assert_eq!(rig.durable, [10, 30, 60]);
     assert!(rig.steps_on_disks().len() <= 4);
 }
 
