@@ -1,9 +1,9 @@
-//! Follows the coordinators' histories as they grow.
+//! Follows histories as they grow.
 //!
-//! They give the exact time of each commit, which the drill's clock starts and ends by. And unlike
+//! The coordinators' give the exact time of each commit, which the drill's clock starts and ends by. And unlike
 //! a status they can be read while the leader is dead or paused.
 
-use std::{fs::File, io::Read, path::PathBuf};
+use std::{collections::HashMap, fs::File, io::Read, path::PathBuf};
 
 use serde::Deserialize;
 use spareline_protocol::{GroupId, Step};
@@ -20,6 +20,7 @@ pub struct Commit {
 pub enum Entry {
     Committed(Commit),
     Restore { id: u64, step: Step },
+    Rejected { from: String, step: Step },
 }
 
 pub struct Chronicle {
@@ -28,6 +29,8 @@ pub struct Chronicle {
     pub latest: Option<Commit>,
     /// The id of the latest restore.
     pub restore: Option<u64>,
+    /// The latest step that each node was refused for.
+    zombies: HashMap<String, Step>,
 }
 
 struct Tail {
@@ -40,7 +43,13 @@ struct Tail {
 impl Chronicle {
     pub fn new(histories: impl Iterator<Item = PathBuf>) -> Self {
         let tails = histories.map(|path| Tail { path, file: None, unfinished: Vec::new() });
-        Self { tails: tails.collect(), first_t: None, latest: None, restore: None }
+        Self {
+            tails: tails.collect(),
+            first_t: None,
+            latest: None,
+            restore: None,
+            zombies: HashMap::new(),
+        }
     }
 
     pub fn step(&self) -> Step {
@@ -53,6 +62,7 @@ impl Chronicle {
         let order = |entry: &Entry| match entry {
             Entry::Committed(commit) => (commit.step, commit.t.to_bits()),
             Entry::Restore { id, .. } => (Step(0), *id),
+            Entry::Rejected { .. } => (Step(0), 0),
         };
         entries.sort_by_key(order);
         entries.retain(|entry| match entry {
@@ -64,6 +74,10 @@ impl Chronicle {
             Entry::Restore { id, .. } if Some(*id) > self.restore => {
                 self.restore = Some(*id);
                 true
+            }
+            // Frames of an aborted round are refused after every fence. A zombie's are older.
+            Entry::Rejected { from, step } if step.next() < self.step() => {
+                self.zombies.insert(from.clone(), *step) != Some(*step)
             }
             _ => false,
         });

@@ -16,6 +16,8 @@ use crate::chronicle::{Commit, Entry};
 
 /// Without a terminal, the state is printed this often.
 const PLAIN_GAP: Duration = Duration::from_secs(5);
+/// A shorter pause is an election, and is told as a change of leader.
+const PAUSE_MIN: Duration = Duration::from_millis(1500);
 const NAMES_MAX: usize = 6;
 
 #[derive(Clone, Copy)]
@@ -36,7 +38,9 @@ pub struct Progress {
     out: BTreeMap<GroupId, f64>,
     latest_t: Option<f64>,
     leader: Option<String>,
-    state: State,
+    /// When the run was last seen training.
+    worked: Instant,
+    is_pause_told: bool,
 }
 
 impl Progress {
@@ -50,7 +54,8 @@ impl Progress {
             out: BTreeMap::new(),
             latest_t: None,
             leader: None,
-            state: State::Starting,
+            worked: Instant::now(),
+            is_pause_told: false,
         }
     }
 
@@ -80,6 +85,9 @@ impl Progress {
             Entry::Restore { step, .. } => {
                 self.say(Tone::Setback, format!("the run falls back to step {step}, and replays"));
             }
+            Entry::Rejected { from, step } => {
+                self.say(Tone::Recovery, format!("what {from} sent for step {step} is refused"));
+            }
         }
     }
 
@@ -106,6 +114,20 @@ impl Progress {
         }
     }
 
+    fn tell_pause(&mut self, status: &Status, is_at_work: bool) {
+        if is_at_work {
+            self.worked = Instant::now();
+            if std::mem::take(&mut self.is_pause_told) {
+                self.say(Tone::Recovery, format!("training goes on after step {}", status.step));
+            }
+        } else if matches!(status.state, State::Paused | State::Halted)
+            && self.worked.elapsed() > PAUSE_MIN
+            && !std::mem::replace(&mut self.is_pause_told, true)
+        {
+            self.say(Tone::Setback, &status.summary);
+        }
+    }
+
     /// Shows how the run stands. `done` is the share of it that has passed.
     pub fn show(&mut self, status: &Status, done: f64) {
         if status.current && self.leader.as_ref() != Some(&status.coordinator) {
@@ -113,20 +135,12 @@ impl Progress {
             self.say(tone, format!("{} leads", status.coordinator));
             self.leader = Some(status.coordinator.clone());
         }
-        let is_at_work = |state| matches!(state, State::Training | State::Reduced);
-        match (std::mem::replace(&mut self.state, status.state), status.state) {
-            (before, State::Paused | State::Halted)
-                if before != status.state && self.now.is_some() =>
-            {
-                self.say(Tone::Setback, &status.summary);
-            }
-            (State::Paused | State::Restoring, now) if is_at_work(now) && self.now.is_some() => {
-                self.say(Tone::Recovery, format!("training goes on after step {}", status.step));
-            }
-            _ => {}
+        let is_at_work = matches!(status.state, State::Training | State::Reduced);
+        if self.now.is_some() {
+            self.tell_pause(status, is_at_work);
         }
 
-        let line = if is_at_work(status.state) {
+        let line = if is_at_work {
             let loss = status.loss.map(|loss| format!(", loss {loss:.5}")).unwrap_or_default();
             format!("step {}, {} of {} groups{loss}", status.step, status.roster.len(), self.groups)
         } else {

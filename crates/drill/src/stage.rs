@@ -53,7 +53,7 @@ struct Node {
     wanted: bool,
     /// This life has called, and so will die with the drill even while it is stopped.
     greeted: bool,
-    /// This life was drained, so its exit is expected.
+    /// A drain was asked for, which a restart does not call off. So one clean exit is expected.
     leaving: bool,
     peer: Option<Peer>,
     next_disk: Option<Replacement>,
@@ -71,7 +71,7 @@ impl Node {
     /// A pause and a flipped bit end with the process. All else belongs to the machine.
     fn end_life(&mut self) {
         self.afflictions.retain(|it| !matches!(it.action, Action::Pause | Action::Flip));
-        (self.greeted, self.leaving, self.peer) = (false, false, None);
+        (self.greeted, self.peer) = (false, None);
     }
 
     fn switches(&self) -> Switches {
@@ -186,9 +186,13 @@ impl Stage {
         let mut lost = Vec::new();
         for (node, status) in self.fleet.reap() {
             let state = &mut self.nodes[node.0];
-            if let Some(status) = status.filter(|status| !(state.leaving && status.success())) {
-                state.wanted = false;
-                lost.push((node, status));
+            match status {
+                Some(status) if status.success() && state.leaving => state.leaving = false,
+                Some(status) => {
+                    state.wanted = false;
+                    lost.push((node, status));
+                }
+                None => {}
             }
             state.end_life();
             self.is_published = false;

@@ -166,3 +166,13 @@ fn a_run_that_ends_paused_still_leaves_its_outcome() {
     .passes();
     assert!(drill.path("final.safetensors").exists());
 }
+
+#[test]
+fn a_run_that_halts_on_nans_everywhere_says_so_and_keeps_its_promises() {
+    let drill = Drill::new(
+        "run = { seconds = 2 }
+         fault = [{ at_s = 0.5, do = 'nan', target = 'all-hosts' }]",
+    )
+    .passes();
+    assert!(drill.json("report.json")["notes"].to_string().contains("not finite"));
+}

@@ -1,19 +1,18 @@
 //! A drill from launch to report. [`Drill::turn`] is its event loop; `phases` says when it ends.
 
+mod deaths;
+mod outcome;
 mod phases;
 
 use std::{
     fs,
-    os::unix::process::ExitStatusExt,
     path::Path,
-    process::ExitStatus,
     rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
-use rustix::process::Signal;
 use spareline_audit::Report;
 use spareline_coordinator::admin::Client;
 use spareline_net::{Network, Role, Security};
@@ -43,6 +42,8 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(20);
+/// Hosts' histories only add to the story that is told, so they are followed only if that is cheap.
+const FOLLOWED_HOSTS_MAX: usize = 64;
 
 /// The drill got a SIGINT or a SIGTERM, and has ended its nodes.
 #[derive(Debug, thiserror::Error)]
@@ -126,7 +127,9 @@ impl Drill {
             Security::from_flags(launcher.credentials().as_deref(), Role::Operator, false)?;
         let network = Network::new(OBSERVER, security);
         let client = Client::new(launcher.addresses(), network.clone());
-        let histories = layout.coordinators().map(|node| record.history(layout.name(node)));
+        let is_small = layout.hosts().len() <= FOLLOWED_HOSTS_MAX;
+        let followed = if is_small { layout.nodes() } else { layout.coordinators() };
+        let histories = followed.map(|node| record.history(layout.name(node)));
         Ok(Self {
             director: Director::new(schedule::blows(&scenario)),
             lookout: Lookout::start(client, Arc::clone(&layout)),
@@ -271,27 +274,6 @@ impl Drill {
         }
     }
 
-    /// A node that is killed from outside is one more fault. One that crashes is our bug.
-    fn reap(&mut self) -> anyhow::Result<()> {
-        for (node, status) in self.stage.reap() {
-            let name = self.stage.layout.name(node);
-            let what = format!("{name} ended by no doing of the drill's ({status})");
-            let last_words = || last_words(&self.stage.record.log(name));
-            if self.began.is_none() && status.code().is_some_and(|code| code != 0) {
-                let what = format!("{name} could not start: {}", last_words());
-                return Err(match status.code() {
-                    Some(2) => Refusal::new(what, "check the scenario's [cluster] table").into(),
-                    _ => anyhow::Error::msg(what),
-                });
-            } else if is_crash(status) {
-                self.fail(format!("{name} crashed ({status}): {}", last_words()));
-            } else {
-                self.note(format!("{what}, and stays dead"));
-            }
-        }
-        Ok(())
-    }
-
     fn sample(&mut self) {
         let Stage { layout, fleet, record, .. } = &self.stage;
         let alive = layout.nodes().filter(|&node| fleet.is_alive(node));
@@ -318,20 +300,4 @@ impl Drill {
         self.progress.say(Tone::Setback, &note);
         self.description.notes.push(note);
     }
-}
-
-fn is_crash(status: ExitStatus) -> bool {
-    const PANIC: i32 = 101;
-    let own_signals = [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL].map(Signal::as_raw);
-    status.code() == Some(PANIC) || status.signal().is_some_and(|it| own_signals.contains(&it))
-}
-
-/// The end of a node's log, from its last error or panic on.
-fn last_words(log: &Path) -> String {
-    const LINES_MAX: usize = 8;
-    let text = fs::read_to_string(log).unwrap_or_default();
-    let lines: Vec<_> = text.lines().filter(|line| !line.is_empty()).collect();
-    let error = lines.iter().rposition(|it| it.starts_with("error:") || it.contains("panicked at"));
-    let from = error.unwrap_or(lines.len().saturating_sub(LINES_MAX));
-    lines[from..].iter().take(LINES_MAX).copied().collect::<Vec<_>>().join("\n  ")
 }

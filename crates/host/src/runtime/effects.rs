@@ -3,7 +3,7 @@
 use spareline_core::host::{Done, Effect, Event, Record, Task};
 use spareline_net::Frame;
 use spareline_node::Moment;
-use spareline_protocol::{Mark, PeerMessage, RunId, RunSpec};
+use spareline_protocol::{Ending, Mark, PeerMessage, RunId, RunSpec};
 use spareline_store::{Keeper, KeeperEvent, keeper};
 
 use super::{Local, Runtime, records};
@@ -70,6 +70,10 @@ impl Runtime {
                 self.memory.remember(mark, sync);
             }
             Effect::Record(mark, record) => self.record(mark, &record),
+            // A drill ends its hosts itself, once it has read the state that the run halted with.
+            Effect::End(Ending::Failed(why)) if self.context.hooks.is_on() => {
+                tracing::error!(cause = why.cause, "this host has no more work");
+            }
             Effect::End(ending) => self.desk.end(ending),
         }
     }

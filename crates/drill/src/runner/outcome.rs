@@ -1,0 +1,119 @@
+//! Reads the outcome of a run that is over, whatever state its faults have left it in.
+
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use spareline_coordinator::admin::Span;
+use spareline_protocol::{Peer, Rank, Step};
+
+use super::Drill;
+use crate::harvest::{self, Parameters};
+
+/// How long the harvest is tried with the faults that are still in force.
+const HARVEST_WAIT: Duration = Duration::from_secs(10);
+const HARVEST_RETRY: Duration = Duration::from_millis(100);
+
+impl Drill {
+    /// Writes `steps.jsonl` and `final.safetensors`.
+    ///
+    /// A scenario may end with every coordinator, or every copy of a slice, dead or paused. Only
+    /// then are its remaining faults undone, as there is no other way to read the outcome.
+    pub(super) async fn harvest(&mut self, last: Step) -> anyhow::Result<()> {
+        let mut crop = Crop::default();
+        if !self.gather_for(HARVEST_WAIT, last, &mut crop).await? {
+            if self.director.has_faults_in_force() {
+                self.note("faults were undone after the end, in order to read the outcome".into());
+                self.director.undo(&mut self.stage, |_| true)?;
+            }
+            self.gather_for(self.patience(), last, &mut crop).await?;
+        }
+        let record = self.stage.record.clone();
+        crop.log.map(|log| harvest::write_steps(&record, &log)).transpose()?;
+        match crop.parameters.filter(|parameters| parameters.missing().is_empty()) {
+            Some(parameters) => parameters.write(&record)?,
+            None => self.fail(format!("the outcome could not be read: {}", crop.obstacle)),
+        }
+        let latest_t = self.chronicle.latest.as_ref().map(|commit| commit.t);
+        self.description.ended_t = self.description.ended_t.filter(|&t| Some(t) > latest_t);
+        Ok(())
+    }
+
+    async fn gather_for(
+        &mut self,
+        wait: Duration,
+        last: Step,
+        crop: &mut Crop,
+    ) -> anyhow::Result<bool> {
+        let deadline = Instant::now() + wait;
+        loop {
+            match self.gather(last, crop).await {
+                Ok(()) => return Ok(true),
+                Err(obstacle) => crop.obstacle = format!("{obstacle:#}"),
+            }
+            self.turn_until(Instant::now() + HARVEST_RETRY, |_| false).await?;
+            if Instant::now() > deadline {
+                return Ok(false);
+            }
+        }
+    }
+
+    async fn gather(&mut self, last: Step, crop: &mut Crop) -> anyhow::Result<()> {
+        // Until the hold is logged, a leader could commit a step behind the drill's back.
+        if self.lookout.view().status.current && !self.is_hold_settled() {
+            bail!("the leader has not logged the hold");
+        }
+        let log = self.lookout.client().known_log().await?;
+        let step = log.last().map_or(Step(0), |span| span.last);
+        crop.log = Some(log);
+        self.read_chronicle();
+        if step < last.max(self.chronicle.step()) {
+            bail!("the coordinators that answer know the log only up to step {step}");
+        }
+
+        self.lookout.refresh().await;
+        let (count, ranks) =
+            (self.scenario.model.parameters, self.scenario.cluster.hosts_per_group);
+        crop.parameters.take_if(|parameters| parameters.step != step);
+        let parameters = crop.parameters.get_or_insert_with(|| Parameters::new(step, count, ranks));
+        for rank in parameters.missing() {
+            let mut outcome = Err(anyhow::anyhow!("none is alive"));
+            for host in self.holders(rank) {
+                outcome = parameters.gather(&self.network, rank, host).await;
+                if outcome.is_ok() {
+                    break;
+                }
+            }
+            outcome
+                .map_err(|error| error.context(format!("no host gave {rank} at step {step}")))?;
+        }
+        Ok(())
+    }
+
+    /// The hosts that may hold a rank's slice, the most trustworthy first.
+    ///
+    /// No vote has checked a bit that flipped after the last one, so hosts with faults come late.
+    /// Hosts without a slot come last: a run that halts lets go of every slot.
+    fn holders(&self, rank: Rank) -> Vec<Peer> {
+        let seats = self.scene().seats;
+        let roster = self.chronicle.latest.as_ref().map_or(&[][..], |commit| &commit.groups);
+        let rate = |node| {
+            let (faults, peer) = self.stage.witness(node)?;
+            let slot = seats.get(&node);
+            let is_out = slot.is_none_or(|slot| !roster.contains(&slot.group));
+            let order = (slot.is_none(), faults, is_out);
+            slot.is_none_or(|slot| slot.rank == rank).then_some((order, peer))
+        };
+        let mut hosts: Vec<_> = self.stage.layout.hosts().filter_map(rate).collect();
+        hosts.sort();
+        hosts.into_iter().map(|(_, peer)| peer).collect()
+    }
+}
+
+/// What the harvest has brought in so far.
+#[derive(Default)]
+struct Crop {
+    log: Option<Vec<Span>>,
+    parameters: Option<Parameters>,
+    /// Why the latest attempt failed.
+    obstacle: String,
+}
