@@ -5,9 +5,9 @@ VENV := .venv
 export PATH := $(CURDIR)/$(VENV)/bin:$(PATH)
 export VIRTUAL_ENV := $(CURDIR)/$(VENV)
 
-.PHONY: test test-rust test-python check lint format
+.PHONY: test test-rust test-python test-deploy check lint format
 
-test: test-rust test-python
+test: test-rust test-python test-deploy
 
 # The environment comes first because the Rust tests start an S3 server from it.
 test-rust: $(VENV)/.ready
@@ -16,6 +16,10 @@ test-rust: $(VENV)/.ready
 test-python: $(VENV)/.ready
 	maturin develop --uv --locked
 	pytest
+
+test-deploy: $(VENV)/.ready
+	cargo build --locked --bin spareline
+	pytest deploy/tests
 
 check: lint test
 
@@ -33,5 +37,5 @@ format: $(VENV)/.ready
 $(VENV)/.ready: pyproject.toml
 	$(PYTHON) -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet uv
-	$(VENV)/bin/uv pip install --quiet --requirements pyproject.toml --extra torch --group dev
+	$(VENV)/bin/uv pip install --quiet --requirements pyproject.toml --extra torch --group dev --group deploy
 	touch $@

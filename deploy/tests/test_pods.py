@@ -5,10 +5,15 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 import yaml
+
+pytestmark = pytest.mark.skipif(
+    sys.platform != "linux" or not shutil.which("curl"), reason="needs all of 127/8, and curl"
+)
 
 MANIFESTS = Path(__file__).parents[1] / "kubernetes"
 # Another network for each process, so that two test runs do not meet at the fixed ports.
@@ -108,3 +113,9 @@ def test_the_pods_train_pass_their_probes_and_leave_on_sigterm(
         assert pods[name].process.wait(timeout=120) == 0
     step = status().get("step", before["step"])
     wait_until("it trains on", lambda: trains_beyond(step + 3))
+
+    hosts = [pod.process for pod in pods.values() if "host" in pod.name]
+    for host in hosts:
+        host.terminate()
+    assert [host.wait(timeout=120) for host in hosts] == [0] * len(hosts)
+    wait_until("it has stopped", lambda: status().get("state") == "stopped")

@@ -10,8 +10,9 @@ from pathlib import Path
 import pytest
 
 pytestmark = pytest.mark.skipif(
-    os.geteuid() != 0 or not all(map(shutil.which, ["slurmctld", "slurmd", "sbatch", "munged"])),
-    reason="needs root, and Debian's slurmctld, slurmd, slurm-client and munge",
+    not all(map(shutil.which, ["slurmctld", "slurmd", "sbatch", "munged", "ip"]))
+    or subprocess.run(["unshare", "--net", "--mount-proc", "true"]).returncode != 0,
+    reason="needs root for namespaces, and Debian's slurmctld, slurmd, slurm-client and munge",
 )
 
 SCRIPT = Path(__file__).parents[1] / "slurm/spareline.sbatch"
@@ -69,10 +70,10 @@ class Slurm:
             for n in $(seq 0 {NODES[-1]}); do slurmd -N n$n -L $PWD/n$n.log; done
             echo booted; read -r
         """
-        unshare = "unshare --net --uts --pid --mount-proc --fork --kill-child bash -ec".split()
+        unshare = ["unshare", "--net", "--uts", "--pid", "--mount-proc", "--fork", "--kill-child"]
         pipe = subprocess.PIPE
         self.init = subprocess.Popen(
-            [*unshare, boot], cwd=folder, env=self.env, stdin=pipe, stdout=pipe
+            [*unshare, "bash", "-ec", boot], cwd=folder, env=self.env, stdin=pipe, stdout=pipe
         )
         assert self.init.stdout.readline() == b"booted\n"
 

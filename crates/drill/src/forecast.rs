@@ -8,8 +8,8 @@ use crate::schedule::{Blow, blows};
 
 /// The link of a scenario without a cap: so fast that the host is the limit.
 const LOOPBACK_GBIT: f64 = 100.0;
-/// A simulated host has nothing to load.
-const START_S: f64 = 0.1;
+/// A simulated host starts at once. This is for the leader to be sure that it must restore.
+const START_S: f64 = 1.2;
 
 impl Scenario {
     /// The scenario's cluster, and its faults at the times at which a drill deals them.

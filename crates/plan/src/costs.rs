@@ -9,6 +9,8 @@ use crate::{Cluster, Kind, Plan};
 pub struct Costs {
     /// How long a host may be silent before its group is fenced.
     pub silence_s: f64,
+    /// How long it may be silent before a spare takes its slot.
+    pub grace_s: f64,
     /// A host has hung once it is late by both of these: seconds, and a share of the step.
     pub hang_s: f64,
     pub hang_steps: f64,
@@ -30,12 +32,13 @@ impl Default for Costs {
         Self {
             // The leader's patience, by design.
             silence_s: 0.75,
+            grace_s: 1.5,
             hang_s: 0.8,
             hang_steps: 0.5,
             // The middle of the 0.3 to 0.7 s that the election's timers allow.
             failover_s: 0.5,
-            // Two to three by design: the fenced step, one to follow, and a boundary to wait for.
-            rejoin_steps: 2.5,
+            // Measured: in `scenarios/one-group.toml` a killed host's group misses one step.
+            rejoin_steps: 1.0,
             // The design's target, not yet a measurement.
             bulk_share: 0.7,
             // Measured with a prototype: frames over one TLS stream on loopback.
@@ -90,12 +93,18 @@ impl Plan {
     }
 
     /// From a fault, with `left_s` of the step to go, until the leader has fenced the host.
-    pub(crate) fn detection_s(&self, kind: Kind, left_s: f64) -> f64 {
+    fn detection_s(&self, kind: Kind, left_s: f64) -> f64 {
         match kind {
             Kind::Crash => 0.0,
             Kind::Silence => self.costs.silence_s,
             Kind::Hang => left_s + self.costs.hang_s.max(self.costs.hang_steps * self.period_s()),
         }
+    }
+
+    /// From a fault until the host may be replaced.
+    pub(crate) fn replacement_s(&self, kind: Kind, left_s: f64) -> f64 {
+        let grace_s = if kind == Kind::Silence { self.costs.grace_s } else { 0.0 };
+        self.detection_s(kind, left_s).max(grace_s)
     }
 
     /// What every other group loses: the wait beyond the step's end, then the exchange again.

@@ -214,6 +214,7 @@ impl Plan {
             ("blackouts_per_day", faults.blackouts_per_day),
             ("repair_hours", faults.repair_hours),
             ("silence_s", costs.silence_s),
+            ("grace_s", costs.grace_s),
             ("hang_s", costs.hang_s),
             ("hang_steps", costs.hang_steps),
             ("failover_s", costs.failover_s),

@@ -43,6 +43,9 @@ pub struct Args {
     /// Idle hosts in each failure domain
     #[arg(long, value_name = "N")]
     spares_per_domain: Option<u32>,
+    /// What a step without faults takes beyond the ideal one, if you have measured it
+    #[arg(long, value_name = "MS")]
+    step_overhead_ms: Option<f64>,
     /// Fixes every random draw
     #[arg(long)]
     seed: Option<u64>,
@@ -64,7 +67,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (plan, faults) = args.question()?;
+    let (mut plan, faults) = args.question()?;
+    let measured_s = args.step_overhead_ms.map(|ms| ms / 1000.0);
+    plan.costs.step_overhead_s = measured_s.or(plan.costs.step_overhead_s);
     let mut out = io::stdout().lock();
     if args.print_plan {
         write!(out, "{}", plan.to_toml())?;

@@ -1,6 +1,9 @@
 //! Which hosts to give up on, and who takes over from them.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{HostId, Rank, Slot};
 
@@ -55,6 +58,9 @@ impl Staffing<'_> {
         if lineup.faults.is_empty() && !self.review_understudies(lineup) {
             let floor = self.floor();
             lineup.moves = if is_whole { Vec::new() } else { floor.fill() };
+            if self.loses_a_lane(&lineup.moves) {
+                lineup.moves.clear();
+            }
             if lineup.moves.is_empty() {
                 self.see_off(&floor, &leavers, lineup);
             }
@@ -148,6 +154,25 @@ impl Staffing<'_> {
         view.ledger.is_loading()
             || self.lane_has_copy(rank, host)
             || (view.is_alive(host) && !view.has_copy(host))
+    }
+
+    /// Placement leaves every lane a host, but cannot know that the one it leaves is still
+    /// resyncing. Such moves wait until it has finished.
+    fn loses_a_lane(&self, moves: &[Move]) -> bool {
+        let (view, ledger) = (self.view, self.view.ledger);
+        if moves.is_empty() || !ledger.roster().is_empty() || ledger.is_loading() {
+            return false;
+        }
+        let unseated = moves.iter().filter_map(|to| ledger.seating().holder(to.slot));
+        let mut new_ranks: BTreeMap<_, _> = unseated.map(|host| (host, None)).collect();
+        new_ranks.extend(moves.iter().map(|to| (to.host, Some(to.slot.rank))));
+        ledger.spec().ranks().any(|rank| {
+            let lane = ledger.seating().lane_hosts(rank);
+            let mut copies =
+                lane.filter(|&host| view.is_alive(host) && view.has_copy(host)).peekable();
+            copies.peek().is_some()
+                && copies.all(|host| new_ranks.get(&host).is_some_and(|&new| new != Some(rank)))
+        })
     }
 
     fn floor(&self) -> Floor<'_> {

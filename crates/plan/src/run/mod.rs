@@ -167,7 +167,7 @@ impl<'a> Run<'a> {
             self.interrupt();
         }
         let hosts = Vec::from_iter(hosts);
-        let noticed_s = self.now_s + plan.detection_s(fault.kind, left_s);
+        let noticed_s = self.now_s + plan.replacement_s(fault.kind, left_s);
         self.schedule(noticed_s, Event::Notice(hosts.clone()));
         self.schedule(self.now_s + fault.for_s, Event::Repair(hosts));
     }
