@@ -72,8 +72,10 @@ impl<'a> Fleet<'a> {
             Target::Lane(rank) => seated(&mut spec.lane(rank)),
             Target::Domain(domain) => self.hosts().filter(|&h| self.domain(h) == domain).collect(),
             Target::AnySlot => {
-                let seat = self.floor.seats[dice.random_range(0..spec.slot_count())];
-                seat.map(|seated| seated.host).into_iter().collect()
+                // As in a drill, only a working host can fail. Give up if there are hardly any.
+                let draws = (0..64).map(|_| dice.random_range(0..spec.slot_count()));
+                let drawn = draws.filter_map(|slot| Some(self.floor.seats[slot]?.host));
+                drawn.filter(|host| self.machines[host.index()].faults == 0).take(1).collect()
             }
             Target::Joiner => {
                 let ready_s = |host: &HostId| self.machines[host.index()].ready_s;

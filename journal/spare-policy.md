@@ -1,0 +1,55 @@
+# Borrow spares by default, and repack where that is not allowed
+
+**Problem.** Kestrel has one spare in each domain of nine. With 40 faults a day and repairs of a
+day, about 40 machines are down at any time, and two of them often share a domain. That group then
+waits hours for a repair, which costs far more than any stall.
+
+**Options**, projected by `spareline plan` with seeds 1 to 5: the mean share of fault-free
+throughput, in percent. No row is a measurement; `docs/PLANNING.md` has the assumptions.
+
+| Arguments | Borrow | Own spares, repacked | Own spares only | Rollback, borrowing |
+|---|---|---|---|---|
+| none | 99.86 | 98.1 | 95.6 | 53.0 |
+| `--scale 10` | 99.10 | 98.5 | 95.1 | 1.6 |
+| `--repair-hours 168` | 99.86 | 85.0 | 9.8 | 53.0 |
+| `--spares-per-domain 0` | 97.77 | 88.7 | 1.6 | 51.9 |
+| `--trace` (InfiniteHBD, 14.6 faults a day) | 99.97 | 98.2 | 94.0 | 80.9 |
+| the same, `--faults-per-day 40` | 99.90 | 94.3 | 45.4 | 64.1 |
+
+Borrowing won: it is the only policy that does not care how long repairs take, as long as the pool
+lasts (its low point was 311 of 384, and 48 with repairs of a week). Repacking loses about one
+group, since Kestrel nearly always has a broken domain and seldom more than eight. It is what
+`borrow_spares = false` does; not repacking is never better, so a run cannot choose it.
+
+**Against the aims.**
+
+- *99.9% for Kestrel: missed.* It says 99.86% (99.85 to 99.87). Stalls cost 0.085 points, most of
+  it the exchange that is redone, a second on the assumed 400 Gbit/s. Resyncs cost 0.052: 49 s for
+  94 GB at the 1.9 GB/s of one TLS stream. Links of 3,200 Gbit/s give 99.91%, and resyncs at
+  10 GB/s give 99.90%.
+- *99% at ten times the size: met*, at 99.10%. Nearly all the loss is stalls, as they stop every
+  group and grow with the number of faults.
+- *A restore in 5 minutes: met from the disks*, in 2.8 minutes at worst with a save every 10 steps.
+  With a run's default of 100 steps it is 10.5, nearly all replay. *Missed from the store alone*:
+  8.8 minutes at an assumed 50 GB/s.
+- None of this counts the overhead of a step without faults. The 181 ms of a prototype, with all
+  3,072 hosts on one machine, would cost 3.5 points: 25 times what the faults do.
+
+**How placement decides.** It counts before it moves. With borrowing, the live hosts divided by a
+group's size say how many groups can be whole; without, the blocks that each domain can form do.
+The groups that need least are completed and the rest give up their hosts, to the same rank where
+possible, so that they keep their state. Property tests compare the result with that bound. Hosts
+move only to make a group whole, and never out of a whole one, so placement cannot oscillate.
+
+**Surprises and mistakes.**
+
+- The paper model put own spares only at 92%. The planner says 95.6%, and so does the sum by hand
+  (a domain is broken while two of its machines are under repair), which is now a test.
+- The real trace is kinder to borrowing than random faults at the same rate, and far harsher to
+  own spares. Probably its bursts share one stall and its repeat offenders mostly fail as idle
+  spares, while its long repairs pile up.
+- We expected a killed host's group to miss two or three steps. In a drill it misses one.
+- Placement leaves each lane a sound host, but a sound host may be a joiner without the state. The
+  leader knows who holds it, and holds such moves back.
+- Repacking has a price that the table hides: hosts of a broken group that it turns into spares
+  stop following, so a lane has fewer live copies.
