@@ -13,6 +13,7 @@ mod network;
 mod outbox;
 mod pacer;
 mod reader;
+mod redial;
 mod tls;
 mod writer;
 
@@ -23,6 +24,7 @@ pub use listener::Listener;
 pub use network::{Connection, DialError, Network, Security};
 pub use outbox::{Backlog, Outbox, SendError};
 pub use reader::FrameReader;
+pub use redial::Redial;
 pub use writer::FrameWriter;
 
 /// Locks a mutex whose data is sound even if a holder panicked.

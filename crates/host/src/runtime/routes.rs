@@ -1,19 +1,14 @@
 //! Connections towards the leader: one to each coordinator, or one to the captain.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_core::host::{Event, Route};
-use spareline_net::{Connection, DialError, Frame, Introduction, Outbox, Purpose};
+use spareline_net::{Connection, DialError, Frame, Introduction, Outbox, Purpose, Redial};
 use spareline_protocol::{Down, Peer, Refusal, Up};
 
 use super::{Context, Input, OwnedTask};
 
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
-const REDIAL_MIN: Duration = Duration::from_millis(20);
-const REDIAL_MAX: Duration = Duration::from_millis(500);
 
 pub(super) struct RouteNews {
     route: Route,
@@ -170,19 +165,17 @@ struct Call {
 
 impl Call {
     async fn keep_open(self, address: String, purpose: Purpose) {
-        let mut pause = REDIAL_MIN;
+        let mut redial = Redial::default();
         let mut complained = false;
         loop {
             match self.context.network.dial(&address, purpose).await {
                 Ok(connection) => {
                     let opened = tokio::time::Instant::now();
                     self.carry(connection).await;
-                    if opened.elapsed() > REDIAL_MAX {
-                        (pause, complained) = (REDIAL_MIN, false);
-                    }
+                    complained &= !redial.note_open_for(opened.elapsed());
                 }
                 Err(error) => {
-                    if pause == REDIAL_MAX && !std::mem::replace(&mut complained, true) {
+                    if redial.is_lasting() && !std::mem::replace(&mut complained, true) {
                         tracing::warn!(address, %error, "cannot connect, and will keep trying");
                     }
                     if let DialError::Incompatible(refusal) = error {
@@ -190,9 +183,7 @@ impl Call {
                     }
                 }
             }
-            // Without the jitter, thousands of hosts would knock in step.
-            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
-            pause = REDIAL_MAX.min(pause * 2);
+            redial.pause().await;
         }
     }
 

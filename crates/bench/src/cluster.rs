@@ -1,0 +1,159 @@
+//! Three coordinators and any number of simulated hosts, as processes that end with their owner.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::TcpListener,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use spareline_coordinator::{
+    admin::Client,
+    status::{Detail, Status},
+};
+use spareline_net::{Network, Security};
+use spareline_protocol::RunSpec;
+use tempfile::TempDir;
+
+use crate::history::{self, Line};
+
+pub const COORDINATORS: [&str; 3] = ["c0", "c1", "c2"];
+const WAIT_MAX: Duration = Duration::from_secs(120);
+const POLL_GAP: Duration = Duration::from_millis(20);
+
+/// Where clusters are put up.
+pub struct Site {
+    pub dir: PathBuf,
+    pub keep: bool,
+}
+
+/// A child that is killed when it is dropped.
+pub struct Process(pub Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // Both fail only if it has gone already.
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+pub struct Cluster {
+    pub addresses: Vec<String>,
+    pub client: Client,
+    /// Before `dir`, so that nothing writes there while it is removed.
+    nodes: BTreeMap<String, Process>,
+    dir: TempDir,
+    keeps_histories: bool,
+}
+
+impl Cluster {
+    /// Starts the coordinators. A store in `spec` is taken to be inside the cluster's folder.
+    pub fn start(site: &Site, mut spec: RunSpec, keeps_histories: bool) -> Result<Self> {
+        let mut builder = tempfile::Builder::new();
+        let dir = builder.prefix("spareline-bench-").disable_cleanup(site.keep);
+        let dir = dir.tempdir_in(&site.dir)?;
+        spec.store = spec.store.map(|store| dir.path().join(store).display().to_string());
+        let addresses = free_addresses()?;
+        let mut config = toml::Table::new();
+        config.insert("run".into(), toml::Value::try_from(spec)?);
+        let by_name: BTreeMap<_, _> = COORDINATORS.iter().zip(&addresses).collect();
+        config.insert("coordinators".into(), toml::Value::try_from(by_name)?);
+        fs::write(dir.path().join("run.toml"), config.to_string())?;
+
+        let client = Client::new(addresses.clone(), Network::new("bench", Security::Loopback));
+        let mut cluster = Self { addresses, client, nodes: BTreeMap::new(), dir, keeps_histories };
+        COORDINATORS.into_iter().try_for_each(|name| cluster.start_coordinator(name))?;
+        Ok(cluster)
+    }
+
+    pub fn start_coordinator(&mut self, name: &str) -> Result<()> {
+        self.spawn("coordinator", name, &[])
+    }
+
+    pub fn start_host(&mut self, name: &str, compute_ms: u64) -> Result<()> {
+        self.spawn("host", name, &["--compute-ms", &compute_ms.to_string()])
+    }
+
+    fn spawn(&mut self, role: &str, name: &str, flags: &[&str]) -> Result<()> {
+        let program = std::env::current_exe()?.with_file_name("spareline");
+        let log = File::options().create(true).append(true).open(self.file(name, "log"))?;
+        let mut command = Command::new(&program);
+        command.args([role, "--name", name]).args(flags).stdin(Stdio::null()).stderr(log);
+        command.arg("--config").arg(self.file("run", "toml")).arg("--dir").arg(self.folder(name));
+        if self.keeps_histories {
+            command.arg("--history").arg(self.file(name, "jsonl"));
+        }
+        let child = command.spawn().with_context(|| {
+            format!("cannot start {}; build it with `cargo build --release`", program.display())
+        })?;
+        self.nodes.insert(name.into(), Process(child));
+        Ok(())
+    }
+
+    pub fn kill(&mut self, name: &str) {
+        self.nodes.remove(name);
+    }
+
+    pub fn pid(&self, name: &str) -> u32 {
+        self.nodes[name].0.id()
+    }
+
+    pub fn folder(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn file(&self, name: &str, extension: &str) -> PathBuf {
+        self.folder(name).with_extension(extension)
+    }
+
+    pub fn history(&self, name: &str) -> Vec<Line> {
+        history::read(&self.file(name, "jsonl"))
+    }
+
+    /// The status of the leader, once there is one.
+    pub async fn status(&self) -> Result<Status> {
+        let ask = async || self.client.status(Detail::Summary).await.ok();
+        until("a leader", async || ask().await.filter(|status| status.current)).await
+    }
+
+    /// The first line of a node's history that `is_it` picks, once it has been written.
+    pub async fn await_line(
+        &self,
+        name: &str,
+        event: &str,
+        is_it: impl Fn(&Line) -> bool,
+    ) -> Result<Line> {
+        let find = || self.history(name).into_iter().find(|it| it.event == event && is_it(it));
+        until(&format!("{name} to write `{event}`"), async || find()).await
+    }
+}
+
+/// Looks again and again until there is something to be seen.
+pub async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> Result<T> {
+    let deadline = Instant::now() + WAIT_MAX;
+    loop {
+        if let Some(seen) = look().await {
+            return Ok(seen);
+        }
+        ensure!(Instant::now() < deadline, "gave up waiting for {what}; --keep keeps the logs");
+        tokio::time::sleep(POLL_GAP).await;
+    }
+}
+
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// Below the ephemeral range, or a connection could take the port of a coordinator that is down.
+fn free_addresses() -> Result<Vec<String>> {
+    let addresses = (rand::random_range(10_000..19_000)..).map(|port| format!("127.0.0.1:{port}"));
+    let free = addresses.take(1000).filter(|address| TcpListener::bind(address).is_ok());
+    let free: Vec<_> = free.take(COORDINATORS.len()).collect();
+    ensure!(free.len() == COORDINATORS.len(), "there are no free ports");
+    Ok(free)
+}

@@ -1,0 +1,225 @@
+//! The control plane at up to ten times Kestrel's size: launch, steady steps, the death of a
+//! captain and the death of the leader.
+
+mod plot;
+pub mod troupe;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use spareline_node::unix_seconds;
+use spareline_protocol::{RunSpec, Step};
+use tokio::time::sleep;
+
+use self::troupe::Troupe;
+use crate::{
+    cluster::{COORDINATORS, Cluster, Site, until},
+    figures::{latencies, quantile, row},
+    puppet::{StepTimes, Tally},
+    usage::{self, Usage},
+};
+
+const HOSTS_PER_GROUP: u32 = 64;
+const HOSTS_PER_DOMAIN: u32 = 8;
+const HOSTS_PER_GROUP_WITH_SPARES: u32 = HOSTS_PER_GROUP + HOSTS_PER_GROUP / HOSTS_PER_DOMAIN;
+/// A host takes up to six descriptors while it starts, and a process may have only 20,000.
+const HOSTS_PER_PROCESS_MAX: u32 = 2_500;
+const SWEEP_GROUPS: [u32; 6] = [2, 6, 16, 48, 160, 480];
+
+/// Time commits, a captain's death and a failover, with many hosts and no gradients
+#[derive(clap::Args)]
+pub struct Args {
+    /// Of 64 hosts and 8 spares each. Kestrel has 48
+    #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u32).range(2..=4096))]
+    groups: u32,
+    /// How many undisturbed steps to time
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
+    steps: u64,
+    #[arg(long, value_name = "MS", default_value_t = 5000)]
+    compute_ms: u64,
+    /// Time only launch and steps, at several sizes up to --groups, and plot them in this file
+    #[arg(long, value_name = "SVG")]
+    sweep: Option<PathBuf>,
+}
+
+/// The cost of undisturbed steps at one size.
+struct Steady {
+    hosts: u32,
+    latencies_s: Vec<f64>,
+    leader_cores: f64,
+    leader_peak_mb: f64,
+}
+
+pub async fn run(site: &Site, args: Args) -> Result<()> {
+    row("load before", usage::load());
+    let Some(path) = &args.sweep else {
+        let mut rig = Rig::launch(site, args.groups, args.compute_ms).await?;
+        let steady = rig.time_steps(args.steps).await?;
+        rig.kill_a_captain().await?;
+        rig.kill_the_leader().await?;
+        rig.check().await?;
+        row("last vote to last host told, p99", format_ms(quantile(&steady.latencies_s, 0.99)));
+        return Ok(());
+    };
+    let mut points = Vec::new();
+    for groups in SWEEP_GROUPS.into_iter().filter(|&n| n < args.groups).chain([args.groups]) {
+        let mut rig = Rig::launch(site, groups, args.compute_ms).await?;
+        points.push(rig.time_steps(args.steps).await?);
+        rig.check().await?;
+        println!();
+    }
+    plot::draw(path, &points)?;
+    row("plot", path.display());
+    Ok(())
+}
+
+struct Rig {
+    /// The last holds only the captain of group 0, so that it can be killed alone.
+    troupes: Vec<Troupe>,
+    cluster: Cluster,
+    groups: u32,
+    hosts: u32,
+    compute: Duration,
+    /// The last step that was waited for.
+    step: Step,
+    killed_hosts: usize,
+}
+
+impl Rig {
+    /// Starts everything at once.
+    async fn launch(site: &Site, groups: u32, compute_ms: u64) -> Result<Self> {
+        let spec = RunSpec {
+            groups,
+            hosts_per_group: HOSTS_PER_GROUP,
+            hosts_per_domain: HOSTS_PER_DOMAIN,
+            min_groups: groups * 3 / 4,
+            checkpoint_every_steps: 0,
+            captains: Some(true),
+            ..RunSpec::default()
+        };
+        let (launched_t, hosts) = (unix_seconds(), groups * HOSTS_PER_GROUP_WITH_SPARES);
+        let cluster = Cluster::start(site, spec, true)?;
+        // Some cores are left to the coordinators, which would have machines of their own.
+        let cores = std::thread::available_parallelism()?.get() as u32;
+        let each = hosts.div_ceil((cores * 7 / 8).max(1)).min(HOSTS_PER_PROCESS_MAX);
+        let ranges = (1..hosts).step_by(each as usize).map(|first| first..hosts.min(first + each));
+        let troupes = ranges.chain(std::iter::once(0..1));
+        let troupes = troupes.map(|range| Troupe::start(range, compute_ms, &cluster.addresses));
+        let troupes = troupes.collect::<Result<Vec<_>>>()?;
+        row("hosts", format!("{hosts} in {groups} groups and {} processes", troupes.len()));
+
+        let compute = Duration::from_millis(compute_ms);
+        let step = Step(0);
+        let mut rig = Self { troupes, cluster, groups, hosts, compute, step, killed_hosts: 0 };
+        let (first, size) = rig.next_commit().await?;
+        let took_s = first.told_t - launched_t;
+        row("launch to first commit", format!("{took_s:.1} s, with {size} groups"));
+        while rig.next_commit().await?.1 < groups {}
+        Ok(rig)
+    }
+
+    fn tally(&mut self) -> Result<Tally> {
+        let mut tally = Tally::default();
+        for troupe in &mut self.troupes {
+            tally.add(troupe.tally()?);
+        }
+        Ok(tally)
+    }
+
+    /// Waits for the next step, and returns its times and the number of groups in it.
+    async fn next_commit(&mut self) -> Result<(StepTimes, u32)> {
+        self.step = self.step.next();
+        let step = self.step;
+        let find = || {
+            let mut lines = COORDINATORS.into_iter().flat_map(|name| self.cluster.history(name));
+            lines.find(|line| line.event == "committed" && line.step == step.0)
+        };
+        let line = until(&format!("step {step}"), async || find()).await?;
+        // The hosts are left alone while they hear of it.
+        sleep(self.compute / 2).await;
+        let times = self.tally()?.steps.remove(&step).unwrap_or_default();
+        Ok((times, line.groups.len() as u32))
+    }
+
+    async fn time_steps(&mut self, steps: u64) -> Result<Steady> {
+        let leader = self.cluster.pid(&self.cluster.status().await?.coordinator);
+        let pids: Vec<_> = self.troupes.iter().map(Troupe::pid).collect();
+        let hosts_cpu_s = || pids.iter().map(|&pid| Ok(Usage::of(pid)?.cpu_s)).sum::<Result<f64>>();
+        let (began_t, leader_before, hosts_before_s) =
+            (unix_seconds(), Usage::of(leader)?, hosts_cpu_s()?);
+        let mut latencies_s = Vec::new();
+        for _ in 0..steps {
+            let (times, size) = self.next_commit().await?;
+            ensure!(size == self.groups, "step {} had only {size} groups", self.step);
+            ensure!(times.told >= self.hosts, "only {} heard of step {}", times.told, self.step);
+            latencies_s.push(times.latency_s());
+        }
+        let (took_s, used) = (unix_seconds() - began_t, Usage::of(leader)?);
+        let leader_cores = (used.cpu_s - leader_before.cpu_s) / took_s;
+        row("last vote to last host told", latencies(&latencies_s));
+        let Usage { rss_mb, peak_rss_mb, .. } = used;
+        row("leader", format!("{leader_cores:.2} cores, {rss_mb:.0} MB, peak {peak_rss_mb:.0} MB"));
+        let hosts_cores = (hosts_cpu_s()? - hosts_before_s) / took_s;
+        row("all hosts together", format!("{hosts_cores:.1} cores"));
+        Ok(Steady { hosts: self.hosts, latencies_s, leader_cores, leader_peak_mb: peak_rss_mb })
+    }
+
+    /// Sleeps until just before the next votes, when a fault has the least time to be hidden in.
+    async fn await_votes(&mut self) -> Result<Tally> {
+        let tally = self.tally()?;
+        let left_s = tally.steps[&self.step].told_t + self.compute.as_secs_f64() - unix_seconds();
+        sleep(Duration::from_secs_f64((left_s - 0.15).max(0.0))).await;
+        Ok(tally)
+    }
+
+    async fn kill_a_captain(&mut self) -> Result<()> {
+        let captain = self.troupes.pop();
+        let before = self.await_votes().await?;
+        let killed_t = unix_seconds();
+        drop(captain);
+        (self.hosts, self.killed_hosts) = (self.hosts - 1, self.killed_hosts + 1);
+        let (times, _) = self.next_commit().await?;
+        let mut steps_without = 1;
+        while self.next_commit().await?.1 < self.groups {
+            steps_without += 1;
+        }
+        row("a captain's death to the next commit", format_ms(times.told_t - killed_t));
+        row("  steps without its group", steps_without);
+        row("  new connections", self.tally()?.connections - before.connections);
+        Ok(())
+    }
+
+    async fn kill_the_leader(&mut self) -> Result<()> {
+        let leader = self.cluster.status().await?.coordinator;
+        let before = self.await_votes().await?;
+        let killed_t = unix_seconds();
+        self.cluster.kill(&leader);
+        let (times, _) = self.next_commit().await?;
+        let after = self.tally()?;
+        let since_s = unix_seconds() - killed_t;
+        let welcomes = after.welcomes - before.welcomes;
+        ensure!(welcomes >= self.hosts.into(), "the new leader welcomed only {welcomes} hosts");
+        row("the leader's death to the next commit", format_ms(times.told_t - killed_t));
+        row("  to the last host's new session", format_ms(after.welcomed_t - killed_t));
+        row("  new connections", after.connections - before.connections);
+        let knocks = (after.failed_dials - before.failed_dials) as f64 / since_s;
+        row("  refused at the dead leader's port", format!("{knocks:.0} a second"));
+        let successor = Usage::of(self.cluster.pid(&self.cluster.status().await?.coordinator))?;
+        row("  the new leader's peak", format!("{:.0} MB", successor.peak_rss_mb));
+        self.next_commit().await.map(drop)
+    }
+
+    async fn check(&mut self) -> Result<()> {
+        let leader = self.cluster.status().await?.coordinator;
+        let fenced = self.cluster.history(&leader).into_iter().filter(|it| it.event == "fenced");
+        let evicted = fenced.count().saturating_sub(self.killed_hosts);
+        row("healthy hosts evicted", evicted);
+        self.tally()?.check(&self.cluster.client.log().await?)?;
+        ensure!(evicted == 0, "healthy hosts were evicted");
+        Ok(())
+    }
+}
+
+fn format_ms(seconds: f64) -> String {
+    format!("{:.1} ms", seconds * 1e3)
+}

@@ -1,0 +1,170 @@
+//! A million commits, with a host dying every 430 steps: Kestrel's 40 faults a day, at 5 s a step.
+//!
+//! The hosts are a few puppets that compute in no time, so the log grows as fast as it can.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use spareline_coordinator::{admin::Client, status::Detail};
+use spareline_net::{Network, Security};
+use spareline_protocol::{Command, RunSpec, Step, Wish};
+
+use crate::{
+    cluster::{COORDINATORS, Cluster, Site, files_under, until},
+    figures::{latencies, median, row},
+    puppet::{self, Casting, OwnedTask, SharedTally, Stage, StepTimes},
+    usage::{self, Usage},
+};
+
+const GROUPS: u32 = 3;
+const STEPS_PER_FAULT: u64 = 430;
+/// Machines take turns in repair. If the same few kept failing, they would be benched for it.
+const MACHINES: u32 = 16;
+const STALL_MAX: Duration = Duration::from_secs(60);
+
+/// Compare commits at the start and the end of a long log, then restart a coordinator on it
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1000..))]
+    steps: u64,
+}
+
+pub async fn run(site: &Site, args: Args) -> Result<()> {
+    row("load before", usage::load());
+    let spec = RunSpec { groups: GROUPS, checkpoint_every_steps: 0, ..RunSpec::default() };
+    let mut cluster = Cluster::start(site, spec, false)?;
+    let mut pool = Pool::new(&cluster)?;
+    let tally = pool.stage.tally.clone();
+    let window = args.steps / 20;
+
+    let began = Instant::now();
+    pool.train_until(&cluster, Step(window)).await?;
+    let first = describe("first", &cluster, &tally, 1..=window).await?;
+    pool.train_until(&cluster, Step(args.steps)).await?;
+    let last = describe("last", &cluster, &tally, args.steps - window + 1..=args.steps).await?;
+    let (took_s, faults) = (began.elapsed().as_secs_f64(), pool.faults);
+    row("steps", format!("{} in {took_s:.0} s, with {faults} faults", args.steps));
+    row("a commit at the end, against the start", format!("{:.2} times as long", last / first));
+
+    // Training goes on meanwhile, so a coordinator has a moving target to catch up with.
+    let restart_s = restart_a_follower(&mut cluster, false).await?;
+    let catch_up_s = restart_a_follower(&mut cluster, true).await?;
+    cluster.client.command(Command::Hold { after: None }).await?;
+    let log = cluster.client.log().await?;
+    tally.lock().check(&log)?;
+    row("changes of membership in the log", log.len() - 1);
+    row("a coordinator restarts in", format!("{restart_s:.2} s"));
+    row("an empty coordinator catches up in", format!("{catch_up_s:.2} s"));
+    Ok(())
+}
+
+/// Prints how these steps went, and returns their median latency.
+async fn describe(
+    which: &str,
+    cluster: &Cluster,
+    tally: &SharedTally,
+    steps: std::ops::RangeInclusive<u64>,
+) -> Result<f64> {
+    let leader = cluster.status().await?.coordinator;
+    let files = files_under(&cluster.folder(&leader));
+    let disk_bytes: u64 = files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+    let (disk_mb, rss_mb) = (disk_bytes as f64 / 1e6, Usage::of(cluster.pid(&leader))?.rss_mb);
+    let tally = tally.lock();
+    let times = steps.filter_map(|step| tally.steps.get(&Step(step)));
+    let latencies_s: Vec<_> = times.map(StepTimes::latency_s).collect();
+    row(&format!("commits, {which} 5%"), latencies(&latencies_s));
+    row("  the leader then", format!("{disk_mb:.1} MB on disk, {rss_mb:.0} MB of memory"));
+    Ok(median(&latencies_s))
+}
+
+/// Returns the seconds from its start until it votes again and has every step of before.
+async fn restart_a_follower(cluster: &mut Cluster, is_emptied: bool) -> Result<f64> {
+    let leader = cluster.status().await?.coordinator;
+    let nth = COORDINATORS.iter().position(|&name| name != leader).expect("there are three");
+    let name = COORDINATORS[nth];
+    cluster.kill(name);
+    if is_emptied {
+        fs::remove_dir_all(cluster.folder(name))?;
+    }
+    let (step, began) = (cluster.status().await?.step, Instant::now());
+    cluster.start_coordinator(name)?;
+    let network = Network::new("bench", Security::Loopback);
+    let client = Client::new(vec![cluster.addresses[nth].clone()], network);
+    until(&format!("{name} to catch up"), async || {
+        let status = client.status(Detail::Summary).await.ok()?;
+        (status.step >= step && status.is_from_a_voter()).then_some(())
+    })
+    .await?;
+    let took_s = began.elapsed().as_secs_f64();
+
+    let (own, leaders) = (client.known_log().await?, cluster.client.log().await?);
+    let replay = |log| puppet::trainer::replay(log, step);
+    ensure!(replay(&own) == replay(&leaders), "{name} has another log than the leader");
+    Ok(took_s)
+}
+
+/// The groups' hosts and one spare.
+struct Pool {
+    stage: Stage,
+    alive: BTreeMap<String, OwnedTask>,
+    in_repair: VecDeque<String>,
+    faults: u64,
+}
+
+impl Pool {
+    fn new(cluster: &Cluster) -> Result<Self> {
+        let (coordinators, tally) = (cluster.addresses.clone(), SharedTally::default());
+        let mut pool = Self {
+            stage: Stage { coordinators, compute: Duration::ZERO, tally },
+            alive: BTreeMap::new(),
+            in_repair: (0..MACHINES).map(|nth| format!("h{nth}")).collect(),
+            faults: 0,
+        };
+        (0..=GROUPS).try_for_each(|_| pool.repair())?;
+        Ok(pool)
+    }
+
+    fn repair(&mut self) -> Result<()> {
+        let name = self.in_repair.pop_front().context("no machine is in repair")?;
+        let (domain, listen) = (name.clone(), ([127, 0, 0, 1], 0).into());
+        let casting = Casting { name: name.clone(), domain, wish: Wish::Any, listen };
+        self.alive.insert(name, puppet::start(casting, &self.stage)?);
+        Ok(())
+    }
+
+    async fn train_until(&mut self, cluster: &Cluster, last: Step) -> Result<()> {
+        let (mut step, mut moved_at) = (Step(0), Instant::now());
+        while step <= last {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            let reached = self.stage.tally.lock().state.unwrap_or_default().0;
+            if reached > step {
+                (step, moved_at) = (reached, Instant::now());
+            }
+            ensure!(moved_at.elapsed() < STALL_MAX, "the run is stuck at step {step}");
+            if step.0 >= (self.faults + 1) * STEPS_PER_FAULT {
+                self.strike(cluster).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Kills the host of each group in turn, once the last fault has been made good.
+    async fn strike(&mut self, cluster: &Cluster) -> Result<()> {
+        let status = cluster.client.status(Detail::Hosts).await?;
+        let group = (self.faults % u64::from(GROUPS)) as u32;
+        let mut hosts = status.hosts.into_iter();
+        let holder = hosts.find(|host| host.slot.is_some_and(|slot| slot.group.0 == group));
+        if let Some(holder) = holder.filter(|_| status.roster.len() == GROUPS as usize)
+            && self.alive.remove(&holder.name).is_some()
+        {
+            self.in_repair.push_back(holder.name);
+            self.faults += 1;
+            self.repair()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! A blackout of two hosts, and their way back from their own disks.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::PathBuf,
+    time::Instant,
+};
+
+use anyhow::{Result, ensure};
+use spareline_node::unix_seconds;
+use spareline_protocol::{Command, RunSpec, Step};
+
+use crate::{
+    cluster::{Cluster, Site, files_under},
+    figures::row,
+    history::check_agreement,
+    resync::{STATE_BYTES_PER_PARAMETER, format_rate},
+    usage,
+};
+
+/// With two, each has a copy of every shard.
+const HOSTS: [&str; 2] = ["h0", "h1"];
+const STEP: u64 = 2;
+
+/// Time a restore against a plain read of the same files, both past the page cache
+#[derive(clap::Args)]
+pub struct Args {
+    /// The size of a slice. Twice as much is written, and four times as much memory is needed
+    #[arg(long, value_name = "MB", default_value_t = 6000)]
+    slice_mb: u64,
+}
+
+pub async fn run(site: &Site, args: Args) -> Result<()> {
+    row("load before", usage::load());
+    let spec = RunSpec {
+        groups: 2,
+        min_groups: 2,
+        parameters: Some(args.slice_mb * 1_000_000 / STATE_BYTES_PER_PARAMETER),
+        checkpoint_every_steps: 0,
+        ..RunSpec::default()
+    };
+    let mut cluster = Cluster::start(site, spec, true)?;
+    save_and_hold(&mut cluster).await?;
+    let shards = HOSTS.map(|name| files_under(&cluster.folder(name).join("shards")));
+    HOSTS.into_iter().for_each(|name| cluster.kill(name));
+
+    evict(&shards)?;
+    let (bytes, read_s) = read_plainly(&shards)?;
+    ensure!(bytes >= 2 * args.slice_mb * 1_000_000, "the disks hold only {bytes} bytes");
+    evict(&shards)?;
+    let (whole_s, loading_s) = restore(&mut cluster).await?;
+    check_agreement(HOSTS.map(|name| cluster.history(name)))?;
+
+    let timed = |seconds| format!("{}, {seconds:.2} s", format_rate(bytes as f64 / seconds));
+    row("a plain read, by one thread a host", timed(read_s));
+    row("the restore, from the hosts' start", timed(whole_s));
+    row("  from its entry in the log", format!("{loading_s:.2} s"));
+    row("the restore, as a share of the disk", format!("{:.0}%", read_s / whole_s * 100.0));
+    Ok(())
+}
+
+async fn save_and_hold(cluster: &mut Cluster) -> Result<()> {
+    cluster.status().await?;
+    cluster.client.command(Command::Hold { after: Some(Step(STEP)) }).await?;
+    HOSTS.into_iter().try_for_each(|name| cluster.start_host(name, 0))?;
+    for name in HOSTS {
+        cluster.await_line(name, "applied", |line| line.step == STEP).await?;
+    }
+    cluster.client.command(Command::Save).await?;
+    cluster.await_line("c0", "checkpoint", |line| line.step == STEP).await.map(drop)
+}
+
+/// Returns the seconds until both hosts have the state, from their start and from the decision.
+async fn restore(cluster: &mut Cluster) -> Result<(f64, f64)> {
+    let began_t = unix_seconds();
+    HOSTS.into_iter().try_for_each(|name| cluster.start_host(name, 0))?;
+    let decided = cluster.await_line("c0", "restore", |line| line.t > began_t).await?;
+    ensure!(decided.step == STEP, "the run fell back to step {}", decided.step);
+    let mut ended_t = began_t;
+    for name in HOSTS {
+        ended_t = ended_t.max(cluster.await_line(name, "restored", |it| it.t > began_t).await?.t);
+    }
+    Ok((ended_t - began_t, ended_t - decided.t))
+}
+
+/// Returns how many bytes that was, and the seconds that it took.
+fn read_plainly(shards: &[Vec<PathBuf>; 2]) -> Result<(u64, f64)> {
+    let read = |files: &[PathBuf]| {
+        let (mut buffer, mut bytes) = (vec![0; 1 << 20], 0);
+        for path in files {
+            let mut file = File::open(path)?;
+            while let count @ 1.. = file.read(&mut buffer)? {
+                bytes += count as u64;
+            }
+        }
+        io::Result::Ok(bytes)
+    };
+    let began = Instant::now();
+    let bytes = std::thread::scope(|scope| {
+        let readers = shards.each_ref().map(|files| scope.spawn(|| read(files)));
+        let counts = readers.map(|reader| reader.join().expect("reading does not panic"));
+        counts.into_iter().sum::<io::Result<u64>>()
+    })?;
+    Ok((bytes, began.elapsed().as_secs_f64()))
+}
+
+#[cfg(target_os = "linux")]
+fn evict(shards: &[Vec<PathBuf>]) -> Result<()> {
+    for path in shards.iter().flatten() {
+        rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn evict(_: &[Vec<PathBuf>]) -> Result<()> {
+    anyhow::bail!("only Linux lets a program drop files from the page cache")
+}
