@@ -41,3 +41,20 @@ pub fn check_address(address: &str) -> Result<(), Refusal> {
         )),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REFERENCE: &str = include_str!("../../../docs/CONFIGURATION.md");
+
+    #[test]
+    fn the_reference_has_a_sound_example_and_every_key() {
+        let example = REFERENCE.split("```").find_map(|block| block.strip_prefix("toml")).unwrap();
+        let spec = toml::from_str::<ConfigFile>(example).unwrap().run.unwrap();
+        spec.validate().unwrap();
+        for key in serde_json::to_value(spec).unwrap().as_object().unwrap().keys() {
+            assert!(REFERENCE.contains(&format!("| `{key}` |")), "{key} is not described");
+        }
+    }
+}

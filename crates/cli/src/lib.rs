@@ -63,4 +63,17 @@ mod tests {
     fn the_arguments_are_consistent() {
         super::Cli::command().debug_assert();
     }
+
+    #[test]
+    fn the_commands_in_the_operator_s_docs_parse() {
+        let docs = [
+            include_str!("../../../docs/RUNBOOK.md"),
+            include_str!("../../../docs/CONFIGURATION.md"),
+        ];
+        let lines = docs.into_iter().flat_map(str::lines).map(str::trim);
+        for line in lines.filter(|line| line.starts_with("spareline ")) {
+            let words = line.split_whitespace().take_while(|&word| word != "#");
+            super::Cli::command().try_get_matches_from(words).expect(line);
+        }
+    }
 }

@@ -64,7 +64,7 @@ function drawTiles(status, timeline) {
   byId("tiles").replaceChildren(
     tile("Committed step", count(status.step), step_s ? `${duration(step_s)} a step${loss}` : ""),
     tile("Groups training", `${roster.length} of ${groups}`, `pauses below ${status.min_groups}`, short ? status.state : ""),
-    tile("Goodput", goodput, `${duration(timeline.lost_s)} lost in ${duration(timeline.watched_s)}`),
+    tile("Goodput, at its own pace", goodput, `${duration(timeline.lost_s)} lost in ${duration(timeline.watched_s)}`),
     tile("Spares ready", count(census.spare), `${counted(census.down, "host")} down${vacant}`, vacant && "warn"),
     tierTile("Checkpoint age, disks", status.checkpoints.disks, status),
     tierTile("Checkpoint age, store", status.checkpoints.store, status),

@@ -11,9 +11,9 @@ const describe = (host) => `${host.name} in ${host.domain}: ${host.condition}`;
 function scale(status) {
   const domains = status.hosts_per_group / status.hosts_per_domain;
   const dense = status.groups * status.hosts_per_group > 256;
-  const cell = dense ? (status.groups > 96 ? 4 : 6) : 20;
+  const cell = dense ? (status.groups > 96 ? 4 : 6) : 18;
   const domainWidth = dense ? cell + 2 : status.hosts_per_domain * (cell + 2) + 8;
-  const group = Math.max(dense ? 56 : 96, Math.min(domains, 16) * domainWidth + (dense ? 10 : 8));
+  const group = Math.max(dense ? 56 : 96, Math.min(domains, 16) * domainWidth + (dense ? 10 : 6));
   return { dense, cell, group };
 }
 

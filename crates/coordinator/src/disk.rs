@@ -5,11 +5,13 @@ use std::{fs, io, panic::catch_unwind, path::Path};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use spareline_consensus::{Image, Write};
-use spareline_node::Hooks;
+use spareline_node::{Hooks, write_atomically};
 use spareline_protocol::{Refusal, RunId, RunSpec};
 
 const FILE: &str = "log.redb";
 const DAMAGED_FILE: &str = "log.redb.damaged";
+const ROOM_FILE: &str = "room";
+const ROOM_BYTES: usize = 1 << 20;
 /// The log is read once, at the start.
 const CACHE_BYTES: usize = 8 << 20;
 
@@ -58,10 +60,15 @@ impl Disk {
         };
         // A new file's name must survive a power cut too.
         fs::File::open(folder)?.sync_all()?;
-        let disk = Self { database, hooks: hooks.clone() };
-        // Better to find a full disk now than after rejoining.
-        disk.persist(&Write { state: contents.image.state, ..Write::default() })?;
-        Ok((disk, contents))
+        Ok((Self { database, hooks: hooks.clone() }, contents))
+    }
+
+    /// Whether there is room to go on. A write to the log proves nothing, as it may reuse pages.
+    pub fn check_room(folder: &Path, hooks: &Hooks) -> io::Result<()> {
+        hooks.check_disk()?;
+        let path = folder.join(ROOM_FILE);
+        write_atomically(&path, &vec![1; ROOM_BYTES])?;
+        fs::remove_file(path)
     }
 
     /// Returns once the write is durable. After an error, the disk must be opened again.

@@ -126,7 +126,10 @@ impl Decider {
             if Instant::now() >= self.wake_at() {
                 match self.life {
                     Ok(_) => self.feed(Event::Wake).await,
-                    Err(_) => self.begin_life()?,
+                    Err(_) => match Disk::check_room(&self.dir, &self.hooks) {
+                        Ok(()) => self.begin_life()?,
+                        Err(error) => self.end_life(&error.into()),
+                    },
                 }
             }
             self.serve_desk();

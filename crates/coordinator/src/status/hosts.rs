@@ -2,11 +2,14 @@
 
 use spareline_core::{
     leader::{Presence, View},
-    ledger::{HostRecord, Ledger, Role},
+    ledger::{HostRecord, Ledger, Phase, Role},
 };
 use spareline_protocol::HostId;
 
 use super::{Census, Condition, Detail, HostStatus, Resync, Status};
+
+/// A step is overdue when it takes this much longer than three usual ones.
+const OVERDUE_S: f64 = 5.0;
 
 /// Without a leader's `view`, this goes by the log alone.
 pub fn take_census(status: &mut Status, ledger: &Ledger, view: Option<View>, detail: Detail) {
@@ -67,4 +70,23 @@ fn condition(ledger: &Ledger, view: Option<View>, host: HostId, record: &HostRec
         Role::Seated { .. } | Role::Understudy(_) => Condition::Following,
         Role::Spare => Condition::Spare,
     }
+}
+
+/// A warning that names who holds up the step in flight, if it is overdue.
+pub fn overdue_step(status: &Status, view: View) -> Option<String> {
+    let (ledger, waited_s) = (view.ledger, status.since_commit_s?);
+    if ledger.phase() != Phase::Training || waited_s < 3.0 * status.step_s? + OVERDUE_S {
+        return None;
+    }
+    let mut late = ledger.seating().hosts().filter_map(|(host, record)| {
+        let slot = record.slot().filter(|slot| ledger.roster().contains(slot.group))?;
+        let computed = view.session(host).report.computed;
+        computed.is_none_or(|computed| computed.step <= ledger.position()).then_some((slot, record))
+    });
+    let awaited = match (late.next(), late.count()) {
+        (None, _) => "the exchange of gradients".into(),
+        (Some((slot, host)), 0) => format!("{slot} on {}", host.name),
+        (Some((slot, host)), more) => format!("{slot} on {} and {more} more", host.name),
+    };
+    Some(format!("no step has committed for {waited_s:.0} s; waiting for {awaited}"))
 }

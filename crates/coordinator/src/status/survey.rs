@@ -12,7 +12,7 @@ use spareline_protocol::{Ending, Now, RunSpec, Step};
 
 use super::{
     Checkpoints, CoordinatorStatus, Detail, RestoreProgress, Standing, State, Status, Tier,
-    hosts::take_census,
+    hosts::{overdue_step, take_census},
 };
 use crate::{peers::Peers, timeline::Timeline};
 
@@ -154,14 +154,13 @@ impl Survey<'_> {
                 warnings.push(format!("coordinator {name} at {address} is {}", standing.name()));
             }
         }
+        warnings.extend(self.view(ledger).and_then(|view| overdue_step(status, view)));
         if let Some(step) = ledger.diverged().last() {
             warnings.push(format!("a replay left the logged state at step {step}"));
         }
         if self.spec != ledger.spec() {
             let me = &status.coordinator;
-            warnings.push(format!(
-                "{me} has another [run] table than the run began with, and ignores it"
-            ));
+            warnings.push(format!("{me} was started with another [run] table than the log has"));
         }
         warnings
     }

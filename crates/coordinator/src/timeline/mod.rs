@@ -123,8 +123,10 @@ impl Timeline {
         gaps_s.get(gaps_s.len().saturating_sub(1) / 2).copied()
     }
 
+    /// `None` if no commit is due, as under a hold.
     pub fn since_commit_s(&self, t: f64) -> Option<f64> {
-        self.last_commit.map(|(_, last)| (t + self.skew_s - last.t).max(0.0))
+        let (_, last) = self.last_commit.filter(|_| !self.is_idle)?;
+        Some((t + self.skew_s - last.t).max(0.0))
     }
 
     /// The story until `t`, with a stall that still lasts counted in.
