@@ -148,7 +148,9 @@ impl Survey<'_> {
 
     fn warnings(&self, status: &Status, ledger: &Ledger) -> Vec<String> {
         let leader = self.coordinator.ok().and_then(|(coordinator, _)| coordinator.leader());
-        let mut warnings = leader.map(|leader| leader.archivist().warnings()).unwrap_or_default();
+        let name = |host| ledger.seating().host(host).name.clone();
+        let mut warnings =
+            leader.map(|leader| leader.archivist().warnings(name)).unwrap_or_default();
         for CoordinatorStatus { name, address, standing } in &status.coordinators {
             if matches!(standing, Standing::Gated | Standing::Unreachable) && self.current {
                 warnings.push(format!("coordinator {name} at {address} is {}", standing.name()));
@@ -212,8 +214,9 @@ fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
         "{} of {groups} groups are ready, and {min_groups} are needed",
         census.ready_groups
     );
-    let staffing = (census.vacant_slots > 0 && census.resyncing == 0
-        || census.vacant_slots > census.spare)
+    // A spare that may take a vacant slot does so within a second or two.
+    let will_be_filled = ledger.spec().borrow_spares && census.spare >= census.vacant_slots;
+    let staffing = (census.vacant_slots > 0 && !will_be_filled)
         .then(|| format!("start or repair hosts; slots without one: {}", census.vacant_slots));
     match ledger.phase() {
         Phase::Starting => (State::Starting, format!("gathering hosts: {ready}"), staffing),

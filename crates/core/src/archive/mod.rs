@@ -90,7 +90,8 @@ pub struct Archivist {
 
     save_trouble: Option<String>,
     short_of_copies: usize,
-    incidents: Vec<(Now, String)>,
+    /// Each is said of a host, or of the run.
+    incidents: Vec<(Now, (Option<HostId>, String))>,
 }
 
 /// A host that has a session, and has sent no inventory in it.
@@ -135,7 +136,7 @@ impl Archivist {
     pub fn on_inventory(&mut self, now: Now, host: HostId, inventory: Inventory) {
         self.unreported.remove(&host);
         if self.stock.update(host, &inventory) {
-            self.report(now, format!("{host} found a damaged shard on its disk"));
+            self.report_of(now, Some(host), "found a damaged shard on its disk".into());
         }
         if inventory.disk_trouble.is_some() {
             // A disk that is nearly full passes the keeper's small test writes.
@@ -191,13 +192,17 @@ impl Archivist {
     }
 
     /// What an operator should know, a sentence each.
-    pub fn warnings(&self) -> Vec<String> {
+    pub fn warnings(&self, name: impl Fn(HostId) -> String) -> Vec<String> {
         let store = self.store.trouble.iter().map(|why| format!("the store is failing: {why}"));
         let disks = self.stock.troubles().iter().take(WARNINGS_OF_A_KIND_MAX);
-        let disks = disks.map(|(host, why)| format!("{host} cannot write to its disk: {why}"));
+        let disks =
+            disks.map(|(host, why)| format!("{} cannot write to its disk: {why}", name(*host)));
         let short = self.short_of_copies;
         let short = (short > 0).then(|| format!("shards that lack a second copy: {short}"));
-        let incidents = self.incidents.iter().map(|(_, incident)| incident.clone());
+        let incidents = self.incidents.iter().map(|(_, (host, what))| match host {
+            Some(host) => format!("{} {what}", name(*host)),
+            None => what.clone(),
+        });
         self.save_trouble
             .clone()
             .into_iter()
@@ -273,7 +278,12 @@ impl Archivist {
         }
     }
 
-    fn report(&mut self, now: Now, incident: String) {
+    fn report(&mut self, now: Now, what: String) {
+        self.report_of(now, None, what);
+    }
+
+    fn report_of(&mut self, now: Now, host: Option<HostId>, what: String) {
+        let incident = (host, what);
         self.incidents.retain(|(_, earlier)| *earlier != incident);
         if self.incidents.len() == WARNINGS_OF_A_KIND_MAX {
             self.incidents.remove(0);

@@ -127,6 +127,10 @@ impl Rig {
         }
     }
 
+    pub fn warnings(&self) -> Vec<String> {
+        self.archivist.warnings(|host| host.to_string())
+    }
+
     pub fn tick(&mut self) {
         self.now += TICK;
         for entry in std::mem::take(&mut self.proposed) {

@@ -11,8 +11,8 @@ fn every_shape_saves_on_time_and_keeps_two_in_each_tier() {
         assert_eq!(rig.complete, [10, 20, 30, 40, 50], "{groups} × {ranks}");
         assert_eq!(rig.durable, rig.complete);
         assert_eq!(rig.steps_on_disks(), [40, 50]);
-        assert_eq!(Vec::from_iter(rig.store.manifests), [Step(40), Step(50)]);
-        assert_eq!(rig.archivist.warnings(), [""; 0]);
+        assert_eq!(Vec::from_iter(rig.store.manifests.clone()), [Step(40), Step(50)]);
+        assert_eq!(rig.warnings(), [""; 0]);
     }
 }
 
@@ -36,7 +36,7 @@ fn a_full_disk_costs_one_step_once() {
     rig.run_to(35);
     assert_eq!(rig.complete, [11, 20, 30]);
     assert_eq!(rig.steps_on_disks(), [20, 30]);
-    assert_eq!(rig.archivist.warnings(), ["h3 cannot write to its disk: it is full"]);
+    assert_eq!(rig.warnings(), ["h3 cannot write to its disk: it is full"]);
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn a_snapshot_that_differs_from_the_log_never_completes() {
     rig.flipped.push(2);
     rig.run_to(14);
     assert_eq!(rig.complete, []);
-    assert!(rig.archivist.warnings()[0].contains("do not match the logged digest"));
+    assert!(rig.warnings()[0].contains("do not match the logged digest"));
     rig.flipped.clear();
     rig.run_to(19);
     assert_eq!(rig.complete, [15]);
@@ -94,7 +94,7 @@ fn lost_and_damaged_copies_are_made_again() {
         rig.check_copies(placed);
         assert!(placed.holders.iter().all(|host| rig.hosts[host.index()].alive));
     }
-    assert_eq!(rig.archivist.warnings(), [format!("{holder} found a damaged shard on its disk")]);
+    assert_eq!(rig.warnings(), [format!("{holder} found a damaged shard on its disk")]);
 }
 
 #[test]
@@ -124,12 +124,12 @@ fn a_store_that_is_down_shows_and_then_gets_the_newest() {
     let mut rig = Rig::new(3, 2);
     rig.store.is_down = true;
     rig.run_to(55);
-    assert_eq!(rig.archivist.warnings(), ["the store is failing: it refuses requests"]);
+    assert_eq!(rig.warnings(), ["the store is failing: it refuses requests"]);
     assert_eq!(rig.steps_on_disks(), [40, 50]);
     rig.store.is_down = false;
     rig.wait(2);
     assert_eq!(rig.durable, [50]);
-    assert_eq!(rig.archivist.warnings(), [""; 0]);
+    assert_eq!(rig.warnings(), [""; 0]);
 }
 
 #[test]
