@@ -28,6 +28,8 @@ pub struct Node {
     /// Where in the log the latest process began.
     log_start: u64,
     life: Life,
+    /// How many processes it has had.
+    pub starts: u32,
 }
 
 enum Life {
@@ -82,6 +84,7 @@ impl Node {
             entry,
             log: folder.log(name),
             log_start: 0,
+            starts: 0,
             life: Life::Due(Instant::now()),
         }
     }
@@ -99,6 +102,7 @@ impl Node {
         })?;
         self.entry["pid"] = child.id().into();
         self.life = Life::Running(child);
+        self.starts += 1;
         Ok(true)
     }
 
@@ -121,6 +125,12 @@ impl Node {
     /// The end of what its latest process wrote to stderr.
     pub fn last_words(&self) -> String {
         tail(&self.log, self.log_start)
+    }
+
+    /// Whether its latest process ended with one of our errors, which say what must change first.
+    pub fn is_refused(&self) -> bool {
+        let mark = if self.is_host { "spareline.SparelineError: " } else { "\nhint: " };
+        self.last_words().contains(mark)
     }
 
     pub fn kill(&mut self) {

@@ -23,6 +23,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 /// After the end, how long a host without the final weights has to notice. It may be hung.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
+const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
 const INTERRUPTED: u8 = 130;
 
 pub struct Supervisor {
@@ -160,10 +161,11 @@ impl Supervisor {
         let kills = [Signal::KILL, Signal::TERM, Signal::HUP].map(Signal::as_raw);
         let has_crashed = !exit.success() && !exit.signal().is_some_and(|s| kills.contains(&s));
         self.crashes += usize::from(has_crashed);
+        let is_refused = has_crashed && node.is_refused();
         // Once more than there are hosts: a mishap that strikes them all gets its second chance.
         let is_hopeless = self.crashes > hosts
             || matches!(self.status.state, State::Stopped | State::Halted)
-            || !node.is_host && exit.code() == Some(crate::error::BAD_INPUT.into());
+            || is_refused && node.starts == 1;
         if has_crashed && is_hopeless {
             eprint!("{}", node.last_words());
             return Err(anyhow!(
@@ -172,11 +174,14 @@ impl Supervisor {
                 node.name
             ));
         }
-        if self.ended_at.is_none() || !node.is_host {
+        if is_refused && node.is_host {
+            // The script may have been edited since the start. The run does not depend on this one.
+            eprintln!("{}{} is not restarted", node.last_words(), node.name);
+        } else if self.ended_at.is_none() || !node.is_host {
             let log = self.folder.log(&node.name);
             let see = if has_crashed { format!("; see {}", log.display()) } else { String::new() };
             eprintln!("{} has ended ({exit}), and is restarted{see}", node.name);
-            node.restart_after(TICK * 5 * u32::from(has_crashed));
+            node.restart_after(if has_crashed { RESTART_AFTER_CRASH } else { Duration::ZERO });
         }
         Ok(())
     }
