@@ -32,7 +32,7 @@ pub struct Director {
     in_force: BTreeMap<usize, Strike>,
     struck: usize,
     pub skipped_draws: u64,
-    /// Each storm whose draws have waited for a moment, and whether that has ever come.
+    /// Each storm whose draws have waited for a moment, and whether any has not waited in vain.
     storms: Vec<(Rc<Fault>, bool)>,
     /// What has struck or been undone since the caller last emptied this.
     pub news: Vec<Strike>,
@@ -42,13 +42,19 @@ struct Pending {
     blow: Blow,
     /// The nodes whose report of the moment sets it off.
     watchers: BTreeSet<NodeId>,
+    /// It has struck, or lacked a target, so its moment is not to blame.
+    has_aimed: bool,
     backups: Backups,
 }
 
 impl Director {
     pub fn new(blows: Vec<Blow>) -> Self {
-        let pending =
-            |blow| Pending { blow, watchers: BTreeSet::new(), backups: Backups::default() };
+        let pending = |blow| Pending {
+            blow,
+            watchers: BTreeSet::new(),
+            has_aimed: false,
+            backups: Backups::default(),
+        };
         Self { pending: blows.into_iter().map(pending).collect(), ..Self::default() }
     }
 
@@ -87,6 +93,7 @@ impl Director {
                 return Verdict::Skip;
             }
             pending.watchers = watchers(&pending.blow, moment, stage, scene);
+            pending.has_aimed |= pending.watchers.is_empty();
             Verdict::Wait
         })
     }
@@ -102,6 +109,7 @@ impl Director {
         self.visit_due(now, stage, |pending, stage| {
             let is_awaited =
                 pending.blow.fault.moment() == Some(moment) && pending.watchers.contains(&node);
+            pending.has_aimed |= is_awaited;
             let order = is_awaited.then(|| aim(&pending.blow, stage, scene)).flatten();
             order.map_or(Verdict::Wait, Verdict::Strike)
         })
@@ -117,7 +125,7 @@ impl Director {
         let mut nth = 0;
         while let Some(pending) = self.pending.get_mut(nth).filter(|it| it.blow.due <= now) {
             let (verdict, fault) = (judge(pending, stage), Rc::clone(&pending.blow.fault));
-            let has_struck = matches!(verdict, Verdict::Strike(_));
+            let has_aimed = pending.has_aimed;
             match verdict {
                 Verdict::Wait => {
                     let watchers = pending.watchers.iter();
@@ -137,17 +145,17 @@ impl Director {
                 }
             }
             self.pending.remove(nth);
-            self.note_draw(&fault, has_struck);
+            self.note_draw(&fault, has_aimed);
         }
         stage.arm(armed);
         Ok(())
     }
 
-    fn note_draw(&mut self, fault: &Rc<Fault>, has_struck: bool) {
+    fn note_draw(&mut self, fault: &Rc<Fault>, has_aimed: bool) {
         match self.storms.iter_mut().find(|(storm, _)| Rc::ptr_eq(storm, fault)) {
-            Some((_, ever)) => *ever |= has_struck,
+            Some((_, ever)) => *ever |= has_aimed,
             None if fault.is_storm() && fault.when.is_some() => {
-                self.storms.push((Rc::clone(fault), has_struck));
+                self.storms.push((Rc::clone(fault), has_aimed));
             }
             None => {}
         }
@@ -195,7 +203,9 @@ impl Director {
     pub fn close(&mut self, now: Duration, stage: &mut Stage) -> Vec<String> {
         stage.arm(BTreeSet::new());
         let mut failures = Vec::new();
-        for Pending { blow: Blow { fault, due, .. }, .. } in std::mem::take(&mut self.pending) {
+        for Pending { blow: Blow { fault, due, .. }, has_aimed, .. } in
+            std::mem::take(&mut self.pending)
+        {
             if !fault.is_storm() {
                 let why = match fault.moment() {
                     _ if due > now => "the run ended first".to_owned(),
@@ -205,7 +215,7 @@ impl Director {
                 failures.push(format!("`{fault}` at {} s never struck: {why}", due.as_secs_f64()));
             } else if due <= now {
                 self.skipped_draws += 1;
-                self.note_draw(&fault, false);
+                self.note_draw(&fault, has_aimed);
             }
         }
         for (storm, _) in self.storms.iter().filter(|(_, ever)| !ever) {

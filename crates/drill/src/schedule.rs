@@ -15,7 +15,7 @@ pub struct Blow {
     pub fault: Rc<Fault>,
     /// From the first commit.
     pub due: Duration,
-    /// A storm's draw gives up waiting for its moment when the next is due, or the storm is over.
+    /// A storm's draw gives up waiting for its moment when the next draw is due.
     pub expires: Option<Duration>,
     /// Seeds its random choices, so that they do not depend on what other blows have drawn.
     pub seed: u64,
@@ -50,7 +50,7 @@ fn draws(storm: &Rc<Fault>, run_s: Option<f64>, dice: &mut Dice) -> Vec<Blow> {
         draws.push(Blow {
             fault: Rc::clone(storm),
             due: Duration::from_secs_f64(due_s),
-            expires: Some(Duration::from_secs_f64(next_s.min(to_s))),
+            expires: (next_s < to_s).then(|| Duration::from_secs_f64(next_s)),
             seed: dice.random(),
         });
         due_s = next_s;

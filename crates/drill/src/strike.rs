@@ -125,6 +125,9 @@ impl fmt::Display for Strike {
             return when.map_or(Ok(()), |moment| write!(f, ", in mid-{moment}"));
         }
         match (action, disk) {
+            _ if nodes.is_empty() && !target.is_empty() => {
+                write!(f, "end of {action} {target}, which another fault still holds")
+            }
             (Action::Kill, Some(Disk::Empty)) => write!(f, "restart{whom}, with an empty disk"),
             (Action::Kill, Some(Disk::Old)) => write!(f, "restart{whom}, with an old disk"),
             (Action::Kill | Action::Drain, _) => write!(f, "restart{whom}"),
