@@ -20,6 +20,9 @@ use crate::{
 
 /// Room for a whole cluster that starts at once. The kernel may lower it.
 const BACKLOG: u32 = 1 << 15;
+/// Above the ports that Linux deals out. Outgoing connections can share those, but a listener
+/// cannot, so with thousands of hosts on one machine none is left for a host that restarts.
+const SPARE_PORTS: std::ops::RangeInclusive<u16> = 61_000..=u16::MAX;
 const STRANGERS_MAX: usize = 1024;
 /// When strangers crowd in, the oldest makes way, but only after this long. Idle connections
 /// thus cannot lock the door, and a rush of honest ones cannot push each other out.
@@ -53,13 +56,20 @@ impl Listener {
         role: Role,
         vet: Vet,
     ) -> Result<Self, Refusal> {
-        let bind = || {
+        let bind = |address: SocketAddr| {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
             io::Result::Ok((socket.local_addr()?, socket.listen(BACKLOG)?))
         };
-        let (address, socket) = bind().map_err(|error| {
+        let mut bound = bind(address);
+        for _ in 0..if address.port() == 0 { SPARE_PORTS.len() } else { 0 } {
+            if !bound.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse) {
+                break;
+            }
+            bound = bind(SocketAddr::new(address.ip(), rand::random_range(SPARE_PORTS)));
+        }
+        let (address, socket) = bound.map_err(|error| {
             let hint = match error.kind() {
                 io::ErrorKind::AddrInUse => {
                     "stop the program that has this port, or choose another"
