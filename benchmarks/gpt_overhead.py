@@ -1,0 +1,107 @@
+"""What Spareline adds to a step of examples/gpt.py, and what a kill costs, with groups on one GPU.
+
+python benchmarks/gpt_overhead.py --device cuda --width 768 --layers 12 --context 512
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from itertools import pairwise
+from pathlib import Path
+from statistics import median
+
+import torch
+from torch.nn.functional import cross_entropy
+from torch.utils.data import DataLoader
+
+EXAMPLES = Path(__file__).resolve().parents[1] / "examples"
+SPARELINE = Path(sys.executable).with_name("spareline")
+STEPS = 20
+
+
+def plain_step_s(args: argparse.Namespace) -> float:
+    """The same loop without Spareline, alone on the device."""
+    sys.path.insert(0, str(EXAMPLES))
+    from model import GPT, Text
+
+    os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    model = GPT(args.width, args.layers, args.context).to(args.device)
+    optimizer = torch.optim.AdamW(model.parameters())
+    print(f"{sum(p.numel() for p in model.parameters()):,} parameters")
+    times = []
+    for inputs, targets in DataLoader(Text(args.context), batch_size=16):
+        logits = model(inputs.to(args.device))
+        cross_entropy(logits.flatten(0, 1), targets.to(args.device).flatten()).backward()
+        float(torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0))
+        optimizer.step()
+        optimizer.zero_grad()
+        times.append(time.monotonic())
+        if len(times) > STEPS:
+            break
+    return median(b - a for a, b in pairwise(times))
+
+
+class Run:
+    def __init__(self, folder: Path, groups: int) -> None:
+        self.folder, self.groups = folder, groups
+        command = [SPARELINE, "run", f"--dir={folder}", f"--groups={groups}", "--spares=1"]
+        command += ["--checkpoint-every=0", EXAMPLES / "gpt.py", "--steps=1000000", *sys.argv[1:]]
+        self.launcher = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    def commits(self, since: float) -> list[dict]:
+        history = self.folder / "history/c0.jsonl"
+        lines = history.read_text().split("\n")[:-1] if history.exists() else []
+        return [e for e in map(json.loads, lines) if e["event"] == "committed" and e["t"] > since]
+
+    def full_steps(self, since: float) -> list[float]:
+        """Waits for some steps of all groups, and returns when each was committed."""
+        while self.launcher.poll() is None:
+            times = [c["t"] for c in self.commits(since) if len(c["groups"]) == self.groups]
+            if len(times) > STEPS:
+                return times
+            time.sleep(0.5)
+        sys.exit("the run has failed:\n" + (self.folder / "logs/h0.log").read_text())
+
+    def kill(self, name: str, step_s: float) -> str:
+        nodes = json.loads((self.folder / "nodes.json").read_text())
+        killed_at = time.time()
+        os.kill(next(node["pid"] for node in nodes if node["name"] == name), signal.SIGKILL)
+        back_at = self.full_steps(killed_at + step_s)[0]
+        times = [commit["t"] for commit in self.commits(killed_at - 2 * step_s)]
+        stall_s = max(b - a for a, b in pairwise(times)) - step_s
+        return f"stall {stall_s * 1000:.0f} ms, full strength after {back_at - killed_at:.1f} s"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--device", default="cpu")
+    for name, default in [("width", 64), ("layers", 2), ("context", 64)]:
+        parser.add_argument(f"--{name}", type=int, default=default)
+    plain_s = plain_step_s(parser.parse_args())
+    print(f"plain PyTorch: {plain_s * 1000:.1f} ms a step")
+    for groups in (1, 3):
+        with tempfile.TemporaryDirectory() as folder:
+            run = Run(Path(folder), groups)
+            try:
+                run.full_steps(0)
+                step_s = median(b - a for a, b in pairwise(run.full_steps(time.time())))
+                print(f"{groups} group(s): {step_s * 1000:.1f} ms a step")
+                for name in ("h0", "h1") if groups > 1 else ():
+                    print(f"  kill of {name}: {run.kill(name, step_s)}")
+                run.launcher.send_signal(signal.SIGINT)
+                run.launcher.wait()
+                audit = subprocess.run([SPARELINE, "audit", folder], capture_output=True)
+                print("  audit:", "passed" if audit.returncode == 0 else audit.stdout.decode())
+            finally:
+                run.launcher.kill()
+
+
+if __name__ == "__main__":
+    main()
