@@ -127,7 +127,7 @@ pub struct Report {
     pub progress: u32,
     /// The trainer is building or warming up its model, which may rightly take minutes.
     pub preparing: bool,
-    /// The trainer was told to give up a task a while ago, and has not.
+    /// The trainer was told to give up a task a while ago and has not, or hangs in an update.
     pub stuck: bool,
     pub trouble: Option<Trouble>,
     /// The host was asked to stop, and waits to be relieved.

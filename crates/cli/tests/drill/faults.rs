@@ -176,3 +176,14 @@ fn a_run_that_halts_on_nans_everywhere_says_so_and_keeps_its_promises() {
     .passes();
     assert!(drill.json("report.json")["notes"].to_string().contains("not finite"));
 }
+
+#[test]
+fn a_host_that_hangs_in_its_update_is_replaced() {
+    // After its exchange, a host's next task is the update.
+    Drill::new(
+        "run = { seconds = 10 }
+         fault = [{ at_s = 0.5, do = 'hang', target = 'g1r0', when = 'exchange' }]
+         expect = { groups_at_end = 4, restores = 0 }",
+    )
+    .passes();
+}

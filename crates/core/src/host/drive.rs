@@ -23,7 +23,8 @@ impl Host {
         if self.running.is_none()
             && let Some((job, task)) = self.next_task(now)
         {
-            self.running = Some(Running { job, is_void: false, cancelled_at: None });
+            let began = (self.round.step, now);
+            self.running = Some(Running { job, is_void: false, cancelled_at: None, began });
             self.out.push(Effect::Task(task));
         }
         // A joiner's request never gets in the way of an update that is ready.

@@ -87,6 +87,8 @@ struct Running {
     /// The state that the task was given has been dropped since.
     is_void: bool,
     cancelled_at: Option<Now>,
+    /// The step that was in flight when the task began, and when that was.
+    began: (Step, Now),
 }
 
 pub struct Host {
@@ -343,8 +345,15 @@ impl Host {
     }
 
     fn is_stuck(&self, now: Now) -> bool {
-        let cancelled_at = self.running.as_ref().and_then(|running| running.cancelled_at);
-        cancelled_at.is_some_and(|at| now > at + self.uplink.patience)
+        let Some(Running { job, cancelled_at, began: (step, began_at), .. }) = &self.running else {
+            return false;
+        };
+        // An update is never cancelled, and its host seems current by the sums that it collects.
+        // But one that outlasts a whole step of the others can never catch up with them.
+        let is_lapped = matches!(job, Job::Apply { .. }) && self.round.step > step.next();
+        cancelled_at
+            .or(is_lapped.then_some(*began_at))
+            .is_some_and(|at| now > at + self.uplink.patience)
     }
 
     fn layout(&self) -> Option<&Layout> {
