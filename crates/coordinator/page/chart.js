@@ -74,7 +74,8 @@ export function drawChart(chart, points, timeline) {
   const frame = { x, y, start, end, top };
 
   const steps = spans.map((s) => `${x(s.from)},${y(s.rate / top)} ${x(s.to)},${y(s.rate / top)}`);
-  const goodput = points.map((point) => `${x(point.t)},${y(point.goodput)}`);
+  const latest = { t: end, goodput: timeline.goodput ?? 1 };
+  const goodput = [...points, latest].map((point) => `${x(point.t)},${y(point.goodput)}`);
   const incidents = timeline.incidents.filter((incident) => incident.started_t >= start);
   chart.replaceChildren(
     ...axes(frame),

@@ -60,7 +60,7 @@ function drawTiles(status, timeline) {
   const goodput = timeline.goodput === null ? "–" : `${(100 * timeline.goodput).toFixed(1)}%`;
   const loss = status.loss === null ? "" : ` · loss ${status.loss.toPrecision(4)}`;
   const short = roster.length < groups && ["reduced", "paused"].includes(status.state);
-  const vacant = census.vacant_slots ? ` · ${counted(census.vacant_slots, "slot")} vacant` : "";
+  const vacant = census.vacant_slots && status.state !== "stopped" ? ` · ${counted(census.vacant_slots, "slot")} vacant` : "";
   byId("tiles").replaceChildren(
     tile("Committed step", count(status.step), step_s ? `${duration(step_s)} a step${loss}` : ""),
     tile("Groups training", `${roster.length} of ${groups}`, `pauses below ${status.min_groups}`, short ? status.state : ""),

@@ -3,7 +3,7 @@
 import { byId, count, html, slotName } from "./dom.js";
 
 const CHIPS_MAX = 24;
-const CONDITIONS = ["training", "following", "resyncing", "loading", "spare", "benched", "down"];
+const CONDITIONS = ["training", "following", "resyncing", "loading", "spare", "benched", "down", "left"];
 
 const describe = (host) => `${host.name} in ${host.domain}: ${host.condition}`;
 
@@ -23,12 +23,12 @@ function homeOf(hosts) {
   return [...domains].sort((a, b) => b[1].length - a[1].length)[0]?.[0];
 }
 
-function domain(slots, seated) {
+function domain(slots, seated, absent) {
   const hosts = slots.map((slot) => seated.get(slotName(slot)));
   const home = homeOf(hosts);
   const cells = hosts.map((host, n) =>
     html("i", {
-      class: `cell ${host?.condition ?? "down"} ${host && host.domain !== home ? "borrowed" : ""}`,
+      class: `cell ${host?.condition ?? absent} ${host && host.domain !== home ? "borrowed" : ""}`,
       title: `${slotName(slots[n])}, ${host ? describe(host) : "vacant"}`,
     }),
   );
@@ -39,19 +39,21 @@ function domain(slots, seated) {
 function group(id, status, seated) {
   const slots = Array.from({ length: status.hosts_per_group }, (_, rank) => ({ group: id, rank }));
   const blocks = Map.groupBy(slots, (slot) => Math.floor(slot.rank / status.hosts_per_domain));
+  // An empty slot is no alarm before a run begins or after it ends.
+  const absent = ["starting", "stopped"].includes(status.state) ? "left" : "down";
   const out = status.roster.length > 0 && !status.roster.includes(id);
   return html(
     "div",
     { class: out ? "group out" : "group" },
     html("p", {}, html("span", {}, `g${id}`), out && html("span", {}, "out")),
-    html("div", { class: "domains" }, ...[...blocks.values()].map((block) => domain(block, seated))),
+    html("div", { class: "domains" }, ...[...blocks.values()].map((block) => domain(block, seated, absent))),
   );
 }
 
 function pool(hosts) {
   const cell = (host) => html("i", { class: `cell ${host.condition}`, title: describe(host) });
   const chip = (host) =>
-    html("span", { class: "chip" }, cell(host), host.name, html("span", { class: "faint" }, host.domain));
+    html("span", { class: "chip" }, cell(host), host.name, host.domain !== host.name && html("span", { class: "faint" }, host.domain));
   hosts.sort((a, b) => a.domain.localeCompare(b.domain, "en", { numeric: true }));
   return hosts.map(hosts.length <= CHIPS_MAX ? chip : cell);
 }
@@ -68,7 +70,7 @@ let drawn;
 
 export function drawMap(status) {
   // Redrawing thousands of cells each second would also dismiss the tooltip being read.
-  const picture = JSON.stringify([status.roster, status.hosts.map((h) => [h.name, h.slot, h.condition])]);
+  const picture = JSON.stringify([status.state, status.roster, status.hosts.map((h) => [h.name, h.slot, h.condition])]);
   if (picture === drawn) return;
   drawn = picture;
 

@@ -108,7 +108,7 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 7
     };
     let step = [
         Some(status.step.to_string()),
-        status.step_s.map(|seconds| format!("{seconds:.2} s a step")),
+        status.step_s.map(|seconds| format!("{seconds:.3} s a step")),
         status.loss.map(|loss| format!("loss {loss:.5}")),
     ];
     let coordinators = status
@@ -206,7 +206,7 @@ mod tests {
         reduced: 2 of 3 groups train on, without g2
 
         run          gpt
-        step         120, 0.20 s a step
+        step         120, 0.200 s a step
         groups       2 of 3 in epoch 2; pauses below 2
         coordinators c0 leader (10.0.0.1:7400)
         checkpoints  disks: step 100, 20 behind

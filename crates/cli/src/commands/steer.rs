@@ -69,8 +69,10 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Drain { host, options } => {
                 let has_left = |status: &Status| {
                     let record = status.hosts.iter().find(|record| record.name == host);
-                    record
-                        .is_none_or(|host| host.slot.is_none() && host.condition == Condition::Down)
+                    record.is_none_or(|host| {
+                        host.slot.is_none()
+                            && matches!(host.condition, Condition::Left | Condition::Down)
+                    })
                 };
                 let news = format!("{host} leaves as soon as the run can do without it");
                 options.give(Drain { host: host.clone() }, &news, has_left).await

@@ -62,8 +62,8 @@ fn condition(ledger: &Ledger, view: Option<View>, host: HostId, record: &HostRec
     let lacks_state = view.is_some_and(|view| view.seated_holding(host).is_none());
     match record.role {
         Role::Seated { slot, .. } if ledger.roster().contains(slot.group) => Condition::Training,
+        Role::Dismissed => Condition::Left,
         _ if is_gone => Condition::Down,
-        Role::Dismissed => Condition::Down,
         Role::Seated { .. } if lacks_state && ledger.is_loading() => Condition::Loading,
         Role::Seated { .. } | Role::Understudy(_) if lacks_state => Condition::Resyncing,
         _ if view.is_some_and(|view| view.is_benched(host)) => Condition::Benched,

@@ -167,6 +167,7 @@ pub struct Census {
     pub spare: u32,
     pub benched: u32,
     pub down: u32,
+    pub left: u32,
     /// Slots without a live host.
     pub vacant_slots: u32,
     /// Groups that train, or could.
@@ -174,7 +175,7 @@ pub struct Census {
 }
 
 impl Census {
-    pub fn by_condition(mut self) -> [(&'static str, u32); 7] {
+    pub fn by_condition(mut self) -> [(&'static str, u32); 8] {
         Condition::ALL.map(|condition| (condition.name(), *self.count_of(condition)))
     }
 
@@ -187,6 +188,7 @@ impl Census {
             Condition::Spare => &mut self.spare,
             Condition::Benched => &mut self.benched,
             Condition::Down => &mut self.down,
+            Condition::Left => &mut self.left,
         }
     }
 }
@@ -221,12 +223,14 @@ pub enum Condition {
     Spare,
     /// It is alive, but has failed too recently to be given work.
     Benched,
-    /// It is dead, silent or gone.
+    /// It is dead or silent.
     Down,
+    /// It was drained, or sent home at the end of the run.
+    Left,
 }
 
 impl Condition {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Training,
         Self::Following,
         Self::Resyncing,
@@ -234,6 +238,7 @@ impl Condition {
         Self::Spare,
         Self::Benched,
         Self::Down,
+        Self::Left,
     ];
 
     pub fn name(self) -> &'static str {
@@ -245,6 +250,7 @@ impl Condition {
             Self::Spare => "spare",
             Self::Benched => "benched",
             Self::Down => "down",
+            Self::Left => "left",
         }
     }
 }

@@ -128,7 +128,9 @@ impl Shelf {
         let holder = |host: &HostId| match status.hosts.get(host.index()) {
             Some(host) => Holder {
                 name: host.name.clone(),
-                address: host.address.filter(|_| host.condition != Condition::Down),
+                address: host
+                    .address
+                    .filter(|_| !matches!(host.condition, Condition::Down | Condition::Left)),
             },
             None => Holder { name: host.to_string(), address: None },
         };
