@@ -9,3 +9,5 @@ pub mod host;
 pub mod leader;
 pub mod ledger;
 pub mod placement;
+#[cfg(feature = "sabotage")]
+pub mod sabotage;

@@ -1,0 +1,67 @@
+//! Running one seed, or many side by side.
+
+use std::{
+    fmt,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use crate::{Breach, Counts, Detail, Line, Rule, Shape, World, dice::Dice};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    pub seed: u64,
+    pub breach: Breach,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {}: {}", self.seed, self.breach)
+    }
+}
+
+/// Plays one seed to its end or its first breach.
+pub fn simulate(seed: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line>) {
+    let mut dice = Dice::new(seed);
+    let mut world = World::new(Shape::draw(&mut dice), dice.any(), detail);
+    world.trace_event(|world| format!("{:?}", world.shape));
+    let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let what = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().into();
+        Err(Breach { rule: Rule::Panic, at: world.now, what })
+    });
+    let counts = Counts { simulated: world.now, ..world.judge.counts.clone() };
+    (verdict.map(|()| counts).map_err(|breach| Failure { seed, breach }), world.take_trace())
+}
+
+#[derive(Debug, Default)]
+pub struct Campaign {
+    /// Of the seeds that passed.
+    pub counts: Counts,
+    /// By seed.
+    pub failures: Vec<Failure>,
+}
+
+/// Plays every seed. The number of threads does not change the result.
+pub fn campaign(seeds: Range<u64>, threads: usize) -> Campaign {
+    let (next, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
+    let work = || {
+        let drawn = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        for seed in drawn.take_while(|seed| seeds.contains(seed)) {
+            let (verdict, _) = simulate(seed, Detail::Nothing);
+            let mut campaign = campaign.lock().expect("panics are caught within a seed");
+            match verdict {
+                Ok(counts) => campaign.counts += counts,
+                Err(failure) => campaign.failures.push(failure),
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let mut campaign = campaign.into_inner().expect("panics are caught within a seed");
+    campaign.failures.sort_by_key(|failure| failure.seed);
+    campaign
+}

@@ -1,0 +1,179 @@
+//! What a coordinator's runtime does, and its disk.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use spareline_consensus::{self as consensus, Image, Replica, ReplicaId};
+use spareline_core::coordinator::{Config, Coordinator, Effect, Event, LinkId, ReplicaMessage};
+use spareline_protocol::{Mark, Now, RunId, Up};
+
+use crate::{
+    Disk, Node, World,
+    dice::ms,
+    network::{ConnectionId, Packet},
+    world::Local,
+};
+
+/// The wall clock when the world began.
+const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
+
+#[derive(Default)]
+pub struct CoordinatorNode {
+    pub machine: Option<Coordinator>,
+    /// The connections that have sent a testimony.
+    links: BTreeSet<ConnectionId>,
+    /// Behind a write that is not synced yet, and beginning with it.
+    effects: VecDeque<Effect>,
+    pub disk: Image,
+    backup: Image,
+    /// The highest entry that any of its disks has held.
+    pub persisted: Mark,
+    /// It has lost its disk, and not passed the gate since.
+    pub has_amnesia: bool,
+}
+
+impl CoordinatorNode {
+    pub fn shut_down(&mut self) {
+        self.machine = None;
+        self.links.clear();
+        self.effects.clear();
+    }
+
+    pub fn back_up(&mut self) {
+        self.backup = self.disk.clone();
+    }
+
+    pub fn swap_disk(&mut self, disk: Disk) {
+        self.disk = match disk {
+            Disk::Kept => return,
+            Disk::Empty => Image::default(),
+            Disk::Old => self.backup.clone(),
+        };
+        self.has_amnesia = true;
+    }
+}
+
+impl World {
+    pub(crate) fn coordinator_mut(&mut self, node: Node) -> &mut CoordinatorNode {
+        &mut self.coordinators[node.0 - self.hosts.len()]
+    }
+
+    pub(crate) fn start_coordinator(&mut self, node: Node) {
+        let (me, count) = (node.0 - self.hosts.len(), self.coordinators.len());
+        #[cfg_attr(not(feature = "sabotage"), expect(unused_mut))]
+        let mut replica =
+            consensus::Config::new(ReplicaId(me as u32), count as u32, self.dice.any());
+        #[cfg(feature = "sabotage")]
+        {
+            replica.without_gate = spareline_core::sabotage::Safeguard::RejoinGate.is_removed();
+        }
+        let config = Config {
+            spec: self.shape.spec.clone(),
+            run: RunId(self.dice.any()),
+            addresses: (0..count).map(|index| format!("c{index}")).collect(),
+            started_unix_ms: FIRST_UNIX_MS + self.now.as_millis() as u64,
+            snapshot_every_entries: self.shape.snapshot_every_entries,
+        };
+        let coordinator = self.coordinator_mut(node);
+        let replica = Replica::new(replica, coordinator.disk.clone());
+        coordinator.machine = Some(Coordinator::new(config, replica));
+        self.set_alarm(node, Now::ZERO);
+    }
+
+    /// Returns when it wants to be woken next.
+    pub(crate) fn wake_coordinator(&mut self, node: Node) -> Option<Now> {
+        self.tell_coordinator(node, Event::Wake);
+        let coordinator = self.coordinator_mut(node);
+        let machine = coordinator.machine.as_ref()?;
+        coordinator.has_amnesia = coordinator.has_amnesia && machine.replica().gated().is_some();
+        Some(machine.wake_at())
+    }
+
+    pub(crate) fn coordinator_receives(&mut self, node: Node, id: ConnectionId, packet: Packet) {
+        let (links, link) = (&mut self.coordinator_mut(node).links, LinkId(id.0 as u64));
+        let event = if let Packet::Up(up) = packet {
+            if matches!(up, Up::Testimony(_)) {
+                links.insert(id);
+            }
+            Event::Up(link, up)
+        } else {
+            links.remove(&id);
+            Event::LinkClosed(link)
+        };
+        self.tell_coordinator(node, event);
+    }
+
+    pub(crate) fn tell_coordinator(&mut self, node: Node, event: Event) {
+        if !matches!(event, Event::Wake) {
+            self.trace_message(node, "<-", &event);
+        }
+        let now = self.reading(node);
+        let coordinator = self.coordinator_mut(node);
+        let Some(machine) = &mut coordinator.machine else { return };
+        let was_leading = machine.leader().is_some();
+        coordinator.effects.extend(machine.handle(now, event));
+        let (wake_at, is_leading) = (machine.wake_at(), machine.leader().is_some());
+        if is_leading && !was_leading {
+            self.judge_election(node);
+        }
+        self.set_alarm(node, wake_at);
+        self.carry_out_effects(node);
+    }
+
+    pub(crate) fn on_synced(&mut self, node: Node) {
+        let coordinator = self.coordinator_mut(node);
+        if let Some(Effect::Persist(write)) = coordinator.effects.pop_front() {
+            coordinator.disk.apply(&write);
+            coordinator.persisted = coordinator.persisted.max(coordinator.disk.last());
+        }
+        self.processes[node.0].is_syncing = false;
+        self.carry_out_effects(node);
+        if !self.process(node).is_syncing {
+            self.catch_up(node);
+        }
+    }
+
+    fn carry_out_effects(&mut self, node: Node) {
+        while let Some(effect) = self.coordinator_mut(node).effects.pop_front() {
+            match effect {
+                Effect::Persist(_) => {
+                    self.coordinator_mut(node).effects.push_front(effect);
+                    self.processes[node.0].is_syncing = true;
+                    let delay = self.dice.up_to(self.shape.sync_time * self.slowdown(node));
+                    return self.after(delay, node, Local::Synced);
+                }
+                Effect::ToReplica(to, message) => self.send_to_replica(node, to, message),
+                Effect::Down(LinkId(id), down) => {
+                    self.send(ConnectionId(id as usize).listener(), Packet::Down(down));
+                }
+                Effect::Broadcast(down) => {
+                    for id in Vec::from_iter(self.coordinator_mut(node).links.iter().copied()) {
+                        self.send(id.listener(), Packet::Down(down.clone()));
+                    }
+                }
+                Effect::Changed { mark, change, .. } => self.judge_change(node, mark, &change),
+                Effect::Rejected { from, step, why, .. } => self.trace_story(|world| {
+                    let from = world.host_name(node, from);
+                    format!("the leader rejects the vote of {from} for step {step}: {why}")
+                }),
+                Effect::Answer(..) => {}
+            }
+        }
+    }
+
+    /// Raft expects nothing of its messages, so they get no connections.
+    fn send_to_replica(&mut self, node: Node, to: usize, message: ReplicaMessage) {
+        let (from, to) = (node.0 - self.hosts.len(), Node(self.hosts.len() + to));
+        let is_noisy = self.is_raft_noisy();
+        if self.is_cut(node, to) || is_noisy && self.dice.chance(0.2) {
+            return;
+        }
+        let repeat = (is_noisy && self.dice.chance(0.2)).then(|| message.clone());
+        for message in [Some(message), repeat].into_iter().flatten() {
+            let mut delay = self.latency(node, to);
+            if is_noisy && self.dice.chance(0.3) {
+                delay += self.dice.between(ms(1), ms(4000));
+            }
+            self.after(delay, to, Local::Coordinator(Box::new(Event::FromReplica(from, message))));
+        }
+    }
+}

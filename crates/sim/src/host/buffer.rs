@@ -1,0 +1,37 @@
+//! Gradients of a few words that pass for megabytes.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+
+/// Larger than any gradient with its ballast.
+const BUFFER_BYTES: usize = 4 << 20;
+
+thread_local! {
+    /// Nobody reads ballast, so a buffer is used again without being cleared.
+    static IDLE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
+struct Borrowed(Vec<u8>);
+
+impl AsRef<[u8]> for Borrowed {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Borrowed {
+    fn drop(&mut self) {
+        IDLE.with_borrow_mut(|idle| idle.push(std::mem::take(&mut self.0)));
+    }
+}
+
+pub fn pack(words: &[u32], ballast_bytes: usize) -> Bytes {
+    let bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+    if ballast_bytes == 0 {
+        return bytes.into();
+    }
+    let mut buffer = IDLE.with_borrow_mut(Vec::pop).unwrap_or_else(|| vec![0; BUFFER_BYTES]);
+    buffer[..bytes.len()].copy_from_slice(&bytes);
+    Bytes::from_owner(Borrowed(buffer)).slice(..bytes.len() + ballast_bytes)
+}

@@ -1,0 +1,280 @@
+//! What a host's runtime does, and its disk.
+
+mod buffer;
+mod keeper;
+mod trainer;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_core::{
+    archive::ModelKeeper,
+    host::{Config, Effect, Event, Host, MemberId, Route, SnapshotId},
+};
+use spareline_protocol::{
+    Identity, Incarnation, Mark, Model, Now, Peer, Request, RunId, Share, Up, Wish,
+};
+
+pub use self::{keeper::KeeperWork, trainer::Trainer};
+use crate::{
+    Disk, Node, Shape, World,
+    dice::ms,
+    network::{ConnectionId, Packet, Purpose, Side},
+    world::Local,
+};
+
+const REDIAL_PEER_AFTER: Duration = ms(50);
+
+/// Work on one of a host's other threads that has come due.
+pub enum Errand {
+    /// The task with this number.
+    Task(u64),
+    Snapshot(SnapshotId, Share),
+    Keeper(Box<KeeperWork>),
+    Event(Box<Event>),
+}
+
+#[derive(Clone, Default)]
+pub struct HostDisk {
+    pub keeper: ModelKeeper,
+    remembered: Option<(RunId, Mark)>,
+    /// What a loss of power leaves of `remembered`.
+    synced: Option<(RunId, Mark)>,
+}
+
+#[derive(Default)]
+pub struct HostNode {
+    pub name: String,
+    pub domain: u32,
+    wish: Wish,
+    pub disk: HostDisk,
+    backup: HostDisk,
+
+    pub machine: Option<Host>,
+    pub trainer: Trainer,
+    /// What it has dialled. `None` for a peer that was lost, and that is dialled on demand.
+    dialled: BTreeMap<Purpose, Option<ConnectionId>>,
+    has_keeper: bool,
+}
+
+impl HostNode {
+    pub fn all(shape: &Shape) -> Vec<Self> {
+        let size = shape.spec.hosts_per_domain;
+        let mut slots = shape.spec.slots();
+        let places = (0..shape.domains())
+            .flat_map(|domain| (0..size + shape.spares_per_domain).map(move |nth| (domain, nth)));
+        let host = |(domain, nth)| {
+            let slot = if nth < size { slots.next() } else { None };
+            let wish =
+                if shape.has_wishes { slot.map_or(Wish::Spare, Wish::Slot) } else { Wish::Any };
+            Self { name: format!("d{domain}h{nth}"), domain, wish, ..Self::default() }
+        };
+        places.map(host).collect()
+    }
+
+    pub fn shut_down(&mut self, loses_power: bool) {
+        (self.machine, self.trainer, self.has_keeper) = (None, Trainer::default(), false);
+        self.dialled.clear();
+        if loses_power {
+            self.disk.remembered = self.disk.synced;
+        }
+    }
+
+    pub fn back_up(&mut self) {
+        self.backup = self.disk.clone();
+    }
+
+    pub fn swap_disk(&mut self, disk: Disk) {
+        match disk {
+            Disk::Kept => {}
+            Disk::Empty => self.disk = HostDisk::default(),
+            Disk::Old => self.disk = self.backup.clone(),
+        }
+    }
+}
+
+impl World {
+    /// A host's port is its number.
+    pub(crate) fn node_of(peer: Peer) -> Node {
+        Node(peer.address.port().into())
+    }
+
+    fn peer_of(&self, node: Node) -> Peer {
+        let incarnation = Incarnation(self.process(node).life.unwrap_or_default());
+        Peer { incarnation, address: ([127, 0, 0, 1], node.0 as u16).into(), trainer_port: 0 }
+    }
+
+    pub(crate) fn is_running(&self, peer: Peer) -> bool {
+        self.process(Self::node_of(peer)).life == Some(peer.incarnation.0)
+    }
+
+    pub(crate) fn start_host(&mut self, node: Node) {
+        let peer = self.peer_of(node);
+        let host = &mut self.hosts[node.0];
+        let identity = Identity {
+            name: host.name.clone(),
+            domain: format!("d{}", host.domain),
+            run_name: None,
+            peer,
+            wish: host.wish,
+            last_step: self.shape.last_step,
+        };
+        let model = Model { parameters: self.shape.parameters, facts: Vec::new() };
+        host.machine =
+            Some(Host::new(Config { identity, model, remembered: host.disk.remembered }));
+        self.tell_host(node, Event::Wake);
+    }
+
+    /// Returns when it wants to be woken next.
+    pub(crate) fn wake_host(&mut self, node: Node) -> Option<Now> {
+        self.tell_host(node, Event::Wake);
+        self.hosts[node.0].machine.as_ref().map(Host::wake_at)
+    }
+
+    pub(crate) fn run_errand(&mut self, node: Node, errand: Errand) {
+        match errand {
+            Errand::Task(number) => self.go_on_with_task(node, number),
+            Errand::Snapshot(id, share) => self.take_snapshot(node, id, share),
+            Errand::Keeper(work) => self.keep(node, *work),
+            Errand::Event(event) => self.tell_host(node, *event),
+        }
+    }
+
+    pub(crate) fn on_connected(&mut self, node: Node, id: ConnectionId) {
+        if let Purpose::Route(route) = self.connections[id.0].purpose {
+            self.tell_host(node, Event::RouteOpened(route));
+        }
+    }
+
+    pub(crate) fn host_receives(&mut self, node: Node, side: Side, packet: Packet) {
+        let (connection, member) = (&self.connections[side.id.0], MemberId(side.id.0 as u64));
+        let (purpose, was_established) = (connection.purpose, connection.is_established);
+        let event = match (packet, purpose) {
+            (Packet::Peer(peer, message, payload), _) => Event::FromPeer { peer, message, payload },
+            (Packet::Up(up), _) => Event::FromMember(member, up),
+            (Packet::Down(down), Purpose::Route(route)) => Event::Down(route, down),
+            (_, Purpose::Route(route)) if side.has_dialled => {
+                let (least, most) = if was_established { (10, 30) } else { (100, 700) };
+                let pause = self.dice.between(ms(least), ms(most));
+                let id = self.dial(node, purpose, pause);
+                self.hosts[node.0].dialled.insert(purpose, Some(id));
+                if !was_established {
+                    return;
+                }
+                Event::RouteClosed(route)
+            }
+            (_, Purpose::Route(_)) => Event::MemberClosed(member),
+            (_, Purpose::Lane { to, .. }) if side.has_dialled => {
+                self.hosts[node.0].dialled.insert(purpose, None);
+                Event::PeerLost(to.incarnation)
+            }
+            (_, Purpose::Lane { .. }) => return,
+        };
+        self.tell_host(node, event);
+    }
+
+    pub(crate) fn tell_host(&mut self, node: Node, event: Event) {
+        if !matches!(event, Event::Wake) {
+            self.trace_message(node, "<-", &event);
+        }
+        let now = self.reading(node);
+        let Some(machine) = &mut self.hosts[node.0].machine else { return };
+        let effects = machine.handle(now, event);
+        let wake_at = machine.wake_at();
+        self.set_alarm(node, wake_at);
+        for effect in effects {
+            self.carry_out(node, effect);
+        }
+    }
+
+    fn carry_out(&mut self, node: Node, effect: Effect) {
+        match effect {
+            Effect::Dial { coordinators, captain } => self.keep_routes(node, coordinators, captain),
+            Effect::Up(route, up) => self.send_up(node, route, up),
+            Effect::ToMembers(members, down) => {
+                for MemberId(id) in members {
+                    self.send(ConnectionId(id as usize).listener(), Packet::Down(down.clone()));
+                }
+            }
+            Effect::CloseMember(MemberId(id)) => self.close(ConnectionId(id as usize).listener()),
+            Effect::ToPeer { peer, message, payload } => {
+                let id = self.link(node, Purpose::Lane { to: peer, is_bulk: message.is_bulk() });
+                self.send(id.dialler(), Packet::Peer(self.peer_of(node), message, payload));
+            }
+            Effect::Abandon => {
+                for id in Vec::from_iter(self.hosts[node.0].dialled.values().flatten().copied()) {
+                    self.abandon(id);
+                }
+            }
+            Effect::Task(task) => self.begin_task(node, task),
+            Effect::Cancel => self.cancel_task(node),
+            Effect::Snapshot(id, share) => self.begin_snapshot(node, id, share),
+            Effect::Store(id, snapshot) => self.begin_store(node, id, snapshot),
+            Effect::Fetch(source) => self.begin_fetch(node, source),
+            Effect::Chore(chore) => self.do_chore(node, chore),
+            Effect::Joined(run, _) => {
+                let disk = &mut self.hosts[node.0].disk;
+                disk.synced = Some(*disk.remembered.get_or_insert((run, Mark::default())));
+                self.start_keeper(node);
+            }
+            Effect::Remember { mark, sync } => {
+                let heard = self.judge.heard.entry(mark.term).or_default();
+                *heard = mark.index.max(*heard);
+                let disk = &mut self.hosts[node.0].disk;
+                // The sync runs in the background, and is taken to last until the next.
+                if sync {
+                    disk.synced = disk.remembered;
+                }
+                disk.remembered = disk.remembered.map(|(run, _)| (run, mark));
+            }
+            Effect::Record(_, record) => self.judge_record(node, &record),
+            Effect::End(ending) => {
+                self.judge_ending(node, &ending);
+                let delay = self.dice.between(ms(1), ms(300));
+                self.after(delay, node, Local::Exit);
+            }
+            Effect::Coordinators(_) | Effect::Exchanging(_) => {}
+        }
+    }
+
+    fn send_up(&mut self, node: Node, route: Route, up: Up) {
+        if let Up::Requests(requests) = &up {
+            let me = self.peer_of(node).incarnation;
+            for (from, request) in requests {
+                if let (true, Request::Vote(vote)) = (*from == me, request) {
+                    self.judge_vote(node, vote);
+                }
+            }
+        }
+        if let Some(&Some(id)) = self.hosts[node.0].dialled.get(&Purpose::Route(route))
+            && self.connections[id.0].is_established
+        {
+            self.send(id.dialler(), Packet::Up(up));
+        }
+    }
+
+    fn link(&mut self, node: Node, purpose: Purpose) -> ConnectionId {
+        let delay = match self.hosts[node.0].dialled.get(&purpose) {
+            Some(&Some(id)) => return id,
+            Some(None) => REDIAL_PEER_AFTER,
+            None => Duration::ZERO,
+        };
+        let id = self.dial(node, purpose, delay);
+        self.hosts[node.0].dialled.insert(purpose, Some(id));
+        id
+    }
+
+    fn keep_routes(&mut self, node: Node, coordinators: bool, captain: Option<Peer>) {
+        let direct = (0..self.coordinators.len()).filter(|_| coordinators).map(Route::Coordinator);
+        let wanted: Vec<_> =
+            direct.chain(captain.map(Route::Captain)).map(Purpose::Route).collect();
+        let unwanted = self.hosts[node.0].dialled.extract_if(.., |purpose, _| {
+            matches!(purpose, Purpose::Route(_)) && !wanted.contains(purpose)
+        });
+        for id in Vec::from_iter(unwanted.filter_map(|(_, id)| id)) {
+            self.close(id.dialler());
+        }
+        for purpose in wanted {
+            self.link(node, purpose);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The second promise, and the restores that rest on it.
+
+use std::time::Duration;
+
+use spareline_protocol::{Rank, Shard, Step};
+
+use super::Expect;
+use crate::{Fault, Node, Rule, World, dice::secs, model::Slice};
+
+/// A node that has been left alone for this long is known to the leader for what it is.
+const CALM_MIN: Duration = secs(4);
+
+impl World {
+    pub(super) fn judge_checkpoint(&mut self, step: Step, shards: Vec<Shard>) {
+        self.judge.counts.checkpoints += 1;
+        let ranks = self.shape.spec.ranks();
+        let mut state: Vec<_> = ranks.map(|rank| Slice::garbage(&self.shape, rank)).collect();
+        for shard in &shards {
+            state[shard.id.rank.index()].install(&self.files[shard]);
+            let copies = self.judge.copies.range((*shard, Node(0))..=(*shard, Node(usize::MAX)));
+            // A cluster that has only ever had one host cannot do better.
+            let known = self.ledger().map_or(0, |ledger| ledger.seating().hosts().len());
+            if copies.count() < known.min(2) {
+                self.breach(Rule::Checkpoint, format!("checkpoint {step} lacks a second copy"));
+            }
+        }
+        if self.judge.replay.state(step) != Some(&state) {
+            self.breach(Rule::Checkpoint, format!("checkpoint {step} is not the replay's state"));
+        }
+        self.judge.checkpoints.insert(step, shards);
+    }
+
+    pub(super) fn judge_durable(&mut self, step: Step) {
+        if !self.store.manifests.contains(&step) {
+            self.breach(
+                Rule::Checkpoint,
+                format!("checkpoint {step} is durable without a manifest"),
+            );
+        }
+    }
+
+    pub(super) fn judge_restore(&mut self, step: Step) {
+        self.judge.counts.restores += 1;
+        if self.judge.expect > Expect::Anything {
+            self.breach(Rule::OneGroup, format!("the run is rolled back to step {step}"));
+        }
+        if step > Step(0) && !self.judge.checkpoints.contains_key(&step) {
+            self.breach(Rule::Checkpoint, format!("step {step} is restored, but was never saved"));
+        }
+        // After trouble among the coordinators, the entry may be from long ago.
+        let is_fresh = self.coordinator_nodes().all(|node| self.is_calm(node))
+            && self.now > self.judge.elected_at + CALM_MIN
+            && !self.is_raft_noisy();
+        let mut newer = self.judge.checkpoints.range(step.next()..);
+        if let Some((newer, _)) = newer.find(|(_, shards)| is_fresh && self.is_at_hand(shards)) {
+            self.breach(Rule::Checkpoint, format!("step {step} is restored, with {newer} at hand"));
+        }
+        if is_fresh && self.shape.spec.ranks().all(|rank| self.has_live_copy(rank)) {
+            self.breach(Rule::NeedlessRestore, "every slice had a live copy".into());
+        }
+    }
+
+    fn is_calm(&self, node: Node) -> bool {
+        self.is_up(node)
+            && self.now > self.process(node).calm_since + CALM_MIN
+            && !self.has(|fault: &Fault| fault.victims().contains(&node))
+    }
+
+    fn calm_hosts(&self) -> impl Iterator<Item = Node> {
+        self.host_nodes().filter(|&node| self.is_calm(node))
+    }
+
+    fn is_at_hand(&self, shards: &[Shard]) -> bool {
+        let holds = |node: Node, shard| self.hosts[node.0].disk.keeper.has_sound(shard);
+        let is_store_calm = self.now > self.judge.store_troubled_at + secs(30)
+            && !self.has(|fault| matches!(fault, Fault::StoreDown | Fault::DiskFull(_)))
+            && self.ledger().is_some_and(|ledger| {
+                ledger.catalog().get(shards[0].id.step).is_some_and(|saved| saved.in_store)
+            });
+        shards.iter().all(|shard| {
+            self.calm_hosts().any(|node| holds(node, shard))
+                || is_store_calm && self.store.shards.contains(shard)
+        })
+    }
+
+    fn has_live_copy(&self, rank: Rank) -> bool {
+        let wanted = self.judge.replay.digest(self.judge.position, rank);
+        self.calm_hosts().map(|node| &self.hosts[node.0]).any(|host| {
+            let held = host.machine.as_ref().and_then(|machine| machine.holds());
+            held.is_some_and(|(at, _)| {
+                (at.restore, at.rank, at.step) == (self.judge.restore, rank, self.judge.position)
+            }) && Some(host.trainer.slice.digest()) == wanted
+        })
+    }
+}

@@ -1,0 +1,162 @@
+//! The promises about steps: the first, the fourth and the fifth.
+
+use spareline_core::host::{Record, Task};
+use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Slot, Step, Vote};
+
+use crate::{Node, Rule, Shape, World, model::Slice};
+
+/// The state after every step, worked out from the step log alone.
+#[derive(Default)]
+pub struct Replay {
+    /// From step 1.
+    log: Vec<(Mark, GroupSet)>,
+    /// From step 0, then by rank.
+    states: Vec<Vec<Slice>>,
+    digests: Vec<Vec<Digest>>,
+    /// By group, how many steps list it.
+    batches: Vec<u64>,
+}
+
+impl Replay {
+    pub fn new(shape: &Shape) -> Self {
+        let mut replay = Self { batches: vec![0; shape.spec.groups as usize], ..Self::default() };
+        replay.note(shape.spec.ranks().map(|rank| Slice::seeded(shape, rank)).collect());
+        replay
+    }
+
+    pub fn last(&self) -> Step {
+        Step(self.log.len() as u64)
+    }
+
+    pub fn state(&self, step: Step) -> Option<&[Slice]> {
+        self.states.get(step.0 as usize).map(Vec::as_slice)
+    }
+
+    pub fn digest(&self, step: Step, rank: Rank) -> Option<Digest> {
+        self.digests.get(step.0 as usize).map(|digests| digests[rank.index()])
+    }
+
+    fn entry(&self, step: Step) -> Option<&(Mark, GroupSet)> {
+        self.log.get((step.0 as usize).checked_sub(1)?)
+    }
+
+    fn note(&mut self, state: Vec<Slice>) {
+        self.digests.push(state.iter().map(Slice::digest).collect());
+        self.states.push(state);
+    }
+
+    fn push(&mut self, mark: Mark, groups: &GroupSet, measures_sum: bool) {
+        let mut state = self.states[self.log.len()].clone();
+        let parts = groups.iter().map(|group| Part { group, batch: self.batches[group.index()] });
+        let sum_of = |slice: &Slice| slice.add_up(parts.clone().map(|part| slice.gradient(part)));
+        let sums: Vec<_> = state.iter().map(sum_of).collect();
+        let norms = state.iter().zip(&sums).map(|(slice, sum)| slice.norm_squared(sum));
+        let norm_squared = if measures_sum { norms.sum() } else { 0.0 };
+        for (slice, sum) in state.iter_mut().zip(&sums) {
+            slice.update(sum, groups.len() as u32, norm_squared);
+        }
+        groups.iter().for_each(|group| self.batches[group.index()] += 1);
+        self.log.push((mark, groups.clone()));
+        self.note(state);
+    }
+
+    fn forget_from(&mut self, step: Step) {
+        for (_, groups) in self.log.split_off(step.0 as usize - 1) {
+            groups.iter().for_each(|group| self.batches[group.index()] -= 1);
+        }
+        self.states.truncate(step.0 as usize);
+        self.digests.truncate(step.0 as usize);
+    }
+}
+
+impl World {
+    pub(super) fn judge_commit(&mut self, mark: Mark, step: Step, groups: &GroupSet) {
+        let judge = &mut self.judge;
+        match judge.replay.entry(step) {
+            Some((first, listed)) if (*first, listed) == (mark, groups) => return,
+            None if step == judge.replay.last().next() => {}
+            // The gate gives up an entry only if a disk was lost with it and no host heard of it.
+            Some(&(first, _)) if judge.has_lost_a_log && mark < first => return,
+            Some(&(first, _))
+                if judge.has_lost_a_log && judge.heard.get(&first.term) < Some(&first.index) =>
+            {
+                judge.replay.forget_from(step);
+            }
+            _ => return self.breach(Rule::Log, format!("step {step} is committed a second time")),
+        }
+        judge.replay.push(mark, groups, self.shape.measures_sum);
+        judge.counts.steps += 1;
+        let is_full = groups.len() == self.shape.spec.groups as usize;
+        judge.full_steps = if is_full { judge.full_steps + 1 } else { 0 };
+        if groups.len() < self.shape.spec.min_groups as usize {
+            self.breach(Rule::Quorum, format!("step {step} is committed with only {groups:?}"));
+        }
+        let holders = self.coordinators.iter().filter(|coordinator| coordinator.persisted >= mark);
+        if holders.count() * 2 <= self.coordinators.len() {
+            self.breach(Rule::Quorum, format!("step {step} is committed without a majority"));
+        }
+    }
+
+    pub(crate) fn judge_vote(&mut self, node: Node, vote: &Vote) {
+        if let Some(slot) = self.hosts[node.0].trainer.computed_for {
+            self.judge.votes.insert((vote.epoch, vote.step, slot), vote.digest);
+        }
+    }
+
+    /// A step is settled only if every slot of the roster voted in this round, from the right state.
+    pub(super) fn judge_round(&mut self, mark: Mark, step: Step) {
+        let judge = &mut self.judge;
+        judge.counts.replayed_steps +=
+            u64::from(judge.replay.entry(step).is_some_and(|e| e.0 != mark));
+        (judge.position, judge.settled_by) = (step, mark);
+        let is_sound = |slot: &Slot| {
+            let voted = judge.votes.get(&(judge.epoch, step, *slot)).copied();
+            voted == judge.replay.digest(step.previous(), slot.rank)
+        };
+        let mut slots = judge.roster.iter().flat_map(|group| self.shape.spec.crew(group));
+        let unsound = slots.find(|slot| !is_sound(slot));
+        drop(slots);
+        if let Some(slot) = unsound {
+            self.breach(
+                Rule::Fence,
+                format!("step {step} is settled without a sound vote of {slot}"),
+            );
+        }
+        self.judge.votes.retain(|&(_, voted, _), _| voted >= step);
+    }
+
+    pub(crate) fn judge_task(&mut self, node: Node, task: &Task) {
+        if let Task::Apply { step, .. } = *task
+            && step > self.judge.committed()
+        {
+            self.breach(
+                Rule::Log,
+                format!("{} applies step {step} before its commit", self.name(node)),
+            );
+        }
+    }
+
+    pub(crate) fn judge_record(&mut self, node: Node, record: &Record) {
+        self.trace_record(node, record);
+        let (step, slot, digest) = match *record {
+            Record::Applied { step, slot, digest, contributed } => {
+                let is_listed = |(_, groups): &(_, GroupSet)| groups.contains(slot.group);
+                if contributed && !self.judge.replay.entry(step).is_some_and(is_listed) {
+                    self.breach(Rule::Fence, format!("{slot} claims a part in step {step}"));
+                }
+                (step, slot, digest)
+            }
+            Record::Resynced { step, slot, digest, .. }
+            | Record::Restored { step, slot, digest } => {
+                self.judge.counts.resyncs += u64::from(matches!(record, Record::Resynced { .. }));
+                self.judge.moments += 1;
+                (step, slot, digest)
+            }
+            Record::Discarded { .. } | Record::Rejected { .. } => return,
+        };
+        if self.judge.replay.digest(step, slot.rank) != Some(digest) {
+            let name = self.name(node);
+            self.breach(Rule::Log, format!("{name}'s state at step {step} is not the replay's"));
+        }
+    }
+}

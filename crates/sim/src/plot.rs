@@ -1,0 +1,203 @@
+//! The course of one seed: a start, some kind of trouble, the healing, and an ending.
+
+use std::time::Duration;
+
+use spareline_core::archive::Tier;
+use spareline_protocol::{Command, Ending, Step};
+
+use crate::{
+    Breach, Disk, Fault, Rule, World,
+    dice::{ms, secs},
+    judge::Expect,
+    nemesis::Nemesis,
+};
+
+/// What the third promise allows.
+const STALL_MAX: Duration = secs(30);
+/// Beside the steps that it takes. The longest waits in a recovery are a minute or so each.
+const RECOVERY_MAX: Duration = secs(150);
+
+impl World {
+    pub(crate) fn play(&mut self) -> Result<(), Breach> {
+        let (spec, has_end) = (&self.shape.spec, self.shape.last_step.is_some());
+        let can_lose_group = spec.groups > spec.min_groups && !has_end;
+        match self.dice.within(1..=10) {
+            1..=2 if can_lose_group => self.play_single_faults()?,
+            3 if self.shape.spares_per_domain > 0 && !has_end => self.play_drains()?,
+            _ => self.play_storm()?,
+        }
+        self.heal();
+        self.recover()?;
+        self.judge_bounds()?;
+        match self.dice.within(1..=8) {
+            _ if has_end => Ok(()),
+            1 => self.end_in_quiet(),
+            2 => self.end_with_stop(),
+            3 => self.end_with_amnesia(),
+            _ => Ok(()),
+        }
+    }
+
+    fn demand(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Breach> {
+        if !self.run_until(limit, is_done)? {
+            self.breach(Rule::Progress, format!("{what} did not come"));
+        }
+        self.verdict()
+    }
+
+    /// How long a healed cluster may take, even if it must replay its whole log with one group.
+    fn recovery_time(&self) -> Duration {
+        let steps = 60 + self.judge.committed().0 as u32 * self.shape.spec.groups;
+        RECOVERY_MAX + self.shape.step_time() * steps
+    }
+
+    /// Waits for a few new steps in a row that have every group.
+    fn demand_full_strength(&mut self) -> Result<(), Breach> {
+        self.judge.full_steps = 0;
+        self.demand("full strength", self.recovery_time(), |world| world.judge.full_steps >= 2)
+    }
+
+    /// Anything, at any time. Faults often come just after something has happened.
+    fn play_storm(&mut self) -> Result<(), Breach> {
+        let nemesis = Nemesis::draw(&mut self.dice, self.shape.step_time());
+        self.judge.expect = Expect::Anything;
+        if self.dice.chance(0.8) {
+            self.demand("the first step", self.recovery_time(), |w| w.judge.committed() > Step(0))?;
+        }
+        let gap_max = self.dice.pick(&[ms(500), secs(2), secs(5)]) + self.shape.step_time() * 2;
+        for _ in 0..self.dice.within(1..=14) {
+            let (gap, lies_in_wait) = (self.dice.up_to(gap_max), self.dice.chance(0.5));
+            let moments = self.judge.moments + u64::from(self.dice.within(1..=4));
+            if self.run_until(gap, |world| lies_in_wait && world.judge.moments >= moments)? {
+                let delay = self.dice.between(Duration::from_micros(10), ms(300));
+                self.run_for(delay)?;
+            }
+            match self.dice.within(1..=10) {
+                1..=2 => self.back_up(),
+                3 => self.command(Command::Save),
+                _ => {}
+            }
+            nemesis.strike(self);
+        }
+        let rest = self.dice.between(ms(100), secs(25));
+        self.run_until(rest, |world| world.faults.is_empty()).map(drop)
+    }
+
+    /// One group fails at a time, which must cost neither a restore nor a long stall.
+    fn play_single_faults(&mut self) -> Result<(), Breach> {
+        for _ in 0..self.dice.within(1..=2) {
+            self.demand_full_strength()?;
+            self.judge.expect = Expect::NoRollback;
+            let (delay, group) = (self.dice.up_to(self.shape.step_time()), self.any_slot().group);
+            self.run_for(delay)?;
+            let limit = STALL_MAX + self.shape.step_time();
+            let lasting = if self.dice.chance(0.7) { limit * 8 } else { self.dice.up_to(secs(3)) };
+            for fault in self.fault_of_group(group) {
+                self.inflict(fault, lasting);
+            }
+            for _ in 0..self.dice.within(3..=8) {
+                let step = self.judge.committed();
+                if !self.run_until(limit, |world| world.judge.committed() > step)? {
+                    self.breach(Rule::OneGroup, "no step was committed for 30 s".into());
+                }
+            }
+            self.heal();
+        }
+        self.verdict()
+    }
+
+    /// Hosts are relieved by spares, which must cost nothing at all.
+    fn play_drains(&mut self) -> Result<(), Breach> {
+        self.demand_full_strength()?;
+        self.judge.expect = Expect::NoLoss;
+        for _ in 0..self.dice.within(1..=3) {
+            self.demand("every host", self.recovery_time(), Self::has_every_host)?;
+            let (delay, slot) = (self.dice.up_to(self.shape.step_time()), self.any_slot());
+            self.run_for(delay)?;
+            let Some(node) = self.holder(slot) else { continue };
+            let fault = self.dice.pick(&[Fault::Drain(node), Fault::Terminate(node)]);
+            self.inflict(fault, Duration::ZERO);
+            self.demand("a drained host's exit", self.recovery_time(), |w| !w.is_up(node))?;
+        }
+        Ok(())
+    }
+
+    fn has_every_host(&self) -> bool {
+        let Some(seating) = self.ledger().map(|ledger| ledger.seating()) else { return false };
+        self.host_nodes().all(|node| {
+            let life = self.process(node).life.map(spareline_protocol::Incarnation);
+            life.is_some_and(|life| seating.incarnated(life).is_some())
+        })
+    }
+
+    /// Demands full strength and a new checkpoint in every tier, with an operator's help where
+    /// the run waits for one.
+    fn recover(&mut self) -> Result<(), Breach> {
+        self.trace_event(|_| "HEALED".into());
+        let (deadline, healed_at) = (self.now + self.recovery_time(), self.judge.committed());
+        let tier = if self.shape.spec.store.is_some() { Tier::Store } else { Tier::Disks };
+        self.judge.full_steps = 0;
+        while self.now < deadline {
+            if let Some(ledger) = self.ledger() {
+                let is_over = self.shape.last_step.is_some_and(|last| last == ledger.committed());
+                let is_saved = ledger.catalog().newest_in(tier) > Some(healed_at);
+                let is_strong = self.judge.full_steps >= 2;
+                let has_failed = matches!(ledger.ending(), Some(Ending::Failed(_)));
+                if is_strong && is_saved && ledger.hold().is_none() && !is_over
+                    || is_over && matches!(ledger.ending(), Some(Ending::Stopped(_)))
+                {
+                    return Ok(());
+                } else if has_failed || ledger.hold().is_some_and(|hold| !hold.then_stop) {
+                    self.command(Command::Resume);
+                } else if is_strong && self.shape.spec.checkpoint_every_steps.wrapping_sub(1) > 5 {
+                    self.command(Command::Save);
+                }
+            }
+            self.run_for(ms(250))?;
+        }
+        let what = if self.judge.full_steps >= 2 { "a new checkpoint" } else { "full strength" };
+        self.demand(&format!("after the healing, {what}"), Duration::ZERO, |_| false)
+    }
+
+    /// Leaves the judge time to see that nobody is blamed any more.
+    fn end_in_quiet(&mut self) -> Result<(), Breach> {
+        self.run_for(self.settling_time() + secs(3))
+    }
+
+    fn end_with_stop(&mut self) -> Result<(), Breach> {
+        self.run_for(secs(1))?;
+        if self.judge.full_steps < 2 || self.leader().is_none() {
+            return Ok(());
+        }
+        (self.judge.expect, self.judge.restarts_exits) = (Expect::Anything, false);
+        let working = self.shape.spec.slots().filter_map(|slot| self.holder(slot));
+        let working: Vec<_> = working.collect();
+        if self.dice.chance(0.5) {
+            self.inflict(Fault::Stop, Duration::ZERO);
+        } else {
+            self.host_nodes().for_each(|node| self.inflict(Fault::Terminate(node), Duration::ZERO));
+        }
+        let has_stopped = |world: &Self| working.iter().all(|&node| !world.is_up(node));
+        self.demand("a clean stop", self.recovery_time(), has_stopped)
+    }
+
+    /// More coordinators lose their disks than the run is promised to outlive. It may stand still
+    /// for good, but must never commit again what a host has heard.
+    fn end_with_amnesia(&mut self) -> Result<(), Breach> {
+        self.judge.expect = Expect::Anything;
+        self.back_up();
+        let delay = self.dice.up_to(self.shape.step_time() * 3);
+        self.run_for(delay)?;
+        for node in self.coordinator_nodes() {
+            let disk = self.dice.pick(&[Disk::Old, Disk::Old, Disk::Empty, Disk::Kept]);
+            let lasting = self.dice.between(ms(10), secs(4));
+            self.inflict(Fault::Crash { node, disk, loses_power: false }, lasting);
+        }
+        self.run_for(secs(6) + self.shape.step_time() * 2)
+    }
+}

@@ -1,0 +1,160 @@
+//! What coordinators and hosts have in common: a life, a clock, and times when they stand still.
+
+use std::time::Duration;
+
+use spareline_protocol::Now;
+
+use crate::{
+    Rule, Time, World,
+    world::{Happening, Local},
+};
+
+/// No thread is woken sooner than this.
+const WAKE_DELAY: Duration = Duration::from_micros(20);
+/// A machine that asks this often in a row to be woken at once would spin in a real runtime.
+const SPINS_MAX: u32 = 100;
+
+/// A machine. The hosts come first, then the coordinators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Node(pub(crate) usize);
+
+/// A monotonic clock that may run at any rate, and jump ahead.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Clock {
+    set_at: Time,
+    set_to: Now,
+    percent: u32,
+}
+
+impl Clock {
+    pub fn new(at: Time, reading: Now, percent: u32) -> Self {
+        Self { set_at: at, set_to: reading, percent }
+    }
+
+    pub fn read(&self, at: Time) -> Now {
+        self.set_to + scale(at - self.set_at, self.percent, 100)
+    }
+
+    fn time_of(&self, reading: Now) -> Time {
+        self.set_at + scale(reading.saturating_sub(self.set_to), 100, self.percent)
+    }
+}
+
+fn scale(span: Duration, times: u32, over: u32) -> Duration {
+    Duration::from_nanos(span.as_nanos() as u64 * u64::from(times) / u64::from(over))
+}
+
+#[derive(Default)]
+pub struct Process {
+    pub name: String,
+    /// Drawn at each start; `None` while the process is dead. It is a host's incarnation.
+    pub life: Option<u64>,
+    /// Its machine is off too, and does not even refuse connections.
+    pub is_off: bool,
+    pub is_paused: bool,
+    /// It waits for its disk.
+    pub is_syncing: bool,
+    pub clock: Clock,
+    /// Since when it has been up with no fault touching it, provided that none does now.
+    pub calm_since: Time,
+    alarm: Option<Time>,
+    spins: u32,
+    /// What came while it stood still.
+    pub backlog: Vec<Local>,
+}
+
+impl Process {
+    pub fn named(name: String) -> Self {
+        Self { name, ..Self::default() }
+    }
+}
+
+impl World {
+    pub(crate) fn process(&self, node: Node) -> &Process {
+        &self.processes[node.0]
+    }
+
+    pub(crate) fn reading(&self, node: Node) -> Now {
+        self.process(node).clock.read(self.now)
+    }
+
+    pub(crate) fn is_up(&self, node: Node) -> bool {
+        self.process(node).life.is_some()
+    }
+
+    /// Has something happen in the node's present life, if it lasts that long.
+    pub(crate) fn after(&mut self, delay: Duration, node: Node, local: Local) {
+        if let Some(life) = self.process(node).life {
+            self.agenda.add(self.now + delay, Happening::Local { node, life, local });
+        }
+    }
+
+    pub(crate) fn start(&mut self, node: Node) {
+        if self.is_up(node) || self.is_kept_down(node) {
+            return;
+        }
+        let process = &mut self.processes[node.0];
+        *process = Process {
+            name: std::mem::take(&mut process.name),
+            life: Some(self.dice.any()),
+            clock: Clock::new(self.now, Now::ZERO, self.dice.within(99..=101)),
+            calm_since: self.now,
+            ..Process::default()
+        };
+        self.trace_event(|world| format!("{} starts", world.name(node)));
+        self.review_pause(node);
+        if self.is_host(node) { self.start_host(node) } else { self.start_coordinator(node) }
+    }
+
+    /// Ends the process. Without power, its peers are not told.
+    pub(crate) fn kill(&mut self, node: Node, loses_power: bool) {
+        if !self.is_up(node) {
+            return;
+        }
+        self.drop_connections(node, loses_power);
+        let process = &mut self.processes[node.0];
+        (process.life, process.is_off) = (None, loses_power);
+        if self.is_host(node) {
+            self.hosts[node.0].shut_down(loses_power);
+        } else {
+            self.coordinator_mut(node).shut_down();
+        }
+    }
+
+    /// Asks to be woken when the node's clock shows `wake_at`.
+    pub(crate) fn set_alarm(&mut self, node: Node, wake_at: Now) {
+        let process = &mut self.processes[node.0];
+        let at = process.clock.time_of(wake_at).max(self.now) + WAKE_DELAY;
+        if process.alarm.is_none_or(|alarm| at < alarm) {
+            process.alarm = Some(at);
+            self.after(at - self.now, node, Local::Alarm(at));
+        }
+    }
+
+    pub(crate) fn on_alarm(&mut self, node: Node, set_for: Time) {
+        if self.processes[node.0].alarm.take_if(|alarm| *alarm == set_for).is_none() {
+            return;
+        }
+        let wake_at =
+            if self.is_host(node) { self.wake_host(node) } else { self.wake_coordinator(node) };
+        let is_due = wake_at.is_some_and(|at| at <= self.reading(node));
+        let process = &mut self.processes[node.0];
+        process.spins = if is_due { process.spins + 1 } else { 0 };
+        if process.spins > SPINS_MAX {
+            self.breach(Rule::Bounds, format!("{} never goes to sleep", self.name(node)));
+        }
+    }
+
+    pub(crate) fn set_clock(&mut self, node: Node, ahead: Duration, percent: u32) {
+        self.processes[node.0].clock = Clock::new(self.now, self.reading(node) + ahead, percent);
+        self.set_alarm(node, Now::ZERO);
+    }
+
+    /// Lets a process see what came while it stood still, in no particular order.
+    pub(crate) fn catch_up(&mut self, node: Node) {
+        for local in std::mem::take(&mut self.processes[node.0].backlog) {
+            let delay = self.dice.up_to(WAKE_DELAY);
+            self.after(delay, node, local);
+        }
+    }
+}

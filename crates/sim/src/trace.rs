@@ -1,0 +1,161 @@
+//! An account of a run, for people. Keeping one changes nothing in the run.
+
+use std::fmt::{self, Debug};
+
+use spareline_core::{archive::CatalogChange, host::Record, ledger::Change};
+use spareline_protocol::HostId;
+
+use crate::{Fault, Node, Time, World};
+
+/// Payloads are of no use to a reader.
+const MESSAGE_CHARS_MAX: usize = 600;
+
+/// Each level includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Detail {
+    Nothing,
+    /// What the log brings about.
+    Log,
+    /// How hosts come by their state and lose it, whom they reject, and who leads.
+    Story,
+    /// Faults, commands and starts.
+    Events,
+    /// All that any state machine is told.
+    Messages,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    pub at: Time,
+    pub detail: Detail,
+    pub text: String,
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:9.4}  {}", self.at.as_secs_f64(), self.text)
+    }
+}
+
+pub struct Trace {
+    detail: Detail,
+    lines: Vec<Line>,
+}
+
+impl Trace {
+    pub fn new(detail: Detail) -> Self {
+        Self { detail, lines: Vec::new() }
+    }
+}
+
+/// Takes text until it is full, which spares the formatting of megabytes.
+struct Clipped(String);
+
+impl fmt::Write for Clipped {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        self.0.push_str(text);
+        if self.0.len() < MESSAGE_CHARS_MAX { Ok(()) } else { Err(fmt::Error) }
+    }
+}
+
+impl World {
+    /// The lines since the last call.
+    pub fn take_trace(&mut self) -> Vec<Line> {
+        std::mem::take(&mut self.trace.lines)
+    }
+
+    fn note(&mut self, detail: Detail, text: impl FnOnce(&Self) -> String) {
+        if detail <= self.trace.detail {
+            let line = Line { at: self.now, detail, text: text(self) };
+            self.trace.lines.push(line);
+        }
+    }
+
+    pub(crate) fn trace_story(&mut self, text: impl FnOnce(&Self) -> String) {
+        self.note(Detail::Story, text);
+    }
+
+    pub(crate) fn trace_event(&mut self, text: impl FnOnce(&Self) -> String) {
+        self.note(Detail::Events, text);
+    }
+
+    pub(crate) fn trace_message(&mut self, node: Node, arrow: &str, message: &dyn Debug) {
+        self.note(Detail::Messages, |world| {
+            let mut text = Clipped(String::new());
+            let _ =
+                fmt::write(&mut text, format_args!("    {} {arrow} {message:?}", world.name(node)));
+            text.0
+        });
+    }
+
+    /// The name that a coordinator's ledger has for a host.
+    pub(crate) fn host_name(&self, by: Node, host: HostId) -> String {
+        let ledger = self.coordinators[by.0 - self.hosts.len()].machine.as_ref();
+        let record =
+            ledger.and_then(|machine| machine.ledger()?.seating().hosts().nth(host.index()));
+        record.map_or_else(|| host.to_string(), |(_, record)| record.name.clone())
+    }
+
+    pub(crate) fn trace_change(&mut self, by: Node, change: &Change) {
+        self.note(Detail::Log, |world| {
+            let name = |host| world.host_name(by, host);
+            match *change {
+                Change::Joined(host) => format!("join {}", name(host)),
+                Change::Seated { host, slot: Some(slot) } => {
+                    format!("seat {} in {slot}", name(host))
+                }
+                Change::Seated { host, slot: None } => format!("unseat {}", name(host)),
+                Change::Understudy { host, slot } => {
+                    format!("understudy {} for {slot}", name(host))
+                }
+                Change::Dismissed(host) => format!("dismiss {}", name(host)),
+                Change::Fault { fault, .. } => {
+                    format!("blame {}: {}", name(fault.host), fault.cause)
+                }
+                Change::Roster { epoch, ref roster, .. } => {
+                    format!("epoch {epoch} roster={roster:?}")
+                }
+                Change::Committed { step, ref groups, .. } => {
+                    format!("commit step={step} groups={groups:?}")
+                }
+                Change::Replayed { step } => format!("replay step={step}"),
+                Change::Restore { step, .. } => format!("restore step={step}"),
+                Change::Catalog(CatalogChange::Complete { step, .. }) => {
+                    format!("checkpoint step={step}")
+                }
+                Change::Catalog(CatalogChange::Durable { step }) => format!("durable step={step}"),
+                _ => format!("{change:?}"),
+            }
+        });
+    }
+
+    pub(crate) fn trace_record(&mut self, node: Node, record: &Record) {
+        let is_routine = matches!(record, Record::Applied { .. });
+        self.note(if is_routine { Detail::Messages } else { Detail::Story }, |world| {
+            let name = world.name(node);
+            match *record {
+                Record::Applied { step, slot, .. } => {
+                    format!("    {name} applies step {step} as {slot}")
+                }
+                Record::Resynced { step, slot, .. } => {
+                    format!("{name} resyncs to step {step} as {slot}")
+                }
+                Record::Restored { step, slot, .. } => {
+                    format!("{name} loads step {step} as {slot}")
+                }
+                Record::Discarded { step, why } => format!("{name} discards step {step}: {why}"),
+                Record::Rejected { from, step, why } => {
+                    let from = world.nodes().find(|&node| world.process(node).life == Some(from.0));
+                    let from = from.map_or("a dead host", |node| world.name(node));
+                    format!("{name} rejects {from} at step {step}: {why}")
+                }
+            }
+        });
+    }
+
+    /// A fault, with names in place of numbers.
+    pub fn describe(&self, fault: &Fault) -> String {
+        let name = |text: String, node| text.replace(&format!("{node:?}"), self.name(node));
+        fault.victims().into_iter().fold(format!("{fault:?}"), name)
+    }
+}
