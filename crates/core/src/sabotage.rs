@@ -4,6 +4,10 @@
 
 use std::cell::Cell;
 
+use spareline_protocol::{Down, Epoch, Mark, Notice};
+
+use crate::ledger::{Entry, Ledger};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Safeguard {
     /// Gradients and votes count only in the epoch that they were made for.
@@ -32,4 +36,20 @@ impl Safeguard {
     pub fn is_removed(self) -> bool {
         REMOVED.get() == Some(self)
     }
+}
+
+/// The epoch that a frame or a vote is taken to be from.
+pub(crate) fn epoch_of(claimed: Epoch, current: Epoch) -> Epoch {
+    if Safeguard::EpochCheck.is_removed() { claimed.max(current) } else { claimed }
+}
+
+/// The news of a commit that has only been proposed.
+pub(crate) fn early_news(ledger: &Ledger, entry: &Entry) -> Option<Down> {
+    if !Safeguard::WaitForCommit.is_removed() || !matches!(entry, Entry::Commit { .. }) {
+        return None;
+    }
+    let (mut hoped, mark) = (ledger.clone(), ledger.mark());
+    hoped.apply(Mark { index: mark.index + 1, ..mark }, entry.clone());
+    let records = hoped.records_since((ledger.restore(), ledger.position()));
+    Some(Down::All(Notice::Advance { mark, records, round: hoped.round() }))
 }

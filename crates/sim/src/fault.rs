@@ -121,7 +121,7 @@ impl World {
             Fault::Clock { node, ahead, percent } if self.is_up(node) => {
                 self.set_clock(node, ahead, percent);
             }
-            Fault::Flip(node) => {
+            Fault::Flip(node) if !self.hosts[node.0].trainer.is_unchecked => {
                 let trainer = &mut self.hosts[node.0].trainer;
                 trainer.slice.flip(self.dice.any());
                 trainer.was_flipped = true;

@@ -160,7 +160,7 @@ impl World {
         (0..self.hosts.len()).map(Node)
     }
 
-    pub(crate) fn coordinator_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+    pub fn coordinator_nodes(&self) -> impl Iterator<Item = Node> + use<> {
         (self.hosts.len()..self.processes.len()).map(Node)
     }
 

@@ -81,7 +81,14 @@ impl Archivist {
             self.wanted = Some(step);
         }
         let taken = scene.catalog.get(step).is_some() || self.is_saving(step);
-        if taken || !self.is_save_due(scene) || self.saves.iter().any(|save| !save.late) {
+        // A replay from far back passes steps whose digests the log has let go of. A save of one
+        // could never be checked, and would keep every later save waiting.
+        let is_checkable = (scene.digests)(step).or((scene.digests)(step.previous())).is_some();
+        if taken
+            || !is_checkable
+            || !self.is_save_due(scene)
+            || self.saves.iter().any(|save| !save.late)
+        {
             return;
         }
         let pieces = match self.choose_writers(now, scene) {

@@ -36,6 +36,10 @@ impl Distance {
         if !self.hosts {
             return holders.first().map(|&only| vec![only]);
         }
+        #[cfg(feature = "sabotage")]
+        if crate::sabotage::Safeguard::SecondCopy.is_removed() {
+            return holders.first().map(|&only| vec![only]);
+        }
         let mut pairs = holders.iter().flat_map(|&a| holders.iter().map(move |&b| [a, b]));
         pairs.find(|&[a, b]| self.is_between(scene, a, b)).map(Vec::from)
     }

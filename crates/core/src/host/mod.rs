@@ -185,7 +185,7 @@ impl Host {
 
     pub fn wake_at(&self) -> Now {
         let resync = match &self.state {
-            State::Joining(resync) if self.seat.is_some() => resync.due_at(),
+            State::Joining(resync) if self.seat.is_some() && !self.has_ended => resync.due_at(),
             _ => None,
         };
         [self.uplink.flush_at, resync].into_iter().flatten().fold(self.heartbeat_at, Now::min)

@@ -30,6 +30,8 @@ impl Host {
         let from = peer.incarnation;
         match message {
             PeerMessage::Part { epoch, step, .. } | PeerMessage::Summed { epoch, step, .. } => {
+                #[cfg(feature = "sabotage")]
+                let epoch = crate::sabotage::epoch_of(epoch, self.round.epoch);
                 match (epoch, step).cmp(&(self.round.epoch, self.round.step)) {
                     Ordering::Less => self.reject(peer, epoch, step),
                     Ordering::Equal => self.on_block(peer, &message, payload),

@@ -169,6 +169,9 @@ impl Leader {
         if self.proposal.is_none() {
             let command = self.commands.pop_front().map(|(id, entry)| (Some(id), entry));
             if let Some((id, entry)) = command.or_else(|| Some((None, self.decide(now, ledger)?))) {
+                #[cfg(feature = "sabotage")]
+                self.actions
+                    .extend(crate::sabotage::early_news(ledger, &entry).map(Action::Broadcast));
                 self.proposal = Some(id);
                 self.actions.push(Action::Propose(entry));
             }
@@ -229,6 +232,8 @@ impl Leader {
             let why = "its group is not in the roster";
             return self.actions.push(Action::Rejected { from: host, step: vote.step, why });
         };
+        #[cfg(feature = "sabotage")]
+        let vote = Vote { epoch: crate::sabotage::epoch_of(vote.epoch, ledger.epoch()), ..vote };
         // A survivor's vote may cross the abort. It will vote again.
         if (vote.epoch, vote.step) != (ledger.epoch(), ledger.position().next()) {
             return;

@@ -14,8 +14,10 @@ const POLL: Duration = ms(100);
 #[derive(Default)]
 pub struct Trainer {
     pub slice: Slice,
-    /// The slot that it last computed for.
-    pub computed_for: Option<Slot>,
+    /// The slot that it last warmed up for.
+    pub slot: Option<Slot>,
+    /// It has made step 0, and no digest of that yet. Nothing could tell a flip from the seed.
+    pub is_unchecked: bool,
     /// A bit has flipped in this process at some time.
     pub was_flipped: bool,
     running: Option<Running>,
@@ -154,20 +156,23 @@ impl World {
                 Done::Prepared(shape.layout(slot.rank))
             }
             Task::Seed => {
-                *slice = Slice::seeded(shape, slice.rank());
+                (*slice, trainer.is_unchecked) = (Slice::seeded(shape, slice.rank()), true);
                 Done::Changed
             }
             Task::Install(shares) => {
                 shares.iter().for_each(|share| slice.install(share));
                 Done::Changed
             }
-            Task::Digest => Done::Digest(slice.digest()),
+            Task::Digest => {
+                trainer.is_unchecked = false;
+                Done::Digest(slice.digest())
+            }
             Task::Warm(crew) => {
+                trainer.slot = Some(crew.slot);
                 let is_alone = crew.peers.is_empty();
                 Done::Warm { after: self.dice.up_to(shape.warm_time * u32::from(is_alone)) }
             }
-            Task::Compute { part, crew, .. } => {
-                trainer.computed_for = Some(crew.slot);
+            Task::Compute { part, .. } => {
                 let mut words = slice.gradient(part);
                 if !finite {
                     words.fill(f32::NAN.to_bits());

@@ -174,7 +174,8 @@ impl World {
     }
 
     pub(crate) fn judge_election(&mut self, node: Node) {
-        self.trace_story(|world| format!("{} leads", world.name(node)));
+        self.trace_story(|_| "a new leader takes office".into());
+        self.trace_event(|world| format!("{} leads", world.name(node)));
         self.judge.elected_at = self.now;
         self.judge.counts.elections += 1;
         self.judge.moments += 1;

@@ -98,7 +98,7 @@ impl World {
     }
 
     pub(crate) fn judge_vote(&mut self, node: Node, vote: &Vote) {
-        if let Some(slot) = self.hosts[node.0].trainer.computed_for {
+        if let Some(slot) = self.hosts[node.0].trainer.slot {
             self.judge.votes.insert((vote.epoch, vote.step, slot), vote.digest);
         }
     }

@@ -1,0 +1,34 @@
+//! The checks can fail: each safeguard is removed in turn, and the simulator must notice.
+
+use spareline_core::sabotage::Safeguard;
+use spareline_sim::{Detail, Rule, simulate};
+
+const SEEDS_MAX: u64 = 5000;
+
+fn assert_caught(safeguard: Safeguard, rule: Rule) {
+    let sabotaged = |seed| safeguard.without(|| simulate(seed, Detail::Nothing)).0.err();
+    let failure = (0..SEEDS_MAX).filter_map(sabotaged).find(|failure| failure.breach.rule == rule);
+    let failure = failure.expect("no seed noticed");
+    println!("without {safeguard:?}, {failure}");
+    assert!(simulate(failure.seed, Detail::Nothing).0.is_ok(), "the seed fails anyway");
+}
+
+#[test]
+fn without_the_epoch_check_a_stale_round_is_counted() {
+    assert_caught(Safeguard::EpochCheck, Rule::Fence);
+}
+
+#[test]
+fn without_the_wait_for_the_commit_hosts_run_ahead_of_the_log() {
+    assert_caught(Safeguard::WaitForCommit, Rule::Log);
+}
+
+#[test]
+fn without_the_second_copy_a_checkpoint_hangs_on_one_disk() {
+    assert_caught(Safeguard::SecondCopy, Rule::Checkpoint);
+}
+
+#[test]
+fn without_the_rejoin_gate_a_step_commits_twice() {
+    assert_caught(Safeguard::RejoinGate, Rule::Log);
+}

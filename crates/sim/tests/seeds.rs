@@ -1,0 +1,32 @@
+//! Random clusters under random faults.
+
+use spareline_sim::{Detail, campaign, simulate};
+
+#[test]
+fn the_promises_hold() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let result = campaign(0..1000, threads);
+    let failures: Vec<_> = result.failures.iter().map(ToString::to_string).collect();
+    assert!(
+        failures.is_empty(),
+        "{}\n\nhint: cargo run --release -p spareline-sim -- --trace --seed N",
+        failures.join("\n")
+    );
+    // Checks that never had anything to check would pass too.
+    let counts = result.counts;
+    let seen = [counts.fences, counts.resyncs, counts.restores, counts.replayed_steps];
+    assert!(seen.iter().all(|&count| count > 100) && counts.checkpoints > 100, "{counts:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..10 {
+        assert!(simulate(seed, Detail::Events) == simulate(seed, Detail::Events), "seed {seed}");
+        assert_eq!(simulate(seed, Detail::Nothing).0, simulate(seed, Detail::Messages).0);
+    }
+}
+
+#[test]
+fn threads_change_nothing() {
+    assert_eq!(campaign(10..110, 1).counts, campaign(10..110, 3).counts);
+}
