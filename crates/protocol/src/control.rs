@@ -129,6 +129,8 @@ pub struct Report {
     pub preparing: bool,
     /// The trainer was told to give up a task a while ago and has not, or hangs in an update.
     pub stuck: bool,
+    /// The host has not heard the leader for a while. If this arrives, its path works one way.
+    pub deaf: bool,
     pub trouble: Option<Trouble>,
     /// The host was asked to stop, and waits to be relieved.
     pub leaving: bool,

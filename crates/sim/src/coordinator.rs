@@ -160,6 +160,17 @@ impl World {
         }
     }
 
+    /// The other coordinators see this one's connections close.
+    pub(crate) fn hang_up(&mut self, node: Node) {
+        for other in self.coordinator_nodes().filter(|&other| other != node) {
+            if !self.is_cut(node, other) {
+                let (delay, event) =
+                    (self.latency(node, other), Event::ReplicaHungUp(node.0 - self.hosts.len()));
+                self.after(delay, other, Local::Coordinator(Box::new(event)));
+            }
+        }
+    }
+
     /// Raft expects nothing of its messages, so they get no connections.
     fn send_to_replica(&mut self, node: Node, to: usize, message: ReplicaMessage) {
         let (from, to) = (node.0 - self.hosts.len(), Node(self.hosts.len() + to));

@@ -117,7 +117,12 @@ impl World {
             }
             Fault::Pause(node) => self.review_pause(node),
             Fault::Cut { .. } => self.review_paths(),
-            Fault::Reset(node) => self.reset_connections(node),
+            Fault::Reset(node) => {
+                self.reset_connections(node);
+                if !self.is_host(node) {
+                    self.hang_up(node);
+                }
+            }
             Fault::Clock { node, ahead, percent } if self.is_up(node) => {
                 self.set_clock(node, ahead, percent);
             }

@@ -234,7 +234,8 @@ impl World {
     /// Breaks some of a node's connections, as a firewall that forgets them would.
     pub(crate) fn reset_connections(&mut self, node: Node) {
         for side in self.open_sides() {
-            if self.node_at(side) == node && self.dice.chance(0.6) {
+            if self.node_at(side) == node && !self.is_closed(side.other()) && self.dice.chance(0.6)
+            {
                 for side in [side, side.other()] {
                     let arrival = self.now + self.dice.between(ms(1), ms(300));
                     self.end(side).coming = [(arrival, Packet::Close)].into();

@@ -118,6 +118,9 @@ impl World {
             self.hosts[node.0].shut_down(loses_power);
         } else {
             self.coordinator_mut(node).shut_down();
+            if !loses_power {
+                self.hang_up(node);
+            }
         }
     }
 

@@ -103,7 +103,7 @@ impl Coordinator {
             Event::LinkClosed(link) => {
                 self.witnesses.forget(link);
                 if let Some((leader, ledger)) = self.leading() {
-                    leader.on_closed(now, ledger, link, None);
+                    leader.on_closed(ledger, link, None);
                 }
             }
             Event::FromReplica(from, ReplicaMessage::Consensus(message)) => {
@@ -114,7 +114,7 @@ impl Coordinator {
             }
             Event::ReplicaHungUp(peer) => self.replica.on_hang_up(now, ReplicaId(peer as u32)),
             Event::Command(id, command) => match self.leading() {
-                Some((leader, ledger)) => leader.on_command(now, ledger, id, command),
+                Some((leader, ledger)) => leader.on_command(ledger, id, command),
                 None => self.effects.push(Effect::Answer(id, Err(not_leading()))),
             },
             Event::Addresses(addresses) => {
@@ -160,7 +160,7 @@ impl Coordinator {
         if let Some((leader, ledger)) = self.leading()
             && now >= leader.wake_at()
         {
-            leader.wake(now, ledger);
+            leader.wake(ledger);
         }
     }
 
@@ -175,12 +175,12 @@ impl Coordinator {
             Up::Requests(requests) => {
                 let Some((leader, ledger)) = self.leading() else { return };
                 for (from, request) in requests {
-                    leader.on_request(now, ledger, link, from, request);
+                    leader.on_request(ledger, link, from, request);
                 }
             }
             Up::Gone(host) => {
                 if let Some((leader, ledger)) = self.leading() {
-                    leader.on_closed(now, ledger, link, Some(host));
+                    leader.on_closed(ledger, link, Some(host));
                 }
             }
         }
@@ -302,7 +302,7 @@ impl Coordinator {
         let is_archivists = matches!(entry, Entry::Catalog(_));
         let changes = ledger.apply(mark, entry);
         if let Some((leader, ledger)) = self.leading().filter(|_| !is_archivists) {
-            leader.on_applied(now, ledger, &changes);
+            leader.on_applied(ledger, &changes);
         }
         self.effects.extend(changes.into_iter().map(changed));
         if is_amendment {

@@ -20,9 +20,16 @@ impl Host {
             (Job::WarmCrew(version), Done::Warm { after }) => {
                 (self.warm_crew, self.warm_at) = (Some(version), self.warm_at.max(now + after));
             }
+            // Another attempt takes another version, which the leader gives in answer to this.
+            (Job::WarmCrew(version), _)
+                if self.shift().is_some_and(|now| now.crew_version == version) =>
+            {
+                self.complain(TroubleKind::Failed);
+            }
             _ if is_void || cancelled_at.is_some() => {}
-            (Job::Seed, Done::Changed) => self.state = State::Seeded,
-            (Job::Install, Done::Changed) => {}
+            // If the run took its first step meanwhile, the seed is no longer its state.
+            (Job::Seed, Done::Changed) if self.round.loading => self.state = State::Seeded,
+            (Job::Seed | Job::Install, Done::Changed) => {}
             (Job::Verify, Done::Digest(digest)) => self.on_digest(now, digest),
             (Job::Compute(_, group), Done::Computed { gradient, finite, digest, loss }) => {
                 let size = self.layout().map(|layout| layout.gradient_bytes());

@@ -59,7 +59,10 @@ impl Host {
                 .exchange
                 .as_ref()
                 .is_some_and(|exchange| (exchange.epoch, exchange.step) == (epoch, step)),
-            Job::WarmCrew(version) => shift.is_some_and(|shift| shift.crew_version == version),
+            // Waiting for a mate that has gone must not keep a host from getting its state back.
+            Job::WarmCrew(version) => {
+                !running.is_void && shift.is_some_and(|shift| shift.crew_version == version)
+            }
             _ => true,
         };
         if !is_wanted {
@@ -90,7 +93,8 @@ impl Host {
         };
         // Hosts of one lane start at different donors.
         let turn = slot.group.index();
-        if matches!(self.state, State::Nothing) && self.seat.is_some() {
+        let has_heard_of_round = self.round.step > Step(0);
+        if matches!(self.state, State::Nothing) && self.seat.is_some() && has_heard_of_round {
             if !self.round.loading {
                 self.state = State::Joining(Box::new(Resync::new(now, head, &layout, spec, turn)));
             } else if head > Step(0) {
@@ -264,8 +268,7 @@ impl Host {
         }
         // An understudy's warmth was its own. With its crew it must warm up again, which the
         // version that the handover brings takes care of.
-        let is_gathered =
-            self.rallied == Some(version) || seat.crew.len() == 1 || self.working_slot().is_some();
+        let is_gathered = self.rallied == Some(version) || seat.crew.len() == 1;
         let is_due = is_gathered
             && self.warm_crew != Some(version)
             && matches!(self.state, State::Whole { .. });

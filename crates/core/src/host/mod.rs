@@ -339,6 +339,7 @@ impl Host {
                 Some(Running { job: Job::Prepare(_) | Job::WarmAlone(_), .. })
             ),
             stuck: self.is_stuck(now),
+            deaf: self.uplink.leaderless_for(now) > self.uplink.patience,
             trouble: self.trouble.clone(),
             leaving: self.is_leaving,
         }

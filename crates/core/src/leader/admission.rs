@@ -153,6 +153,16 @@ impl Leader {
         let seat = Some((role, slot.map_or(0, |slot| seating.crew_version(slot.group))));
         if std::mem::replace(&mut self.sessions[host].told_seat, seat) != seat {
             self.tell(ledger, host, Notice::Seat(seating.seat(host)));
+            // The host cannot tell this by itself: its seat changes before it hears of a fence.
+            if let Some(slot) =
+                seating.host(host).slot().filter(|slot| ledger.roster().contains(slot.group))
+            {
+                self.tell(
+                    ledger,
+                    host,
+                    Notice::Warm { crew_version: seating.crew_version(slot.group) },
+                );
+            }
         }
         // While a run gathers, its lanes change with every arrival and are of no use yet.
         let is_idle = ledger.is_loading() && ledger.roster().is_empty();

@@ -5,11 +5,11 @@ use std::time::Duration;
 use spareline_protocol::{Digest, Ending, GroupSet, HostId, Notice, Now, Refusal, Step};
 
 use super::{
-    Leader, View, ballot::Verdict, recovery::settled_digests, staffing::Staffing,
+    Leader, View, ballot::Verdict, links::deaf, recovery::settled_digests, staffing::Staffing,
     trouble::casualties,
 };
 use crate::{
-    ledger::{Cause, Entry, Fault, Ledger, Lineup, Phase, Tally},
+    ledger::{Cause, Entry, Fault, Ledger, Lineup, Phase, Role, Tally},
     placement::Move,
 };
 
@@ -134,9 +134,15 @@ impl Leader {
         if blockers.is_empty() || lineup.roster.len() == view.quorum() {
             blockers = self.lateness.late(view, &self.tempo);
         }
-        blockers.append(&mut self.links.culprits(view));
+        blockers.extend(deaf(view).into_iter().chain(self.links.culprits(view)));
         let group = |fault: &Fault| ledger.seating().host(fault.host).slot().map(|slot| slot.group);
+        blockers.sort_by_key(|fault| (group(fault), fault.host));
+        blockers.dedup_by_key(|fault| fault.host);
         for crew in blockers.chunk_by(|a, b| group(a) == group(b)) {
+            // Groups come back at a commit, which a blocker may keep from ever coming.
+            if lineup.roster.len() == view.quorum() {
+                lineup.roster.extend(view.reserve().find(|&group| !lineup.roster.contains(group)));
+            }
             if !evict_by_choice(view, &mut lineup, crew) {
                 self.unfit.extend(crew.iter().map(|fault| fault.host));
             }
@@ -271,13 +277,21 @@ fn has_understudy(ledger: &Ledger, host: HostId) -> bool {
     seating.host(host).slot().is_some_and(|slot| seating.understudies().contains_key(&slot))
 }
 
-/// A scheduler that ends the job asks every host to stop at once. That is a clean stop.
+/// A scheduler that ends the job asks every host to stop at once. That is a clean stop, unless
+/// enough spares stay to carry on.
 fn is_everyone_leaving(view: View) -> bool {
-    let seated = view
+    let alive = view
         .ledger
         .seating()
         .hosts()
-        .filter(|&(host, record)| record.slot().is_some() && view.is_alive(host));
-    let mut leaving = seated.map(|(host, _)| view.session(host).report.leaving).peekable();
-    leaving.peek().is_some() && leaving.all(|is_leaving| is_leaving)
+        .filter(|&(host, record)| record.role != Role::Dismissed && view.is_alive(host));
+    let (mut has_leavers, mut staying) = (false, 0);
+    for (host, record) in alive {
+        match (view.session(host).report.leaving, record.slot()) {
+            (false, Some(_)) => return false,
+            (false, None) => staying += 1,
+            (true, slot) => has_leavers |= slot.is_some(),
+        }
+    }
+    has_leavers && staying < view.quorum() * view.ledger.spec().hosts_per_group as usize
 }

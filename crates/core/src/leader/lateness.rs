@@ -52,10 +52,6 @@ impl Lateness {
         self.newcomers.extend(groups.iter());
     }
 
-    pub fn excuse(&mut self, lost: Duration) {
-        self.asked_at.iter_mut().for_each(|asked_at| *asked_at += lost);
-    }
-
     /// Whether the step has had its usual time. Until then, waiting for a host costs nothing.
     pub fn is_overdue(&self, view: View, tempo: &Tempo) -> bool {
         let mut roster = view.ledger.roster().iter();

@@ -50,6 +50,7 @@ impl Links {
                 let now = links.iter().flat_map(|&link| ends(link));
                 let lately = self.broken.keys().flat_map(|&link| ends(link));
                 (
+                    view.session(host).report.deaf,
                     now.filter(|&end| group(end) == group(host)).count(),
                     lately.filter(|&end| end == host).count(),
                     std::cmp::Reverse(heard.get(&host).copied().unwrap_or(0)),
@@ -81,6 +82,22 @@ impl Links {
         self.redos += u32::from(is_stalled);
         is_stalled
     }
+}
+
+/// The hosts in the roster whose reports arrive, but who hear nothing. If most are like that, the
+/// fault is on this side, and their complaints to the followers will bring another leader.
+pub(super) fn deaf(view: View) -> Vec<Fault> {
+    let is_deaf = |host| {
+        let session = view.session(host);
+        session.report.deaf && session.heard_at > session.hearing_at + view.patience
+    };
+    let deaf = view.workers().filter(|&(_, host)| is_deaf(host));
+    let faults: Vec<_> = deaf.map(|(_, host)| Fault { host, cause: Cause::Deaf }).collect();
+    let is_few = || {
+        view.workers().filter(|&(_, host)| view.session(host).report.deaf).count() * 2
+            <= view.workers().count()
+    };
+    if !faults.is_empty() && is_few() { faults } else { Vec::new() }
 }
 
 /// The links reported broken between hosts that the leader hears well, and how many peers each

@@ -85,6 +85,10 @@ pub struct Leader {
     commands: VecDeque<(CommandId, Entry)>,
     /// The open proposal, and the command that it is for.
     proposal: Option<Option<CommandId>>,
+    /// The coordinator's clock, by which the three times below are set.
+    clock: Now,
+    /// How much of that the leader has missed.
+    overslept: Duration,
     wake_at: Now,
     poll_at: Now,
     beat_at: Now,
@@ -116,6 +120,8 @@ impl Leader {
             inherited_ending,
             commands: VecDeque::new(),
             proposal: None,
+            clock: now,
+            overslept: Duration::ZERO,
             wake_at: now,
             poll_at: now,
             beat_at: now,
@@ -124,7 +130,7 @@ impl Leader {
     }
 
     pub fn view<'a>(&'a self, now: Now, ledger: &'a Ledger) -> View<'a> {
-        self.sessions.view(now, ledger)
+        self.sessions.view(now.saturating_sub(self.overslept), ledger)
     }
 
     pub fn archivist(&self) -> &Archivist {
@@ -144,23 +150,26 @@ impl Leader {
         self.proposal.flatten().into_iter().chain(self.commands.into_iter().map(|(id, _)| id))
     }
 
-    /// To be called before anything else. Time in which the leader was not listening must not
-    /// count against the hosts, or a paused leader would wake up and fence them all.
-    pub(crate) fn note_time(&mut self, now: Now) {
-        let lost = now.saturating_sub(self.wake_at);
+    /// To be called before anything else.
+    pub(crate) fn note_time(&mut self, clock: Now) {
+        self.clock = clock;
+        let lost = clock.saturating_sub(self.wake_at);
         if lost > OVERSLEPT_MIN {
-            for session in &mut self.sessions.all {
-                session.heard_at += lost;
-                session.progressed_at += lost;
-            }
-            self.lateness.excuse(lost);
-            self.wake_at = now;
+            self.overslept += lost;
+            self.wake_at = clock;
         }
     }
 
-    pub(crate) fn wake(&mut self, now: Now, ledger: &Ledger) {
-        if now >= self.beat_at {
-            self.beat_at = now + ledger.spec().heartbeat();
+    /// The time by which everything is judged. It stands still while the leader is not listening,
+    /// or one that was paused would wake up to find every deadline missed.
+    fn now(&self) -> Now {
+        self.clock.saturating_sub(self.overslept)
+    }
+
+    pub(crate) fn wake(&mut self, ledger: &Ledger) {
+        let now = self.now();
+        if self.clock >= self.beat_at {
+            self.beat_at = self.clock + ledger.spec().heartbeat();
             self.tempo.update(now);
             self.sessions.patience = self.tempo.patience();
             self.actions.push(Action::Broadcast(Down::Beat { patience: self.tempo.patience() }));
@@ -176,8 +185,9 @@ impl Leader {
                 self.actions.push(Action::Propose(entry));
             }
         }
-        if now >= self.poll_at {
-            self.poll_at = now + WAKE_GAP_MIN + WAKE_GAP_PER_HOST * self.sessions.all.len() as u32;
+        if self.clock >= self.poll_at {
+            self.poll_at =
+                self.clock + WAKE_GAP_MIN + WAKE_GAP_PER_HOST * self.sessions.all.len() as u32;
             let orders =
                 self.with_scene(now, ledger, |archivist, scene| archivist.poll(now, scene));
             self.relay(ledger, orders);
@@ -186,23 +196,23 @@ impl Leader {
         self.wake_at = self.poll_at.min(self.beat_at);
     }
 
-    fn hurry(&mut self, now: Now) {
-        self.wake_at = self.wake_at.min(now);
+    fn hurry(&mut self) {
+        self.wake_at = self.wake_at.min(self.clock);
     }
 
     pub(crate) fn on_request(
         &mut self,
-        now: Now,
         ledger: &Ledger,
         link: LinkId,
         from: Incarnation,
         request: Request,
     ) {
+        let now = self.now();
         let host = ledger.seating().incarnated(from);
         match (request, host.filter(|&host| self.sessions[host].link == Some(link))) {
             (Request::Hello(hello), _) => self.on_hello(now, ledger, link, hello),
             (Request::Report(report), Some(host)) => self.on_report(now, ledger, host, report),
-            (Request::Vote(vote), Some(host)) => self.on_vote(now, ledger, host, vote),
+            (Request::Vote(vote), Some(host)) => self.on_vote(ledger, host, vote),
             (Request::Inventory(inventory), Some(host)) => {
                 self.archivist.on_inventory(now, host, *inventory);
             }
@@ -216,17 +226,20 @@ impl Leader {
             self.tempo.note_gap(slot.group, session.silent_for(now));
         }
         session.heard_at = now;
+        if !report.deaf {
+            session.hearing_at = now;
+        }
         if report.progress != session.report.progress {
             session.progressed_at = now;
         }
         let is_urgent = report.trouble != session.report.trouble;
         session.report = report;
         if is_urgent {
-            self.hurry(now);
+            self.hurry();
         }
     }
 
-    fn on_vote(&mut self, now: Now, ledger: &Ledger, host: HostId, vote: Vote) {
+    fn on_vote(&mut self, ledger: &Ledger, host: HostId, vote: Vote) {
         let slot = ledger.seating().host(host).slot();
         let Some(slot) = slot.filter(|slot| ledger.roster().contains(slot.group)) else {
             let why = "its group is not in the roster";
@@ -247,18 +260,12 @@ impl Leader {
         }
         self.ballot.cast(slot, vote);
         if self.ballot.is_complete() {
-            self.hurry(now);
+            self.hurry();
         }
     }
 
     /// A connection has closed: the link itself, or that of one host behind a captain's link.
-    pub(crate) fn on_closed(
-        &mut self,
-        now: Now,
-        ledger: &Ledger,
-        link: LinkId,
-        only: Option<Incarnation>,
-    ) {
+    pub(crate) fn on_closed(&mut self, ledger: &Ledger, link: LinkId, only: Option<Incarnation>) {
         self.lobby
             .retain(|&id, applicant| applicant.link != link || only.is_some_and(|only| only != id));
         let sessions = match only.map(|only| ledger.seating().incarnated(only)) {
@@ -274,17 +281,11 @@ impl Leader {
             is_urgent |= session.closed;
         }
         if is_urgent {
-            self.hurry(now);
+            self.hurry();
         }
     }
 
-    pub(crate) fn on_command(
-        &mut self,
-        now: Now,
-        ledger: &Ledger,
-        id: CommandId,
-        command: Command,
-    ) {
+    pub(crate) fn on_command(&mut self, ledger: &Ledger, id: CommandId, command: Command) {
         let in_flight = !ledger.roster().is_empty() && ledger.position() == ledger.committed();
         let soon = Step(ledger.committed().0 + u64::from(in_flight));
         let entry = match command {
@@ -313,11 +314,12 @@ impl Leader {
             Ok(entry) => self.commands.push_back((id, entry)),
             Err(refusal) => self.actions.push(Action::Answer(id, Err(refusal))),
         }
-        self.hurry(now);
+        self.hurry();
     }
 
     /// An entry other than the catalog's was applied. It can only be the open proposal.
-    pub(crate) fn on_applied(&mut self, now: Now, ledger: &Ledger, changes: &[Change]) {
+    pub(crate) fn on_applied(&mut self, ledger: &Ledger, changes: &[Change]) {
+        let now = self.now();
         if let Some(Some(id)) = self.proposal.take() {
             self.actions.push(Action::Answer(id, Ok(())));
         }
@@ -350,7 +352,7 @@ impl Leader {
         // Seats go first, so that a replaced host never sees its old group's new round as its own.
         if !is_routine {
             ledger.seating().hosts().for_each(|(host, _)| self.brief(ledger, host));
-            self.hurry(now);
+            self.hurry();
         }
         if is_new_round || is_new_step {
             self.open_round(now, ledger, is_new_step);

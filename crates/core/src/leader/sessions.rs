@@ -22,6 +22,8 @@ pub struct Session {
     pub(super) closed: bool,
     pub report: Report,
     pub(super) progressed_at: Now,
+    /// When it last reported that it hears the leader.
+    pub(super) hearing_at: Now,
     /// After a fault, the host is not relied on again before this time.
     pub(super) benched_until: Now,
     /// What the host has been told: its role with its crew's version, and its lane's version.
@@ -49,6 +51,7 @@ impl Session {
             closed: false,
             report: Report::default(),
             progressed_at: heard_at,
+            hearing_at: heard_at,
             benched_until: Now::ZERO,
             told_seat: None,
             told_lane: 0,
@@ -155,13 +158,26 @@ impl<'a> View<'a> {
     }
 
     /// The rule behind the fourth promise: only a host with the current state may contribute.
-    pub(super) fn is_ready(&self, host: HostId, group: GroupId) -> bool {
+    fn is_able(&self, host: HostId, group: GroupId) -> bool {
         let report = &self.session(host).report;
         self.is_alive(host)
             && self.is_current(host)
             && report.warm_for == Some(self.ledger.seating().crew_version(group))
-            && !report.stuck
-            && !self.is_benched(host)
+            && !(report.stuck || report.deaf)
+    }
+
+    pub(super) fn is_ready(&self, host: HostId, group: GroupId) -> bool {
+        self.is_able(host, group) && !self.is_benched(host)
+    }
+
+    /// The groups outside the roster that could work now, on the bench or not.
+    pub(super) fn reserve(&self) -> impl Iterator<Item = GroupId> + use<'a> {
+        let (view, ledger) = (*self, self.ledger);
+        ledger.spec().group_ids().filter(move |&group| {
+            let mut crew = ledger.seating().crew(group).iter();
+            !ledger.roster().contains(group)
+                && crew.all(|host| host.is_some_and(|host| view.is_able(host, group)))
+        })
     }
 
     pub fn is_group_ready(&self, group: GroupId) -> bool {

@@ -21,7 +21,9 @@ const PREPARING_MAX: Duration = Duration::from_secs(900);
 pub(super) fn bench_time(cause: Cause, strikes: u32, step_time: Duration) -> Duration {
     // The host's return shows that an outage is over. Other faults show only by trying again.
     let (free_strikes, doublings_max) = match cause {
-        Cause::Slow | Cause::Unreachable | Cause::NonFinite | Cause::BadBatch => (0, 4),
+        Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite | Cause::BadBatch => {
+            (0, 4)
+        }
         _ => (1, 3),
     };
     let Some(doublings) = strikes.checked_sub(free_strikes + 1) else { return Duration::ZERO };
@@ -196,7 +198,7 @@ impl Staffing<'_> {
             record.role == Role::Spare
                 && view.is_alive(host)
                 && !(view.is_benched(host) || view.is_leaving(host))
-                && !view.session(host).report.stuck
+                && !(view.session(host).report.stuck || view.session(host).report.deaf)
         });
         let spares = idle.map(|(host, record)| Spare {
             host,
@@ -218,7 +220,9 @@ impl Staffing<'_> {
         let view = self.view;
         let (session, record) = (view.session(host), view.ledger.seating().host(host));
         let is_unfit = || match record.blamed {
-            Some(Cause::Hung | Cause::Slow | Cause::Unreachable | Cause::NonFinite) => true,
+            Some(
+                Cause::Hung | Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite,
+            ) => true,
             Some(Cause::Late) => session.report.stuck,
             Some(Cause::Corrupt | Cause::TrainerFailed | Cause::FellBehind) => record.strikes > 2,
             Some(Cause::Closed | Cause::Silent | Cause::BadBatch) | None => false,

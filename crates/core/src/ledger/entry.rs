@@ -98,6 +98,7 @@ pub enum Cause {
     Hung,
     Slow,
     Unreachable,
+    Deaf,
     Corrupt,
     NonFinite,
     /// The same batch gave a non-finite gradient on another host before.
@@ -115,6 +116,7 @@ impl fmt::Display for Cause {
             Self::Late => "it was far behind its peers",
             Self::Slow => "it was slow step after step",
             Self::Unreachable => "its lane could not reach it",
+            Self::Deaf => "it did not hear the leader",
             Self::Corrupt => "its state was corrupt",
             Self::NonFinite => "its gradient was not finite",
             Self::BadBatch => "its batch gives a non-finite gradient on any host",
