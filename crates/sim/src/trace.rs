@@ -90,9 +90,8 @@ impl World {
 
     /// The name that a coordinator's ledger has for a host.
     pub(crate) fn host_name(&self, by: Node, host: HostId) -> String {
-        let ledger = self.coordinators[by.0 - self.hosts.len()].machine.as_ref();
         let record =
-            ledger.and_then(|machine| machine.ledger()?.seating().hosts().nth(host.index()));
+            self.ledger_of(by).and_then(|ledger| ledger.seating().hosts().nth(host.index()));
         record.map_or_else(|| host.to_string(), |(_, record)| record.name.clone())
     }
 

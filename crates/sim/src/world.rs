@@ -193,6 +193,10 @@ impl World {
         ledgers.max_by_key(|ledger| ledger.mark())
     }
 
+    pub(crate) fn ledger_of(&self, node: Node) -> Option<&Ledger> {
+        self.coordinators[node.0 - self.hosts.len()].machine.as_ref()?.ledger()
+    }
+
     pub fn holder(&self, slot: Slot) -> Option<Node> {
         let seating = self.ledger()?.seating();
         self.named(&seating.host(seating.holder(slot)?).name)

@@ -143,7 +143,7 @@ impl Coordinator {
         self.settle(now);
         if now >= self.hearing_at {
             self.hearing_at = now + HEARING_GAP;
-            self.replica.testify(self.witnesses.sum_up(self.state.ledger.as_ref()));
+            self.replica.testify(self.witnesses.sum_up(now, self.state.ledger.as_ref()));
             let adrift = self.witnesses.adrift_count(now);
             if adrift > 0
                 && let Some(leader) = self.replica.leader()
@@ -167,7 +167,7 @@ impl Coordinator {
     fn on_up(&mut self, now: Now, link: LinkId, up: Up) {
         match up {
             Up::Testimony(testimony) => {
-                if self.witnesses.hear(link, testimony) {
+                if self.witnesses.hear(now, link, testimony) {
                     self.effects.extend(self.lead().map(|lead| Effect::Down(link, lead)));
                 }
             }

@@ -10,16 +10,19 @@ use crate::ledger::Ledger;
 /// A host that is still adrift says so again sooner than this.
 const ADRIFT_LASTS: Duration = Duration::from_secs(1);
 
+/// A host that has not repeated its testimony may be paused, and have heard more since it spoke.
+const TESTIMONY_LASTS: Duration = Duration::from_millis(1200);
+
 #[derive(Debug, Default)]
 pub(super) struct Witnesses {
-    testimonies: BTreeMap<LinkId, Testimony>,
+    testimonies: BTreeMap<LinkId, (Now, Testimony)>,
     adrift: BTreeMap<LinkId, Now>,
 }
 
 impl Witnesses {
     /// Returns whether the link is new.
-    pub fn hear(&mut self, link: LinkId, testimony: Testimony) -> bool {
-        self.testimonies.insert(link, testimony).is_none()
+    pub fn hear(&mut self, now: Now, link: LinkId, testimony: Testimony) -> bool {
+        self.testimonies.insert(link, (now, testimony)).is_none()
     }
 
     pub fn note_adrift(&mut self, now: Now, link: LinkId) {
@@ -44,16 +47,18 @@ impl Witnesses {
 
     /// Every host of a roster heard of the step before. So if fewer than a quorum of groups are
     /// missing here, some witness has seen the log as far as its last step but one.
-    pub fn sum_up(&self, ledger: Option<&Ledger>) -> spareline_consensus::Testimony {
+    pub fn sum_up(&self, now: Now, ledger: Option<&Ledger>) -> spareline_consensus::Testimony {
         // A stray host of another run must not be able to keep this one from starting.
-        let is_ours = |said: &&Testimony| {
+        let is_ours = |(_, said): &&(Now, Testimony)| {
             ledger.is_none_or(|ledger| said.run.is_none_or(|run| run == ledger.run()))
         };
         let ours = self.testimonies.values().filter(is_ours);
-        let highest = ours.clone().map(|said| said.mark).max().unwrap_or_default();
+        let highest = ours.clone().map(|(_, said)| said.mark).max().unwrap_or_default();
         let enough = ledger.filter(|ledger| !ledger.is_gathering()).is_none_or(|ledger| {
             let seating = ledger.seating();
-            let slots = ours.filter_map(|said| seating.host(seating.named(&said.name)?).slot());
+            let fresh = ours.filter(|(at, _)| now < *at + TESTIMONY_LASTS);
+            let slots =
+                fresh.filter_map(|(_, said)| seating.host(seating.named(&said.name)?).slot());
             let groups: GroupSet = slots.map(|slot| slot.group).collect();
             // A group without a single host has none that could have heard more.
             let is_manned = |&group: &_| seating.crew(group).iter().any(Option::is_some);

@@ -268,15 +268,16 @@ impl Host {
         }
         // An understudy's warmth was its own. With its crew it must warm up again, which the
         // version that the handover brings takes care of.
-        let is_gathered = self.rallied == Some(version) || seat.crew.len() == 1;
-        let is_due = is_gathered
+        let is_due = self.rallied == Some(version)
             && self.warm_crew != Some(version)
             && matches!(self.state, State::Whole { .. });
         is_due.then(|| self.crew()).flatten().map(|crew| (Job::WarmCrew(version), Task::Warm(crew)))
     }
 
     fn round_task(&self, now: Now) -> Option<(Job, Task)> {
-        if !self.can_work() || now < self.warm_at {
+        // A fenced host is told of its crew's new version before it hears of the new round.
+        let is_warm = self.warm_crew == Some(self.shift()?.crew_version) && now >= self.warm_at;
+        if !self.can_work() || !is_warm {
             return None;
         }
         let (exchange, layout) = (self.exchange.as_ref()?, self.layout()?);

@@ -19,6 +19,8 @@ use super::{Blocks, Effect, Layout, Sum};
 const KEPT_BYTES: usize = 2 << 20;
 const BACKLOG_BYTES: usize = 12 << 20;
 const STEPS_MAX: usize = 64;
+/// Donors that stay silent this often may be dead. The state can still be had from the others.
+const RETRIES_MAX: u32 = 8;
 
 #[derive(Debug)]
 pub(super) struct Settled {
@@ -33,6 +35,8 @@ pub(super) struct Settled {
     asked: BTreeMap<Incarnation, (Vec<u32>, Now)>,
     lacking: BTreeSet<Incarnation>,
     tardy: BTreeSet<Incarnation>,
+    /// How often only tardy donors were left to ask, since a block last came.
+    retries: u32,
 }
 
 impl Settled {
@@ -42,7 +46,7 @@ impl Settled {
             None => (None, vec![None; cut.count()], cut.count()),
         };
         let (asked, lacking, tardy) = Default::default();
-        Self { record, at, voted_as, cut, blocks, missing, asked, lacking, tardy }
+        Self { record, at, voted_as, cut, blocks, missing, asked, lacking, tardy, retries: 0 }
     }
 
     pub fn sum(&self) -> Option<Sum> {
@@ -71,7 +75,13 @@ impl Settled {
             let tiers = donors.iter().map(|tier| tier.iter().filter(is_able).copied().collect());
             tiers.into_iter().find(|tier: &Vec<Peer>| !tier.is_empty())
         };
-        let Some(able) = able(&self.tardy).or_else(|| able(&BTreeSet::new())) else { return false };
+        let prompt = able(&self.tardy);
+        let may_retry = self.retries < RETRIES_MAX;
+        let retries = self.retries + u32::from(prompt.is_none());
+        let Some(able) = prompt.or_else(|| able(&BTreeSet::new()).filter(|_| may_retry)) else {
+            return false;
+        };
+        self.retries = retries;
         for nth in 0..able.len().min(wanted.len()) {
             let peer = able[(nth + salt) % able.len()];
             let blocks: Vec<_> = wanted.iter().copied().skip(nth).step_by(able.len()).collect();
@@ -183,7 +193,7 @@ impl Sums {
             && settled.cut.range(block).len() == payload.len()
         {
             settled.blocks[block] = Some(payload);
-            settled.missing -= 1;
+            (settled.missing, settled.retries) = (settled.missing - 1, 0);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Digest, Ending, GroupSet, HostId, Notice, Now, Refusal, Step};
+use spareline_protocol::{Digest, Ending, GroupId, HostId, Notice, Now, Refusal, Step};
 
 use super::{
     Leader, View, ballot::Verdict, links::deaf, recovery::settled_digests, staffing::Staffing,
@@ -86,14 +86,11 @@ impl Leader {
                 self.unfit.insert(fault.host);
             }
         }
-        // A host that wants to leave and has had no understudy for two steps takes its group out.
-        let unrelieved: GroupSet = view
-            .workers()
-            .filter(|&(_, host)| view.is_leaving(host) && !has_understudy(ledger, host))
-            .map(|(group, _)| group)
-            .collect();
-        for group in std::mem::replace(&mut self.unrelieved, unrelieved.clone()).iter() {
-            if unrelieved.contains(group) && lineup.roster.len() > view.quorum() {
+        // A host that wants to leave, and for which there is no understudy, takes its group out.
+        // If the whole job is being ended, the others have said so by then.
+        for (&group, &since) in &self.unrelieved {
+            let is_due = now > since + ledger.spec().heartbeat() * 3 && is_unrelieved(view, group);
+            if is_due && lineup.roster.len() > view.quorum() {
                 lineup.roster.remove(group);
             }
         }
@@ -226,7 +223,13 @@ impl Leader {
             gathering: self.recovery.is_gathering(view),
         };
         let mut lineup = unchanged(ledger);
-        staffing.plan(&mut lineup).then(|| reshape(ledger, lineup))
+        if staffing.plan(&mut lineup) {
+            return Some(reshape(ledger, lineup));
+        }
+        let groups = ledger.roster().iter().filter(|&group| is_unrelieved(view, group));
+        let since = |group| (group, self.unrelieved.get(&group).copied().unwrap_or(now));
+        self.unrelieved = groups.map(since).collect();
+        None
     }
 
     fn unpause(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
@@ -270,6 +273,10 @@ fn handovers(view: View<'_>) -> impl Iterator<Item = Move> + '_ {
         view.ledger.roster().contains(relief.slot.group)
             && view.is_ready(relief.host, relief.slot.group)
     })
+}
+
+fn is_unrelieved(view: View, group: GroupId) -> bool {
+    view.crew(group).any(|host| view.is_leaving(host) && !has_understudy(view.ledger, host))
 }
 
 fn has_understudy(ledger: &Ledger, host: HostId) -> bool {

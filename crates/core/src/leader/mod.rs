@@ -22,7 +22,7 @@ use std::{
 };
 
 use spareline_protocol::{
-    Command, Computed, Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Report, Request,
+    Command, Computed, Down, GroupId, HostId, Incarnation, Notice, Now, Refusal, Report, Request,
     Step, Vote,
 };
 
@@ -74,8 +74,8 @@ pub struct Leader {
     non_finite: NonFinite,
     /// Hosts in the roster that ought to go, but that the quorum cannot spare.
     unfit: BTreeSet<HostId>,
-    /// Groups with a host that wanted to leave at the last commit, and had no understudy.
-    unrelieved: GroupSet,
+    /// Groups with a host that wants to leave, and since when no understudy is to be had for it.
+    unrelieved: BTreeMap<GroupId, Now>,
 
     halt: Option<Refusal>,
     stopping_since: Option<Now>,
@@ -114,7 +114,7 @@ impl Leader {
             links: Links::default(),
             non_finite: NonFinite::default(),
             unfit: BTreeSet::new(),
-            unrelieved: GroupSet::default(),
+            unrelieved: BTreeMap::new(),
             halt: None,
             stopping_since: None,
             inherited_ending,

@@ -143,7 +143,12 @@ impl Staffing<'_> {
                 (Some(slot), _) if self.is_working(slot) => false,
                 // Its successor may still have to fetch the last sum from it.
                 (_, Some(held)) if held.reach >= view.ledger.position() => {
-                    self.lane_has_copy(held.rank, host)
+                    let mut lane = view
+                        .ledger
+                        .roster()
+                        .iter()
+                        .filter_map(|group| seating.holder(Slot { group, rank: held.rank }));
+                    self.lane_has_copy(held.rank, host) && lane.all(|host| view.has_copy(host))
                 }
                 _ => true,
             }

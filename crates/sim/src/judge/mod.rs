@@ -11,7 +11,7 @@ use std::{
 };
 
 use spareline_core::{archive::CatalogChange, ledger::Change};
-use spareline_protocol::{Digest, Epoch, GroupSet, Mark, RestoreId, Shard, Slot, Step};
+use spareline_protocol::{Digest, Epoch, Mark, RestoreId, Shard, Slot, Step};
 
 use self::steps::Replay;
 use crate::{Disk, Fault, Node, Shape, Time, World};
@@ -109,8 +109,6 @@ pub struct Judge {
     latest: (Mark, Option<u64>),
     /// By term, the index of the latest entry that any host has heard of.
     pub heard: BTreeMap<u64, u64>,
-    epoch: Epoch,
-    roster: GroupSet,
     /// The step that the hosts' state is at.
     position: Step,
     restore: RestoreId,
@@ -195,12 +193,9 @@ impl World {
         self.judge.moments += 1;
         match *change {
             Change::Committed { step, .. } | Change::Replayed { step } => {
-                self.judge_round(mark, step)
+                self.judge_round(by, mark, step)
             }
-            Change::Roster { epoch, ref roster, ref left, .. } => {
-                self.judge_roster(mark, left);
-                (self.judge.epoch, self.judge.roster) = (epoch, roster.clone());
-            }
+            Change::Roster { ref left, .. } => self.judge_roster(mark, left),
             Change::Fault { fault, .. } => self.judge_blame(by, fault),
             Change::Restore { id, step } => {
                 self.judge_restore(step);

@@ -1,7 +1,7 @@
 //! The promises about steps: the first, the fourth and the fifth.
 
 use spareline_core::host::{Record, Task};
-use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Slot, Step, Vote};
+use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Step, StepRecord, Vote};
 
 use crate::{Node, Rule, Shape, World, model::Slice};
 
@@ -104,25 +104,29 @@ impl World {
     }
 
     /// A step is settled only if every slot of the roster voted in this round, from the right state.
-    pub(super) fn judge_round(&mut self, mark: Mark, step: Step) {
-        let judge = &mut self.judge;
-        judge.counts.replayed_steps +=
-            u64::from(judge.replay.entry(step).is_some_and(|e| e.0 != mark));
-        (judge.position, judge.settled_by) = (step, mark);
-        let is_sound = |slot: &Slot| {
-            let voted = judge.votes.get(&(judge.epoch, step, *slot)).copied();
-            voted == judge.replay.digest(step.previous(), slot.rank)
-        };
-        let mut slots = judge.roster.iter().flat_map(|group| self.shape.spec.crew(group));
-        let unsound = slots.find(|slot| !is_sound(slot));
-        drop(slots);
-        if let Some(slot) = unsound {
-            self.breach(
-                Rule::Fence,
-                format!("step {step} is settled without a sound vote of {slot}"),
-            );
-        }
+    pub(super) fn judge_round(&mut self, by: Node, mark: Mark, step: Step) {
+        let is_replay = self.judge.replay.entry(step).is_some_and(|(first, _)| *first != mark);
+        self.judge.counts.replayed_steps += u64::from(is_replay);
+        (self.judge.position, self.judge.settled_by) = (step, mark);
         self.judge.votes.retain(|&(_, voted, _), _| voted >= step);
+        // The ledger may have got further by now, and have let go of the record.
+        let records = self
+            .ledger_of(by)
+            .map(|ledger| ledger.records_since((self.judge.restore, step.previous())));
+        let is_meant =
+            |record: &StepRecord| (record.restore, record.step) == (self.judge.restore, step);
+        let Some(record) = records.into_iter().flatten().find(is_meant) else { return };
+        for group in record.roster.iter() {
+            for slot in self.shape.spec.crew(group) {
+                let voted = self.judge.votes.get(&(record.epoch, step, slot)).copied();
+                if voted != self.judge.replay.digest(step.previous(), slot.rank) {
+                    self.breach(
+                        Rule::Fence,
+                        format!("step {step} is settled without a sound vote of {slot}"),
+                    );
+                }
+            }
+        }
     }
 
     pub(crate) fn judge_task(&mut self, node: Node, task: &Task) {
