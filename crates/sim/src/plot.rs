@@ -21,9 +21,12 @@ impl World {
     pub(crate) fn play(&mut self) -> Result<(), Breach> {
         let (spec, has_end) = (&self.shape.spec, self.shape.last_step.is_some());
         let can_lose_group = spec.groups > spec.min_groups && !has_end;
+        // Hosts that are seated as they arrive may leave a domain without a spare of its own.
+        let has_spares =
+            self.shape.spares_per_domain > 0 && (spec.borrow_spares || self.shape.has_wishes);
         match self.dice.within(1..=10) {
             1..=2 if can_lose_group => self.play_single_faults()?,
-            3 if self.shape.spares_per_domain > 0 && !has_end => self.play_drains()?,
+            3 if has_spares && !has_end => self.play_drains()?,
             _ => self.play_storm()?,
         }
         self.heal();

@@ -143,7 +143,7 @@ impl Shape {
 fn draw_spec(dice: &mut Dice, slots_max: u32) -> RunSpec {
     let ranks = dice.pick(&[1, 1, 2, 2, 2, 3, 4]);
     let groups = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 3, 4, 4, 5, 8]).min(slots_max / ranks);
-    let divisors: Vec<_> = (1..=ranks).filter(|size| ranks % size == 0).collect();
+    let divisors: Vec<_> = (1..=ranks).filter(|&size| ranks.is_multiple_of(size)).collect();
     RunSpec {
         seed: dice.any(),
         groups,

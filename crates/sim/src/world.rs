@@ -75,7 +75,7 @@ impl World {
             dice: Dice::new(seed),
             now: Time::ZERO,
             agenda: Agenda::new(),
-            processes: names.map(|name| Process::named(name)).collect(),
+            processes: names.map(Process::named).collect(),
             coordinators: (0..shape.coordinators).map(|_| CoordinatorNode::default()).collect(),
             hosts,
             connections: Vec::new(),

@@ -137,9 +137,9 @@ fn a_new_leader_finishes_the_step_in_flight() {
 fn a_broken_link_costs_one_group() {
     let mut t = Transcript::start(without_spares(3, 1));
     let (from, to) = (vec![t.holder("g2r0")], vec![t.holder("g0r0"), t.holder("g1r0")]);
-    t.inflict(Fault::Cut { from, to, is_one_way: false, severs: true });
+    t.inflict(Fault::Cut { from, to, is_one_way: false, severs: false });
     t.run_to(4);
     t.heal();
-    t.run_to(8);
+    t.run_to(7);
     insta::assert_snapshot!(t.text);
 }

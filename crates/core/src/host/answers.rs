@@ -92,8 +92,7 @@ impl Host {
 
     fn on_applied(&mut self, now: Now, step: Step, before: Option<Digest>, after: Digest) {
         if let State::Joining(resync) = &mut self.state {
-            resync.step = step;
-            return;
+            return resync.advance_to(step);
         }
         if before.is_some_and(|before| !self.is_intact(before)) {
             return self.drop_corrupt_state("it changed between the vote and the update");

@@ -193,6 +193,14 @@ impl Resync {
             && self.arrived.values().all(|(step, ..)| *step > self.step)
     }
 
+    /// A share that was given up on may have come during the update, and is now too old.
+    pub fn advance_to(&mut self, step: Step) {
+        self.step = step;
+        for (index, _) in self.arrived.extract_if(.., |_, (of, ..)| *of < step) {
+            self.wanted.push_front(index);
+        }
+    }
+
     /// The step that a blank state can jump to, as it has nothing to roll forward.
     pub fn skip_to(&mut self, heard: Step) {
         let pending = self.asked.values().map(|asked| asked.step);

@@ -56,6 +56,10 @@ impl Staffing<'_> {
         }
 
         // One kind of change an entry, so that none of them can undo another.
+        lineup.moves.extend(self.rescue());
+        if !lineup.moves.is_empty() {
+            return true;
+        }
         lineup.faults = self.stalled();
         if lineup.faults.is_empty() && !self.review_understudies(lineup) {
             let floor = self.floor();
@@ -91,6 +95,33 @@ impl Staffing<'_> {
             && view.now > session.progressed_at + limit
             && !view.is_current(host)
             && self.lane_has_copy(rank, host)
+    }
+
+    /// A spare that was unseated a moment ago may have the only copy of a slice. Joiners look to
+    /// their lane, so it gets a seat there, whatever placement would prefer.
+    fn rescue(&self) -> Option<Move> {
+        let (view, ledger, seating) = (self.view, self.view.ledger, self.view.ledger.seating());
+        if !ledger.roster().is_empty() || ledger.is_loading() {
+            return None;
+        }
+        let mut spares = seating
+            .hosts()
+            .filter(|&(host, record)| record.role == Role::Spare && view.is_alive(host));
+        spares.find_map(|(host, record)| {
+            let held = view.holding(host).filter(|held| held.reach >= ledger.position())?;
+            let is_awaited = |host| view.presence(host) == Presence::Awaited;
+            if self.lane_has_copy(held.rank, host) || seating.lane_hosts(held.rank).any(is_awaited)
+            {
+                return None;
+            }
+            let slot = ledger.spec().lane(held.rank).min_by_key(|&slot| {
+                let holder = seating.holder(slot);
+                let is_elsewhere =
+                    holder.is_some_and(|holder| seating.host(holder).domain != record.domain);
+                (is_elsewhere, holder.is_some_and(|holder| view.is_alive(holder)))
+            })?;
+            Some(Move { host, slot })
+        })
     }
 
     /// Followers and joiners that answer heartbeats but get nowhere.
