@@ -203,7 +203,7 @@ impl Host {
         let overslept = now.saturating_sub(self.heartbeat_at);
         if overslept > self.heartbeat() {
             self.heartbeat_at = now;
-            self.uplink.excuse(overslept);
+            self.uplink.excuse(now, overslept);
             self.exchange.iter_mut().for_each(Exchange::excuse);
         }
         match event {

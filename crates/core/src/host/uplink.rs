@@ -222,9 +222,14 @@ impl Uplink {
     }
 
     /// Time in which this host was not listening says nothing about the others.
-    pub fn excuse(&mut self, lost: Duration) {
+    pub fn excuse(&mut self, now: Now, lost: Duration) {
         self.leader_heard_at += lost;
         self.captain_heard_at += lost;
+        // The leader's complaints of our silence are about to be read. They are no reason to
+        // have it replaced.
+        if lost > self.patience / 2 {
+            self.adrift_at = now + ADRIFT_AFTER / 2;
+        }
     }
 
     pub fn send(&mut self, request: Request, out: &mut Vec<Effect>) {
