@@ -25,3 +25,13 @@ Polling, and delaying by a guess, were rejected by this argument and not built.
 **Old disks.** The schedule is drawn before the run, so the drill knows when a kill will need an old
 folder and copies only then. It reads the folder until two readings agree, because stopping the node
 for the copy would be a pause that the scenario never asked for.
+
+**What it found.** In one run of `scenarios/main.toml`, a single hang kept its group out for 20.6 s,
+until the hang ended; the other three cost about 4 s. The first guess, a leader that had just taken
+office, was wrong: hangs after a failover recovered as usual. A hang with `when = "exchange"`
+reproduced it at once. It had landed in the update, which is never cancelled, so the host never
+counted as stuck. An update that outlasts a whole step now does. After that fix, ten kinds of host
+fault at each moment, never undone, all ended at full strength.
+
+**What went wrong.** A run that halts on NaNs sent its hosts home, and the drill then had no final
+parameters to check. Under a drill, a host now waits to be ended.
