@@ -36,6 +36,8 @@ pub enum PeerMessage {
     NoSum {
         at: StateId,
     },
+    /// To the host of a lone group: whether the sender needs time to catch up with its steps.
+    Lagging(bool),
     /// A joiner asks for a share of the state, as of `at` or any later step.
     WantState {
         at: StateId,

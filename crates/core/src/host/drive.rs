@@ -181,7 +181,7 @@ impl Host {
         if std::mem::replace(&mut self.is_exchanging, is_exchanging) != is_exchanging {
             self.out.push(Effect::Exchanging(is_exchanging));
         }
-        if is_complete && !layout.measures_sum && self.can_work() {
+        if is_complete && !layout.measures_sum && self.can_work() && !self.waits_for_laggards() {
             self.cast_vote(0.0);
         }
     }
@@ -283,7 +283,8 @@ impl Host {
         let (exchange, layout) = (self.exchange.as_ref()?, self.layout()?);
         let (epoch, step) = (exchange.epoch, exchange.step);
         if exchange.is_complete() {
-            let sum = exchange.sum().filter(|_| layout.measures_sum)?;
+            let sum =
+                exchange.sum().filter(|_| layout.measures_sum && !self.waits_for_laggards())?;
             Some((Job::Measure(epoch, step), Task::Measure(sum)))
         } else if exchange.sent_at.is_some() {
             None

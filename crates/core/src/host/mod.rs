@@ -10,6 +10,7 @@ mod donor;
 mod drive;
 mod exchange;
 mod io;
+mod lag;
 mod load;
 mod notices;
 mod peers;
@@ -29,7 +30,8 @@ use spareline_protocol::{
 
 pub use self::{blocks::Blocks, io::*, task::*};
 use self::{
-    donor::Donor, exchange::Exchange, load::Load, resync::Resync, sums::Sums, uplink::Uplink,
+    donor::Donor, exchange::Exchange, lag::Lag, load::Load, resync::Resync, sums::Sums,
+    uplink::Uplink,
 };
 
 /// A host that was asked to stop does not wait longer for a leader to let it go.
@@ -112,6 +114,7 @@ pub struct Host {
     verified_at: Now,
     sums: Sums,
     donor: Donor,
+    lag: Lag,
     running: Option<Running>,
     warm_alone: Option<Slot>,
     warm_crew: Option<u64>,
@@ -160,6 +163,7 @@ impl Host {
             verified_at: Now::ZERO,
             sums: Sums::default(),
             donor: Donor::default(),
+            lag: Lag::default(),
             running: None,
             warm_alone: None,
             warm_crew: None,
@@ -241,6 +245,8 @@ impl Host {
         }
         self.drive(now);
         self.speak(now, is_heartbeat);
+        // After the report, so that the leader hears it before the vote that this sets free.
+        self.mind_lag(now, is_heartbeat);
         std::mem::take(&mut self.out)
     }
 

@@ -17,6 +17,9 @@ impl Host {
         if let Some(exchange) = &mut self.exchange {
             exchange.on_heard(now, peer.incarnation, self.uplink.patience, &mut self.out);
         }
+        if matches!(message, PeerMessage::Sum { .. } | PeerMessage::State { .. }) {
+            self.lag.on_fed(now);
+        }
         self.sort_frame(now, peer, message, payload);
     }
 
@@ -46,6 +49,7 @@ impl Host {
                 });
             }
             PeerMessage::Pong => {}
+            PeerMessage::Lagging(is_lagging) => self.lag.on_word(now, from, is_lagging),
             PeerMessage::WantSum { at, .. }
                 if (at.restore, at.step) >= (self.round.restore, self.round.step) =>
             {
@@ -115,6 +119,7 @@ impl Host {
     pub(super) fn on_peer_lost(&mut self, peer: Incarnation) {
         self.exchange.iter_mut().for_each(|exchange| exchange.on_lost(peer));
         self.sums.give_up_on(|donor, _| donor == peer);
+        self.lag.forget(peer);
         if let State::Joining(resync) = &mut self.state {
             resync.give_up_on(|donor| donor == peer);
         }
