@@ -24,8 +24,9 @@ const QUANTUM_BYTES_MAX: usize = 256 << 10;
 const CATCH_UP_MAX: Duration = Duration::from_millis(50);
 /// After this long without a sender the link was idle, and an idle link saves up nothing.
 const IDLE: Duration = Duration::from_millis(2);
-/// Bulk that has to yield still gets a quantum this often, so that it never starves.
-const TRICKLE: Duration = Duration::from_millis(50);
+/// Bulk that has to yield still gets a quantum this often, so that it never starves. That
+/// costs gradients about 4% of the link.
+const TRICKLE: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Priority {
@@ -224,14 +225,17 @@ mod tests {
             send(&pacer, Priority::Control, 1000),
         );
         assert_eq!(control, 0.0);
-        assert!(lane < 1.03 && (1.98..2.02).contains(&bulk), "{lane} {bulk}");
+        assert!(lane < 1.05 && (1.98..2.02).contains(&bulk), "{lane} {bulk}");
     }
 
     #[tokio::test(start_paused = true)]
     async fn held_bulk_trickles() {
         let pacer = Pacer::new();
         pacer.hold_bulk(true);
-        assert!(send(&pacer, Priority::Bulk, 4 * QUANTUM_BYTES_MAX).await >= 0.2);
+        assert!(
+            send(&pacer, Priority::Bulk, 4 * QUANTUM_BYTES_MAX).await
+                >= 4.0 * TRICKLE.as_secs_f64()
+        );
         pacer.hold_bulk(false);
         assert_eq!(send(&pacer, Priority::Bulk, 4 * QUANTUM_BYTES_MAX).await, 0.0);
     }

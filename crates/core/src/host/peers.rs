@@ -3,9 +3,11 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
-use spareline_protocol::{Epoch, Incarnation, Now, Peer, PeerMessage, Step, TroubleKind};
+use spareline_protocol::{
+    Digest, Epoch, Incarnation, Now, Peer, PeerMessage, Share, StateId, Step, TroubleKind,
+};
 
-use super::{Blocks, Effect, Host, Record, State, exchange::Exchange};
+use super::{Blocks, Effect, Host, Job, Record, State, exchange::Exchange, sums::Sums};
 
 /// Early frames come to one gradient's worth, or to a small gradient from every group.
 const EARLY_BYTES_SLACK: usize = 20 << 20;
@@ -66,17 +68,41 @@ impl Host {
                 self.donor.on_request(peer, at, share, &mut self.out)
             }
             PeerMessage::State { at, share, digest } => {
-                if self.state_id(at.step) == Some(at)
-                    && let State::Joining(resync) = &mut self.state
-                {
-                    resync.on_share(from, at.step, share, digest, payload);
-                }
+                self.on_share(now, from, at, share, digest, payload)
             }
             PeerMessage::NoState { .. } => {
                 if let State::Joining(resync) = &mut self.state {
                     resync.give_up_on(|donor| donor == from);
                 }
             }
+        }
+    }
+
+    fn on_share(
+        &mut self,
+        now: Now,
+        from: Incarnation,
+        at: StateId,
+        share: Share,
+        digest: Digest,
+        payload: Bytes,
+    ) {
+        let (Some(backlog_max), true) =
+            (self.layout().map(Sums::backlog_max), self.state_id(at.step) == Some(at))
+        else {
+            return;
+        };
+        let State::Joining(resync) = &mut self.state else { return };
+        // A lone group waits for its joiners, so no share is late there.
+        let is_awaited = self.round.roster.len() == 1;
+        let age =
+            if is_awaited { 0 } else { self.round.step.previous().0.saturating_sub(at.step.0) };
+        resync.adapt(now, from, age, backlog_max);
+        // While an update runs, the state has already left the step that `resync` still names. A
+        // share of that step could never be installed, and would hold up all later ones.
+        let job = self.running.as_ref().map(|running| running.job);
+        if !matches!(job, Some(Job::Apply(step)) if at.step < step) {
+            resync.on_share(from, at.step, share, digest, payload);
         }
     }
 

@@ -11,6 +11,10 @@
 //! ```
 //!
 //! Step 8 waits for B, which was asked for at 7 and would else arrive too old to use.
+//!
+//! It can wait only a few steps, and on a busy link shares get a mere trickle. So the window of
+//! requests grows while shares come in good time, and shrinks when they come late. With a
+//! fixed window, every share would queue behind stale ones and be stale in its turn.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -26,9 +30,13 @@ use super::{Effect, Layout};
 
 const SHARE_BYTES_MAX: u64 = 1 << 20;
 const SHARE_BYTES_MIN: u64 = 4 << 10;
+/// A trickle beside the gradients of a step carries at least this fraction of one.
+const SHARES_PER_GRADIENT: u64 = 64;
+/// However small the gradient, the joiner's backlog of sums leaves time for this much.
+const TRICKLED_BYTES: u64 = 64 << 10;
 /// Asked for or waiting to be installed. Enough to fill a fast link, and little beside a slice.
 const WINDOW_BYTES: u64 = 16 << 20;
-const WINDOW_SHARES_MAX: u64 = 16;
+const WINDOW_SHARES_MAX: u64 = 64;
 const REPLY_TIME: Duration = Duration::from_secs(3);
 /// Donors that had nothing to give are asked again after this long.
 const SHUNNED_FOR: Duration = Duration::from_millis(200);
@@ -46,6 +54,7 @@ pub(super) struct Resync {
     pub step: Step,
     count: u32,
     window: usize,
+    window_max: usize,
     wanted: VecDeque<u32>,
     asked: BTreeMap<u32, Asked>,
     arrived: BTreeMap<u32, (Step, Bytes, Digest)>,
@@ -69,6 +78,8 @@ impl Resync {
         let caps = [spec.link_mbit, spec.resync_mbit].into_iter().filter(|&mbit| mbit > 0);
         let share_bytes =
             caps.min().map_or(SHARE_BYTES_MAX, |mbit| mbit.saturating_mul(125_000) / 50);
+        let trickled = (layout.gradient_bytes() as u64 / SHARES_PER_GRADIENT).max(TRICKLED_BYTES);
+        let share_bytes = if spec.link_mbit > 0 { share_bytes.min(trickled) } else { share_bytes };
         let share_bytes = share_bytes.clamp(SHARE_BYTES_MIN, SHARE_BYTES_MAX);
         let count =
             layout.state_bytes.div_ceil(share_bytes).clamp(1, layout.shares_max.max(1).into());
@@ -78,7 +89,8 @@ impl Resync {
         Self {
             step,
             count: count as u32,
-            window: (WINDOW_BYTES / share_bytes).clamp(2, WINDOW_SHARES_MAX) as usize,
+            window: 1,
+            window_max: (WINDOW_BYTES / share_bytes).clamp(2, WINDOW_SHARES_MAX) as usize,
             wanted: (0..count as u32).collect(),
             asked: BTreeMap::new(),
             arrived: BTreeMap::new(),
@@ -151,8 +163,10 @@ impl Resync {
             return;
         }
         // An answer that comes after the joiner gave up on it is as good as any.
-        let late = self.wanted.iter().take(2 * self.window).position(|&index| index == share.index);
-        let has_room = self.arrived.len() < self.window && (share.index == 0 || !self.is_blank());
+        let late =
+            self.wanted.iter().take(2 * self.window_max).position(|&index| index == share.index);
+        let has_room =
+            self.arrived.len() < self.window_max && (share.index == 0 || !self.is_blank());
         if self.asked.remove(&share.index).is_some()
             || late.filter(|_| has_room).and_then(|nth| self.wanted.remove(nth)).is_some()
         {
@@ -178,13 +192,36 @@ impl Resync {
 
     pub fn expire(&mut self, now: Now) {
         let limit = REPLY_TIME * (1 << self.timeouts.min(6));
-        self.timeouts += u32::from(self.take_back(|asked| now > asked.at + limit));
+        if self.take_back(|asked| now > asked.at + limit) {
+            self.timeouts += 1;
+            self.narrow();
+        }
     }
 
     /// Stops holding the next step back: the backlog is about to overflow.
     pub fn press_on(&mut self) {
         let step = self.step;
-        self.take_back(|asked| asked.step <= step);
+        if self.take_back(|asked| asked.step <= step) {
+            self.narrow();
+        }
+    }
+
+    /// A share has come from `donor`, `age` steps after it was taken.
+    pub fn adapt(&mut self, now: Now, donor: Incarnation, age: u64, backlog_max: u64) {
+        if age.saturating_mul(4) < backlog_max {
+            self.window = self.window_max.min(self.window + 1);
+        } else if age.saturating_mul(2) > backlog_max {
+            self.window = (self.window - 1).max(1);
+        }
+        // A donor works through its requests in order, so any share shows that it is busy.
+        self.asked
+            .values_mut()
+            .filter(|asked| asked.donor == donor)
+            .for_each(|asked| asked.at = now);
+    }
+
+    fn narrow(&mut self) {
+        self.window = self.window.div_ceil(2);
     }
 
     /// Whether nothing more can come for the present step.
