@@ -161,10 +161,6 @@ mod tests {
 
     const LIMITS: Limits = Limits { header_bytes_max: 1 << 16, payload_bytes_max: 1 << 16 };
 
-    fn wire(frame: &Frame) -> Vec<u8> {
-        [&frame.head[..], &frame.payload[..]].concat()
-    }
-
     /// The frames read before the first error, when `bytes` arrive `piece` at a time.
     fn read_all<T: DeserializeOwned>(bytes: Vec<u8>, piece: usize) -> Vec<(T, Bytes)> {
         tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
@@ -188,13 +184,13 @@ mod tests {
             let pattern = |size: usize| (0..size).map(|i| (i * 7 + size) as u8).collect::<Vec<_>>();
             let sent: Vec<(Vec<u8>, Bytes)> =
                 sizes.iter().map(|&(header, body)| (pattern(header), pattern(body).into())).collect();
-            let bytes = sent.iter().flat_map(|(h, p)| wire(&Frame::with_payload(h, p.clone())));
+            let bytes = sent.iter().flat_map(|(h, p)| Frame::with_payload(h, p.clone()).to_vec());
             prop_assert_eq!(read_all::<Vec<u8>>(bytes.collect(), piece), sent);
         }
 
         #[test]
         fn a_changed_byte_is_never_delivered(at: prop::sample::Index, mask in 1..=255u8) {
-            let mut bytes = wire(&Frame::with_payload(&"header", vec![7; 100].into()));
+            let mut bytes = Frame::with_payload(&"header", vec![7; 100].into()).to_vec();
             let at = at.index(bytes.len());
             bytes[at] ^= mask;
             prop_assert!(read_all::<String>(bytes, 64).is_empty());
@@ -205,7 +201,7 @@ mod tests {
             garbage in vec(prop_oneof![0..4u8, any::<u8>()], 32),
         ) {
             read_all::<Up>(garbage.clone(), 64);
-            let framed = wire(&Frame::new(&<[u8; 32]>::try_from(garbage).unwrap()));
+            let framed = Frame::new(&<[u8; 32]>::try_from(garbage).unwrap()).to_vec();
             read_all::<Up>(framed.clone(), 64);
             read_all::<Down>(framed.clone(), 64);
             read_all::<PeerMessage>(framed.clone(), 64);

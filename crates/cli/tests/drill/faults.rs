@@ -80,6 +80,18 @@ fn coordinators_come_back_with_any_disk() {
 }
 
 #[test]
+fn a_lone_group_that_outruns_its_link_lets_the_other_back_in() {
+    Drill::new(
+        "cluster = { groups = 2, min_groups = 1, link_mbit = 4 }
+         step = { compute_ms = 5 }
+         run = { seconds = 12 }
+         fault = [{ at_s = 0.5, do = 'kill', target = 'g1r0' }]
+         expect = { restores = 0, groups_at_end = 2 }",
+    )
+    .passes();
+}
+
+#[test]
 fn a_resync_outlives_its_donor_and_its_joiner() {
     let drill = Drill::new(
         "cluster = { spares_per_domain = 2, resync_mbit = 40 }
