@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Quick eviction against false eviction: see journal/how-long-to-wait.md.
+#
+#   experiments/eviction/run.sh [CORES] [SEEDS]      from the repository's root
+#
+# Builds the leader with three rules for `Tempo::haste`, and runs each on a few cores: with faults
+# and no noise, then with noise and no faults.
+set -euo pipefail
+cores=${1:-0-3}
+seeds=${2:-1 2 3}
+here=$PWD/experiments/eviction
+work=$(mktemp -d)
+noise=()
+trap 'kill "${noise[@]}" 2>/dev/null; rm -rf "$work"' EXIT
+
+git archive HEAD --prefix=source/ | tar -x -C "$work"
+tempo=crates/core/src/leader/tempo.rs
+declare -A rules=([patient]='self.patience' [adaptive]='self.haste' [reckless]='Duration::from_millis(150)')
+for rule in "${!rules[@]}"; do
+    sed "s/^        self.haste\$/        ${rules[$rule]}/" $tempo >"$work/source/$tempo"
+    (cd "$work/source" && cargo build --quiet --release -p spareline-cli 2>/dev/null)
+    cp "$work/source/target/release/spareline" "$work/$rule"
+done
+
+measure() {
+    for seed in $seeds; do
+        for rule in patient adaptive reckless; do
+            echo "== $1, $rule, seed $seed"
+            taskset -c "$cores" "$work/$rule" drill "$here/$2.toml" --seed "$seed" --dir "$work/run" 2>&1 |
+                grep -E '^  (hang|pause) host|unexplained|resyncs|goodput' || true
+            rm -rf "$work/run"
+        done
+    done
+}
+
+# Neighbours that take the same cores in bursts, and one that keeps the disk busy.
+make_noise() {
+    for _ in $(seq "$1"); do
+        taskset -c "$cores" bash -c 'while :; do timeout 1.5 sh -c "while :; do :; done"; sleep "0.$((RANDOM % 10))"; done' &
+        noise+=($!)
+    done
+    bash -c "while :; do dd if=/dev/zero of=$work/ballast$1 bs=1M count=128 conv=fsync 2>/dev/null; sleep 1; done" &
+    noise+=($!)
+}
+
+measure "faults" failing
+make_noise 96
+measure "noise" healthy
