@@ -27,7 +27,7 @@ measure() {
         for rule in patient adaptive reckless; do
             echo "== $1, $rule, seed $seed"
             taskset -c "$cores" "$work/$rule" drill "$here/$2.toml" --seed "$seed" --dir "$work/run" 2>&1 |
-                grep -E '^  (hang|pause) host|unexplained|resyncs|goodput' || true
+                grep -E '^  (hang|pause) host|unexplained|resyncs|goodput|error' || true
             rm -rf "$work/run"
         done
     done
@@ -43,6 +43,6 @@ make_noise() {
     noise+=($!)
 }
 
-measure "faults" failing
-make_noise 96
+[ -n "${NOISE_ONLY:-}" ] || measure "faults" failing
+make_noise "${NEIGHBOURS:-96}"
 measure "noise" healthy
