@@ -185,10 +185,11 @@ impl Archivist {
         orders
     }
 
-    /// Whether a stop would lose nothing: the present state is in every tier that the run has.
+    /// Whether a stop has no save to wait for: the present state is in every tier that it can be.
     pub fn is_saved(&self, scene: &Scene) -> bool {
         let is_kept = |checkpoint: &Checkpoint| checkpoint.in_store || scene.spec.store.is_none();
-        scene.position == Step(0) || scene.catalog.get(scene.position).is_some_and(is_kept)
+        let is_pointless = scene.position == Step(0) || !scene.has_two_disks();
+        is_pointless || scene.catalog.get(scene.position).is_some_and(is_kept)
     }
 
     /// What an operator should know, a sentence each.

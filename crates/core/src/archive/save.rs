@@ -91,6 +91,10 @@ impl Archivist {
         {
             return;
         }
+        if !scene.has_two_disks() {
+            self.save_trouble = Some("a checkpoint needs two hosts; add a spare".into());
+            return;
+        }
         let pieces = match self.choose_writers(now, scene) {
             Ok(pieces) => pieces,
             Err(rank) => {

@@ -58,6 +58,10 @@ impl Scene<'_> {
         self.hosts.get(host.index())
     }
 
+    pub(super) fn has_two_disks(&self) -> bool {
+        self.hosts.len() > 1
+    }
+
     pub(super) fn is_alive(&self, host: HostId) -> bool {
         self.host(host).is_some_and(|view| view.alive)
     }

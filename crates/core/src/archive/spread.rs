@@ -10,7 +10,6 @@ use super::{Scene, stock::Stock};
 /// that an outage delays a checkpoint and does not weaken it.
 #[derive(Clone, Copy)]
 pub struct Distance {
-    hosts: bool,
     domains: bool,
     ranks: bool,
 }
@@ -18,7 +17,6 @@ pub struct Distance {
 impl Distance {
     pub fn of(scene: &Scene) -> Self {
         Self {
-            hosts: scene.hosts.len() > 1,
             domains: scene.hosts.windows(2).any(|pair| pair[0].domain != pair[1].domain),
             ranks: scene.spec.hosts_per_group > 1,
         }
@@ -33,9 +31,6 @@ impl Distance {
 
     /// Those of `holders` that make a shard safe, if any do.
     pub fn pair(self, scene: &Scene, holders: &[HostId]) -> Option<Vec<HostId>> {
-        if !self.hosts {
-            return holders.first().map(|&only| vec![only]);
-        }
         #[cfg(feature = "sabotage")]
         if crate::sabotage::Safeguard::SecondCopy.is_removed() {
             return holders.first().map(|&only| vec![only]);

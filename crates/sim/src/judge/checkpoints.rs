@@ -18,9 +18,7 @@ impl World {
         for shard in &shards {
             state[shard.id.rank.index()].install(&self.files[shard]);
             let copies = self.judge.copies.range((*shard, Node(0))..=(*shard, Node(usize::MAX)));
-            // A cluster that has only ever had one host cannot do better.
-            let known = self.ledger().map_or(0, |ledger| ledger.seating().hosts().len());
-            if copies.count() < known.min(2) {
+            if copies.count() < 2 {
                 self.breach(Rule::Checkpoint, format!("checkpoint {step} lacks a second copy"));
             }
         }

@@ -5,7 +5,7 @@ use crate::archive::Tier;
 
 #[test]
 fn every_shape_saves_on_time_and_keeps_two_in_each_tier() {
-    for (groups, ranks) in [(1, 1), (1, 3), (2, 1), (2, 2), (5, 3), (48, 4)] {
+    for (groups, ranks) in [(1, 3), (2, 1), (2, 2), (5, 3), (48, 4)] {
         let mut rig = Rig::new(groups, ranks);
         rig.run_to(58);
         assert_eq!(rig.complete, [10, 20, 30, 40, 50], "{groups} × {ranks}");
@@ -14,6 +14,14 @@ fn every_shape_saves_on_time_and_keeps_two_in_each_tier() {
         assert_eq!(Vec::from_iter(rig.store.manifests.clone()), [Step(40), Step(50)]);
         assert_eq!(rig.warnings(), [""; 0]);
     }
+}
+
+#[test]
+fn a_lone_host_completes_no_checkpoint_and_says_why() {
+    let mut rig = Rig::new(1, 1);
+    rig.run_to(25);
+    assert!(rig.complete.is_empty());
+    assert_eq!(rig.warnings(), ["a checkpoint needs two hosts; add a spare"]);
 }
 
 #[test]
