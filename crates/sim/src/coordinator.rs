@@ -1,6 +1,9 @@
 //! What a coordinator's runtime does, and its disk.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use spareline_consensus::{self as consensus, Image, Replica, ReplicaId};
 use spareline_core::coordinator::{Config, Coordinator, Effect, Event, LinkId, ReplicaMessage};
@@ -8,13 +11,14 @@ use spareline_protocol::{Mark, Now, RunId, Up};
 
 use crate::{
     Disk, Node, World,
-    dice::ms,
+    dice::{ms, secs},
     network::{ConnectionId, Packet},
     world::Local,
 };
 
 /// The wall clock when the world began.
 const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
+const WALL_CLOCK_ERROR_MAX: Duration = secs(60);
 
 #[derive(Default)]
 pub struct CoordinatorNode {
@@ -70,7 +74,8 @@ impl World {
             spec: self.shape.spec.clone(),
             run: RunId(self.dice.any()),
             addresses: (0..count).map(|index| format!("c{index}")).collect(),
-            started_unix_ms: FIRST_UNIX_MS + self.now.as_millis() as u64,
+            started_unix_ms: FIRST_UNIX_MS
+                + (self.now + self.dice.up_to(WALL_CLOCK_ERROR_MAX)).as_millis() as u64,
             snapshot_every_entries: self.shape.snapshot_every_entries,
         };
         let coordinator = self.coordinator_mut(node);

@@ -57,6 +57,8 @@ pub enum Fault {
     },
     /// Tasks and writes take this many times as long.
     Slow(Node, u32),
+    /// The trainer gives up on half of its tasks and snapshots.
+    Flaky(Node),
     Flip(Node),
     Nan(Node),
     /// A shard on the node's disk goes bad.
@@ -74,6 +76,15 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// The nodes without which it would do no harm.
+    pub(crate) fn targets(&self) -> Vec<Node> {
+        match self {
+            Self::Cut { from, to, .. } if from.len() < to.len() => from.clone(),
+            Self::Cut { to, .. } => to.clone(),
+            _ => self.victims(),
+        }
+    }
+
     /// The nodes that it may keep from playing their part.
     pub(crate) fn victims(&self) -> Vec<Node> {
         match *self {
@@ -85,6 +96,7 @@ impl Fault {
             | Self::Clock { node, .. }
             | Self::Hang { node, .. }
             | Self::Slow(node, _)
+            | Self::Flaky(node)
             | Self::Flip(node)
             | Self::Nan(node)
             | Self::Rot(node)
@@ -255,6 +267,10 @@ impl World {
 
     pub(crate) fn is_raft_noisy(&self) -> bool {
         self.has(|fault| *fault == Fault::RaftNoise)
+    }
+
+    pub(crate) fn gives_up(&mut self, node: Node) -> bool {
+        self.has(|fault| *fault == Fault::Flaky(node)) && self.dice.chance(0.5)
     }
 
     pub(crate) fn gives_nans(&self, node: Node) -> bool {

@@ -36,6 +36,7 @@ const STRIKES: &[Strike] = &[
     },
     |world| vec![Fault::Hang { node: world.any_host(), is_deaf: world.dice.chance(0.5) }],
     |world| vec![Fault::Slow(world.any_node(), world.dice.within(2..=20))],
+    |world| vec![Fault::Flaky(world.any_host())],
     |world| vec![Fault::Flip(world.any_host())],
     |world| vec![Fault::Nan(world.any_host())],
     |world| world.any_hosts().into_iter().map(Fault::Rot).collect(),
@@ -194,9 +195,12 @@ impl World {
     /// Something that befalls this group alone.
     pub(crate) fn fault_of_group(&mut self, group: GroupId) -> Vec<Fault> {
         let crew = self.crew_of(group);
+        if crew.is_empty() {
+            return Vec::new();
+        }
         let node = self.dice.pick(&crew);
         // A trainer that makes its own connections cannot say which of them is broken.
-        let kinds = if self.shape.own_exchange || self.shape.has_collectives { 10 } else { 11 };
+        let kinds = if self.shape.own_exchange || self.shape.has_collectives { 11 } else { 13 };
         vec![match self.dice.within(1..=kinds) {
             1 => return crew.into_iter().map(|node| self.crash(node)).collect(),
             2 => self.crash(node),
@@ -208,7 +212,21 @@ impl World {
             8 => Fault::Flip(node),
             9 => Fault::Nan(node),
             10 => Fault::Reset(node),
+            11 => Fault::Flaky(node),
             _ => self.cut_from_lane(node),
         }]
+    }
+
+    /// Something that befalls one coordinator.
+    pub(crate) fn fault_of_coordinator(&mut self) -> Fault {
+        let node = self.any_coordinator();
+        let mut fault = match self.dice.within(1..=4) {
+            1 => self.crash(node),
+            2 => Fault::Pause(node),
+            3 => self.isolate(vec![node]),
+            _ => self.cut(self.host_nodes().collect(), vec![node]),
+        };
+        self.spare_majority(&mut fault);
+        fault
     }
 }

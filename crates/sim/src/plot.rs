@@ -1,6 +1,6 @@
 //! The course of one seed: a start, some kind of trouble, the healing, and an ending.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use spareline_core::archive::Tier;
 use spareline_protocol::{Command, Ending, Step};
@@ -14,8 +14,9 @@ use crate::{
 
 /// What the third promise allows.
 const STALL_MAX: Duration = secs(30);
-/// Beside the steps that it takes. The longest waits in a recovery are a minute or so each.
-const RECOVERY_MAX: Duration = secs(150);
+const UNTIL_HEALED: Duration = secs(1 << 20);
+/// Beside the steps that it takes. The longest wait in a recovery is the 15 s for an outage.
+const RECOVERY_MAX: Duration = secs(40);
 
 impl World {
     pub(crate) fn play(&mut self) -> Result<(), Breach> {
@@ -25,8 +26,8 @@ impl World {
         let has_spares =
             self.shape.spares_per_domain > 0 && (spec.borrow_spares || self.shape.has_wishes);
         match self.dice.within(1..=10) {
-            1..=2 if can_lose_group => self.play_single_faults()?,
-            3 if has_spares && !has_end => self.play_drains()?,
+            1..=3 if can_lose_group => self.play_single_faults()?,
+            4 if has_spares && !has_end => self.play_drains()?,
             _ => self.play_storm()?,
         }
         self.heal();
@@ -91,27 +92,47 @@ impl World {
         self.run_until(rest, |world| world.faults.is_empty()).map(drop)
     }
 
-    /// One group fails at a time, which must cost neither a restore nor a long stall.
+    /// Groups fail one after another, and perhaps a coordinator, but never so many as to cost the
+    /// quorum. That must bring neither a restore nor a long stall.
     fn play_single_faults(&mut self) -> Result<(), Breach> {
-        for _ in 0..self.dice.within(1..=2) {
-            self.demand_full_strength()?;
-            self.judge.expect = Expect::NoRollback;
+        self.demand_full_strength()?;
+        self.judge.expect = Expect::NoRollback;
+        let count =
+            self.dice.within(1..=(self.shape.spec.groups - self.shape.spec.min_groups).min(3));
+        let coordinator_fails_with = self.dice.within(0..=count * 3);
+        for nth in 0..count {
             let (delay, group) = (self.dice.up_to(self.shape.step_time()), self.any_slot().group);
             self.run_for(delay)?;
-            let limit = STALL_MAX + self.shape.step_time();
-            let lasting = if self.dice.chance(0.7) { limit * 8 } else { self.dice.up_to(secs(3)) };
-            for fault in self.fault_of_group(group) {
-                self.inflict(fault, lasting);
+            let mut faults = self.fault_of_group(group);
+            if nth == coordinator_fails_with && self.coordinators.len() > 1 {
+                faults.push(self.fault_of_coordinator());
             }
-            for _ in 0..self.dice.within(3..=8) {
-                let step = self.judge.committed();
-                if !self.run_until(limit, |world| world.judge.committed() > step)? {
-                    self.breach(Rule::OneGroup, "no step was committed for 30 s".into());
-                }
-            }
-            self.heal();
+            let lasting =
+                if self.dice.chance(0.7) { UNTIL_HEALED } else { self.dice.up_to(secs(3)) };
+            faults.into_iter().for_each(|fault| self.inflict(fault, lasting));
+            let steps = if nth + 1 < count { self.dice.within(0..=4) } else { 6 };
+            (0..steps).try_for_each(|_| self.demand_step())?;
+        }
+        if self.has_spares_for_faults() {
+            self.demand_full_strength()?;
+        }
+        Ok(())
+    }
+
+    fn demand_step(&mut self) -> Result<(), Breach> {
+        let (step, limit) = (self.judge.committed(), STALL_MAX + self.shape.step_time());
+        if !self.run_until(limit, |world| world.judge.committed() > step)? {
+            self.breach(Rule::OneGroup, "no step was committed for 30 s".into());
         }
         self.verdict()
+    }
+
+    /// Whether the hosts that no fault touches could fill every slot.
+    fn has_spares_for_faults(&self) -> bool {
+        let struck = self.faults.iter().flat_map(|(_, fault)| fault.targets());
+        let struck: BTreeSet<_> = struck.filter(|&node| self.is_host(node)).collect();
+        self.shape.spec.borrow_spares
+            && self.hosts.len() - struck.len() >= self.shape.spec.slot_count()
     }
 
     /// Hosts are relieved by spares, which must cost nothing at all.

@@ -113,7 +113,7 @@ impl World {
         let company = self.company(&running.task);
         let is_broken = company.iter().any(|&peer| !self.is_running(peer));
         let has_met = !is_broken && company.iter().all(|&peer| self.is_in_call(peer, node));
-        if running.is_cancelled || is_broken && self.dice.chance(0.3) {
+        if running.is_cancelled || is_broken && self.dice.chance(0.3) || self.gives_up(node) {
             self.answer(node, Done::Failed);
         } else if !has_met {
             self.look_again(POLL, node);
@@ -218,6 +218,7 @@ impl World {
         let trainer = &mut self.hosts[node.0].trainer;
         trainer.snapshots_open -= 1;
         let snapshot = trainer.slice.snapshot(share);
-        self.tell_host(node, Event::Snapshot(id, Some(snapshot)));
+        let snapshot = (!self.gives_up(node)).then_some(snapshot);
+        self.tell_host(node, Event::Snapshot(id, snapshot));
     }
 }

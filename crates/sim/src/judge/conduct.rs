@@ -11,7 +11,7 @@ use crate::{Breach, Node, Rule, World, dice::secs};
 impl World {
     /// How long after a fault its consequences may still be coming to light.
     pub(crate) fn settling_time(&self) -> Duration {
-        secs(12) + self.shape.step_time() * 8
+        secs(7) + self.shape.step_time() * 8
     }
 
     pub(super) fn judge_blame(&mut self, by: Node, Fault { host, cause }: Fault) {
