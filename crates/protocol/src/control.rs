@@ -132,6 +132,8 @@ pub struct Report {
     /// The host has not heard the leader for a while. If this arrives, its path works one way.
     pub deaf: bool,
     pub trouble: Option<Trouble>,
+    /// The host was told to save this step, and could not take the snapshot.
+    pub unsaved: Option<Step>,
     /// The host was asked to stop, and waits to be relieved.
     pub leaving: bool,
 }

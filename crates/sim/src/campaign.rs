@@ -34,6 +34,7 @@ pub fn simulate(seed: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line
         let what = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().into();
         Err(Breach { rule: Rule::Panic, at: world.now, what })
     });
+    world.trace_status();
     let counts = Counts { simulated: world.now, ..world.judge.counts.clone() };
     (verdict.map(|()| counts).map_err(|breach| Failure { seed, breach }), world.take_trace())
 }

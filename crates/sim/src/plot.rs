@@ -113,7 +113,7 @@ impl World {
             let steps = if nth + 1 < count { self.dice.within(0..=4) } else { 6 };
             (0..steps).try_for_each(|_| self.demand_step())?;
         }
-        if self.has_spares_for_faults() {
+        if self.has_spares_for_faults() && !self.is_state_marooned() {
             self.demand_full_strength()?;
         }
         Ok(())
@@ -133,6 +133,16 @@ impl World {
         let struck: BTreeSet<_> = struck.filter(|&node| self.is_host(node)).collect();
         self.shape.spec.borrow_spares
             && self.hosts.len() - struck.len() >= self.shape.spec.slot_count()
+    }
+
+    /// With one broken link between the last two groups, nothing tells which end is at fault. If
+    /// the wrong one is kept, it trains on alone, and nobody can copy its state.
+    fn is_state_marooned(&self) -> bool {
+        let roster = self.ledger().map(|ledger| ledger.roster().clone()).unwrap_or_default();
+        let workers: Vec<_> = roster.iter().flat_map(|group| self.crew_of(group)).collect();
+        roster.len() == 1 && self.has(|fault| {
+            matches!(fault, Fault::Cut { .. }) && fault.targets().iter().any(|node| workers.contains(node))
+        })
     }
 
     /// Hosts are relieved by spares, which must cost nothing at all.

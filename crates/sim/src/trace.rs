@@ -152,6 +152,22 @@ impl World {
         });
     }
 
+    /// What an operator would be shown at this moment.
+    pub(crate) fn trace_status(&mut self) {
+        self.trace_event(|world| {
+            let machines = world.coordinators.iter().flat_map(|coordinator| &coordinator.machine);
+            let gates: Vec<_> =
+                machines.clone().filter_map(|machine| machine.replica().gated()).collect();
+            let warnings: Vec<_> = machines
+                .filter_map(|machine| {
+                    Some(machine.leader()?.archivist().warnings(|host| host.to_string()))
+                })
+                .collect();
+            let phase = world.ledger().map(|ledger| ledger.phase());
+            format!("STATUS phase={phase:?} gates={gates:?} warnings={warnings:?}")
+        });
+    }
+
     /// A fault, with names in place of numbers.
     pub fn describe(&self, fault: &Fault) -> String {
         let name = |text: String, node| text.replace(&format!("{node:?}"), self.name(node));

@@ -247,9 +247,8 @@ impl Archivist {
 
     fn catch_up_sessions(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
         for host in std::mem::take(&mut self.welcomed) {
-            let present = self.saves.iter().find(|save| save.step == scene.position);
-            orders
-                .extend(present.and_then(|save| save.duty_of(host)).map(|d| Order::Tell(host, d)));
+            let duties = self.saves.iter().filter_map(|save| save.duty_of(host));
+            orders.extend(duties.map(|duty| Order::Tell(host, duty)));
             if !self.stock.has_reported(host) {
                 self.unreported.insert(host, Unreported { since: now, last_asked: now });
             }

@@ -230,6 +230,8 @@ impl Archivist {
         let view = scene.host(piece.writer).filter(|view| view.alive);
         if view.is_none_or(|view| view.peer.incarnation != piece.incarnation) {
             Some("went away")
+        } else if view.is_some_and(|view| view.unsaved == Some(piece.id.step)) {
+            Some("no longer had that state")
         } else if !self.stock.can_write(piece.writer) {
             Some("cannot write to its disk")
         } else if piece.shard.is_some() && self.stock.has_reported(piece.writer) {

@@ -44,6 +44,8 @@ pub struct HostView {
     pub current: bool,
     /// It has a slot, and not yet the state that goes with it.
     pub needs_state: bool,
+    /// It was told to save this step, and could not take the snapshot.
+    pub unsaved: Option<Step>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

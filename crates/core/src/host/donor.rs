@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use spareline_protocol::{Digest, Peer, PeerMessage, ShardId, Share, StateId};
+use spareline_protocol::{Digest, Peer, PeerMessage, ShardId, Share, StateId, Step};
 
 use super::{Effect, Snapshot, SnapshotId};
 
@@ -24,6 +24,8 @@ enum Use {
 pub(super) struct Donor {
     waiting: VecDeque<(Peer, StateId, Share)>,
     saves: Vec<ShardId>,
+    /// The last save that was given up. Told of it, the archivist need not wait.
+    pub unsaved: Option<Step>,
     taking: BTreeMap<SnapshotId, Use>,
     next_id: u64,
 }
@@ -42,6 +44,7 @@ impl Donor {
     }
 
     pub fn on_save(&mut self, id: ShardId) {
+        self.unsaved.take_if(|step| *step == id.step);
         if !self.saves.contains(&id) {
             self.saves.push(id);
         }
@@ -49,7 +52,7 @@ impl Donor {
 
     /// Turns everyone away: this host has no whole state.
     pub fn refuse_all(&mut self, out: &mut Vec<Effect>) {
-        self.saves.clear();
+        self.unsaved = self.saves.drain(..).map(|id| id.step).max().or(self.unsaved);
         self.waiting.drain(..).for_each(|(peer, _, share)| refuse(peer, share, out));
     }
 
@@ -58,6 +61,8 @@ impl Donor {
         for id in self.saves.extract_if(.., |id| id.step <= at.step).collect::<Vec<_>>() {
             if (id.step, id.rank) == (at.step, at.rank) {
                 self.take(id.share, Use::Checkpoint(id), out);
+            } else {
+                self.unsaved = Some(id.step);
             }
         }
     }
@@ -95,7 +100,8 @@ impl Donor {
             }
             (Some(Use::Joiner { peer, share, .. }), None) => refuse(peer, share, out),
             (Some(Use::Checkpoint(id)), Some(snapshot)) => out.push(Effect::Store(id, snapshot)),
-            _ => {}
+            (Some(Use::Checkpoint(id)), None) => self.unsaved = Some(id.step),
+            (None, _) => {}
         }
     }
 }

@@ -347,6 +347,7 @@ impl Host {
             stuck: self.is_stuck(now),
             deaf: self.uplink.leaderless_for(now) > self.uplink.patience,
             trouble: self.trouble.clone(),
+            unsaved: self.donor.unsaved,
             leaving: self.is_leaving,
         }
     }

@@ -21,6 +21,7 @@ const BACKLOG_BYTES: usize = 12 << 20;
 const STEPS_MAX: usize = 64;
 /// Donors that stay silent this often may be dead. The state can still be had from the others.
 const RETRIES_MAX: u32 = 8;
+const SHUNNED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Settled {
@@ -99,6 +100,8 @@ pub(super) struct Sums {
     steps: VecDeque<Settled>,
     /// Some blocks may have nobody asked for them.
     has_gaps: bool,
+    /// Donors that let a request time out, and when. Each sum would else wait for them again.
+    shunned: BTreeMap<Incarnation, Now>,
 }
 
 impl Sums {
@@ -107,7 +110,8 @@ impl Sums {
         (BACKLOG_BYTES / layout.gradient_bytes().max(1)).clamp(3, STEPS_MAX) as u64
     }
 
-    pub fn push(&mut self, settled: Settled) {
+    pub fn push(&mut self, mut settled: Settled) {
+        settled.tardy.extend(self.shunned.keys());
         self.has_gaps |= settled.missing > 0;
         self.steps.push_back(settled);
     }
@@ -156,8 +160,10 @@ impl Sums {
         })
     }
 
-    /// Stops waiting for the donors that `is_lost` picks, given when each was last heard.
-    pub fn give_up_on(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) {
+    /// Stops waiting for the donors that `is_lost` picks, given when each was last heard, and
+    /// names them.
+    pub fn give_up_on(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) -> Vec<Incarnation> {
+        let mut all_lost = Vec::new();
         for settled in self.steps.iter_mut().filter(|settled| settled.missing > 0) {
             let lost = settled.asked.extract_if(.., |&donor, (blocks, heard_at)| {
                 blocks.iter().any(|&block| settled.blocks[block as usize].is_none())
@@ -165,12 +171,16 @@ impl Sums {
             });
             let lost: Vec<_> = lost.map(|(donor, _)| donor).collect();
             self.has_gaps |= !lost.is_empty();
-            settled.tardy.extend(lost);
+            settled.tardy.extend(&lost);
+            all_lost.extend(lost);
         }
+        all_lost
     }
 
     pub fn expire(&mut self, now: Now, patience: Duration) {
-        self.give_up_on(|_, heard_at| now > heard_at + patience);
+        self.shunned.retain(|_, since| now < *since + SHUNNED_FOR);
+        let silent = self.give_up_on(|_, heard_at| now > heard_at + patience);
+        self.shunned.extend(silent.into_iter().map(|donor| (donor, now)));
     }
 
     pub fn on_block(
@@ -181,12 +191,12 @@ impl Sums {
         block: usize,
         payload: Bytes,
     ) {
-        // A donor works through its requests in order, so any block shows that it is busy.
-        for (_, heard_at) in
-            self.steps.iter_mut().filter_map(|settled| settled.asked.get_mut(&from))
-        {
-            *heard_at = now;
-        }
+        // A donor works through its requests in order. A block shows that it has not got to the
+        // later steps yet, but the answers for earlier ones may have been lost.
+        let later = self.steps.iter_mut().filter(|settled| settled.at.step >= at.step);
+        later
+            .filter_map(|settled| settled.asked.get_mut(&from))
+            .for_each(|(_, heard_at)| *heard_at = now);
         if let Some(settled) = self.find(at)
             && (settled.asked.contains_key(&from) || settled.tardy.contains(&from))
             && settled.blocks.get(block).is_some_and(Option::is_none)

@@ -87,10 +87,8 @@ impl Leader {
             }
         }
         // A host that wants to leave, and for which there is no understudy, takes its group out.
-        // If the whole job is being ended, the others have said so by then.
-        for (&group, &since) in &self.unrelieved {
-            let is_due = now > since + ledger.spec().heartbeat() * 3 && is_unrelieved(view, group);
-            if is_due && lineup.roster.len() > view.quorum() {
+        for group in self.unrelieved.iter() {
+            if is_unrelieved(view, group) && lineup.roster.len() > view.quorum() {
                 lineup.roster.remove(group);
             }
         }
@@ -132,6 +130,7 @@ impl Leader {
             blockers = self.lateness.late(view, &self.tempo);
         }
         blockers.extend(deaf(view).into_iter().chain(self.links.culprits(view)));
+        blockers.append(&mut self.links.quitters(view, self.opened_at));
         let group = |fault: &Fault| ledger.seating().host(fault.host).slot().map(|slot| slot.group);
         blockers.sort_by_key(|fault| (group(fault), fault.host));
         blockers.dedup_by_key(|fault| fault.host);
@@ -226,9 +225,8 @@ impl Leader {
         if staffing.plan(&mut lineup) {
             return Some(reshape(ledger, lineup));
         }
-        let groups = ledger.roster().iter().filter(|&group| is_unrelieved(view, group));
-        let since = |group| (group, self.unrelieved.get(&group).copied().unwrap_or(now));
-        self.unrelieved = groups.map(since).collect();
+        self.unrelieved =
+            ledger.roster().iter().filter(|&group| is_unrelieved(view, group)).collect();
         None
     }
 

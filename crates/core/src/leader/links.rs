@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{HostId, Now, TroubleKind};
+use spareline_protocol::{GroupSet, HostId, Now, TroubleKind};
 
 use super::{View, lateness::took, trouble::fresh_trouble};
 use crate::ledger::{Cause, Fault};
@@ -66,6 +66,20 @@ impl Links {
         faults
     }
 
+    /// Trainers that make their own exchange name no peers. But if the same step has been redone
+    /// and again a few give up while the rest wait, those few are the cause.
+    pub fn quitters(&self, view: View, opened_at: Now) -> Vec<Fault> {
+        if self.redos == 0 || view.now < opened_at + view.patience * 2 {
+            return Vec::new();
+        }
+        let quitters: Vec<_> =
+            view.workers().filter(|&(_, host)| has_given_up(view, host)).collect();
+        let groups: GroupSet = quitters.iter().map(|&(group, _)| group).collect();
+        let is_few = groups.len() * 2 <= view.ledger.roster().len();
+        let quitters = quitters.into_iter().filter(|_| is_few);
+        quitters.map(|(_, host)| Fault { host, cause: Cause::TrainerFailed }).collect()
+    }
+
     /// The last resort against a livelock: everyone has a gradient, and nothing moves.
     pub fn wants_redo(&mut self, view: View, opened_at: Now, step_time: Duration) -> bool {
         let mut moved_at = opened_at;
@@ -75,13 +89,17 @@ impl Links {
                 return false;
             }
             moved_at = moved_at.max(view.session(host).progressed_at);
-            gave_up |= matches!(fresh_trouble(view, host), Some(TroubleKind::Unreachable { peers, .. }) if peers.is_empty());
+            gave_up |= has_given_up(view, host);
         }
         let wait = if gave_up { view.patience * 2 } else { STALL_MIN + step_time * 3 };
         let is_stalled = view.now > moved_at + wait * (1 << self.redos.min(8));
         self.redos += u32::from(is_stalled);
         is_stalled
     }
+}
+
+fn has_given_up(view: View, host: HostId) -> bool {
+    matches!(fresh_trouble(view, host), Some(TroubleKind::Unreachable { peers, .. }) if peers.is_empty())
 }
 
 /// The hosts in the roster whose reports arrive, but who hear nothing. If most are like that, the

@@ -22,7 +22,7 @@ use std::{
 };
 
 use spareline_protocol::{
-    Command, Computed, Down, GroupId, HostId, Incarnation, Notice, Now, Refusal, Report, Request,
+    Command, Computed, Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Report, Request,
     Step, Vote,
 };
 
@@ -74,8 +74,8 @@ pub struct Leader {
     non_finite: NonFinite,
     /// Hosts in the roster that ought to go, but that the quorum cannot spare.
     unfit: BTreeSet<HostId>,
-    /// Groups with a host that wants to leave, and since when no understudy is to be had for it.
-    unrelieved: BTreeMap<GroupId, Now>,
+    /// Groups with a host that wants to leave, and for which no understudy was to be had.
+    unrelieved: GroupSet,
 
     halt: Option<Refusal>,
     stopping_since: Option<Now>,
@@ -114,7 +114,7 @@ impl Leader {
             links: Links::default(),
             non_finite: NonFinite::default(),
             unfit: BTreeSet::new(),
-            unrelieved: BTreeMap::new(),
+            unrelieved: GroupSet::default(),
             halt: None,
             stopping_since: None,
             inherited_ending,
@@ -226,6 +226,9 @@ impl Leader {
             self.tempo.note_gap(slot.group, session.silent_for(now));
         }
         session.heard_at = now;
+        if !report.leaving {
+            session.staying_at = now;
+        }
         if !report.deaf {
             session.hearing_at = now;
         }
@@ -408,6 +411,7 @@ impl Leader {
                 alive: view.is_alive(host) && record.role != Role::Dismissed,
                 absent_for: view.session(host).silent_for(now),
                 current: is_working || slot.is_some() && view.is_current(host),
+                unsaved: view.session(host).report.unsaved,
                 needs_state: slot.is_some() && !is_working && !view.has_copy(host),
             }
         });

@@ -9,7 +9,7 @@ use super::{Presence, View, ballot::majority};
 /// How long hosts may be cut off before their state is given up. A restore costs minutes.
 pub(super) const OUTAGE_GRACE: Duration = Duration::from_secs(15);
 /// A host whose connection was merely reset is back within this.
-const RECONNECT_GRACE: Duration = Duration::from_millis(700);
+pub(super) const RECONNECT_GRACE: Duration = Duration::from_millis(700);
 /// Hosts that start together rarely arrive further apart.
 const GATHERING_QUIET: Duration = Duration::from_secs(3);
 /// A replay is twice as slow if one group misses it, so it pays to wait a little.

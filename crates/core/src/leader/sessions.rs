@@ -24,6 +24,8 @@ pub struct Session {
     pub(super) progressed_at: Now,
     /// When it last reported that it hears the leader.
     pub(super) hearing_at: Now,
+    /// When it last reported that it does not want to leave.
+    pub(super) staying_at: Now,
     /// After a fault, the host is not relied on again before this time.
     pub(super) benched_until: Now,
     /// What the host has been told: its role with its crew's version, and its lane's version.
@@ -52,6 +54,7 @@ impl Session {
             report: Report::default(),
             progressed_at: heard_at,
             hearing_at: heard_at,
+            staying_at: heard_at,
             benched_until: Now::ZERO,
             told_seat: None,
             told_lane: 0,
@@ -148,8 +151,11 @@ impl<'a> View<'a> {
         self.seated_holding(host).is_some_and(|holding| holding.step == self.ledger.position())
     }
 
+    /// A host's own wish counts only once the others have had time to say that they have it too.
     pub(super) fn is_leaving(&self, host: HostId) -> bool {
-        self.session(host).report.leaving || self.ledger.seating().host(host).draining
+        let session = self.session(host);
+        let is_settled = self.now > session.staying_at + self.ledger.spec().heartbeat() * 3;
+        session.report.leaving && is_settled || self.ledger.seating().host(host).draining
     }
 
     /// A paused run cannot afford to be choosy.

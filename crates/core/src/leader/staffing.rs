@@ -7,9 +7,12 @@ use std::{
 
 use spareline_protocol::{HostId, Rank, Slot};
 
-use super::{Presence, View, recovery::OUTAGE_GRACE};
+use super::{
+    Presence, View,
+    recovery::{OUTAGE_GRACE, RECONNECT_GRACE},
+};
 use crate::{
-    ledger::{Cause, Fault, Lineup, Role},
+    ledger::{Cause, Fault, Lineup, Phase, Role},
     placement::{Floor, Health, Move, Occupant, Spare},
 };
 
@@ -67,7 +70,8 @@ impl Staffing<'_> {
             if self.loses_a_lane(&lineup.moves) {
                 lineup.moves.clear();
             }
-            if lineup.moves.is_empty() {
+            // A run that stops needs every disk for its last save.
+            if lineup.moves.is_empty() && ledger.phase() != Phase::Stopping {
                 self.see_off(&floor, &leavers, lineup);
             }
         }
@@ -100,7 +104,8 @@ impl Staffing<'_> {
     /// A spare that was unseated a moment ago may have the only copy of a slice. Joiners look to
     /// their lane, so it gets a seat there, whatever placement would prefer.
     fn rescue(&self) -> Option<Move> {
-        let (view, ledger, seating) = (self.view, self.view.ledger, self.view.ledger.seating());
+        let (view, ledger) = (self.view, self.view.ledger);
+        let (spec, seating) = (ledger.spec(), ledger.seating());
         if !ledger.roster().is_empty() || ledger.is_loading() {
             return None;
         }
@@ -109,16 +114,27 @@ impl Staffing<'_> {
             .filter(|&(host, record)| record.role == Role::Spare && view.is_alive(host));
         spares.find_map(|(host, record)| {
             let held = view.holding(host).filter(|held| held.reach >= ledger.position())?;
-            let is_awaited = |host| view.presence(host) == Presence::Awaited;
+            let is_awaited = |host| match view.presence(host) {
+                Presence::Closed => view.session(host).silent_for(view.now) < RECONNECT_GRACE,
+                presence => presence == Presence::Awaited,
+            };
             if self.lane_has_copy(held.rank, host) || seating.lane_hosts(held.rank).any(is_awaited)
             {
                 return None;
             }
-            let slot = ledger.spec().lane(held.rank).min_by_key(|&slot| {
-                let holder = seating.holder(slot);
-                let is_elsewhere =
-                    holder.is_some_and(|holder| seating.host(holder).domain != record.domain);
-                (is_elsewhere, holder.is_some_and(|holder| view.is_alive(holder)))
+            let is_elsewhere = |slot| {
+                seating
+                    .holder(slot)
+                    .is_some_and(|holder| seating.host(holder).domain != record.domain)
+            };
+            // A block of two domains would stay that way, and strand the rest of both.
+            let may_mix = spec.borrow_spares || spec.hosts_per_domain == 1;
+            let slots = spec.lane(held.rank).filter(|&slot| may_mix || !is_elsewhere(slot));
+            let slot = slots.min_by_key(|&slot| {
+                (
+                    is_elsewhere(slot),
+                    seating.holder(slot).is_some_and(|holder| view.is_alive(holder)),
+                )
             })?;
             Some(Move { host, slot })
         })
@@ -255,11 +271,15 @@ impl Staffing<'_> {
     fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {
         let view = self.view;
         let (session, record) = (view.session(host), view.ledger.seating().host(host));
+        let ranks = view.ledger.spec().hosts_per_group;
         let is_unfit = || match record.blamed {
             Some(
                 Cause::Hung | Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite,
             ) => true,
-            Some(Cause::Late) => session.report.stuck,
+            // A crew that computes in collectives is late as one. Its hosts are tried in turn.
+            Some(Cause::Late) => {
+                session.report.stuck || record.strikes > 2 && record.strikes % ranks == slot.rank.0
+            }
             Some(Cause::Corrupt | Cause::TrainerFailed | Cause::FellBehind) => record.strikes > 2,
             Some(Cause::Closed | Cause::Silent | Cause::BadBatch) | None => false,
         };

@@ -63,6 +63,7 @@ impl Rig {
             absent_for: Duration::ZERO,
             current: true,
             needs_state: false,
+            unsaved: None,
         };
         Self {
             hosts: (0..).zip(spec.slots()).map(view).collect(),
