@@ -20,6 +20,7 @@ const RECOVERY_MAX: Duration = secs(40);
 
 impl World {
     pub(crate) fn play(&mut self) -> Result<(), Breach> {
+        self.judge.restarts_exits = true;
         let (spec, has_end) = (&self.shape.spec, self.shape.last_step.is_some());
         let can_lose_group = spec.groups > spec.min_groups && !has_end;
         // Hosts that are seated as they arrive may leave a domain without a spare of its own.
@@ -140,9 +141,11 @@ impl World {
     fn is_state_marooned(&self) -> bool {
         let roster = self.ledger().map(|ledger| ledger.roster().clone()).unwrap_or_default();
         let workers: Vec<_> = roster.iter().flat_map(|group| self.crew_of(group)).collect();
-        roster.len() == 1 && self.has(|fault| {
-            matches!(fault, Fault::Cut { .. }) && fault.targets().iter().any(|node| workers.contains(node))
-        })
+        roster.len() == 1
+            && self.has(|fault| {
+                matches!(fault, Fault::Cut { .. })
+                    && fault.targets().iter().any(|node| workers.contains(node))
+            })
     }
 
     /// Hosts are relieved by spares, which must cost nothing at all.

@@ -43,7 +43,8 @@ impl StoreHealth {
 impl Archivist {
     pub(super) fn tend_upload(&mut self, now: Now, scene: &Scene) {
         // A run that is held or stopped right after a restore takes no step to end the loading.
-        let has_loaded = scene.loading.is_some() && scene.living().all(|(_, view)| !view.needs_state);
+        let has_loaded =
+            scene.loading.is_some() && scene.living().all(|(_, view)| !view.needs_state);
         let is_in_the_way = self.is_restoring(scene) && !has_loaded;
         if scene.spec.store.is_none() || is_in_the_way || !self.store.may_try(now) {
             return;

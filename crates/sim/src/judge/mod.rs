@@ -135,7 +135,7 @@ pub struct Judge {
 
 impl Judge {
     pub fn new(shape: &Shape) -> Self {
-        Self { replay: Replay::new(shape), restarts_exits: true, ..Self::default() }
+        Self { replay: Replay::new(shape), ..Self::default() }
     }
 
     pub fn committed(&self) -> Step {
