@@ -1,13 +1,14 @@
 #!/usr/bin/env bash
 # Quick eviction against false eviction: see journal/how-long-to-wait.md.
 #
-#   experiments/eviction/run.sh [CORES] [SEEDS]      from the repository's root
+#   experiments/eviction/run.sh [CORES] [SEEDS] [SCENARIOS]    from the repository's root
 #
-# Builds the leader with three rules for `Tempo::haste`, and runs each on a few cores: with faults
-# and no noise, then with noise and no faults.
+# Builds the leader with three rules for `Tempo::haste`, and runs each on a few cores: with real
+# faults, with hiccups, and with noisy neighbours but no faults.
 set -euo pipefail
 cores=${1:-0-3}
-seeds=${2:-1 2 3}
+seeds=${2:-1 2}
+scenarios=${3:-failing hiccups healthy}
 here=$PWD/experiments/eviction
 work=$(mktemp -d)
 noise=()
@@ -26,8 +27,9 @@ measure() {
     for seed in $seeds; do
         for rule in patient adaptive reckless; do
             echo "== $1, $rule, seed $seed"
-            taskset -c "$cores" "$work/$rule" drill "$here/$2.toml" --seed "$seed" --dir "$work/run" 2>&1 |
-                grep -E '^  (hang|pause) host|unexplained|resyncs|goodput|error' || true
+            taskset -c "$cores" "$work/$rule" drill "$here/$1.toml" --seed "$seed" --dir "$work/run" 2>&1 |
+                grep -E '^  (hang|pause) host|resyncs|goodput|error' || true
+            echo "  fences: $(grep -c '"fenced"' "$work/run/history/c0.jsonl")"
             rm -rf "$work/run"
         done
     done
@@ -43,6 +45,7 @@ make_noise() {
     noise+=($!)
 }
 
-[ -n "${NOISE_ONLY:-}" ] || measure "faults" failing
-make_noise "${NEIGHBOURS:-96}"
-measure "noise" healthy
+for scenario in $scenarios; do
+    if [ "$scenario" = healthy ]; then make_noise 96; fi
+    measure "$scenario"
+done

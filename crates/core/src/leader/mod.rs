@@ -271,6 +271,7 @@ impl Leader {
     pub(crate) fn on_closed(&mut self, ledger: &Ledger, link: LinkId, only: Option<Incarnation>) {
         self.lobby
             .retain(|&id, applicant| applicant.link != link || only.is_some_and(|only| only != id));
+        let (now, timed_out_after) = (self.clock, self.sessions.patience * 4);
         let sessions = match only.map(|only| ledger.seating().incarnated(only)) {
             None => &mut self.sessions.all[..],
             Some(Some(host)) => std::slice::from_mut(&mut self.sessions[host]),
@@ -280,7 +281,9 @@ impl Leader {
         for session in sessions.iter_mut().filter(|session| session.link == Some(link)) {
             session.link = None;
             // A captain's death says nothing about its crew, who will call in themselves.
-            session.closed = only.is_some() || !session.relayed;
+            // Nor does a close after a long silence: that is TCP giving up on a partition.
+            let was_heard = session.silent_for(now) < timed_out_after;
+            session.closed = was_heard && (only.is_some() || !session.relayed);
             is_urgent |= session.closed;
         }
         if is_urgent {
