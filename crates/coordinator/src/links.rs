@@ -1,16 +1,44 @@
 //! The control connections of hosts and captains.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use spareline_core::coordinator::LinkId;
-use spareline_net::{Connection, Frame, Outbox};
-use spareline_protocol::Up;
+use spareline_net::{Connection, Frame, Greeting, Outbox, Purpose};
+use spareline_protocol::{Refusal, Up};
 use tokio::sync::oneshot;
 
 use crate::decider::{Inbox, Input};
 
 /// A host that lets this much pile up is cut off, and catches up when it dials again.
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
+
+/// Room for the callers that have yet to greet, and for peers, operators and files.
+const DESCRIPTORS_KEPT: u64 = 1536;
+
+/// Keeps hosts from taking every descriptor. A large run starts with more hosts at the door than a
+/// process may have sockets, and those that move behind their captains make room for the rest.
+#[derive(Clone)]
+pub struct Doorkeeper {
+    /// Each open link holds a clone.
+    tickets: Arc<()>,
+    links_max: u64,
+}
+
+impl Doorkeeper {
+    pub fn new(open_files_limit: Option<u64>) -> Self {
+        let limit = open_files_limit.unwrap_or(u64::MAX);
+        Self { tickets: Arc::default(), links_max: limit - DESCRIPTORS_KEPT.min(limit / 4) }
+    }
+
+    pub fn vet(&self, greeting: &Greeting) -> Result<(), Refusal> {
+        let links = Arc::strong_count(&self.tickets) as u64;
+        if greeting.purpose == Purpose::Control && links >= self.links_max {
+            let cause = format!("it has no room for more than {} hosts", self.links_max);
+            return Err(Refusal::new(cause, "if this lasts, raise its limit on open files"));
+        }
+        Ok(())
+    }
+}
 
 /// The decider's end of a connection. Dropping it closes the connection.
 pub struct Link {
@@ -19,7 +47,7 @@ pub struct Link {
 }
 
 /// Passes on what a host sends, from its testimony until either side closes.
-pub async fn serve(id: LinkId, connection: Connection, inbox: Inbox) {
+pub async fn serve(id: LinkId, connection: Connection, inbox: Inbox, _ticket: Doorkeeper) {
     let Connection { mut reader, writer, .. } = connection;
     let Ok(testimony @ Up::Testimony(_)) = reader.recv().await else { return };
     let (_hang_up, hung_up) = oneshot::channel();

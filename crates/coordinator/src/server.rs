@@ -20,7 +20,7 @@ use crate::{
     admin,
     decider::{Decider, INBOX_MAX, Inbox, Input},
     http::Page,
-    links,
+    links::{self, Doorkeeper},
     peers::Peers,
 };
 
@@ -112,7 +112,9 @@ async fn serve(
     let network = Network::new(&config.name, config.security.clone());
     let listen = config.listen.map_or_else(|| resolve(&config.coordinators[&config.name]), Ok)?;
     let folder = Folder::open(&config.dir, spareline_node::Role::Coordinator(&config.name))?;
-    let listener = network.listen(listen, Role::Coordinator, |_| Ok(()))?;
+    let doorkeeper = Doorkeeper::new(spareline_node::open_files_limit());
+    let at_the_door = doorkeeper.clone();
+    let listener = network.listen(listen, Role::Coordinator, move |it| at_the_door.vet(it))?;
     let page = config.http.map(|address| Page::bind(address, &network)).transpose()?;
     let history = History::open(config.history.as_deref())?;
     let hooks = Hooks::connect(config.hooks.as_deref(), &config.name, None).await?;
@@ -124,18 +126,20 @@ async fn serve(
     for peer in peers.others() {
         tokio::spawn(peers.clone().dial(peer, network.clone(), inbox.clone()));
     }
-    tokio::spawn(accept(listener, peers, inbox));
+    tokio::spawn(accept(listener, doorkeeper, peers, inbox));
     let http = http_address.map(tracing::field::display);
     tracing::info!(name = config.name, address = %listen, http, "the coordinator is listening");
     let _ = ready.send(http_address);
     Ok(tokio::spawn(decider.run(inputs)).await.map_err(|_| Error::Crashed)??)
 }
 
-async fn accept(mut listener: Listener, peers: Arc<Peers>, inbox: Inbox) {
+async fn accept(mut listener: Listener, doorkeeper: Doorkeeper, peers: Arc<Peers>, inbox: Inbox) {
     for id in (0..).map(LinkId) {
         let (connection, inbox) = (listener.accept().await, inbox.clone());
         match connection.purpose {
-            Purpose::Control => drop(tokio::spawn(links::serve(id, connection, inbox))),
+            Purpose::Control => {
+                drop(tokio::spawn(links::serve(id, connection, inbox, doorkeeper.clone())))
+            }
             Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),
             Purpose::Admin => drop(tokio::spawn(admin::serve(connection, inbox))),
             // The listener turns away whoever is looking for a host.

@@ -178,6 +178,17 @@ impl Network {
         let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
             .await
             .map_err(io::Error::from)??;
+        self.greet(socket, address, purpose).await
+    }
+
+    /// The second half of [`Self::dial`], for a socket that the caller has connected to `address`.
+    /// It does not give up by itself.
+    pub async fn greet(
+        &self,
+        socket: TcpStream,
+        address: &str,
+        purpose: Purpose,
+    ) -> Result<Connection, DialError> {
         let local_address = socket.local_addr()?;
         if local_address == socket.peer_addr()? {
             // Dialling a free local port for long enough connects a socket to itself.

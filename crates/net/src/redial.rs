@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use crate::DialError;
+
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// A node that refuses may be too busy for more callers, and each knock costs it time.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 
 /// The pauses between attempts to keep one connection open: short at first, then longer.
 #[derive(Debug)]
@@ -27,9 +31,15 @@ impl Redial {
         has_lasted
     }
 
+    pub fn note_failure(&mut self, error: &DialError) {
+        if matches!(error, DialError::Refused(_)) {
+            self.pause = PAUSE_AFTER_REFUSAL;
+        }
+    }
+
     /// Whether so many attempts have failed that this is more than a hiccup.
     pub fn is_lasting(&self) -> bool {
-        self.pause == PAUSE_MAX
+        self.pause >= PAUSE_MAX
     }
 
     pub async fn pause(&mut self) {

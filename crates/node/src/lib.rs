@@ -8,16 +8,21 @@ mod folder;
 mod history;
 pub mod hooks;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 pub use folder::{Folder, Role, write_atomically};
 pub use history::{Event, History, ShardCopies, unix_seconds};
 pub use hooks::{Hooks, Moment, Switches};
+
+/// How many files and sockets this process may have open, if there is a limit.
+pub fn open_files_limit() -> Option<u64> {
+    getrlimit(Resource::Nofile).current
+}
 
 /// Lets this process open as many files and sockets as the system allows it.
 ///
 /// The usual soft limit of 1,024 is too low for a leader or a drill with that many hosts.
 pub fn raise_open_files_limit() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::debug!(%error, "the limit on open files stays as it is");

@@ -207,6 +207,8 @@ pub enum Notice {
     /// `None` makes the host a spare.
     Seat(Option<Seat>),
     Lane(Lane),
+    /// Whom to reach the leader through. `None`: directly.
+    Captain(Option<Peer>),
     /// The steps settled since the last such notice, and the round now in flight. They travel
     /// together, so that an abort cannot overtake the commit before it.
     Advance {

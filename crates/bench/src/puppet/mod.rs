@@ -3,6 +3,7 @@
 //! Its decisions are those of the real [`Host`], and its connections are real ones. Only the
 //! trainer is a stand-in.
 
+mod dial;
 mod tally;
 pub mod trainer;
 mod wires;

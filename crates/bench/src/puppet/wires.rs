@@ -8,7 +8,7 @@ use spareline_net::{Connection, Frame, Introduction, Network, Outbox, Purpose, R
 use spareline_protocol::{Down, Incarnation, Peer, PeerMessage, RunId, Up};
 use tokio::sync::mpsc;
 
-use super::{OwnedTask, Stage};
+use super::{OwnedTask, Stage, dial::dial};
 
 const OUTBOX_BYTES_MAX: usize = 16 << 20;
 
@@ -150,22 +150,30 @@ impl Context {
     async fn keep_open(self, route: Route, address: String, purpose: Purpose) {
         let (mut redial, tally) = (Redial::default(), &self.stage.tally);
         loop {
-            if let Ok(connection) = self.network.dial(&address, purpose).await {
-                tally.lock().connections += 1;
-                let (Connection { mut reader, writer, .. }, opened) = (connection, Instant::now());
-                let outbox = writer.spawn(OUTBOX_BYTES_MAX);
-                let _ = self.inputs.send(Input::Opened(route, outbox)).await;
-                while let Ok(down) = reader.recv().await {
-                    tally.lock().note_heard(self.me.incarnation, &down);
-                    self.tell(Event::Down(route, down)).await;
+            match dial(&self.network, self.me.address.ip(), &address, purpose).await {
+                Ok(connection) => {
+                    tally.lock().connections += 1;
+                    let opened = Instant::now();
+                    self.carry(route, connection).await;
+                    redial.note_open_for(opened.elapsed());
                 }
-                self.tell(Event::RouteClosed(route)).await;
-                redial.note_open_for(opened.elapsed());
-            } else {
-                tally.lock().failed_dials += 1;
+                Err(error) => {
+                    tally.lock().failed_dials += 1;
+                    redial.note_failure(&error);
+                }
             }
             redial.pause().await;
         }
+    }
+
+    async fn carry(&self, route: Route, connection: Connection) {
+        let Connection { mut reader, writer, .. } = connection;
+        let _ = self.inputs.send(Input::Opened(route, writer.spawn(OUTBOX_BYTES_MAX))).await;
+        while let Ok(down) = reader.recv().await {
+            self.stage.tally.lock().note_heard(self.me.incarnation, &down);
+            self.tell(Event::Down(route, down)).await;
+        }
+        self.tell(Event::RouteClosed(route)).await;
     }
 
     async fn tell(&self, event: Event) {

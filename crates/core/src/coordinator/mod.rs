@@ -157,10 +157,11 @@ impl Coordinator {
             self.replica.tick(now);
             self.settle(now);
         }
+        let link_count = self.witnesses.count();
         if let Some((leader, ledger)) = self.leading()
             && now >= leader.wake_at()
         {
-            leader.wake(ledger);
+            leader.wake(ledger, link_count);
         }
     }
 
@@ -190,7 +191,9 @@ impl Coordinator {
     /// a follower that those hosts do reach.
     fn on_adrift(&mut self, now: Now, follower: usize, count: u32) {
         let is_settled = self.office.as_ref().is_some_and(|office| now > office.since + TENURE_MIN);
-        if is_settled && count as usize * 4 > self.witnesses.count().max(4) {
+        let is_receiving =
+            self.leading().is_some_and(|(leader, ledger)| leader.is_receiving(ledger));
+        if is_settled && !is_receiving && count as usize * 4 > self.witnesses.count().max(4) {
             let _ = self.replica.hand_over(Some(ReplicaId(follower as u32)));
         }
     }

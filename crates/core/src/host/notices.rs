@@ -29,6 +29,7 @@ impl Host {
             Notice::Refused(refusal) => self.ending = Some(Ending::Failed(refusal)),
             Notice::End(ending) => self.ending = Some(ending),
             Notice::Seat(seat) => self.on_seat(seat),
+            Notice::Captain(captain) => self.uplink.set_captain(captain),
             Notice::Lane(lane) => {
                 let former = std::mem::replace(&mut self.lane, lane);
                 let has_left = |peer: &_| {
@@ -55,9 +56,6 @@ impl Host {
     }
 
     fn on_seat(&mut self, seat: Option<Seat>) {
-        let uses_captains = self.spec.as_ref().is_some_and(|spec| spec.uses_captains());
-        let captain = seat.as_ref().and_then(|seat| seat.crew.first().copied());
-        self.uplink.set_captain(captain.filter(|_| uses_captains));
         let crew_version = seat.as_ref().map(|seat| seat.crew_version);
         self.trouble.take_if(|trouble| Some(trouble.crew_version) != crew_version);
         self.seat = seat;

@@ -182,8 +182,10 @@ impl Uplink {
             Some(Route::Captain(peer)) => Some(peer),
             _ => None,
         };
-        let is_relayed =
-            self.is_welcomed && via.is_some() && via == self.captain && is_captain_well;
+        // A new leader's session begins behind the same captain. If members dialled the
+        // coordinators while they wait for its welcome, a failover would bring them all.
+        let has_worked = self.is_welcomed || self.dialled == Some((false, via));
+        let is_relayed = has_worked && via.is_some() && via == self.captain && is_captain_well;
         let still_dialled = self.dialled.and_then(|(_, captain)| captain);
         let is_direct = self.is_welcomed && via.is_none();
         let is_cut =

@@ -1,4 +1,4 @@
-//! Letting hosts in, and keeping each of them told what concerns it.
+//! Letting hosts in, and seeing them out.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use crate::{
 const NAME_CLASH_AFTER: Duration = Duration::from_secs(8);
 const JOINS_PER_ENTRY_MAX: usize = 2048;
 /// Far beyond any cluster, but a bound.
-const HOSTS_MAX: usize = 1 << 20;
+const CALLERS_MAX: usize = 1 << 22;
 
 /// A new process, waiting for the log to take note of it.
 #[derive(Debug)]
@@ -32,6 +32,10 @@ impl Leader {
         if let Err(refusal) = vet(ledger, &hello) {
             return self.tell_at(link, incarnation, Notice::Refused(refusal));
         }
+        if self.callers.len() >= CALLERS_MAX {
+            return;
+        }
+        self.callers.insert((link, incarnation));
         if has_seen_more(ledger, &hello) {
             self.halt = Some(Refusal::new(
                 format!(
@@ -51,9 +55,39 @@ impl Leader {
             if hello.session >= waiting.hello.session {
                 (waiting.link, waiting.hello) = (link, hello);
             }
-        } else if self.lobby.len() < HOSTS_MAX {
+        } else {
             self.lobby.insert(incarnation, Applicant { link, hello, since: now });
         }
+    }
+
+    /// A connection has closed: the link itself, or that of one host behind a captain's link.
+    pub(crate) fn on_closed(&mut self, ledger: &Ledger, link: LinkId, only: Option<Incarnation>) {
+        let (first, last) = only.map_or((Incarnation(0), Incarnation(u64::MAX)), |one| (one, one));
+        let (now, timed_out_after) = (self.now(), self.sessions.patience * 4);
+        let mut is_urgent = false;
+        for (_, caller) in self.callers.extract_if((link, first)..=(link, last), |_| true) {
+            if self.lobby.get(&caller).is_some_and(|applicant| applicant.link == link) {
+                self.lobby.remove(&caller);
+            }
+            let session = ledger.seating().incarnated(caller).map(|host| &mut self.sessions[host]);
+            if let Some(session) = session.filter(|session| session.link == Some(link)) {
+                session.link = None;
+                // A captain's death says nothing about its crew, who will call in themselves.
+                // Nor does a close after a long silence: that is TCP giving up on a partition.
+                let was_heard = session.silent_for(now) < timed_out_after;
+                session.closed = was_heard && (only.is_some() || !session.relayed);
+                is_urgent |= session.closed;
+            }
+        }
+        if is_urgent {
+            self.hurry();
+        }
+    }
+
+    /// Whether hosts are streaming in. Those that still wait for room hear no leader, and a
+    /// change of leader would not help them.
+    pub(crate) fn is_receiving(&self, ledger: &Ledger) -> bool {
+        ledger.is_gathering() && self.recovery.has_arrivals(self.now())
     }
 
     /// The entry that lets the waiting hosts in, if there are any.
@@ -80,6 +114,7 @@ impl Leader {
             self.turn_away(incarnation, Notice::Refused(refusal));
         }
         let model = model.filter(|_| ledger.model().is_none());
+        self.is_crowded = hosts.len() == JOINS_PER_ENTRY_MAX;
         (!hosts.is_empty()).then_some(Entry::Join { hosts, model })
     }
 
@@ -137,43 +172,6 @@ impl Leader {
         let records = ledger.records_since(hello.heard);
         self.tell(ledger, host, Notice::Advance { mark, records, round: ledger.round() });
         self.see_home(ledger, host);
-    }
-
-    /// Tells a host its seat and its lane, if they have changed.
-    pub(super) fn brief(&mut self, ledger: &Ledger, host: HostId) {
-        let seating = ledger.seating();
-        let role = seating.host(host).role;
-        let slot = match role {
-            _ if self.sessions[host].link.is_none() => return,
-            Role::Seated { slot, .. } | Role::Understudy(slot) => Some(slot),
-            Role::Spare => None,
-            // It keeps its seat until it has applied the last step and hears the ending.
-            Role::Dismissed => return,
-        };
-        let seat = Some((role, slot.map_or(0, |slot| seating.crew_version(slot.group))));
-        if std::mem::replace(&mut self.sessions[host].told_seat, seat) != seat {
-            self.tell(ledger, host, Notice::Seat(seating.seat(host)));
-            // The host cannot tell this by itself: its seat changes before it hears of a fence.
-            if let Some(slot) =
-                seating.host(host).slot().filter(|slot| ledger.roster().contains(slot.group))
-            {
-                self.tell(
-                    ledger,
-                    host,
-                    Notice::Warm { crew_version: seating.crew_version(slot.group) },
-                );
-            }
-        }
-        // While a run gathers, its lanes change with every arrival and are of no use yet.
-        let is_idle = ledger.is_loading() && ledger.roster().is_empty();
-        if let Some(slot) = slot.filter(|_| !is_idle) {
-            let version = seating.lane_version(slot.rank);
-            if std::mem::replace(&mut self.sessions[host].told_lane, version) != version {
-                self.tell(ledger, host, Notice::Lane(seating.lane(slot.rank)));
-            }
-        } else if slot.is_none() {
-            self.sessions[host].told_lane = 0;
-        }
     }
 
     /// Has each crew outside the roster warm up, once all of it is there to do so.

@@ -28,7 +28,10 @@ impl Leader {
         if self.ballot.is_complete() {
             return Some(self.count(now, ledger));
         }
+        // In a crowd, seats go before more admissions: a seated host moves behind its captain.
+        let is_crowded = std::mem::take(&mut self.is_crowded);
         self.fence(now, ledger)
+            .or_else(|| is_crowded.then(|| self.staff(now, ledger)).flatten())
             .or_else(|| self.admit(now, ledger))
             .or_else(|| self.wind_down(now, ledger))
             .or_else(|| self.restore(now, ledger))
@@ -236,6 +239,10 @@ impl Leader {
         }
         let view = self.sessions.view(now, ledger);
         let roster = self.recovery.roster(view)?;
+        if !self.tell_lanes(ledger) {
+            self.hurry();
+            return None;
+        }
         Some(reshape(ledger, Lineup { roster, ..Lineup::default() }))
     }
 }

@@ -7,6 +7,7 @@
 
 mod admission;
 mod ballot;
+mod briefing;
 mod decide;
 mod lateness;
 mod links;
@@ -61,6 +62,10 @@ pub(crate) enum Action {
 pub struct Leader {
     sessions: Sessions,
     lobby: BTreeMap<Incarnation, Applicant>,
+    /// Who has said hello on each link, so that its closing costs no walk over all hosts.
+    callers: BTreeSet<(LinkId, Incarnation)>,
+    /// The last admission was as large as one may be.
+    is_crowded: bool,
     tempo: Tempo,
     archivist: Archivist,
     recovery: Recovery,
@@ -104,6 +109,8 @@ impl Leader {
         Self {
             sessions: Sessions { all, patience: tempo.patience() },
             lobby: BTreeMap::new(),
+            callers: BTreeSet::new(),
+            is_crowded: false,
             tempo,
             archivist: Archivist::new(now),
             recovery: Recovery::new(now),
@@ -166,10 +173,11 @@ impl Leader {
         self.clock.saturating_sub(self.overslept)
     }
 
-    pub(crate) fn wake(&mut self, ledger: &Ledger) {
+    pub(crate) fn wake(&mut self, ledger: &Ledger, link_count: usize) {
         let now = self.now();
+        self.wake_at = Now::MAX;
         if self.clock >= self.beat_at {
-            self.beat_at = self.clock + ledger.spec().heartbeat();
+            self.beat_at = self.clock + self.tempo.pace_beats(link_count);
             self.tempo.update(now);
             self.sessions.patience = self.tempo.patience();
             self.actions.push(Action::Broadcast(Down::Beat { patience: self.tempo.patience() }));
@@ -193,7 +201,7 @@ impl Leader {
             self.relay(ledger, orders);
             self.rally_crews(now, ledger);
         }
-        self.wake_at = self.poll_at.min(self.beat_at);
+        self.wake_at = self.wake_at.min(self.poll_at).min(self.beat_at);
     }
 
     fn hurry(&mut self) {
@@ -263,30 +271,6 @@ impl Leader {
         }
         self.ballot.cast(slot, vote);
         if self.ballot.is_complete() {
-            self.hurry();
-        }
-    }
-
-    /// A connection has closed: the link itself, or that of one host behind a captain's link.
-    pub(crate) fn on_closed(&mut self, ledger: &Ledger, link: LinkId, only: Option<Incarnation>) {
-        self.lobby
-            .retain(|&id, applicant| applicant.link != link || only.is_some_and(|only| only != id));
-        let (now, timed_out_after) = (self.clock, self.sessions.patience * 4);
-        let sessions = match only.map(|only| ledger.seating().incarnated(only)) {
-            None => &mut self.sessions.all[..],
-            Some(Some(host)) => std::slice::from_mut(&mut self.sessions[host]),
-            Some(None) => &mut [],
-        };
-        let mut is_urgent = false;
-        for session in sessions.iter_mut().filter(|session| session.link == Some(link)) {
-            session.link = None;
-            // A captain's death says nothing about its crew, who will call in themselves.
-            // Nor does a close after a long silence: that is TCP giving up on a partition.
-            let was_heard = session.silent_for(now) < timed_out_after;
-            session.closed = was_heard && (only.is_some() || !session.relayed);
-            is_urgent |= session.closed;
-        }
-        if is_urgent {
             self.hurry();
         }
     }

@@ -34,8 +34,11 @@ impl Recovery {
 
     /// Whether a run that is being started should wait for more hosts before it improvises.
     pub fn is_gathering(&self, view: View) -> bool {
-        view.ledger.is_gathering()
-            && (view.now < self.arrival_at + GATHERING_QUIET || !view.has_hands_for_quorum())
+        view.ledger.is_gathering() && (self.has_arrivals(view.now) || !view.has_hands_for_quorum())
+    }
+
+    pub fn has_arrivals(&self, now: Now) -> bool {
+        now < self.arrival_at + GATHERING_QUIET
     }
 
     /// The groups that a paused run can go on with, once it is no use waiting for more.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{GroupId, Holding, HostId, Now, Report};
+use spareline_protocol::{GroupId, Holding, HostId, Incarnation, Now, Report};
 
 use crate::{
     coordinator::LinkId,
@@ -31,6 +31,7 @@ pub struct Session {
     /// What the host has been told: its role with its crew's version, and its lane's version.
     pub(super) told_seat: Option<(Role, u64)>,
     pub(super) told_lane: u64,
+    pub(super) told_captain: Option<Option<Incarnation>>,
     pub(super) told_warm: Option<u64>,
 }
 
@@ -58,6 +59,7 @@ impl Session {
             benched_until: Now::ZERO,
             told_seat: None,
             told_lane: 0,
+            told_captain: None,
             told_warm: None,
         }
     }
@@ -134,11 +136,7 @@ impl<'a> View<'a> {
 
     /// The state that the host holds for the slot that it has, or is understudy for.
     pub fn seated_holding(&self, host: HostId) -> Option<Holding> {
-        let (Role::Seated { slot, .. } | Role::Understudy(slot)) =
-            self.ledger.seating().host(host).role
-        else {
-            return None;
-        };
+        let slot = self.ledger.seating().host(host).role.place()?;
         self.holding(host).filter(|holding| holding.rank == slot.rank)
     }
 

@@ -14,6 +14,8 @@ const NOISE_KNOWN_AFTER: Duration = Duration::from_secs(3);
 const PATIENCE_MAX: Duration = Duration::from_secs(6);
 /// A bout of noise is remembered for one to two of these.
 const NOISE_WINDOW: Duration = Duration::from_secs(15);
+/// Keeps beats to a small share of a core while a large run is not yet behind its captains.
+const BEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
 const SAMPLES_MAX: usize = 9;
 
 pub(super) fn median(values: impl IntoIterator<Item = Duration>) -> Option<Duration> {
@@ -56,6 +58,7 @@ pub(super) struct Tempo {
     patience: Duration,
     haste: Duration,
     heartbeat: Duration,
+    beat_gap: Duration,
     began: Now,
     /// By group, the longest gap between heartbeats in this window and in the one before.
     gaps: Vec<[Duration; 2]>,
@@ -74,6 +77,7 @@ impl Tempo {
             patience: PATIENCE_MIN,
             haste: PATIENCE_MIN,
             heartbeat: spec.heartbeat(),
+            beat_gap: spec.heartbeat(),
             began: now,
             gaps: vec![Default::default(); spec.groups as usize],
             window_began: now,
@@ -90,6 +94,12 @@ impl Tempo {
     /// The shorter wait for a host that holds up the step, when every moment costs everyone.
     pub fn haste(&self) -> Duration {
         self.haste
+    }
+
+    /// The time until the leader's next beat, on this many connections.
+    pub fn pace_beats(&mut self, link_count: usize) -> Duration {
+        self.beat_gap = self.heartbeat.max(BEAT_GAP_PER_LINK * link_count as u32);
+        self.beat_gap
     }
 
     pub fn note_gap(&mut self, group: GroupId, gap: Duration) {
@@ -111,7 +121,7 @@ impl Tempo {
         gaps.sort_unstable();
         let (usual, second_worst) =
             (gaps[(gaps.len() - 1) / 2], gaps[gaps.len().saturating_sub(2)]);
-        self.patience = (usual * 5 / 2).max(self.heartbeat * 4).clamp(PATIENCE_MIN, PATIENCE_MAX);
+        self.patience = (usual * 5 / 2).max(self.beat_gap * 4).clamp(PATIENCE_MIN, PATIENCE_MAX);
         let haste = (self.heartbeat + second_worst.saturating_sub(self.heartbeat) * 4)
             .max(self.heartbeat * 3);
         let is_known = now >= self.began + NOISE_KNOWN_AFTER;

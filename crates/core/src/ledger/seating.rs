@@ -40,6 +40,16 @@ pub enum Role {
     Dismissed,
 }
 
+impl Role {
+    /// The slot that the host holds, or is understudy for.
+    pub fn place(self) -> Option<Slot> {
+        match self {
+            Self::Seated { slot, .. } | Self::Understudy(slot) => Some(slot),
+            Self::Spare | Self::Dismissed => None,
+        }
+    }
+}
+
 impl HostRecord {
     /// The slot that the host holds. An understudy holds none yet.
     pub fn slot(&self) -> Option<Slot> {

@@ -178,6 +178,7 @@ impl Call {
                     if redial.is_lasting() && !std::mem::replace(&mut complained, true) {
                         tracing::warn!(address, %error, "cannot connect, and will keep trying");
                     }
+                    redial.note_failure(&error);
                     if let DialError::Incompatible(refusal) = error {
                         self.tell(What::Incompatible(refusal)).await;
                     }
