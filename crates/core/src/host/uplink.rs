@@ -294,3 +294,33 @@ impl Uplink {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{Mark, RunId};
+
+    use super::*;
+
+    #[test]
+    fn a_member_stays_behind_its_captain_through_a_failover() {
+        let address = ([127, 0, 0, 1], 1).into();
+        let captain = Peer { incarnation: Incarnation(1), address, trainer_port: 0 };
+        let (me, route, now) = (Incarnation(2), Route::Captain(captain), Now::ZERO);
+        let (mut uplink, mut out) = (Uplink::new(me), Vec::new());
+        let lead = |term| Down::Lead { term, coordinators: Vec::new() };
+        uplink.set_captain(Some(captain));
+        uplink.on_opened(route, Testimony::default(), &mut out);
+        uplink.on_down(now, route, lead(1), &mut out);
+        let (session, _) = uplink.steer(now, &mut out).unwrap();
+        let (run, spec, mark) = (RunId(0), Box::default(), Mark::default());
+        let welcome = Down::To(me, Notice::Welcome { session, run, spec, mark });
+        uplink.on_down(now, route, welcome, &mut out);
+        uplink.steer(now, &mut out);
+        assert!(matches!(out.last(), Some(Effect::Dial { coordinators: false, .. })));
+
+        out.clear();
+        uplink.on_down(now, route, lead(2), &mut out);
+        assert_eq!(uplink.steer(now, &mut out), Some((session + 1, true)));
+        assert!(out.is_empty(), "{out:?}");
+    }
+}
