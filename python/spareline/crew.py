@@ -12,6 +12,7 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.device_mesh import DeviceMesh
+from torch.distributed.fsdp import FSDPModule
 
 from spareline import _native
 from spareline.channel import Channel
@@ -54,9 +55,9 @@ class Crew:
         if self._device.type == "cuda" and self._device.index is None:
             self._device = torch.device("cuda", torch.cuda.current_device())
         self._backend = backend or ("nccl" if self._device.type == "cuda" else "gloo")
+        self._model = model
         self._cancelled_at: float | None = None
-        # Sharding and building an optimizer import these, which a spare should get over with now.
-        import_module("torch.distributed.fsdp")
+        # Building an optimizer imports this, which a spare should get over with now.
         import_module("torch._dynamo")
         self.connection = Connection(model, facts(model), steps, rendezvous=True)
         seat = self.connection.host.next_task()
@@ -90,6 +91,12 @@ class Crew:
             self.close()
         return not self.broken
 
+    def reshard(self) -> None:
+        """Drops the gathered weights that an evaluation leaves, which may be stale by now."""
+        for module in self._model.modules():
+            if isinstance(module, FSDPModule):
+                module.reshard()
+
     @property
     def broken(self) -> bool:
         return self.group.channel is None or self.group.channel.broken
@@ -110,7 +117,7 @@ class Crew:
         os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
     def _given_up(self) -> bool:
-        if not self.connection.host.cancelled():
+        if self.group.finished or not self.connection.host.cancelled():
             self._cancelled_at = None
             return False
         self._cancelled_at = self._cancelled_at or time.monotonic()

@@ -110,6 +110,8 @@ class Trainer:
         """Undoes what earlier passes left behind, an evaluation's included."""
         self.gradients.clear()
         self.state.buffers.reset()
+        if self._crew is not None:
+            self._crew.reshard()
 
     def finish(self, loss: Tensor | float | None) -> Done:
         gradient = self.gradients.collect(loss)

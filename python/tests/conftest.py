@@ -3,6 +3,9 @@ import torch
 
 from cluster import Cluster
 
+# As under `spareline run`: the number of threads decides the last bits of a sum.
+torch.set_num_threads(1)
+
 NEEDS_GPU = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
 
 

@@ -28,7 +28,6 @@ def follow(
     log: list[list[int]], groups: int, ranks: int = 1, device: str = "cpu"
 ) -> tuple[dict[str, Tensor], list[float]]:
     """The final `state_dict`, and a loss for each step."""
-    torch.set_num_threads(1)
     model = workload.build_model(sharded=ranks > 1).to(device)
     optimizer, scheduler = workload.build_optimizer(model)
     losses = []

@@ -68,6 +68,9 @@ for indices, points, labels in run.batches(loader, steps=None if crew else args.
     time.sleep(0.03)
     run.step(loss)
 
-if not args.fsdp:
-    weights = model.cpu().state_dict()
+weights = {
+    key: (tensor.full_tensor() if hasattr(tensor, "full_tensor") else tensor).cpu()
+    for key, tensor in model.state_dict().items()
+}
+if crew is None or crew.mesh.get_local_rank() == 0:
     torch.save({"weights": weights, "counters": counters}, args.out / f"{name}.final.pt")

@@ -97,6 +97,13 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster):
     cluster.train(groups=2)
     assert cluster.pids()[mate] == pids[mate], "the healthy host of a broken group stays"
 
+    hang = cluster.out / f"{mate}.hang"
+    hang.touch()
+    cluster.train(groups=1, steps=1)
+    hang.unlink()
+    cluster.train(groups=2)
+    mate = cluster.holder(1, rank=0)
+
     # The zombie was sharded for rank 1, and the only slot left for it is of rank 0.
     time.sleep(max(0, wakes_at - time.monotonic()))
     cluster.send(SIGCONT, zombie)
@@ -122,7 +129,7 @@ def check(cluster: Cluster, groups: int, ranks: int = 1, device: str = "cpu") ->
     # A tied weight is exported once, as safetensors' `load_model` expects.
     assert_identical(cluster.export(), {k: v for k, v in expected.items() if k != "right.weight"})
     finals = [torch.load(file) for file in cluster.out.glob("*.final.pt")]
-    assert finals or ranks > 1
+    assert finals
     for final in finals:
         assert_identical(final["weights"], expected)
         assert final["counters"] == {"batches": sum(map(len, log))}
