@@ -12,7 +12,7 @@ pub mod runtime;
 
 use std::{ffi::OsString, process::ExitCode};
 
-use clap::Parser;
+use clap::{Args, FromArgMatches, Parser};
 
 /// Keep a synchronous training run going while its machines fail.
 #[derive(Parser)]
@@ -45,6 +45,12 @@ pub fn main(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
         Ok(code) => (0..=u8::MAX).find(|&n| ExitCode::from(n) == code).unwrap_or(error::FAILURE),
         Err(error) => error::report(&error),
     }
+}
+
+/// Sets up the log as a command would, by `SPARELINE_LOG` and `SPARELINE_LOG_FORMAT`.
+pub fn log_by_environment() -> anyhow::Result<()> {
+    let arguments = logging::Options::augment_args(clap::Command::new("spareline"));
+    logging::Options::from_arg_matches(&arguments.try_get_matches_from(["spareline"])?)?.install()
 }
 
 /// The executable that runs this command, for starting nodes.

@@ -134,6 +134,7 @@ impl Host {
         last_step: Option<u64>,
         trainer_port: u16,
     ) -> PyResult<Self> {
+        spareline_cli::log_by_environment().map_err(failure)?;
         let options =
             host::Options { last_step: last_step.map(Step), trainer_port, ..options.0.clone() };
         let snapshots = Arc::new(Snapshots::default());

@@ -33,8 +33,9 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     hosts_per_group: Option<u32>,
     /// Processes that wait, with the model built, to take a failed one's place
-    #[arg(long, default_value_t = 0, value_name = "N")]
-    spares: u32,
+    /// [default: 0, or 1 beside a lone host]
+    #[arg(long, value_name = "N")]
+    spares: Option<u32>,
     /// Pause below this many groups [default: 1]
     #[arg(long, value_name = "N")]
     min_groups: Option<u32>,
@@ -85,6 +86,11 @@ impl Args {
         Ok(())
     }
 
+    /// A checkpoint is complete only on two hosts' disks.
+    fn spares(&self, spec: &RunSpec) -> u32 {
+        self.spares.unwrap_or(u32::from(spec.slot_count() == 1))
+    }
+
     /// The flags, laid over the settings that the run had or would have by default.
     fn spec(&self, before: RunSpec) -> Result<RunSpec, Refusal> {
         let spec = RunSpec {
@@ -98,7 +104,7 @@ impl Args {
             ..before
         };
         spec.validate()?;
-        let hosts = spec.slot_count() as u64 + u64::from(self.spares);
+        let hosts = spec.slot_count() as u64 + u64::from(self.spares(&spec));
         if hosts > HOSTS_MAX {
             let cause = format!("that would start {hosts} training processes on this machine");
             return Err(Refusal::new(cause, "see docs/PYTORCH.md for a run on several machines"));

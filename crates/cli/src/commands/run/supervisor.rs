@@ -42,7 +42,8 @@ impl Supervisor {
     pub fn start(args: &Args, folder: RunFolder) -> anyhow::Result<Self> {
         let coordinators = folder.coordinators.keys().map(|name| Node::coordinator(&folder, name));
         let mut nodes = coordinators.collect::<anyhow::Result<Vec<_>>>()?;
-        let slots = folder.spec.slots().map(Some).chain((0..args.spares).map(|_| None));
+        let spares = (0..args.spares(&folder.spec)).map(|_| None);
+        let slots = folder.spec.slots().map(Some).chain(spares);
         nodes.extend(slots.enumerate().map(|(index, slot)| Node::host(&folder, args, index, slot)));
         let network = Network::new("run", Security::from_flags(None, Role::Operator, false)?);
         let client = Client::new(folder.coordinators.values().cloned().collect(), network);
