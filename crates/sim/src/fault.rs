@@ -171,6 +171,7 @@ impl World {
                 self.set_clock(node, Duration::ZERO, 100)
             }
             Fault::DiskFull(node) => self.keep_after(Duration::ZERO, node, KeeperWork::TakeStock),
+            Fault::Slow(node, _) if self.is_host(node) => self.speed_up(node),
             Fault::Hold => self.command(Command::Resume),
             _ => {}
         }

@@ -16,7 +16,7 @@ use crate::{
 const STALL_MAX: Duration = secs(30);
 const UNTIL_HEALED: Duration = secs(1 << 20);
 /// Beside the steps that it takes. The longest wait in a recovery is the 15 s for an outage.
-const RECOVERY_MAX: Duration = secs(40);
+const RECOVERY_MAX: Duration = secs(25);
 
 impl World {
     pub(crate) fn play(&mut self) -> Result<(), Breach> {
@@ -74,8 +74,10 @@ impl World {
         if self.dice.chance(0.8) {
             self.demand("the first step", self.recovery_time(), |w| w.judge.committed() > Step(0))?;
         }
-        let gap_max = self.dice.pick(&[ms(500), secs(2), secs(5)]) + self.shape.step_time() * 2;
-        for _ in 0..self.dice.within(1..=14) {
+        let gap_max = self.dice.pick(&[ms(100), ms(500), secs(2), secs(5)])
+            + self.shape.step_time() * self.dice.within(0..=2);
+        let strikes_max = self.dice.pick(&[4, 14, 14, 14, 60]);
+        for _ in 0..self.dice.within(1..=strikes_max) {
             let (gap, lies_in_wait) = (self.dice.up_to(gap_max), self.dice.chance(0.5));
             let moments = self.judge.moments + u64::from(self.dice.within(1..=4));
             if self.run_until(gap, |world| lies_in_wait && world.judge.moments >= moments)? {

@@ -13,7 +13,7 @@ pub use self::io::*;
 use self::witnesses::Witnesses;
 use crate::{
     leader::{Action, Leader},
-    ledger::{Change, Entry, Ledger},
+    ledger::{Change, Entry, Ledger, Phase},
 };
 
 /// How often the witnesses are summed up.
@@ -193,7 +193,10 @@ impl Coordinator {
         let is_settled = self.office.as_ref().is_some_and(|office| now > office.since + TENURE_MIN);
         let is_receiving =
             self.leading().is_some_and(|(leader, ledger)| leader.is_receiving(ledger));
-        if is_settled && !is_receiving && count as usize * 4 > self.witnesses.count().max(4) {
+        // One host is not worth a change of leader, unless the run stands still without it.
+        let is_stalled = self.ledger().is_some_and(|ledger| ledger.phase() == Phase::BelowQuorum);
+        let is_many = count as usize * 4 > self.witnesses.count() && (count > 1 || is_stalled);
+        if is_settled && is_many && !is_receiving {
             let _ = self.replica.hand_over(Some(ReplicaId(follower as u32)));
         }
     }

@@ -5,7 +5,11 @@ use std::time::Duration;
 use spareline_protocol::{Digest, Ending, GroupId, HostId, Notice, Now, Refusal, Step};
 
 use super::{
-    Leader, View, ballot::Verdict, links::deaf, recovery::settled_digests, staffing::Staffing,
+    Leader, View,
+    ballot::Verdict,
+    links::deaf,
+    recovery::{lost_lane, settled_digests},
+    staffing::Staffing,
     trouble::casualties,
 };
 use crate::{
@@ -213,7 +217,13 @@ impl Leader {
         }
         let step =
             self.with_scene(now, ledger, |archivist, scene| archivist.choose_restore(now, scene))?;
-        (!is_loading || step < ledger.position()).then_some(Entry::Restore { step })
+        if is_loading && step >= ledger.position() {
+            None
+        } else if is_loading && lost_lane(self.sessions.view(now, ledger)).is_none() {
+            Some(Entry::Loaded)
+        } else {
+            Some(Entry::Restore { step })
+        }
     }
 
     fn staff(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {

@@ -143,7 +143,9 @@ struct Due {
 
 /// Goes by the groups that have finished. `None` if none can be late.
 fn due(view: View, tempo: &Tempo) -> Option<Due> {
-    let (ledger, roster) = (view.ledger, view.ledger.roster());
+    let ledger = view.ledger;
+    // A replay may have fewer parts than groups, and a group without one is no measure.
+    let roster: &GroupSet = &ledger.round().parts().map(|(_, by)| by).collect();
     let group_took = |group| {
         view.crew(group).try_fold(Duration::ZERO, |most, host| Some(most.max(took(view, host)?)))
     };
@@ -151,8 +153,9 @@ fn due(view: View, tempo: &Tempo) -> Option<Due> {
     if finished.len() == roster.len() {
         return None;
     }
-    let usual = median(finished.iter().copied())
-        .or_else(|| median(view.workers().filter_map(|(_, host)| took(view, host))))?;
+    let usual = median(finished.iter().copied()).or_else(|| {
+        median(roster.iter().flat_map(|group| view.crew(group)).filter_map(|host| took(view, host)))
+    })?;
     let scale = usual.max(tempo.step.get());
     let spread = (tempo.spread.get() * 3).max(tempo.spread.largest().unwrap_or_default() * 3 / 2);
     let lenient = match finished.len() {

@@ -19,6 +19,8 @@ use crate::{
 /// A host outside the roster that gets nowhere for this long, and a few steps, is given up.
 const STALL_MIN: Duration = Duration::from_secs(6);
 const PREPARING_MAX: Duration = Duration::from_secs(900);
+/// More faults than this are a habit.
+const ACCIDENTS_MAX: u32 = 2;
 
 /// How long a host is not relied on after a fault. One accident is free; a habit is not.
 pub(super) fn bench_time(cause: Cause, strikes: u32, step_time: Duration) -> Duration {
@@ -259,13 +261,18 @@ impl Staffing<'_> {
             holds: view.holding(host).filter(|h| h.step == ledger.position()).map(|h| h.rank),
             strikes: record.strikes,
         });
-        Floor {
-            spec,
-            seats: spec.slots().map(occupant).collect(),
-            spares: spares.collect(),
-            training: ledger.roster().clone(),
-            gathering: self.gathering,
+        let seats: Vec<_> = spec.slots().map(occupant).collect();
+        let mut spares: Vec<_> = spares.collect();
+        // Placement prefers a slot's own domain, where two bad hosts would take turns for ever.
+        let open =
+            seats.iter().filter(|seat| seat.is_none_or(|seated| seated.health == Health::Failed));
+        let is_reliable = |spare: &Spare| spare.strikes <= ACCIDENTS_MAX;
+        if spec.borrow_spares
+            && spares.iter().filter(|spare| is_reliable(spare)).count() >= open.count().max(1)
+        {
+            spares.retain(is_reliable);
         }
+        Floor { spec, seats, spares, training: ledger.roster().clone(), gathering: self.gathering }
     }
 
     fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {
@@ -278,10 +285,13 @@ impl Staffing<'_> {
             ) => true,
             // A crew that computes in collectives is late as one. Its hosts are tried in turn.
             Some(Cause::Late) => {
-                session.report.stuck || record.strikes > 2 && record.strikes % ranks == slot.rank.0
+                session.report.stuck
+                    || record.strikes > ACCIDENTS_MAX && record.strikes % ranks == slot.rank.0
             }
-            Some(Cause::Corrupt | Cause::TrainerFailed | Cause::FellBehind) => record.strikes > 2,
-            Some(Cause::Closed | Cause::Silent | Cause::BadBatch) | None => false,
+            Some(Cause::Corrupt | Cause::TrainerFailed | Cause::FellBehind | Cause::BadBatch) => {
+                record.strikes > ACCIDENTS_MAX
+            }
+            Some(Cause::Closed | Cause::Silent) | None => false,
         };
         // A silent captain silences its crew, who need time to notice and call in themselves.
         let is_muted = session.relayed

@@ -31,6 +31,10 @@ impl Ledger {
                 self.steps.note_digests(step, &digests);
             }
             Entry::Restore { step } if step <= self.committed() => self.fall_back(step, out),
+            Entry::Loaded => {
+                self.loading = false;
+                self.set_roster(self.roster.clone(), true, out);
+            }
             Entry::Catalog(entry) => out.extend(self.catalog.apply(entry).map(Change::Catalog)),
             Entry::Drain(host) => self.seating.drain(host),
             Entry::Hold { after, then_stop } => {

@@ -43,6 +43,8 @@ pub enum Entry {
     Restore {
         step: Step,
     },
+    /// The checkpoint can no longer be read, but each lane has loaded it. The rest must resync.
+    Loaded,
     Catalog(CatalogEntry),
     Drain(HostId),
     Hold {

@@ -31,6 +31,12 @@ struct Running {
     is_cancelled: bool,
 }
 
+impl Trainer {
+    pub fn is_applying(&self) -> bool {
+        matches!(self.running, Some(Running { task: Task::Apply { .. }, .. }))
+    }
+}
+
 fn changes_state(task: &Task) -> bool {
     matches!(task, Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. })
 }
@@ -84,6 +90,17 @@ impl World {
             running.is_cancelled = true;
             let delay = self.dice.up_to(ms(30));
             self.look_again(delay, node);
+        }
+    }
+
+    /// A task that began slowly does not stay slow once the fault has ended.
+    pub(crate) fn speed_up(&mut self, node: Node) {
+        let takes = self.shape.compute_time;
+        if let Some(running) = &mut self.hosts[node.0].trainer.running
+            && running.done_at > self.now + takes
+        {
+            running.done_at = self.now + takes;
+            self.look_again(takes, node);
         }
     }
 

@@ -56,6 +56,24 @@ impl World {
         if is_fresh && self.shape.spec.ranks().all(|rank| self.has_live_copy(rank)) {
             self.breach(Rule::NeedlessRestore, "every slice had a live copy".into());
         }
+        if !self.judge.has_lost_state
+            && !self.shape.spec.ranks().all(|rank| self.has_any_copy(rank))
+        {
+            self.breach(
+                Rule::NeedlessRestore,
+                "the run threw away its last copy of a slice".into(),
+            );
+        }
+        self.judge.has_lost_state = true;
+    }
+
+    /// Whether some process, in reach or not, is at most one update short of the run's state.
+    fn has_any_copy(&self, rank: Rank) -> bool {
+        self.hosts.iter().any(|host| {
+            let held = host.machine.as_ref().and_then(|machine| machine.holds());
+            held.is_some_and(|(at, _)| at.rank == rank && at.step.next() >= self.judge.position)
+                || host.trainer.is_applying()
+        })
     }
 
     fn is_calm(&self, node: Node) -> bool {

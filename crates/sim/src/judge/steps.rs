@@ -88,6 +88,8 @@ impl World {
         judge.counts.steps += 1;
         let is_full = groups.len() == self.shape.spec.groups as usize;
         judge.full_steps = if is_full { judge.full_steps + 1 } else { 0 };
+        // A commit can come long after its votes, so the faults since then must have ended too.
+        judge.has_lost_state &= judge.full_steps < 3 || !self.faults.is_empty();
         if groups.len() < self.shape.spec.min_groups as usize {
             self.breach(Rule::Quorum, format!("step {step} is committed with only {groups:?}"));
         }
