@@ -141,6 +141,7 @@ impl Archivist {
         if inventory.disk_trouble.is_some() {
             // A disk that is nearly full passes the keeper's small test writes.
             self.stock.bench(now, host);
+            self.saves.iter_mut().for_each(|save| save.on_disk_trouble(host));
         }
         self.jobs.on_progress(host, inventory.jobs);
     }

@@ -38,6 +38,8 @@ struct Piece {
     writer: HostId,
     incarnation: Incarnation,
     shard: Option<Shard>,
+    /// The writer's disk has been in trouble since, if only between two looks.
+    was_refused: bool,
 }
 
 enum Progress {
@@ -47,6 +49,10 @@ enum Progress {
 }
 
 impl Save {
+    pub fn on_disk_trouble(&mut self, host: HostId) {
+        self.pieces.iter_mut().for_each(|piece| piece.was_refused |= piece.writer == host);
+    }
+
     /// The order that a host may have missed while it had no session.
     pub fn duty_of(&self, host: HostId) -> Option<Duty> {
         let piece = self.pieces.iter().find(|piece| piece.writer == host && piece.shard.is_none());
@@ -157,7 +163,7 @@ impl Archivist {
             pieces.extend((0..of as u32).zip(lane).map(|(index, (writer, incarnation))| {
                 let share = Share { index, of: of as u32 };
                 let id = ShardId { step: scene.position, rank, share };
-                Piece { id, writer, incarnation, shard: None }
+                Piece { id, writer, incarnation, shard: None, was_refused: false }
             }));
         }
         Ok(pieces)
@@ -232,7 +238,7 @@ impl Archivist {
             Some("went away")
         } else if view.is_some_and(|view| view.unsaved == Some(piece.id.step)) {
             Some("no longer had that state")
-        } else if !self.stock.can_write(piece.writer) {
+        } else if piece.was_refused {
             Some("cannot write to its disk")
         } else if piece.shard.is_some() && self.stock.has_reported(piece.writer) {
             Some("lost its shard")

@@ -50,7 +50,7 @@ impl Leader {
         } else if let Some(host) = ledger.seating().incarnated(incarnation) {
             self.welcome(now, ledger, host, link, *hello);
         } else if hello.model.is_none() {
-            self.tell_at(link, incarnation, Notice::Refused(name_taken(&hello)));
+            self.tell_at(link, incarnation, Notice::Refused(forgotten(&hello)));
         } else if let Some(waiting) = self.lobby.get_mut(&incarnation) {
             if hello.session >= waiting.hello.session {
                 (waiting.link, waiting.hello) = (link, hello);
@@ -265,5 +265,13 @@ fn name_taken(hello: &Hello) -> Refusal {
     Refusal::new(
         format!("another process is in the run as `{}`", hello.identity.name),
         "give each host a name of its own",
+    )
+}
+
+/// A process that was let in once, and that the ledger does not know.
+fn forgotten(hello: &Hello) -> Refusal {
+    Refusal::new(
+        format!("this process is no longer in the run as `{}`", hello.identity.name),
+        "if another host has that name, give each a name of its own; else start this one again",
     )
 }

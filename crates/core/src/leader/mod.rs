@@ -326,6 +326,13 @@ impl Leader {
                     self.step_began = self.step_began.filter(|_| !roster.is_empty());
                 }
                 Change::Joined(host) => self.on_joined(now, ledger, host),
+                Change::Seated { host, slot: Some(slot) }
+                    if ledger.roster().contains(slot.group) =>
+                {
+                    // After a handover, the crew begins the step again.
+                    self.lateness.admit(now, &[slot.group].into_iter().collect());
+                    self.sessions[host].progressed_at = now;
+                }
                 Change::Seated { host, .. } | Change::Understudy { host, .. } => {
                     self.sessions[host].progressed_at = now;
                 }

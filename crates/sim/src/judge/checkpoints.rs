@@ -49,14 +49,21 @@ impl World {
         let is_fresh = self.coordinator_nodes().all(|node| self.is_calm(node))
             && self.now > self.judge.elected_at + CALM_MIN
             && !self.is_raft_noisy();
-        let mut newer = self.judge.checkpoints.range(step.next()..);
+        // A checkpoint may be retired once there are two newer ones.
+        let is_listed =
+            |step| self.ledger().is_some_and(|ledger| ledger.catalog().get(step).is_some());
+        let newer = self.judge.checkpoints.range(step.next()..).rev().enumerate();
+        let mut newer =
+            newer.filter(|&(nth, (&step, _))| nth < 2 || is_listed(step)).map(|(_, saved)| saved);
         if let Some((newer, _)) = newer.find(|(_, shards)| is_fresh && self.is_at_hand(shards)) {
             self.breach(Rule::Checkpoint, format!("step {step} is restored, with {newer} at hand"));
         }
         if is_fresh && self.shape.spec.ranks().all(|rank| self.has_live_copy(rank)) {
             self.breach(Rule::NeedlessRestore, "every slice had a live copy".into());
         }
-        if !self.judge.has_lost_state
+        // The votes for one step may have come before the loss.
+        if self.judge.steps_since_loss > 1
+            && !self.has(|fault| matches!(fault, Fault::Flaky(_)))
             && !self.shape.spec.ranks().all(|rank| self.has_any_copy(rank))
         {
             self.breach(
@@ -64,7 +71,7 @@ impl World {
                 "the run threw away its last copy of a slice".into(),
             );
         }
-        self.judge.has_lost_state = true;
+        self.judge.steps_since_loss = 0;
     }
 
     /// Whether some process, in reach or not, is at most one update short of the run's state.

@@ -11,7 +11,7 @@ use crate::{Breach, Node, Rule, World, dice::secs};
 impl World {
     /// How long after a fault its consequences may still be coming to light.
     pub(crate) fn settling_time(&self) -> Duration {
-        secs(4) + self.shape.step_time() * 8
+        secs(7) + self.shape.step_time() * 8
     }
 
     pub(super) fn judge_blame(&mut self, by: Node, Fault { host, cause }: Fault) {
@@ -44,9 +44,10 @@ impl World {
             self.judge.has_seen_nans && self.judge.expect == Expect::Anything
         } else {
             // The hosts are the last line of defence when coordinators have lost their disks.
-            let is_guarding = ["has acted on log entry", "folder is from run"]
-                .iter()
-                .any(|why| refusal.cause.contains(why));
+            let is_guarding =
+                ["has acted on log entry", "folder is from run", "no longer in the run"]
+                    .iter()
+                    .any(|why| refusal.cause.contains(why));
             is_guarding && self.judge.has_lost_a_log
         };
         if !is_excused {

@@ -122,8 +122,8 @@ pub struct Judge {
     troubled_at: Option<Time>,
     store_troubled_at: Time,
     elected_at: Time,
-    /// A host has died or lost its state to a fault since the last step that had every group.
-    pub has_lost_state: bool,
+    /// How many steps have had every group since a host died or lost its state to a fault.
+    pub steps_since_loss: u64,
     has_seen_nans: bool,
     has_lost_a_log: bool,
 
@@ -165,7 +165,7 @@ impl World {
         fault.victims().into_iter().for_each(|node| self.processes[node.0].calm_since = self.now);
         match *fault {
             Fault::StoreDown | Fault::DiskFull(_) => self.judge.store_troubled_at = self.now,
-            Fault::Flip(_) | Fault::Flaky(_) => self.judge.has_lost_state = true,
+            Fault::Flip(_) | Fault::Flaky(_) => self.judge.steps_since_loss = 0,
             Fault::Nan(_) => self.judge.has_seen_nans = true,
             Fault::Crash { node, disk: Disk::Empty | Disk::Old, .. } if !self.is_host(node) => {
                 self.judge.has_lost_a_log = true;

@@ -88,8 +88,7 @@ impl World {
         judge.counts.steps += 1;
         let is_full = groups.len() == self.shape.spec.groups as usize;
         judge.full_steps = if is_full { judge.full_steps + 1 } else { 0 };
-        // A commit can come long after its votes, so the faults since then must have ended too.
-        judge.has_lost_state &= judge.full_steps < 3 || !self.faults.is_empty();
+        judge.steps_since_loss += u64::from(is_full);
         if groups.len() < self.shape.spec.min_groups as usize {
             self.breach(Rule::Quorum, format!("step {step} is committed with only {groups:?}"));
         }
