@@ -13,6 +13,7 @@ from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from itertools import accumulate
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -35,7 +36,10 @@ class Pool:
     def take(self) -> Tensor:
         if self._free:
             return self._free.pop()
-        return torch.zeros(self._size_bytes, dtype=torch.uint8, pin_memory=self._pinned)
+        if self._pinned:
+            return torch.zeros(self._size_bytes, dtype=torch.uint8, pin_memory=True)
+        # NumPy asks for huge pages, which torch does not.
+        return torch.from_numpy(np.zeros(self._size_bytes, np.uint8))
 
     def give_back(self, block: Tensor) -> None:
         self._free.append(block)

@@ -10,6 +10,7 @@ from torch.optim import Optimizer
 
 from spareline import _native, shard, tree
 from spareline.buffers import Buffers
+from spareline.digest import MODULUS
 from spareline.errors import refusal
 from spareline.extras import Extras
 from spareline.model import parameters
@@ -35,6 +36,8 @@ class State:
         self.buffers = Buffers(model)
         self.extras = Extras(model, optimizers, extras)
         self._owners = _owners(self.parameters, optimizers)
+        self._frozen = [name for name, p in self.parameters.items() if not p.requires_grad]
+        self._frozen_digest = 0
         self._staging = Staging(self.device)
         sizes = (local(parameter).numel() for parameter in self.parameters.values())
         first = sum(map(local_offset, self.parameters.values()))
@@ -47,7 +50,17 @@ class State:
         self._extras = self.extras.read()
 
     def digest(self) -> int:
-        return self._share(0, len(self._units), with_rest=True).digest()
+        """Reads all of the state."""
+        frozen = Content({name: self.parameters[name] for name in self._frozen})
+        self._frozen_digest = frozen.digest()
+        return self.digest_after_update()
+
+    def digest_after_update(self) -> int:
+        """Reads only what an update changes. In fine-tuning that is a small part."""
+        content = self._share(0, len(self._units), with_rest=True)
+        for name in self._frozen:
+            del content.tensors[name]
+        return (content.digest() + self._frozen_digest) % MODULUS
 
     def size_bytes(self) -> int:
         trained = sum(local(self.parameters[name]).nbytes for name in self._owners)

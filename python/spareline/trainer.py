@@ -169,15 +169,15 @@ class Trainer:
             norm_squared = task.norm_squared if self._measures() else None
             commit = self._update.apply(task.step, task.total, norm_squared)
         self.commit = commit if task.whole else None
-        return Done.Applied(self._settle() if task.whole else 0)
+        return Done.Applied(self._settle(updated=True) if task.whole else 0)
 
     def _alone(self) -> AbstractContextManager[None]:
         return nullcontext() if self._crew is None else self._crew.group.forbidden()
 
-    def _settle(self) -> int:
+    def _settle(self, *, updated: bool = False) -> int:
         self.state.settle()
         self._versions = self.state.versions()
-        self._digest = self.state.digest()
+        self._digest = self.state.digest_after_update() if updated else self.state.digest()
         return self._digest
 
     def _check_untouched(self, digest: int) -> None:

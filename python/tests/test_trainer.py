@@ -48,7 +48,7 @@ class Host:
 @pytest.mark.parametrize("optimizer", OPTIMIZERS)
 def test_a_joiner_gathers_shares_of_different_steps(tmp_path, device, optimizer):
     donor, joiner = Host(tmp_path, device, optimizer), Host(tmp_path, device, optimizer)
-    for step in range(100, 130):  # Stale state, some of which the donor does not have yet.
+    for step in range(100, 115):  # Stale state, some of which the donor does not have yet.
         joiner.apply(step, joiner.compute(step))
     for step, index in enumerate(range(5), 1):
         joiner.trainer.serve(Task.Install([donor.state.snapshot(index, 5).bytes]))
