@@ -1,0 +1,65 @@
+"""Draws a cluster of an odd shape and a storm of faults for it, all of which end in time."""
+
+import random
+
+from cases import Case, case
+
+STORM_S = 14
+HOST_TARGETS = ["any-host", "any-host", "any-host", "any-domain", "any-spare", "r0", "g0"]
+COORDINATOR_TARGETS = ["leader", "follower", "any-coordinator"]
+
+
+def random_storm(draw: random.Random, has_spares: bool, coordinators: int) -> dict:
+    do = draw.choice(
+        "kill kill kill pause pause isolate isolate hang slow nan flip corrupt disk-full drain"
+        " store-down".split()
+    )
+    storm = {"from_s": 0, "to_s": STORM_S, "mean_gap_s": draw.choice([2, 4, 8]), "do": do}
+    targets = [t for t in HOST_TARGETS if has_spares or t != "any-spare"]
+    if do in ("kill", "pause", "isolate", "disk-full"):
+        targets += [t for t in COORDINATOR_TARGETS if coordinators > 1 or t != "follower"]
+        targets += ["all-hosts", "everything"]
+    if do == "nan":
+        targets = ["any-host"]
+    if do != "store-down":
+        storm["target"] = draw.choice(targets)
+    if do not in ("flip", "corrupt"):
+        storm["for_s"] = draw.choice([0.1, 0.7, 2, 5])
+    # Old and empty disks on a majority of the coordinators are beyond the promises.
+    if do == "kill" and storm["target"] in [*HOST_TARGETS, "all-hosts"]:
+        storm["disk"] = draw.choice(["kept", "empty", "old"])
+    if do == "isolate":
+        storm["one_way"] = draw.random() < 0.4
+        if draw.random() < 0.4:
+            storm["from"] = [draw.choice(["any-host", "leader", "g0", "r0"])]
+    if do == "slow":
+        storm["factor"] = draw.choice([1.5, 3, 20])
+    return storm
+
+
+def random_case(seed: int) -> Case:
+    draw = random.Random(seed)
+    groups, ranks = draw.choice([2, 2, 3, 3, 4, 5]), draw.choice([1, 2, 2, 3])
+    spares, coordinators = draw.choice([0, 1, 1, 2]), draw.choice([1, 3, 3, 3, 5])
+    storms = [random_storm(draw, spares > 0, coordinators) for _ in range(draw.randint(1, 4))]
+    return case(
+        f"random-{seed}",
+        *storms,
+        seed=seed,
+        seconds=STORM_S + 20,
+        coordinators=coordinators,
+        groups=groups,
+        min_groups=draw.randint(1, groups),
+        hosts_per_group=ranks,
+        hosts_per_domain=ranks if spares > 1 else draw.choice([1, ranks]),
+        spares_per_domain=spares,
+        borrow_spares=draw.random() < 0.8,
+        spare_warmup_s=draw.choice([0, 0, 0, 1]),
+        link_mbit=draw.choice([0, 0, 0, 50]),
+        resync_mbit=draw.choice([0, 0, 10]),
+        store_mbit=draw.choice([0, 0, 5]),
+        parameters=draw.choice([2, 101, 10_007, 100_003]),
+        compute_ms=draw.choice([40, 100, 100, 250, 700]),
+        jitter=draw.choice([0, 0.05, 0.5]),
+        every_steps=draw.choice([1, 3, 10, 40]),
+    )

@@ -1,0 +1,189 @@
+"""The five promises. Each check yields a sentence for every breach that it finds."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from record import Record
+from workload import Model, read_tensors
+
+HOLDS = ("applied", "resynced", "restored")
+# A signal is written down a moment before or after it takes effect.
+SIGNAL_S = 0.25
+
+
+def commits_once(record: Record) -> Iterator[str]:
+    if [line["step"] for line in record.steps] != list(range(1, len(record.steps) + 1)):
+        yield "steps.jsonl does not count 1, 2, 3, ..."
+    firsts = record.first("committed", "step")
+    for event in record.events("committed"):
+        step = event["step"]
+        if event["groups"] != record.log.get(step) or event["index"] != firsts[step]["index"]:
+            yield f"the log has {record.log.get(step)}, against {event}"
+    for step in record.log.keys() - firsts.keys():
+        yield f"no coordinator wrote that step {step} committed"
+    for event in record.events(*HOLDS):
+        if event["step"] and record.commit_t.get(event["step"], math.inf) > event["t"]:
+            yield f"not committed yet: {event}"
+
+
+def equals_replay(record: Record, shards: list[dict]) -> Iterator[str]:
+    """`shards` are the `stored` events, each with the digest that its file had at the time."""
+    claims = defaultdict(list)
+    for event in record.events(*HOLDS):
+        claims[event["step"]].append((record.slice_of(event["rank"]), event))
+    for shard in shards:
+        if is_relied_on(record, shard):
+            claims[shard["step"]].append(((shard["start"], shard["stop"]), shard))
+    model = Model(record.scenario["seed"], record.scenario["model"]["parameters"])
+    for step in range(len(record.steps) + 1):
+        if step:
+            model.step(record.log[step])
+        digests = {span: model.digest(*span) for span in {span for span, _ in claims[step]}}
+        for span, event in claims[step]:
+            if event["digest"] != digests[span]:
+                yield f"the replay has {digests[span]}, against {event}"
+    final = read_tensors(record.folder / "final.safetensors")["parameters"]
+    if final.shape != model.p.shape or final.tobytes() != model.p.tobytes():
+        yield "final.safetensors differs from the replay"
+
+
+def is_relied_on(record: Record, shard: dict) -> bool:
+    """Whether a complete checkpoint names this copy, and no fault was meant to damage it."""
+    if shard["node"] in record.struck(0, shard["read_t"] + SIGNAL_S, "corrupt"):
+        return False
+    return any(
+        (named["start"], named["stop"]) == (shard["start"], shard["stop"])
+        and shard["node"] in named["nodes"]
+        for named in record.checkpoints.get(shard["step"], {}).get("shards", [])
+    )
+
+
+def checkpoints_are_whole(record: Record) -> Iterator[str]:
+    stored_t: dict[tuple, float] = {}
+    for e in record.events("stored"):
+        stored_t.setdefault((e["node"], e["step"], e["start"], e["stop"]), e["t"])
+    domains = {record.nodes[host]["domain"] for host in record.hosts}
+    for event in record.events("checkpoint"):
+        step, spans = event["step"], sorted((s["start"], s["stop"]) for s in event["shards"])
+        edges = [(0, 0), *spans, (record.scenario["model"]["parameters"], 0)]
+        if step not in record.log or any(a[1] != b[0] for a, b in pairwise(edges)):
+            yield f"it does not cover a committed state: {event}"
+        for shard in event["shards"]:
+            holders = {
+                node
+                for node in shard["nodes"]
+                if stored_t.get((node, step, shard["start"], shard["stop"]), math.inf) <= event["t"]
+            }
+            if len(holders) < min(2, len(record.hosts)):
+                yield f"only {holders} had stored {shard} of step {step}"
+            if len({record.nodes[node]["domain"] for node in holders}) < min(2, len(domains)):
+                yield f"{shard} of step {step} is in one domain"
+
+
+def restores_use_the_newest(record: Record) -> Iterator[str]:
+    for restore in record.restores:
+        complete = [s for s, e in record.checkpoints.items() if e["t"] <= restore["t"]]
+        newest = max(complete, default=0)
+        if restore["step"] not in (0, *complete):
+            yield f"no such checkpoint: {restore}"
+        if restore["step"] < newest and is_in_reach(record, newest, restore["t"]):
+            yield f"checkpoint {newest} was complete and in reach: {restore}"
+    for event in record.events("restored"):
+        decided = [r["step"] for r in record.restores if r["index"] <= event["index"]]
+        if event["step"] != [0, *decided][-1]:
+            yield f"the run restores {decided}, against {event}"
+
+
+def is_in_reach(record: Record, step: int, t: float) -> bool:
+    checkpoint = record.checkpoints[step]
+    spoiled = record.struck(t - 1, t, "kill", "pause", "isolate", "drain") | {
+        fault.node
+        for fault in record.faults
+        if fault.overlaps(record.commit_t[step], t)
+        and (fault.do == "corrupt" or fault.line.get("disk", "kept") != "kept")
+    }
+    uploaded = any(e["step"] == step and e["t"] < t for e in record.events("durable"))
+    return (uploaded and not record.struck(t - 1, t, "store-down")) or all(
+        set(shard["nodes"]) - spoiled for shard in checkpoint["shards"]
+    )
+
+
+def only_current_hosts_contribute(record: Record) -> Iterator[str]:
+    for host in record.hosts:
+        kills = [f for f in record.faults if f.node == host and f.do == "kill"]
+        last = None
+        for event in record.histories[host]:
+            if event["event"] == "discarded":
+                last = None
+            if event["event"] not in HOLDS:
+                continue
+            if last and any(last["t"] < kill.stop < event["t"] for kill in kills):
+                last = None
+            if event["event"] == "applied":
+                before = last and (last["step"] + 1, last["group"], last["rank"])
+                if before != (event["step"], event["group"], event["rank"]):
+                    yield f"{event} follows {last}"
+            last = event
+    yield from contributions_match_the_log(record)
+
+
+def contributions_match_the_log(record: Record) -> Iterator[str]:
+    contributors: Counter[tuple] = Counter()
+    for e in record.events("applied"):
+        restores = sum(restore["index"] <= e["index"] for restore in record.restores)
+        is_replay = any(
+            record.commit_t.get(e["step"], 0) < r["t"] for r in record.restores[:restores]
+        )
+        if e["contributed"] and not is_replay:
+            contributors[e["step"], e["group"], e["rank"]] += 1
+    for (step, group, rank), count in contributors.items():
+        if count > 1 or group not in record.log.get(step, []):
+            yield f"{count} hosts claim g{group}r{rank}'s part in step {step}"
+    if not record.faults:
+        for step, groups in record.log.items():
+            for slot in ((group, rank) for group in groups for rank in range(record.ranks)):
+                if not contributors[(step, *slot)]:
+                    yield f"nobody claims the part of {slot} in step {step}"
+
+
+def pauses_without_quorum(record: Record) -> Iterator[str]:
+    for step, groups in record.log.items():
+        if len(groups) < record.cluster["min_groups"]:
+            yield f"step {step} is below quorum: {groups}"
+        if groups != sorted(set(groups) & set(range(record.groups))):
+            yield f"step {step} has the groups {groups}"
+    for step, t in record.commit_t.items():
+        down = {
+            fault.node
+            for fault in record.faults
+            if fault.do in ("kill", "pause") and fault.start + SIGNAL_S < t < fault.stop - SIGNAL_S
+        }
+        if len(set(record.coordinators) - down) * 2 <= len(record.coordinators):
+            yield f"step {step} commits without a majority"
+
+
+def bad_gradients_never_commit(record: Record) -> Iterator[str]:
+    """A host that is frozen, or that yields NaNs, for the whole of a step has no part in it."""
+    for event in record.events("applied"):
+        step = event["step"]
+        if not event["contributed"] or step - 1 not in record.commit_t:
+            continue
+        began, ended = record.commit_t[step - 1], record.commit_t[step]
+        for fault in record.faults:
+            kills = record.struck(fault.start, ended, "kill")
+            throughout = fault.start + SIGNAL_S < began and ended < fault.stop - SIGNAL_S
+            is_struck = fault.node == event["node"] and fault.node not in kills
+            if is_struck and throughout and fault.do in ("pause", "hang", "nan"):
+                yield f"despite a {fault.do}: {event}"
+
+
+CHECKS = (
+    commits_once,
+    checkpoints_are_whole,
+    restores_use_the_newest,
+    only_current_hosts_contribute,
+    pauses_without_quorum,
+    bad_gradients_never_commit,
+)

@@ -1,0 +1,157 @@
+"""The figures, and service that keeps the promises but is worse than the faults explain."""
+
+import math
+import statistics
+from collections.abc import Iterator
+from itertools import pairwise
+
+from record import Record
+
+DISABLING = ("kill", "pause", "isolate", "hang", "nan", "slow", "drain")
+# What noticing a fault and recovering from it may take, beyond the work itself.
+REACTION_S = 4.0
+
+
+def ideal_step_s(record: Record) -> float:
+    step, hosts = record.scenario["step"], record.groups * record.ranks
+    ideal = step["compute_ms"] / 1e3 * (1 + step["jitter"] * hosts / (hosts + 1))
+    if mbit := record.cluster.get("link_mbit"):
+        gradient_bits = 32 * record.scenario["model"]["parameters"] / record.ranks
+        ideal += 2 * (record.groups - 1) / record.groups * gradient_bits / (mbit * 1e6)
+    return ideal
+
+
+def end_t(record: Record) -> float:
+    last = max(record.commit_t.values())
+    due = record.commit_t[1] + record.scenario["run"].get("seconds", 0)
+    return last if last >= due else due + 30
+
+
+def median_gap_s(record: Record) -> float:
+    gaps = [b - a for a, b in pairwise(sorted(record.commit_t.values()))]
+    return statistics.median(gaps) if gaps else ideal_step_s(record)
+
+
+def check_figures(record: Record) -> Iterator[str]:
+    if len(record.steps) < 3:
+        return
+    times = [*sorted(record.commit_t.values()), end_t(record)]
+    work = sum(len(groups) for step, groups in record.log.items() if step > 1)
+    ours = {
+        "goodput": work * ideal_step_s(record) / (record.groups * (times[-1] - times[0])),
+        "longest_stall_s": max(b - a for a, b in pairwise(times)) - median_gap_s(record),
+        "restores": len(record.restores),
+        "groups_at_end": len(record.steps[-1]["groups"]),
+    }
+    for name, value in ours.items():
+        if not math.isclose(value, record.report[name], rel_tol=0.005, abs_tol=0.005):
+            yield f"{name} is {value}, and the report has {record.report[name]}"
+    age = max(
+        step - max((s for s, e in record.checkpoints.items() if e["t"] <= t), default=0)
+        for step, t in record.commit_t.items()
+    )
+    if age != record.report["checkpoint_age"]["disks"]:
+        yield f"the checkpoint age is {age}, and the report has {record.report['checkpoint_age']}"
+
+
+def recovery_s(record: Record) -> float:
+    """How long it may take to replace a host."""
+    state_mbit = 96e-6 * record.scenario["model"]["parameters"] / record.ranks
+    caps = [record.cluster.get(cap) for cap in ("link_mbit", "resync_mbit")]
+    copying = sum(2 * state_mbit / cap for cap in caps if cap)
+    return REACTION_S + 5 * median_gap_s(record) + copying + record.cluster.get("spare_warmup_s", 0)
+
+
+def could_train(record: Record, t: float) -> bool:
+    """Whether the nodes that no fault touches at `t` are surely enough for a quorum."""
+    active = [f for f in record.faults if f.overlaps(t, t)]
+    out = {f.node for f in active if f.do in DISABLING or f.do == "disk-full"}
+    if len(set(record.coordinators) - out) * 2 <= len(record.coordinators):
+        return False
+    out = {f.node for f in active if f.do in DISABLING}
+    holders = {}
+    for event in record.events("applied", "restored"):
+        if event["t"] <= t:
+            holders[event["group"], event["rank"]] = event["node"]
+    broken = {group for (group, _), host in holders.items() if host in out}
+    if record.groups - len(broken) >= record.cluster["min_groups"]:
+        return True
+    # Spares can mend the rest, unless the run is right to wait for a host that still answers.
+    waits = any(f.do != "kill" and f.node in record.hosts for f in active if f.do in DISABLING)
+    enough = len(set(record.hosts) - out) >= record.cluster["min_groups"] * record.ranks
+    return enough and not waits and record.cluster.get("borrow_spares", True)
+
+
+def stalls_are_explained(record: Record) -> Iterator[str]:
+    commits = [*sorted(record.commit_t.items()), (math.inf, end_t(record))]
+    for (step, start), (_, stop) in pairwise(commits):
+        if stop - start < recovery_s(record):
+            continue
+        edges = sorted(
+            {start} | {t for f in record.faults for t in (f.start, f.stop) if start < t < stop}
+        )
+        if not could_train(record, edges[-1] + 1e-6):
+            continue
+        # A replay with few groups does the work of the missing ones too.
+        shifts = math.ceil(record.groups / record.cluster["min_groups"])
+        replays = [step - r["step"] for r in record.restores if start < r["t"] < stop]
+        allowed = recovery_s(record) + max(replays, default=0) * shifts * median_gap_s(record)
+        if stop - edges[-1] > allowed:
+            yield (
+                f"after step {step}, nothing commits from {record.at(start)} to {record.at(stop)},"
+                f" though the last fault came or went at {record.at(edges[-1])}"
+            )
+
+
+def returns_to_full_strength(record: Record) -> Iterator[str]:
+    lasting = {f.node for f in record.faults if f.stop == math.inf and f.do in DISABLING}
+    spares = len(record.hosts) - record.groups * record.ranks
+    if len(lasting & set(record.hosts)) > spares * record.cluster.get("borrow_spares", True):
+        return
+    edges = [t for f in record.faults for t in (f.start, f.stop) if t < math.inf]
+    resumed = [t for t in record.commit_t.values() if t > max(edges, default=0)]
+    last = record.steps[-1]
+    if resumed and max(resumed) - min(resumed) > 2 * recovery_s(record):
+        if len(last["groups"]) < record.groups:
+            yield f"it ends with {last}, {max(resumed) - min(resumed):.0f} s after the last fault"
+
+
+def evictions_are_explained(record: Record) -> Iterator[str]:
+    for before, after in pairwise(record.steps):
+        start, stop = record.commit_t[before["step"]], record.commit_t[after["step"]]
+        gone = set(before["groups"]) - set(after["groups"])
+        if gone and not record.struck(start - recovery_s(record), stop, *DISABLING, "flip"):
+            yield f"groups {gone} leave step {after['step']} at {record.at(stop)} with no fault"
+
+
+def restores_are_needed(record: Record) -> Iterator[str]:
+    for restore in record.restores:
+        step = max((s for s, t in record.commit_t.items() if t < restore["t"]), default=0)
+        since = record.commit_t.get(step, 0)
+        lost = record.struck(since - 1, restore["t"], *DISABLING, "flip")
+        since = max([since] + [r["t"] for r in record.restores if r["t"] < restore["t"]])
+        ranks = {
+            e["rank"]
+            for e in record.events("applied")
+            if e["step"] == step and since <= e["t"] < restore["t"] and e["node"] not in lost
+        }
+        if len(ranks) == record.ranks:
+            yield f"every rank had a live copy at {record.at(restore['t'])}: {restore}"
+
+
+def checkpoints_go_on(record: Record) -> Iterator[str]:
+    every = record.scenario["checkpoint"]["every_steps"]
+    troubled_t = max((f.stop for f in record.faults), default=0)
+    calm = [s for s, t in record.commit_t.items() if t > troubled_t]
+    allowed = 2 * every + 2 * recovery_s(record) / median_gap_s(record)
+    if every and calm and max(calm) - max(min(calm), *record.checkpoints, 0) > allowed:
+        yield f"the last checkpoint is {max(record.checkpoints, default=0)} of {max(calm)} steps"
+
+
+CHECKS = (
+    stalls_are_explained,
+    returns_to_full_strength,
+    evictions_are_explained,
+    restores_are_needed,
+    checkpoints_go_on,
+)
