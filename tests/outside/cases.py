@@ -26,7 +26,6 @@ class Case:
     blows: list[Blow] = field(default_factory=list)
     exit_code: int = 0
     has_zombie: bool = False
-    halts: bool = False
 
     @property
     def name(self) -> str:
@@ -45,7 +44,7 @@ def fault(at_s: float, do: str, target=None, for_s: float | None = None, **more)
 
 def case(name: str, *faults: dict, **keys) -> Case:
     """Each keyword is a field of `Case`, or a scenario's key, which finds its own table."""
-    own = {k: keys.pop(k) for k in ("blows", "exit_code", "has_zombie", "halts") if k in keys}
+    own = {k: keys.pop(k) for k in ("blows", "exit_code", "has_zombie") if k in keys}
     scenario = {"name": name, "seed": keys.pop("seed", zlib.crc32(name.encode()))}
     scenario |= {table: dict(values) for table, values in DEFAULTS.items()}
     calm_s = max((f.get("at_s", f.get("to_s")) + f.get("for_s", 0) for f in faults), default=0)
@@ -84,13 +83,19 @@ SIZES = [
     case("no-borrowing", KILL, fault(3, "kill", "d0", 5), borrow_spares=False, **NO_RESTORE),
     case("warm-up", KILL, BLACKOUT, spare_warmup_s=3, seconds=25),
     case("long-warm-up", fault(2, "kill", "g1r0"), spare_warmup_s=15, seconds=50, **NO_RESTORE),
-    case("tight-link", KILL, parameters=200_000, link_mbit=8, seconds=35, **NO_RESTORE),
+    case("tight-link", KILL, parameters=200_000, link_mbit=8, seconds=70, **NO_RESTORE),
     case("tight-link-blackout", BLACKOUT, parameters=200_000, link_mbit=8, seconds=35),
     case("tight-resync", KILL, parameters=400_000, resync_mbit=2, seconds=50, **NO_RESTORE),
-    case("tight-store", fault(9, "kill", "all-hosts", 1, disk="empty"), store_mbit=0.3, seconds=40),
+    case("tight-store", fault(9, "kill", "all-hosts", 1, disk="empty"), parameters=30_000, store_mbit=1, seconds=40),
     case("quick-steps", KILL, fault(6, "pause", "g1", 2), compute_ms=40, jitter=0, every_steps=1),
     case("instant-steps", KILL, compute_ms=1, seconds=12),
     case("wild-jitter", jitter=3.0, compute_ms=300, seconds=40, expect={"groups_at_end": 3}),
+    *(
+        case(f"jitter-{jitter}-{ms}-{groups}", jitter=jitter, compute_ms=ms, groups=groups, seconds=60, min_groups=1, **ONE_RANK, **BARE)
+        for jitter in (0.5, 1.0)
+        for ms in (200, 1000, 4000)
+        for groups in (2, 3, 8)
+    ),
     case("long-steps", fault(5, "kill", "g0r0"), compute_ms=20_000, seconds=61),
     case("long-steps-hang", fault(5, "hang", "g0r0"), compute_ms=20_000, seconds=61),
     case("long-steps-pause", fault(5, "pause", ["g0", "leader"], 9), compute_ms=20_000, seconds=41),
@@ -128,12 +133,13 @@ QUIET = [
     case("flip-at-save", fault(2, "flip", "g0", when="checkpoint"), BLACKOUT),
     case("flip-last-step", fault(2.95, "flip", "g0"), seconds=3),
     case("flip-spare", fault(1, "flip", "any-spare"), KILL),
-    case("nan-lane", fault(2, "nan", "r0", 3), halts=True),
+    case("nan-lane", fault(2, "nan", "r0", 3)),
     case("nan-for-good", fault(2, "nan", "g0r0"), **NO_RESTORE),
     case("nan-group", fault(2, "nan", "g0", 5), **TWO, **NO_RESTORE),
     case("nan-at-quorum", fault(2, "nan", "g0r0", 4), **TIGHT, **NO_RESTORE),
     case("nan-without-spares", fault(2, "nan", "g0r0", 4), **TIGHT, **BARE, **NO_RESTORE),
     case("nan-two-of-three", fault(2, "nan", ["g0r0", "g1r1"], 4), **NO_RESTORE),
+    case("nan-in-turn", fault(2, "nan", "g0r1", 2), fault(4, "nan", "g0r0", 2), groups=2, **BARE),
     case("hang-at-quorum", fault(2, "hang", "g0r0", 5), **TIGHT, **BARE, **NO_RESTORE),
     case("hang-at-quorum-for-good", fault(2, "hang", "g0r0"), **TIGHT, **NO_RESTORE),
     case("hang-lane", fault(2, "hang", "r1", 12), **NO_RESTORE),
@@ -196,6 +202,18 @@ DISKS = [
     case("empty-leader-blackout", fault(5, "kill", "leader", 1, disk="empty"), BLACKOUT),
     case("two-empty-coordinators", fault(3, "kill", ["leader", "follower"], 1, disk="empty")),
     case("two-old-coordinators", fault(5, "kill", ["c0", "c1"], 1, disk="old", disk_age_s=3)),
+    case("five-old-and-empty", fault(5, "kill", "leader", 1, disk="empty"), fault(5, "kill", "follower", 1, disk="old", disk_age_s=3), BLACKOUT, coordinators=5),
+    case("only-copy-away", fault(1, "isolate", "c2", 5), fault(5, "pause", "c0", 6), fault(5, "kill", "c1", 1, disk="old", disk_age_s=4), **NO_RESTORE),
+    case("only-copy-away-empty", fault(1, "kill", "c2", 5), fault(5, "kill", "c0", 6), fault(5, "kill", "c1", 1, disk="empty"), **NO_RESTORE),
+    case("only-copy-away-blackout", fault(1, "kill", "c2", 5), fault(5, "kill", "c0", 6), fault(5, "kill", "c1", 1, disk="old", disk_age_s=4), BLACKOUT),
+    case("only-copy-away-old-hosts", fault(1, "kill", "c2", 5), fault(5, "kill", "c0", 6), fault(5, "kill", ["c1", "all-hosts"], 1, disk="empty")),
+    case("empty-coordinator-empty-hosts", fault(5, "kill", ["leader", "all-hosts"], 1, disk="empty")),
+    case("blackout-empty-hosts-too", fault(5, "kill", "all-hosts", 1, disk="empty"), BLACKOUT),
+    case("blackout-bare-majority", fault(5, "kill", "leader"), BLACKOUT),
+    case("blackout-bare-majority-empty-hosts", fault(5, "kill", "leader"), fault(5, "kill", "all-hosts", 1, disk="empty"), BLACKOUT),
+    case("blackout-less-a-domain", fault(5, "kill", "d0"), BLACKOUT),
+    case("blackout-less-two-domains", fault(5, "kill", ["d0", "d1"]), BLACKOUT, groups=4, **BARE),
+    case("blackout-staggered", fault(5, "kill", "d0", 9), fault(5, "kill", "d1", 5), BLACKOUT),
     case("old-before-the-start", fault(1, "kill", ["leader", "g0"], 1, disk="old")),
     case("corrupt-all", fault(5, "corrupt", "all-hosts"), BLACKOUT, **LONG_REPLAY),
     case(

@@ -5,6 +5,7 @@ import random
 from cases import Case, case
 
 STORM_S = 14
+LARGE_FROM = 100_000
 HOST_TARGETS = ["any-host", "any-host", "any-host", "any-domain", "any-spare", "r0", "g0"]
 COORDINATOR_TARGETS = ["leader", "follower", "any-coordinator"]
 
@@ -37,8 +38,39 @@ def random_storm(draw: random.Random, has_spares: bool, coordinators: int) -> di
     return storm
 
 
+def large_case(seed: int, draw: random.Random) -> Case:
+    """Enough groups and spares to ride out faults that come singly, and last."""
+    storms = [random_storm(draw, True, 3) for _ in range(6)]
+    for storm in storms:
+        storm["mean_gap_s"] = draw.choice([5, 10])
+        if storm.get("target") in ("r0", "all-hosts", "everything"):
+            storm["target"] = "any-domain"
+        if "for_s" in storm:
+            storm["for_s"] = draw.choice([1, 5, 12, 60])
+        if "for_s" in storm and storm.get("target") in COORDINATOR_TARGETS:
+            storm["for_s"] = min(storm["for_s"], 5)
+    groups = draw.randint(6, 9)
+    return case(
+        f"large-{seed}",
+        *storms,
+        seed=seed,
+        seconds=STORM_S + 35,
+        groups=groups,
+        min_groups=groups // 2 + 1,
+        hosts_per_group=4,
+        hosts_per_domain=draw.choice([2, 4]),
+        spares_per_domain=draw.choice([1, 2]),
+        captains=draw.random() < 0.25,
+        parameters=100_003,
+        compute_ms=draw.choice([200, 500]),
+        resync_mbit=draw.choice([0, 2]),
+    )
+
+
 def random_case(seed: int) -> Case:
     draw = random.Random(seed)
+    if seed >= LARGE_FROM:
+        return large_case(seed, draw)
     groups, ranks = draw.choice([2, 2, 3, 3, 4, 5]), draw.choice([1, 2, 2, 3])
     spares, coordinators = draw.choice([0, 1, 1, 2]), draw.choice([1, 3, 3, 3, 5])
     storms = [random_storm(draw, spares > 0, coordinators) for _ in range(draw.randint(1, 4))]

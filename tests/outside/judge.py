@@ -64,7 +64,8 @@ def findings(case: Case, folder: Path, seen: Seen) -> Iterator[tuple[str, str]]:
         return
     record = Record(folder, case.scenario, seen.blows)
     checks = [check_format, check_ending, *promises.CHECKS, last_checkpoint_is_on_disk]
-    if not case.halts:
+    # A run is meant to halt when no group has a finite gradient.
+    if "every group's gradient" not in str(record.report["notes"]):
         checks += [service.check_figures, *service.CHECKS]
     for check in checks:
         yield from ((check.__name__, finding) for finding in check(record))

@@ -99,15 +99,15 @@ class Record:
 def pair_up(lines: list[dict]) -> list[Fault]:
     faults: list[Fault] = []
     for line in lines:
-        for node in line["nodes"] or [None]:
+        for node in [None] if line["do"] == "store-down" else line["nodes"]:
+            # An undoing names the nodes that are free of that kind of fault. A kill ends a pause.
+            ended = line["do"] if line["undo"] else {"kill": "pause"}.get(line["do"])
+            for fault in faults:
+                if (fault.do, fault.node, fault.stop) == (ended, node, math.inf):
+                    fault.stop = line["t"]
             if not line["undo"]:
                 stop = line["t"] if line["do"] in NEVER_UNDONE else math.inf
                 faults.append(Fault(line["do"], node, line["t"], stop, line))
-                continue
-            for fault in faults:
-                if (fault.do, fault.node, fault.stop) == (line["do"], node, math.inf):
-                    fault.stop = line["t"]
-                    break
     return faults
 
 
@@ -145,8 +145,8 @@ def check_ending(record: Record) -> Iterator[str]:
     if "steps" in run and len(record.steps) > run["steps"]:
         yield f"a run of {run['steps']} steps has {len(record.steps)}"
     if "seconds" in run and record.commit_t:
-        # The drill hears of the first commit a little after it is written down.
+        # Short steps may commit while the hold is on its way to the leader.
         due = record.commit_t[1] + run["seconds"]
-        late = [step for step, t in record.commit_t.items() if t > due + 0.05]
+        late = [step for step, t in record.commit_t.items() if t > due + 0.25]
         if len(late) > 1:
             yield f"steps {late} all commit after the run's time is up"

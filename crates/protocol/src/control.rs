@@ -127,6 +127,8 @@ pub struct Report {
     pub progress: u32,
     /// The trainer is building or warming up its model, which may rightly take minutes.
     pub preparing: bool,
+    /// The longest that this has taken it so far.
+    pub prepared_in: Duration,
     /// The trainer was told to give up a task a while ago and has not, or hangs in an update.
     pub stuck: bool,
     /// The host has not heard the leader for a while. If this arrives, its path works one way.

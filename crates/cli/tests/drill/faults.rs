@@ -199,3 +199,56 @@ fn a_host_that_hangs_in_its_update_is_replaced() {
     )
     .passes();
 }
+
+#[test]
+fn a_spare_that_hangs_before_it_has_a_model_is_replaced() {
+    Drill::new(
+        "run = { seconds = 16 }
+         fault = [{ at_s = 0.5, do = 'hang', target = 'd0' }]
+         expect = { groups_at_end = 4, restores = 0 }",
+    )
+    .passes();
+}
+
+#[test]
+fn nans_on_two_hosts_of_a_group_in_turn_are_not_taken_for_a_bad_batch() {
+    let drill = Drill::new(
+        "cluster = { groups = 2, spares_per_domain = 0 }
+         run = { seconds = 4 }
+         fault = [
+             { at_s = 0.5, do = 'nan', target = 'g0r1', for_s = 1 },
+             { at_s = 1.5, do = 'nan', target = 'g0r0', for_s = 1 },
+         ]",
+    )
+    .passes();
+    assert!(!drill.json("report.json")["notes"].to_string().contains("not finite"));
+}
+
+#[test]
+fn a_spare_that_is_known_for_nans_does_not_convict_a_batch() {
+    let drill = Drill::new(
+        "cluster = { groups = 2, hosts_per_group = 1, hosts_per_domain = 1, borrow_spares = false }
+         run = { seconds = 6 }
+         fault = [
+             { at_s = 0.5, do = 'nan', target = 'g0r0', for_s = 4 },
+             { at_s = 2.5, do = 'nan', target = 'g0r0', for_s = 2 },
+         ]",
+    )
+    .passes();
+    assert!(!drill.json("report.json")["notes"].to_string().contains("not finite"));
+}
+
+#[test]
+fn ranks_without_a_parameter_are_resynced_and_restored() {
+    Drill::new(
+        "cluster = { groups = 2, min_groups = 1, hosts_per_group = 4, link_mbit = 12.5 }
+         model = { parameters = 2 }
+         run = { seconds = 5 }
+         fault = [
+             { at_s = 0.5, do = 'kill', target = 'g0r0', for_s = 0.5 },
+             { at_s = 2, do = 'kill', target = 'all-hosts', for_s = 0.5 },
+         ]
+         expect = { restores = 1 }",
+    )
+    .passes();
+}

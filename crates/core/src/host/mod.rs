@@ -83,6 +83,12 @@ enum Job {
     Apply(Step),
 }
 
+impl Job {
+    fn is_preparation(self) -> bool {
+        matches!(self, Self::Prepare(_) | Self::WarmAlone(_))
+    }
+}
+
 #[derive(Debug)]
 struct Running {
     job: Job,
@@ -110,6 +116,7 @@ pub struct Host {
 
     /// The slot that the trainer's memory is laid out for.
     prepared: Option<(Slot, Layout)>,
+    prepared_in: Duration,
     state: State,
     verified_at: Now,
     sums: Sums,
@@ -159,6 +166,7 @@ impl Host {
             directions: None,
             inventory: None,
             prepared: None,
+            prepared_in: Duration::ZERO,
             state: State::Nothing,
             verified_at: Now::ZERO,
             sums: Sums::default(),
@@ -340,10 +348,8 @@ impl Host {
             gathered_permille,
             donor,
             progress: self.progress,
-            preparing: matches!(
-                self.running,
-                Some(Running { job: Job::Prepare(_) | Job::WarmAlone(_), .. })
-            ),
+            preparing: self.running.as_ref().is_some_and(|running| running.job.is_preparation()),
+            prepared_in: self.prepared_in,
             stuck: self.is_stuck(now),
             deaf: self.uplink.leaderless_for(now) > self.uplink.patience,
             trouble: self.trouble.clone(),

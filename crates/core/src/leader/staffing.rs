@@ -10,6 +10,7 @@ use spareline_protocol::{HostId, Rank, Slot};
 use super::{
     Presence, View,
     recovery::{OUTAGE_GRACE, RECONNECT_GRACE},
+    tempo::median,
 };
 use crate::{
     ledger::{Cause, Fault, Lineup, Phase, Role},
@@ -18,6 +19,8 @@ use crate::{
 
 /// A host outside the roster that gets nowhere for this long, and a few steps, is given up.
 const STALL_MIN: Duration = Duration::from_secs(6);
+/// A spare with a cold compiler cache may prepare this many times as long as its lane did.
+const PREPARING_FACTOR: u32 = 100;
 const PREPARING_MAX: Duration = Duration::from_secs(900);
 /// More faults than this are a habit.
 const ACCIDENTS_MAX: u32 = 2;
@@ -96,11 +99,20 @@ impl Staffing<'_> {
         let strikes = view.ledger.seating().host(host).strikes;
         let limit = (STALL_MIN + self.step_time * 3) * (1 << strikes.min(4));
         let session = view.session(host);
-        let limit = if session.report.preparing { limit.max(PREPARING_MAX) } else { limit };
+        let limit =
+            if session.report.preparing { limit.max(self.preparing_max(rank)) } else { limit };
         view.is_alive(host)
             && view.now > session.progressed_at + limit
             && !view.is_current(host)
             && self.lane_has_copy(rank, host)
+    }
+
+    /// Building a model shows no progress, so only its lane's experience tells it from a hang.
+    fn preparing_max(&self, rank: Rank) -> Duration {
+        let view = self.view;
+        let lane = view.ledger.seating().lane_hosts(rank).filter(|&host| view.has_copy(host));
+        let usual = median(lane.map(|host| view.session(host).report.prepared_in));
+        usual.map_or(PREPARING_MAX, |took| took.saturating_mul(PREPARING_FACTOR).min(PREPARING_MAX))
     }
 
     /// A spare that was unseated a moment ago may have the only copy of a slice. Joiners look to

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{GroupId, GroupSet, HostId, Refusal, TroubleKind};
+use spareline_protocol::{GroupSet, HostId, Refusal, Slot, TroubleKind};
 
 use super::{Presence, View, lateness::took};
 use crate::ledger::{Cause, Fault};
@@ -60,8 +60,10 @@ pub(super) fn casualties(view: View, is_overdue: bool) -> Vec<Fault> {
 /// Tells a host that produces NaNs from a model that has blown up.
 #[derive(Debug, Default)]
 pub(super) struct NonFinite {
-    /// By group, the last batch that failed and the host that it failed on.
-    last: BTreeMap<GroupId, (u64, HostId)>,
+    /// By slot, the last batch that failed and the host that it failed on.
+    last: BTreeMap<Slot, (u64, HostId)>,
+    /// Hosts that have failed, and have not had a finite gradient since. They prove nothing.
+    suspects: BTreeMap<HostId, (Slot, u64)>,
 }
 
 impl NonFinite {
@@ -72,6 +74,7 @@ impl NonFinite {
         if view.workers().any(|(_, host)| has(host, TroubleKind::Overflow)) {
             return Err(blown_up(format!("the gradients of step {step} add up to infinity")));
         }
+        self.suspects.retain(|&host, _| took(view, host).is_none());
         let failed: Vec<_> =
             view.workers().filter(|&(_, host)| has(host, TroubleKind::NonFinite)).collect();
         let groups: GroupSet = failed.iter().map(|&(group, _)| group).collect();
@@ -93,14 +96,15 @@ impl NonFinite {
             let batch =
                 round.parts().find(|&(_, by)| by == group).map_or(0, |(part, _)| part.batch);
             let hosts: Vec<_> = failed.iter().filter(|f| f.0 == group).map(|f| f.1).collect();
-            let before = self.last.get(&group).filter(|&&(failed_batch, _)| failed_batch == batch);
-            let cause = if before.is_some_and(|(_, host)| !hosts.contains(host)) {
-                poisoned.insert(group);
-                Cause::BadBatch
-            } else {
-                self.last.insert(group, (batch, hosts[0]));
-                Cause::NonFinite
-            };
+            let slot = |host| view.ledger.seating().host(host).slot();
+            let seats = hosts.iter().filter_map(|&host| Some((slot(host)?, host)));
+            let mut cause = Cause::NonFinite;
+            for (slot, host) in seats {
+                if self.convicts_batch(slot, batch, host) {
+                    poisoned.insert(group);
+                    cause = Cause::BadBatch;
+                }
+            }
             faults.extend(hosts.into_iter().map(|host| Fault { host, cause }));
         }
         if view.ledger.spec().groups as usize - poisoned.len() < view.quorum() {
@@ -110,6 +114,18 @@ impl NonFinite {
             )));
         }
         Ok(faults)
+    }
+
+    /// Notes a failure. True if the same work has now failed on two hosts that were thought sound.
+    fn convicts_batch(&mut self, slot: Slot, batch: u64, host: HostId) -> bool {
+        if *self.suspects.entry(host).or_insert((slot, batch)) != (slot, batch) {
+            return false;
+        }
+        let first = self.last.entry(slot).or_insert((batch, host));
+        if first.0 != batch {
+            *first = (batch, host);
+        }
+        first.1 != host
     }
 }
 

@@ -64,9 +64,11 @@ impl Drill {
         }
         let log = self.lookout.client().known_log().await?;
         let step = log.last().map_or(Step(0), |span| span.last);
-        crop.log = Some(log);
         self.read_chronicle();
-        if step < last.max(self.chronicle.step()) {
+        let is_short = step < last.max(self.chronicle.step());
+        // A leader's short log is a breach, for the checker to see. Another's is merely stale.
+        crop.log = Some(log).filter(|_| !is_short || self.lookout.view().status.current);
+        if is_short {
             bail!("the coordinators that answer know the log only up to step {step}");
         }
 

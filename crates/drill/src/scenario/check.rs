@@ -118,8 +118,7 @@ fn needed(key: &str, value: Option<f64>, hint: &str) -> Result<f64, Refusal> {
 
 fn check_run(scenario: &Scenario) -> Result<(), Refusal> {
     let Scenario { cluster, model, step, run, expect, .. } = scenario;
-    let parameters = f64::from(cluster.hosts_per_group)..=f64::from(u32::MAX);
-    within("parameters", Some(model.parameters as f64), parameters)?;
+    within("parameters", Some(model.parameters as f64), 1.0..=f64::from(u32::MAX))?;
     within("compute_ms", Some(step.compute_ms), 0.0..=3_600_000.0)?;
     within("jitter", Some(step.jitter), 0.0..=100.0)?;
     within("spare_warmup_s", Some(cluster.spare_warmup_s), 0.0..=SECONDS_MAX)?;

@@ -53,11 +53,11 @@ pub struct Cluster {
     #[serde(default)]
     pub spare_warmup_s: f64,
     pub min_groups: u32,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "whole_mbit")]
     pub link_mbit: u64,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "whole_mbit")]
     pub resync_mbit: u64,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "whole_mbit")]
     pub store_mbit: u64,
     /// Whether the run makes credentials and uses them on every connection.
     #[serde(default)]
@@ -93,6 +93,14 @@ pub struct Checkpoint {
 pub struct Length {
     pub seconds: Option<f64>,
     pub steps: Option<u64>,
+}
+
+/// Caps are kept in whole Mbit/s. Rounding down keeps within the one that was asked for.
+fn whole_mbit<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    match f64::deserialize(deserializer)? {
+        mbit @ (0.0 | 1.0..) => Ok(mbit as u64),
+        _ => Err(serde::de::Error::custom("a cap is 1 Mbit/s or more, or 0 for none")),
+    }
 }
 
 fn three() -> u32 {
