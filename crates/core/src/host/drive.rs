@@ -125,7 +125,10 @@ impl Host {
             State::Nothing | State::Seeded => {}
         }
         if self.sums.has_gaps() && !self.sums.ask(now, &donors, turn, &mut self.out) {
+            // It has put nothing into the round yet, and may resync before it is fenced.
+            let exchange = self.exchange.take();
             self.drop_state("no peer has the steps that it missed");
+            self.exchange = exchange;
         }
     }
 
