@@ -48,7 +48,9 @@ def main() -> int:
 
     failed = 0
     with ProcessPoolExecutor(args.jobs) as pool:
-        names = {pool.submit(judge, case, args.program.resolve(), root): case.name for case in cases}
+        names = {
+            pool.submit(judge, case, args.program.resolve(), root): case.name for case in cases
+        }
         for done in as_completed(names):
             findings = [f"the audit failed: {e!r}"] if (e := done.exception()) else done.result()
             failed += bool(findings)

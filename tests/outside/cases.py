@@ -86,12 +86,27 @@ SIZES = [
     case("tight-link", KILL, parameters=200_000, link_mbit=8, seconds=70, **NO_RESTORE),
     case("tight-link-blackout", BLACKOUT, parameters=200_000, link_mbit=8, seconds=35),
     case("tight-resync", KILL, parameters=400_000, resync_mbit=2, seconds=50, **NO_RESTORE),
-    case("tight-store", fault(9, "kill", "all-hosts", 1, disk="empty"), parameters=30_000, store_mbit=1, seconds=40),
+    case(
+        "tight-store",
+        fault(9, "kill", "all-hosts", 1, disk="empty"),
+        parameters=30_000,
+        store_mbit=1,
+        seconds=40,
+    ),
     case("quick-steps", KILL, fault(6, "pause", "g1", 2), compute_ms=40, jitter=0, every_steps=1),
     case("instant-steps", KILL, compute_ms=1, seconds=12),
     case("wild-jitter", jitter=3.0, compute_ms=300, seconds=40, expect={"groups_at_end": 3}),
     *(
-        case(f"jitter-{jitter}-{ms}-{groups}", jitter=jitter, compute_ms=ms, groups=groups, seconds=60, min_groups=1, **ONE_RANK, **BARE)
+        case(
+            f"jitter-{jitter}-{ms}-{groups}",
+            jitter=jitter,
+            compute_ms=ms,
+            groups=groups,
+            seconds=60,
+            min_groups=1,
+            **ONE_RANK,
+            **BARE,
+        )
         for jitter in (0.5, 1.0)
         for ms in (200, 1000, 4000)
         for groups in (2, 3, 8)
@@ -202,17 +217,93 @@ DISKS = [
     case("empty-leader-blackout", fault(5, "kill", "leader", 1, disk="empty"), BLACKOUT),
     case("two-empty-coordinators", fault(3, "kill", ["leader", "follower"], 1, disk="empty")),
     case("two-old-coordinators", fault(5, "kill", ["c0", "c1"], 1, disk="old", disk_age_s=3)),
-    case("five-old-and-empty", fault(5, "kill", "leader", 1, disk="empty"), fault(5, "kill", "follower", 1, disk="old", disk_age_s=3), BLACKOUT, coordinators=5),
-    case("only-copy-away", fault(1, "isolate", "c2", 5), fault(5, "pause", "c0", 6), fault(5, "kill", "c1", 1, disk="old", disk_age_s=4), **NO_RESTORE),
-    case("only-copy-away-empty", fault(1, "kill", "c2", 5), fault(5, "kill", "c0", 6), fault(5, "kill", "c1", 1, disk="empty"), **NO_RESTORE),
-    case("only-copy-away-blackout", fault(1, "kill", "c2", 5), fault(5, "kill", "c0", 6), fault(5, "kill", "c1", 1, disk="old", disk_age_s=4), BLACKOUT),
-    case("only-copy-away-old-hosts", fault(1, "kill", "c2", 5), fault(5, "kill", "c0", 6), fault(5, "kill", ["c1", "all-hosts"], 1, disk="empty")),
-    case("empty-coordinator-empty-hosts", fault(5, "kill", ["leader", "all-hosts"], 1, disk="empty")),
+    case(
+        "five-old-and-empty",
+        fault(5, "kill", "leader", 1, disk="empty"),
+        fault(5, "kill", "follower", 1, disk="old", disk_age_s=3),
+        BLACKOUT,
+        coordinators=5,
+    ),
+    case(
+        "only-copy-away",
+        fault(1, "isolate", "c2", 5),
+        fault(5, "pause", "c0", 6),
+        fault(5, "kill", "c1", 1, disk="old", disk_age_s=4),
+        **NO_RESTORE,
+    ),
+    case(
+        "only-copy-away-empty",
+        fault(1, "kill", "c2", 5),
+        fault(5, "kill", "c0", 6),
+        fault(5, "kill", "c1", 1, disk="empty"),
+        **NO_RESTORE,
+    ),
+    case(
+        "only-copy-away-blackout",
+        fault(1, "kill", "c2", 5),
+        fault(5, "kill", "c0", 6),
+        fault(5, "kill", "c1", 1, disk="old", disk_age_s=4),
+        BLACKOUT,
+    ),
+    case(
+        "only-copy-away-old-hosts",
+        fault(1, "kill", "c2", 5),
+        fault(5, "kill", "c0", 6),
+        fault(5, "kill", ["c1", "all-hosts"], 1, disk="empty"),
+    ),
+    case(
+        "empty-coordinator-empty-hosts", fault(5, "kill", ["leader", "all-hosts"], 1, disk="empty")
+    ),
     case("blackout-empty-hosts-too", fault(5, "kill", "all-hosts", 1, disk="empty"), BLACKOUT),
     case("blackout-bare-majority", fault(5, "kill", "leader"), BLACKOUT),
-    case("blackout-bare-majority-empty-hosts", fault(5, "kill", "leader"), fault(5, "kill", "all-hosts", 1, disk="empty"), BLACKOUT),
-    case("blackout-less-a-domain", fault(5, "kill", "d0"), BLACKOUT),
+    case(
+        "blackout-bare-majority-empty-hosts",
+        fault(5, "kill", "leader"),
+        fault(5, "kill", "all-hosts", 1, disk="empty"),
+        BLACKOUT,
+    ),
+    case(
+        "blackout-less-a-domain", fault(5, "kill", "d0"), BLACKOUT, expect={"longest_stall_s": 10}
+    ),
     case("blackout-less-two-domains", fault(5, "kill", ["d0", "d1"]), BLACKOUT, groups=4, **BARE),
+    case("blackout-less-a-host", fault(2, "kill", "g0r0"), BLACKOUT, **BARE),
+    case("blackout-less-half", fault(5, "kill", "g0"), BLACKOUT, **TWO, **BARE),
+    case(
+        "witness-dead",
+        fault(2, "kill", "g0"),
+        fault(4, "kill", "c0", 1),
+        coordinators=1,
+        **TWO,
+        **BARE,
+    ),
+    case(
+        "witness-paused",
+        fault(2, "pause", "g0"),
+        fault(5, "kill", "all-coordinators", 1),
+        **TWO,
+        **BARE,
+    ),
+    case(
+        "witness-paused-one",
+        fault(2, "pause", "g0"),
+        fault(5, "kill", "c0", 1),
+        coordinators=1,
+        **TWO,
+        **BARE,
+    ),
+    case(
+        "witness-cut-off",
+        fault(2, "isolate", "g0", 9),
+        fault(4, "kill", "c0"),
+        fault(5, "kill", "c1", 1),
+        **TWO,
+        **BARE,
+    ),
+    case(
+        "lane-and-leader", fault(2, "kill", "g0r0"), fault(5, "kill", ["r0", "leader"], 1), **BARE
+    ),
+    case("lane-and-leader-for-good", fault(5, "kill", ["r0", "leader"])),
+    case("lane-and-coordinators", fault(5, "kill", "r0"), fault(5, "kill", "all-coordinators", 1)),
     case("blackout-staggered", fault(5, "kill", "d0", 9), fault(5, "kill", "d1", 5), BLACKOUT),
     case("old-before-the-start", fault(1, "kill", ["leader", "g0"], 1, disk="old")),
     case("corrupt-all", fault(5, "corrupt", "all-hosts"), BLACKOUT, **LONG_REPLAY),
@@ -223,7 +314,9 @@ DISKS = [
         BLACKOUT,
     ),
     case("corrupt-at-restore", BLACKOUT, fault(5, "corrupt", "all-hosts", when="restore")),
-    case("empty-no-store", fault(3, "store-down", None, 6), fault(4, "kill", "r0", 1, disk="empty")),
+    case(
+        "empty-no-store", fault(3, "store-down", None, 6), fault(4, "kill", "r0", 1, disk="empty")
+    ),
     case("full-hosts", fault(1, "disk-full", "all-hosts", 8), BLACKOUT),
     case("full-leader", fault(2, "disk-full", "leader", 10), **NO_RESTORE),
     case("full-coordinators", fault(2, "disk-full", "all-coordinators", 4), **NO_RESTORE),
@@ -240,7 +333,9 @@ CHURN = [
     case("drain-then-kill", fault(2, "drain", "g0r0", 5), fault(2, "kill", "joiner", 2)),
     case("flapping-host", *(fault(1 + n, "kill", "g0r0", 0.3) for n in range(8)), **BARE),
     case("flapping-pause", *(fault(1 + 2 * n, "pause", "d0", 1.2) for n in range(6)), **BARE),
-    case("flapping-at-quorum", *(fault(1 + n, "kill", "d0", 0.2) for n in range(8)), **TIGHT, **BARE),
+    case(
+        "flapping-at-quorum", *(fault(1 + n, "kill", "d0", 0.2) for n in range(8)), **TIGHT, **BARE
+    ),
     case("flapping-leader", *(fault(1 + 1.5 * n, "kill", "leader", 0.2) for n in range(8))),
     case("rolling-lane", *(fault(2 + n, "kill", f"g{n}r0", 5) for n in range(3)), **NO_RESTORE),
     case("diagonal", fault(2, "kill", ["g0r0", "g1r1"], 9), groups=2, min_groups=1, **BARE),

@@ -1,8 +1,8 @@
-"""Draws a cluster of an odd shape and a storm of faults for it, all of which end in time."""
+"""Draws a cluster of an odd shape and a storm of faults for it."""
 
 import random
 
-from cases import Case, case
+from cases import Case, case, fault
 
 STORM_S = 14
 LARGE_FROM = 100_000
@@ -12,8 +12,7 @@ COORDINATOR_TARGETS = ["leader", "follower", "any-coordinator"]
 
 def random_storm(draw: random.Random, has_spares: bool, coordinators: int) -> dict:
     do = draw.choice(
-        "kill kill kill pause pause isolate isolate hang slow nan flip corrupt disk-full drain"
-        " store-down".split()
+        ["kill", "kill", "kill", "pause", "pause", "isolate", "isolate", "hang", "slow", "nan", "flip", "corrupt", "disk-full", "drain", "store-down"]
     )
     storm = {"from_s": 0, "to_s": STORM_S, "mean_gap_s": draw.choice([2, 4, 8]), "do": do}
     targets = [t for t in HOST_TARGETS if has_spares or t != "any-spare"]
@@ -74,9 +73,13 @@ def random_case(seed: int) -> Case:
     groups, ranks = draw.choice([2, 2, 3, 3, 4, 5]), draw.choice([1, 2, 2, 3])
     spares, coordinators = draw.choice([0, 1, 1, 2]), draw.choice([1, 3, 3, 3, 5])
     storms = [random_storm(draw, spares > 0, coordinators) for _ in range(draw.randint(1, 4))]
+    # One machine or group may be lost for good in the middle of it all.
+    how, whom = draw.choice(["kill", "kill", "pause", "hang"]), draw.choice(["any-host", "d0"])
+    losses = [fault(draw.randrange(STORM_S), how, whom)] if draw.random() < 0.4 else []
     return case(
         f"random-{seed}",
         *storms,
+        *losses,
         seed=seed,
         seconds=STORM_S + 20,
         coordinators=coordinators,

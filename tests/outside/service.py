@@ -10,6 +10,8 @@ from record import Record
 DISABLING = ("kill", "pause", "isolate", "hang", "nan", "slow", "drain")
 # What noticing a fault and recovering from it may take, beyond the work itself.
 REACTION_S = 4.0
+# How long a new leader waits for hosts that may have the last copy of a slice.
+UNHEARD_GRACE_S = 15.0
 
 
 def ideal_step_s(record: Record) -> float:
@@ -82,6 +84,12 @@ def could_train(record: Record, t: float) -> bool:
     return enough and not waits and record.cluster.get("borrow_spares", True)
 
 
+def is_leader_in_the_dark(record: Record, start: float, stop: float) -> bool:
+    """Whether a leader may have taken office that cannot know what became of some hosts."""
+    is_new = record.struck(start, stop, *DISABLING) & set(record.coordinators)
+    return bool(is_new and record.struck(stop + 1e-6, stop + 1e-6, *DISABLING) & set(record.hosts))
+
+
 def stalls_are_explained(record: Record) -> Iterator[str]:
     commits = [*sorted(record.commit_t.items()), (math.inf, end_t(record))]
     for (step, start), (_, stop) in pairwise(commits):
@@ -96,6 +104,8 @@ def stalls_are_explained(record: Record) -> Iterator[str]:
         shifts = math.ceil(record.groups / record.cluster["min_groups"])
         replays = [step - r["step"] for r in record.restores if start < r["t"] < stop]
         allowed = recovery_s(record) + max(replays, default=0) * shifts * median_gap_s(record)
+        if is_leader_in_the_dark(record, start, edges[-1]):
+            allowed += UNHEARD_GRACE_S if replays else REACTION_S
         if stop - edges[-1] > allowed:
             yield (
                 f"after step {step}, nothing commits from {record.at(start)} to {record.at(stop)},"

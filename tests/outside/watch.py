@@ -155,7 +155,13 @@ class Watcher:
         addresses += [n["http"].split("//")[1] for n in self.nodes().values() if n.get("http")]
         for address in addresses:
             host, port = address.rsplit(":", 1)
-            for junk in (b"", b"\xff" * 64, b"\0" * 64, b"GET /../.. HTTP/1.1\r\n", os.urandom(9999)):
+            for junk in (
+                b"",
+                b"\xff" * 64,
+                b"\0" * 64,
+                b"GET /../.. HTTP/1.1\r\n",
+                os.urandom(9999),
+            ):
                 with contextlib.suppress(OSError):
                     self.idle_sockets.append(socket.create_connection((host, port), timeout=1))
                     self.idle_sockets[-1].sendall(junk)

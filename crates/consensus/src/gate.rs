@@ -10,7 +10,8 @@
 //! 1. A majority of trusted replicas answered. One of them was in every quorum that we were in.
 //! 2. Every replica answered, every log is empty, and no host has seen an entry: a first start.
 //! 3. A majority answered, counting ourselves and others as doubtful, and enough hosts testify
-//!    that they acted on nothing beyond the best of these logs.
+//!    that they acted on nothing beyond the best of these logs. If every replica answered, and
+//!    there are several, only a majority of bad disks can hide a commit, and fewer hosts will do.
 
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ use crate::{Gated, ReplicaId, Testimony, outline::Outline};
 
 /// The time that hosts get to reconnect before their silence is taken for an answer.
 const WAIT_FOR_HOSTS: Duration = Duration::from_millis(500);
+/// The same, when those that are silent could have trained on their own.
+const WAIT_FOR_MISSING_GROUPS: Duration = Duration::from_secs(3);
 /// The time that a replica gets to answer before the rest go on without it.
 const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(1);
 
@@ -77,13 +80,17 @@ impl Survey<'_> {
         if let Some(committed) = self.missing_entry().filter(|_| !self.is_vouched_for()) {
             return Err(Gated::EntriesMissing { committed, best: floor.last });
         }
-        if blank || self.has_enough_witnesses() { Ok(floor) } else { Err(Gated::TooFewWitnesses) }
+        let is_safe = blank || self.has_enough_witnesses() || self.can_trust_disks();
+        if is_safe { Ok(floor) } else { Err(Gated::TooFewWitnesses) }
     }
 
     /// How long a good verdict must stand, so that whoever knows better has time to say so.
     pub fn grace(&self) -> Duration {
         match (self.absent.is_empty(), self.is_vouched_for()) {
             (true, true) => Duration::ZERO,
+            (true, false) if !self.has_enough_witnesses() && self.can_trust_disks() => {
+                WAIT_FOR_MISSING_GROUPS
+            }
             (true, false) => WAIT_FOR_HOSTS,
             (false, _) => WAIT_FOR_REPLICAS,
         }
@@ -150,7 +157,25 @@ impl Survey<'_> {
     /// too few seats to count them by, so the replica with the newest one must be satisfied too.
     fn has_enough_witnesses(&self) -> bool {
         let newest = self.present().map(|report| report.commit).max();
-        self.own.testimony.enough
+        // An empty disk is known to have lost something, and hosts that lost theirs cannot say
+        // whether an absent replica still has it.
+        let is_blind = !self.absent.is_empty()
+            && !self.has_majority_of_logs()
+            && self.witnessed() == Mark::default();
+        !is_blind
+            && self.own.testimony.enough
             && self.present().any(|report| Some(report.commit) == newest && report.testimony.enough)
+    }
+
+    fn can_trust_disks(&self) -> bool {
+        self.absent.is_empty()
+            && self.majority > 1
+            && self.has_majority_of_logs()
+            && self.own.testimony.can_train
+    }
+
+    fn has_majority_of_logs(&self) -> bool {
+        let logs = self.present().filter(|report| report.log.last() != Mark::default());
+        logs.count() >= self.majority
     }
 }

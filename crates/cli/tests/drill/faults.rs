@@ -252,3 +252,33 @@ fn ranks_without_a_parameter_are_resynced_and_restored() {
     )
     .passes();
 }
+
+#[test]
+fn a_blackout_that_half_of_the_groups_do_not_survive_ends_unattended() {
+    let drill = Drill::new(
+        "cluster = { spares_per_domain = 0 }
+         run = { seconds = 4 }
+         fault = [
+             { at_s = 1.5, do = 'kill', target = ['d0', 'd1'] },
+             { at_s = 1.5, do = 'kill', target = 'everything', for_s = 0.5 },
+         ]
+         expect = { restores = 1, groups_at_end = 2 }",
+    )
+    .passes();
+    assert!(!drill.json("report.json")["notes"].to_string().contains("undone"));
+}
+
+#[test]
+fn a_group_that_is_known_to_be_dead_is_not_awaited_as_a_witness() {
+    let drill = Drill::new(
+        "cluster = { groups = 2, min_groups = 1, spares_per_domain = 0 }
+         run = { seconds = 4 }
+         fault = [
+             { at_s = 0.5, do = 'kill', target = ['g0', 'c0'] },
+             { at_s = 3, do = 'kill', target = 'c1', for_s = 0.5 },
+         ]
+         expect = { restores = 0, groups_at_end = 1 }",
+    )
+    .passes();
+    assert!(!drill.json("report.json")["notes"].to_string().contains("undone"));
+}

@@ -14,6 +14,8 @@ pub enum Hosts {
     Truthful,
     /// They answer, and remember nothing.
     Wiped,
+    /// Half of them are gone, and the rest remember nothing.
+    Halved,
     Dead,
 }
 
@@ -46,7 +48,8 @@ impl Judge {
     pub fn testimony(&self) -> Testimony {
         let highest =
             if self.hosts == Hosts::Truthful { self.witnessed() } else { Mark::default() };
-        Testimony { enough: self.hosts != Hosts::Dead, highest }
+        let can_train = self.hosts != Hosts::Dead;
+        Testimony { enough: can_train && self.hosts != Hosts::Halved, can_train, highest }
     }
 
     pub fn elections(&self) -> usize {

@@ -107,6 +107,36 @@ fn after_a_blackout_the_group_waits_for_witnesses_but_shows_its_ledger() {
 }
 
 #[test]
+fn half_of_the_hosts_are_witnesses_enough_only_with_every_replica() {
+    let mut world = three(false);
+    world.run(1_000);
+    blackout(&mut world);
+    world.judge.hosts = Hosts::Halved;
+    world.start(0);
+    world.start(1);
+    world.run(10_000);
+    assert_eq!(world.gated(0), Some(Gated::TooFewWitnesses));
+    world.start(2);
+    world.expect_progress();
+}
+
+#[test]
+fn an_empty_disk_and_wiped_hosts_wait_for_the_only_other_copy() {
+    let mut world = three(false);
+    let [leader, forgetful, stale] = world.cast();
+    world.kill(stale);
+    world.run(2_000);
+    world.kill(leader);
+    world.judge.hosts = Hosts::Wiped;
+    world.restart_with(forgetful, Image::default());
+    world.start(stale);
+    world.run(10_000);
+    assert_eq!(world.leader(), None);
+    world.start(leader);
+    world.expect_progress();
+}
+
+#[test]
 fn a_first_start_needs_every_replica_and_no_host() {
     let mut world = World::new(3, 1);
     world.judge.hosts = Hosts::Dead;

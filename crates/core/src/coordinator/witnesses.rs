@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use spareline_protocol::{GroupSet, Now, Testimony};
 
 use super::LinkId;
-use crate::ledger::Ledger;
+use crate::ledger::{Cause, Ledger};
 
 /// A host that is still adrift says so again sooner than this.
 const ADRIFT_LASTS: Duration = Duration::from_secs(1);
@@ -54,18 +54,22 @@ impl Witnesses {
         };
         let ours = self.testimonies.values().filter(is_ours);
         let highest = ours.clone().map(|(_, said)| said.mark).max().unwrap_or_default();
-        let enough = ledger.filter(|ledger| !ledger.is_gathering()).is_none_or(|ledger| {
-            let seating = ledger.seating();
-            let fresh = ours.filter(|(at, _)| now < *at + TESTIMONY_LASTS);
-            let slots =
-                fresh.filter_map(|(_, said)| seating.host(seating.named(&said.name)?).slot());
-            let groups: GroupSet = slots.map(|slot| slot.group).collect();
-            // A group without a single host has none that could have heard more.
-            let is_manned = |&group: &_| seating.crew(group).iter().any(Option::is_some);
-            let missing =
-                ledger.spec().group_ids().filter(is_manned).filter(|&g| !groups.contains(g));
-            missing.count() < ledger.spec().min_groups as usize
-        });
-        spareline_consensus::Testimony { enough, highest }
+        let Some(ledger) = ledger.filter(|ledger| !ledger.is_gathering()) else {
+            return spareline_consensus::Testimony { enough: true, can_train: true, highest };
+        };
+        let (seating, quorum) = (ledger.seating(), ledger.spec().min_groups as usize);
+        let fresh = ours.filter(|(at, _)| now < *at + TESTIMONY_LASTS);
+        let slots = fresh.filter_map(|(_, said)| seating.host(seating.named(&said.name)?).slot());
+        let groups: GroupSet = slots.map(|slot| slot.group).collect();
+        // A group without a single host has none that could have heard more. One with a host that
+        // the log knows for dead needed the others in order to come back, and they would know.
+        let could_have_trained = |&group: &_| {
+            let mut crew = seating.crew(group).iter().flatten().peekable();
+            let is_dead = |&host| seating.host(host).blamed == Some(Cause::Closed);
+            crew.peek().is_some() && (groups.is_empty() || !crew.any(is_dead))
+        };
+        let missing = ledger.spec().group_ids().filter(|&group| !groups.contains(group));
+        let enough = missing.filter(could_have_trained).count() < quorum;
+        spareline_consensus::Testimony { enough, can_train: groups.len() >= quorum, highest }
     }
 }

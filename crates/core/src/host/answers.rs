@@ -6,7 +6,9 @@ use super::{Done, Host, Job, Record, Running, State};
 
 impl Host {
     pub(super) fn on_done(&mut self, now: Now, done: Done) {
-        let Some(Running { job, is_void, cancelled_at, began }) = self.running.take() else { return };
+        let Some(Running { job, is_void, cancelled_at, began }) = self.running.take() else {
+            return;
+        };
         if job.is_preparation() {
             self.prepared_in = self.prepared_in.max(now.saturating_sub(began.1));
         }

@@ -359,12 +359,15 @@ impl Host {
     }
 
     fn is_stuck(&self, now: Now) -> bool {
-        let Some(Running { job, cancelled_at, began: (step, began_at), .. }) = &self.running else {
+        let Some(Running { job, cancelled_at, began: (step, began_at), is_void }) = &self.running
+        else {
             return false;
         };
         // An update is never cancelled, and its host seems current by the sums that it collects.
         // But one that outlasts a whole step of the others can never catch up with them.
-        let is_lapped = matches!(job, Job::Apply { .. }) && self.round.step > step.next();
+        // Nor is one of any use whose state has been dropped.
+        let is_lapped =
+            matches!(job, Job::Apply { .. }) && (*is_void || self.round.step > step.next());
         cancelled_at
             .or(is_lapped.then_some(*began_at))
             .is_some_and(|at| now > at + self.uplink.patience)

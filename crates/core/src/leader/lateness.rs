@@ -108,7 +108,9 @@ impl Lateness {
         let groups: Vec<(GroupId, _)> = ledger.roster().iter().filter_map(slowest).collect();
         let times = groups.iter().map(|&(_, (_, took))| took);
         let usual = median(times.clone()).unwrap_or_default();
-        tempo.spread.push(times.max().unwrap_or_default() - usual);
+        let longest = times.max().unwrap_or_default();
+        tempo.slowest.push(longest);
+        tempo.spread.push(longest - usual);
 
         // Leaving out one of n groups pays once it stretches the step by more than 1/(n-1).
         let step = tempo.step.get().saturating_sub(tempo.spread.get()).max(usual);
@@ -161,6 +163,8 @@ fn due(view: View, tempo: &Tempo) -> Option<Due> {
     let lenient = match finished.len() {
         0 => LEADERLESS_ALLOWANCE + scale * 10,
         few if few * 2 < roster.len() => view.patience * 2 + (scale * 3).min(ALLOWANCE_MAX),
+        // Until the spread is known, it may be large.
+        _ if tempo.spread.largest().is_none() => scale.min(ALLOWANCE_MAX).max(view.patience),
         _ => (scale / 2).max(spread).min(ALLOWANCE_MAX).max(view.patience),
     };
     // A fenced group misses about two steps. Waiting for it is worth that much, and no more.
@@ -171,7 +175,8 @@ fn due(view: View, tempo: &Tempo) -> Option<Due> {
     let warm_up = if ledger.is_loading() { FIRST_STEP_ALLOWANCE } else { Duration::ZERO };
     let base = match ledger.steps().groups(ledger.position().next()) {
         Some(logged) => scale * (1 + logged.without(roster).len().div_ceil(roster.len()) as u32),
-        None => usual,
+        // Those that have finished are the quick ones, which says little if times vary widely.
+        None => usual.max(tempo.slowest.get()),
     };
     Some(Due { strict: base + warm_up + strict, lenient: base + warm_up + lenient })
 }

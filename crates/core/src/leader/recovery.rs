@@ -5,6 +5,7 @@ use std::time::Duration;
 use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank};
 
 use super::{Presence, View, ballot::majority};
+use crate::ledger::Cause;
 
 /// How long hosts may be cut off before their state is given up. A restore costs minutes.
 pub(super) const OUTAGE_GRACE: Duration = Duration::from_secs(15);
@@ -12,6 +13,8 @@ pub(super) const OUTAGE_GRACE: Duration = Duration::from_secs(15);
 pub(super) const RECONNECT_GRACE: Duration = Duration::from_millis(700);
 /// Hosts that start together rarely arrive further apart.
 const GATHERING_QUIET: Duration = Duration::from_secs(3);
+/// After a blackout, hosts that have not called this long after the last one did are taken for dead.
+const BLACKOUT_QUIET: Duration = Duration::from_secs(1);
 /// A replay is twice as slow if one group misses it, so it pays to wait a little.
 const LOADING_QUIET: Duration = Duration::from_secs(1);
 
@@ -61,13 +64,24 @@ impl Recovery {
     /// Whether a slice has been without a live copy for long enough to be sure.
     pub fn needs_restore(&mut self, view: View) -> bool {
         let is_open = view.ledger.roster().is_empty() && !view.ledger.is_loading();
-        if !is_open || lost_lane(view).is_none() {
+        let is_quiet = view.now > self.arrival_at + BLACKOUT_QUIET;
+        if !is_open || lost_lane(view).is_none() && !(is_quiet && is_blackout(view)) {
             self.lost_since = None;
             return false;
         }
         // A copy may have moved since the last reports, and keepers are checking their disks.
         view.now > *self.lost_since.get_or_insert(view.now) + view.ledger.spec().heartbeat() * 3
     }
+}
+
+/// Whether a quorum's worth of seats have lost their state, and no host has shown this leader any.
+/// Those that it has not heard from are then hardly just cut off.
+fn is_blackout(view: View) -> bool {
+    let (spec, seating) = (view.ledger.spec(), view.ledger.seating());
+    let emptied =
+        spec.slots().filter(|&slot| seating.holder(slot).is_none_or(|host| view.is_alive(host)));
+    emptied.count() >= view.quorum() * spec.hosts_per_group as usize
+        && seating.hosts().all(|(host, _)| view.holding(host).is_none())
 }
 
 /// A rank of which no host has the run's state, or can be hoped to come back with it.
@@ -79,8 +93,9 @@ pub fn lost_lane(view: View) -> Option<Rank> {
             Presence::Alive => view.has_copy(host),
             Presence::Closed => silent_for < RECONNECT_GRACE && view.has_copy(host),
             Presence::Awaited | Presence::Silent => {
-                silent_for < OUTAGE_GRACE
-                    && (view.has_copy(host) || view.session(host).told_seat.is_none())
+                let is_unknown = view.session(host).told_seat.is_none()
+                    && seating.host(host).blamed != Some(Cause::Closed);
+                silent_for < OUTAGE_GRACE && (view.has_copy(host) || is_unknown)
             }
         }
     };

@@ -309,6 +309,7 @@ impl Staffing<'_> {
         let is_muted = session.relayed
             && view.crew(slot.group).next().is_some_and(|captain| !view.is_alive(captain));
         let grace = if is_muted { grace * 3 } else { grace };
+        let has_to_resync = view.seated_holding(host).is_none() && !view.ledger.is_loading();
         match view.presence(host) {
             _ if self.is_working(slot) => Health::Sound,
             Presence::Closed => Health::Failed,
@@ -318,7 +319,10 @@ impl Staffing<'_> {
             Presence::Alive if is_unfit() && view.now < session.benched_until + grace => {
                 Health::Failed
             }
-            Presence::Alive if session.report.stuck && is_unfit() => Health::Failed,
+            // One without the state has nothing over a spare, whoever was blamed.
+            Presence::Alive if session.report.stuck && (is_unfit() || has_to_resync) => {
+                Health::Failed
+            }
             Presence::Alive if record.blamed == Some(Cause::Hung) && !view.is_current(host) => {
                 Health::Failed
             }

@@ -53,6 +53,8 @@ impl Typical {
 #[derive(Debug)]
 pub(super) struct Tempo {
     pub step: Typical,
+    /// How long the slowest group computes.
+    pub slowest: Typical,
     /// How much longer the slowest group computes than the median one.
     pub spread: Typical,
     patience: Duration,
@@ -73,6 +75,7 @@ impl Tempo {
         }
         let mut tempo = Self {
             step,
+            slowest: Typical::default(),
             spread: Typical::default(),
             patience: PATIENCE_MIN,
             haste: PATIENCE_MIN,
