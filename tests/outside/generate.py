@@ -6,14 +6,14 @@ from cases import Case, case, fault
 
 STORM_S = 14
 LARGE_FROM = 100_000
+ACTIONS = 3 * ["kill"] + 2 * ["pause"] + 2 * ["isolate"]
+ACTIONS += ["hang", "slow", "nan", "flip", "corrupt", "disk-full", "drain", "store-down"]
 HOST_TARGETS = ["any-host", "any-host", "any-host", "any-domain", "any-spare", "r0", "g0"]
 COORDINATOR_TARGETS = ["leader", "follower", "any-coordinator"]
 
 
 def random_storm(draw: random.Random, has_spares: bool, coordinators: int) -> dict:
-    do = draw.choice(
-        ["kill", "kill", "kill", "pause", "pause", "isolate", "isolate", "hang", "slow", "nan", "flip", "corrupt", "disk-full", "drain", "store-down"]
-    )
+    do = draw.choice(ACTIONS)
     storm = {"from_s": 0, "to_s": STORM_S, "mean_gap_s": draw.choice([2, 4, 8]), "do": do}
     targets = [t for t in HOST_TARGETS if has_spares or t != "any-spare"]
     if do in ("kill", "pause", "isolate", "disk-full"):

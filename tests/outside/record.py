@@ -7,7 +7,14 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-FILES = ["nodes.json", "faults.jsonl", "steps.jsonl", "final.safetensors", "report.json", "report.html"]
+FILES = [
+    "nodes.json",
+    "faults.jsonl",
+    "steps.jsonl",
+    "final.safetensors",
+    "report.json",
+    "report.html",
+]
 SLICE = {"step": int, "group": int, "rank": int, "digest": str}
 EVENTS = {
     "committed": ("coordinator", {"step": int, "groups": list}),

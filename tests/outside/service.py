@@ -121,9 +121,9 @@ def returns_to_full_strength(record: Record) -> Iterator[str]:
     edges = [t for f in record.faults for t in (f.start, f.stop) if t < math.inf]
     resumed = [t for t in record.commit_t.values() if t > max(edges, default=0)]
     last = record.steps[-1]
-    if resumed and max(resumed) - min(resumed) > 2 * recovery_s(record):
-        if len(last["groups"]) < record.groups:
-            yield f"it ends with {last}, {max(resumed) - min(resumed):.0f} s after the last fault"
+    calm_s = max(resumed, default=0) - min(resumed, default=0)
+    if calm_s > 2 * recovery_s(record) and len(last["groups"]) < record.groups:
+        yield f"it ends with {last}, {calm_s:.0f} s after the last fault"
 
 
 def evictions_are_explained(record: Record) -> Iterator[str]:
