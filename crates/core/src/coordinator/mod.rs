@@ -13,7 +13,7 @@ pub use self::io::*;
 use self::witnesses::Witnesses;
 use crate::{
     leader::{Action, Leader},
-    ledger::{Change, Entry, Ledger, Phase},
+    ledger::{Change, Entry, Ledger},
 };
 
 /// How often the witnesses are summed up.
@@ -194,7 +194,7 @@ impl Coordinator {
         let is_receiving =
             self.leading().is_some_and(|(leader, ledger)| leader.is_receiving(ledger));
         // One host is not worth a change of leader, unless the run stands still without it.
-        let is_stalled = self.ledger().is_some_and(|ledger| ledger.phase() == Phase::BelowQuorum);
+        let is_stalled = self.leading().is_some_and(|(leader, ledger)| leader.is_stalled(ledger));
         let is_many = count as usize * 4 > self.witnesses.count() && (count > 1 || is_stalled);
         if is_settled && is_many && !is_receiving {
             let _ = self.replica.hand_over(Some(ReplicaId(follower as u32)));

@@ -47,6 +47,11 @@ impl Host {
             self.work =
                 Some(Work { shift, asked_at: now, gradients: Vec::new(), loss: None, took: None });
         }
+        // It lost its state and got it back before the leader noticed, but not its part in the round.
+        let is_left_out = is_working && self.exchange.is_none() && self.holds().is_some();
+        if is_left_out && self.trouble.is_none() {
+            self.complain(TroubleKind::Failed);
+        }
         let Some(running) = self.running.as_mut().filter(|running| running.cancelled_at.is_none())
         else {
             return;
@@ -206,6 +211,12 @@ impl Host {
     }
 
     fn state_task(&mut self, now: Now) -> Option<(Job, Task)> {
+        let verify = Some((Job::Verify, Task::Digest));
+        // This only reads. Joiners that fail on a corrupt state would else keep it from running.
+        let is_idle = self.round.roster.is_empty() && now > self.verified_at + VERIFY_IDLE_AFTER;
+        if is_idle && self.holds().is_some() && self.ending.is_none() {
+            return verify;
+        }
         if self.donor.is_copying() {
             return None;
         }
@@ -213,7 +224,6 @@ impl Host {
             matches!(&self.state, State::Loading(load) if load.expected(self.sources()).is_some());
         let install =
             |shares: Vec<_>| (!shares.is_empty()).then_some((Job::Install, Task::Install(shares)));
-        let verify = Some((Job::Verify, Task::Digest));
         match &mut self.state {
             State::Nothing => {
                 let is_seeding = self.round.loading && self.round.step == Step(1);
@@ -237,10 +247,7 @@ impl Host {
                     self.drop_corrupt_state("the log has another digest for it");
                     return None;
                 }
-                let is_idle =
-                    self.round.roster.is_empty() && now > self.verified_at + VERIFY_IDLE_AFTER;
                 self.apply_task(step.next(), true)
-                    .or(verify.filter(|_| is_idle && self.ending.is_none()))
             }
         }
     }

@@ -412,7 +412,7 @@ impl Host {
             self.record(Record::Discarded { step, why });
         }
         (self.work, self.exchange, self.vote) = (None, None, None);
-        self.sums = Sums::default();
+        self.sums.clear();
         self.running.iter_mut().for_each(|running| running.is_void = true);
     }
 

@@ -110,6 +110,11 @@ impl Sums {
         (BACKLOG_BYTES / layout.gradient_bytes().max(1)).clamp(3, STEPS_MAX) as u64
     }
 
+    /// Who was slow to answer is remembered: that may be why the sums were not to be had.
+    pub fn clear(&mut self) {
+        *self = Self { shunned: std::mem::take(&mut self.shunned), ..Self::default() };
+    }
+
     pub fn push(&mut self, mut settled: Settled) {
         settled.tardy.extend(self.shunned.keys());
         self.has_gaps |= settled.missing > 0;

@@ -174,12 +174,14 @@ impl Leader {
         self.see_home(ledger, host);
     }
 
-    /// Has each crew outside the roster warm up, once all of it is there to do so.
+    /// Has each crew warm up, once all of it is there to do so. A host cannot tell by itself that
+    /// it is in the roster, as it hears of its seat before it hears of a fence.
     pub(super) fn rally_crews(&mut self, now: Now, ledger: &Ledger) {
-        for group in ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group)) {
+        for group in ledger.spec().group_ids() {
             let (view, crew) = (self.sessions.view(now, ledger), ledger.seating().crew(group));
             let is_there = |host| view.is_alive(host) && view.has_copy(host);
-            if crew.iter().all(|host| host.is_some_and(is_there)) {
+            if ledger.roster().contains(group) || crew.iter().all(|host| host.is_some_and(is_there))
+            {
                 let crew_version = ledger.seating().crew_version(group);
                 for &host in crew.iter().flatten() {
                     if self.sessions[host].told_warm.replace(crew_version) != Some(crew_version) {

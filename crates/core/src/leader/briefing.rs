@@ -22,11 +22,6 @@ impl Leader {
         let seat = Some((role, slot.map_or(0, |slot| seating.crew_version(slot.group))));
         if std::mem::replace(&mut self.sessions[host].told_seat, seat) != seat {
             self.tell(ledger, host, Notice::Seat(seating.seat(host)));
-            // The host cannot tell this by itself: its seat changes before it hears of a fence.
-            let group = seating.host(host).slot().map(|slot| slot.group);
-            if let Some(group) = group.filter(|&group| ledger.roster().contains(group)) {
-                self.tell(ledger, host, Notice::Warm { crew_version: seating.crew_version(group) });
-            }
         }
         if ledger.spec().uses_captains() {
             let captain = captain_of(ledger, host);

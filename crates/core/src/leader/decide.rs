@@ -7,6 +7,7 @@ use spareline_protocol::{Digest, Ending, GroupId, HostId, Notice, Now, Refusal, 
 use super::{
     Leader, View,
     ballot::Verdict,
+    lateness::took,
     links::deaf,
     recovery::{lost_lane, settled_digests},
     staffing::Staffing,
@@ -160,7 +161,17 @@ impl Leader {
         let unblamed: Vec<_> = unblamed.filter(|fault| !lineup.faults.contains(fault)).collect();
         lineup.faults.extend(unblamed);
 
-        let has_change = !lineup.faults.is_empty();
+        // A lone group has no peer to be judged against, until it is given one.
+        let is_unfinished = || view.workers().any(|(_, host)| took(view, host).is_none());
+        if lineup.faults.is_empty()
+            && lineup.roster.len() == 1
+            && is_unfinished()
+            && self.lateness.is_long_overdue(view, &self.tempo)
+        {
+            lineup.roster.extend(view.reserve());
+        }
+
+        let has_change = !lineup.faults.is_empty() || lineup.roster != *ledger.roster();
         lineup.redo =
             !has_change && self.links.wants_redo(view, self.opened_at, self.tempo.step.get());
         (has_change || lineup.redo).then(|| reshape(ledger, lineup))

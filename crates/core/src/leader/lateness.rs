@@ -58,6 +58,13 @@ impl Lateness {
         roster.any(|group| view.now >= self.asked_at[group.index()] + tempo.step.get())
     }
 
+    /// Whether every group has had the time for several steps.
+    pub fn is_long_overdue(&self, view: View, tempo: &Tempo) -> bool {
+        let allowed = tempo.step.get() * 2 + view.patience * 4;
+        let asked_at = view.ledger.roster().iter().map(|group| self.asked_at[group.index()]).max();
+        asked_at.is_some_and(|at| view.now > at + allowed)
+    }
+
     /// The few hosts that an overdue step is waiting for, and that have stopped reporting.
     pub fn quiet(&self, view: View, tempo: &Tempo) -> Vec<Fault> {
         if !self.is_overdue(view, tempo) {

@@ -91,8 +91,10 @@ impl Links {
             moved_at = moved_at.max(view.session(host).progressed_at);
             gave_up |= has_given_up(view, host);
         }
-        let wait = if gave_up { view.patience * 2 } else { STALL_MIN + step_time * 3 };
-        let is_stalled = view.now > moved_at + wait * (1 << self.redos.min(8));
+        // Redoing an exchange that has been given up cannot interrupt a slow one.
+        let (wait, doublings_max) =
+            if gave_up { (view.patience * 2, 2) } else { (STALL_MIN + step_time * 3, 8) };
+        let is_stalled = view.now > moved_at + wait * (1 << self.redos.min(doublings_max));
         self.redos += u32::from(is_stalled);
         is_stalled
     }

@@ -38,7 +38,7 @@ pub use self::{
 use crate::{
     archive::{Archivist, HostView, Order, Scene},
     coordinator::{CommandId, LinkId},
-    ledger::{Change, Entry, Ledger, Role},
+    ledger::{Change, Entry, Ledger, Phase, Role},
 };
 
 /// Each wake walks over every host, so a larger run is looked at less often.
@@ -142,6 +142,12 @@ impl Leader {
 
     pub fn archivist(&self) -> &Archivist {
         &self.archivist
+    }
+
+    /// Whether the run ought to be training, and is not.
+    pub(crate) fn is_stalled(&self, ledger: &Ledger) -> bool {
+        ledger.phase() == Phase::BelowQuorum
+            || self.lateness.is_long_overdue(self.sessions.view(self.now(), ledger), &self.tempo)
     }
 
     pub(crate) fn wake_at(&self) -> Now {
@@ -353,6 +359,9 @@ impl Leader {
         }
         if is_new_round || is_new_step {
             self.open_round(now, ledger, is_new_step);
+        }
+        if !is_routine {
+            self.rally_crews(now, ledger);
         }
         for change in changes {
             match change {

@@ -203,7 +203,9 @@ impl Staffing<'_> {
             match (seating.host(host).slot(), view.holding(host)) {
                 (Some(slot), _) if self.is_working(slot) => false,
                 // Its successor may still have to fetch the last sum from it.
-                (_, Some(held)) if held.reach >= view.ledger.position() => {
+                (_, Some(held))
+                    if held.reach >= view.ledger.position() && !view.ledger.is_loading() =>
+                {
                     let mut lane = view
                         .ledger
                         .roster()
@@ -278,7 +280,7 @@ impl Staffing<'_> {
         // Placement prefers a slot's own domain, where two bad hosts would take turns for ever.
         let open =
             seats.iter().filter(|seat| seat.is_none_or(|seated| seated.health == Health::Failed));
-        let is_reliable = |spare: &Spare| spare.strikes <= ACCIDENTS_MAX;
+        let is_reliable = |spare: &Spare| spare.strikes < ACCIDENTS_MAX;
         if spec.borrow_spares
             && spares.iter().filter(|spare| is_reliable(spare)).count() >= open.count().max(1)
         {

@@ -180,7 +180,15 @@ impl Ledger {
         // Through a pause, crews keep their gradients. Once the run moves on without one, its
         // hosts break off their work.
         if !roster.is_empty() {
-            for group in self.roster_before_pause.without(&roster).iter() {
+            let before = &self.roster_before_pause;
+            // In a replay, the parts of absent groups are dealt out anew. The hosts of a crew may
+            // have begun on different ones, by the rounds that each has heard of.
+            let logged = self.steps.groups(self.position.next()).filter(|_| *before != roster);
+            let is_dealt_anew = logged.is_some_and(|logged| {
+                [before, &roster].iter().any(|roster| !logged.without(roster).is_empty())
+            });
+            let interrupted = if is_dealt_anew { before.clone() } else { before.without(&roster) };
+            for group in interrupted.iter() {
                 self.seating.renew_crew(group, self.mark.index);
             }
             (self.roster_before_pause, self.gathering) = (roster.clone(), false);

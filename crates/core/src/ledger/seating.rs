@@ -60,7 +60,7 @@ impl HostRecord {
     }
 }
 
-/// Versions are the log indices of the entries that last changed a crew or a lane.
+/// Versions come from the log indices of the entries that last changed a crew or a lane.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seating {
     hosts: Vec<HostRecord>,
@@ -214,7 +214,9 @@ impl Seating {
 
     fn touch(&mut self, slot: Slot, index: u64) {
         self.renew_crew(slot.group, index);
-        self.lane_versions[slot.rank.index()] = index;
+        // A host that changes rank must not take its old lane for the new one.
+        self.lane_versions[slot.rank.index()] =
+            index * self.lane_versions.len() as u64 + u64::from(slot.rank.0);
     }
 
     /// Makes a crew start over: its hosts may have left their last collective at different points.

@@ -217,7 +217,7 @@ impl World {
                 self.start_keeper(node);
             }
             Effect::Remember { mark, sync } => {
-                let heard = self.judge.heard.entry(mark.term).or_default();
+                let heard = self.judge.heard.entry((mark.term, node)).or_default();
                 *heard = mark.index.max(*heard);
                 let disk = &mut self.hosts[node.0].disk;
                 // The sync runs in the background, and is taken to last until the next.

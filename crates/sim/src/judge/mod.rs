@@ -70,6 +70,8 @@ pub struct Counts {
     pub restores: u64,
     pub checkpoints: u64,
     pub elections: u64,
+    /// Lost with a coordinator's disk while no host remembered them, which the gate cannot prevent.
+    pub forgotten_commits: u64,
     /// Of the time of every event. Two runs that differ at all differ in this.
     pub fingerprint: u64,
 }
@@ -86,6 +88,7 @@ impl AddAssign for Counts {
         self.restores += other.restores;
         self.checkpoints += other.checkpoints;
         self.elections += other.elections;
+        self.forgotten_commits += other.forgotten_commits;
         self.fingerprint ^= other.fingerprint;
     }
 }
@@ -107,8 +110,8 @@ pub struct Judge {
     replay: Replay,
     /// The latest entry that any coordinator has applied, and the life of the first that did.
     latest: (Mark, Option<u64>),
-    /// By term, the index of the latest entry that any host has heard of.
-    pub heard: BTreeMap<u64, u64>,
+    /// By term and host, the latest index that the host has heard of, and not lost with its disk.
+    pub heard: BTreeMap<(u64, Node), u64>,
     /// The step that the hosts' state is at.
     position: Step,
     restore: RestoreId,
@@ -143,6 +146,10 @@ impl Judge {
     pub fn committed(&self) -> Step {
         self.replay.last()
     }
+
+    fn is_remembered(&self, mark: Mark) -> bool {
+        self.heard.iter().any(|(&(term, _), &index)| term == mark.term && index >= mark.index)
+    }
 }
 
 impl World {
@@ -169,6 +176,9 @@ impl World {
             Fault::Nan(_) => self.judge.has_seen_nans = true,
             Fault::Crash { node, disk: Disk::Empty | Disk::Old, .. } if !self.is_host(node) => {
                 self.judge.has_lost_a_log = true;
+            }
+            Fault::Crash { node, disk, loses_power } if loses_power || disk != Disk::Kept => {
+                self.judge.heard.retain(|&(_, host), _| host != node);
             }
             _ => {}
         }

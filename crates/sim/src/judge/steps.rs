@@ -75,12 +75,11 @@ impl World {
         match judge.replay.entry(step) {
             Some((first, listed)) if (*first, listed) == (mark, groups) => return,
             None if step == judge.replay.last().next() => {}
-            // The gate gives up an entry only if a disk was lost with it and no host heard of it.
+            // The gate gives up an entry only if a disk was lost with it and no host remembers it.
             Some(&(first, _)) if judge.has_lost_a_log && mark < first => return,
-            Some(&(first, _))
-                if judge.has_lost_a_log && judge.heard.get(&first.term) < Some(&first.index) =>
-            {
+            Some(&(first, _)) if judge.has_lost_a_log && !judge.is_remembered(first) => {
                 judge.replay.forget_from(step);
+                judge.counts.forgotten_commits += 1;
             }
             _ => return self.breach(Rule::Log, format!("step {step} is committed a second time")),
         }
