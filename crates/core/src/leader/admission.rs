@@ -1,6 +1,6 @@
 //! Letting hosts in, and seeing them out.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
     Down, Ending, Hello, HostId, Incarnation, Notice, Now, Refusal, is_valid_name,
@@ -93,7 +93,8 @@ impl Leader {
     /// The entry that lets the waiting hosts in, if there are any.
     pub(super) fn admit(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
         let mut model = ledger.model().cloned();
-        let (mut hosts, mut names, mut refused) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut hosts, mut refused, mut ghosts) = (Vec::new(), Vec::new(), Vec::new());
+        let mut names = BTreeMap::new();
         let view = self.sessions.view(now, ledger);
         for Applicant { hello, since, .. } in self.lobby.values().take(JOINS_PER_ENTRY_MAX) {
             let (identity, Some(own)) = (&hello.identity, &hello.model) else { continue };
@@ -105,11 +106,15 @@ impl Leader {
                 if now > *since + NAME_CLASH_AFTER {
                     refused.push((identity.peer.incarnation, name_taken(hello)));
                 }
-            } else if let Err(at) = names.binary_search(&&identity.name) {
-                names.insert(at, &identity.name);
+            } else if let Some(chosen_since) = names.get(&identity.name) {
+                // An earlier life that lost power here would later oust its successor.
+                ghosts.extend((since < chosen_since).then_some(identity.peer.incarnation));
+            } else {
+                names.insert(&identity.name, *since);
                 hosts.push(identity.clone());
             }
         }
+        ghosts.iter().for_each(|ghost| drop(self.lobby.remove(ghost)));
         for (incarnation, refusal) in refused {
             self.turn_away(incarnation, Notice::Refused(refusal));
         }
