@@ -13,13 +13,15 @@ use std::{
 use bytes::Bytes;
 use spareline_node::{Event, Moment, write_atomically};
 use spareline_protocol::{Shard, ShardId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Keeper, name};
 use crate::{blocking, buffer_for, lock};
 
 /// The most that one reader takes before others get a turn.
 pub(super) const READ_BYTES_MAX: u64 = 4 << 20;
+/// This much is hashed while the processor's cache still has it, and the disk reads ahead.
+const CACHED_BYTES: u64 = 512 << 10;
 const SCRUB_BYTES_PER_S: f64 = 32e6;
 const SCRUB_REST: Duration = Duration::from_millis(1500);
 const TEST_WRITE_BYTES: usize = 64 << 10;
@@ -133,10 +135,12 @@ impl Keeper {
             return None;
         }
         let read = move |keeper: &Self| {
-            let mut bytes = buffer_for(&shard).ok()?;
-            let file = File::open(keeper.path_of(&shard)).ok()?;
-            file.take(shard.size_bytes).read_to_end(&mut bytes).ok()?;
-            (blake3::hash(&bytes) == shard.checksum).then(|| Bytes::from(bytes))
+            let (mut bytes, mut hasher) = (buffer_for(&shard).ok()?, blake3::Hasher::new());
+            let mut file = File::open(keeper.path_of(&shard)).ok()?.take(shard.size_bytes);
+            while (&mut file).take(CACHED_BYTES).read_to_end(&mut bytes).ok()? > 0 {
+                hasher.update(&bytes[hasher.count() as usize..]);
+            }
+            (hasher.finalize() == shard.checksum).then(|| Bytes::from(bytes))
         };
         let bytes = self.in_turn(&self.0.reading, read).await;
         if bytes.is_none() {
@@ -241,6 +245,7 @@ impl Keeper {
     }
 
     async fn take_stock(&self) {
+        let began = Instant::now();
         let found = self.in_turn(&self.0.writing, |keeper| {
             let found = scan(&keeper.0.folder).unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot list the checkpoint shards on this disk");
@@ -258,7 +263,8 @@ impl Keeper {
                 self.record_stored(&shard);
             }
         }
-        self.change(|state| state.has_taken_stock = true);
+        let trusted_until = Some(Instant::now() + began.elapsed());
+        self.change(|state| (state.has_taken_stock, state.trusted_until) = (true, trusted_until));
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::TryFutureExt;
 use spareline_protocol::{Job, Outcome, Shard, Source, Step, Ticket};
-use tokio::task::AbortHandle;
+use tokio::{task::AbortHandle, time::Instant};
 
 use super::{
     Keeper,
@@ -94,6 +94,9 @@ impl Keeper {
 
     /// What it finds shows in the inventory.
     async fn verify(&self, step: Step) -> Result<(), Outcome> {
+        if lock(&self.0.state).trusted_until.is_some_and(|until| Instant::now() < until) {
+            return Ok(());
+        }
         let shards: Vec<_> = lock(&self.0.state).shards.values().copied().collect();
         for shard in shards.into_iter().filter(|shard| shard.id.step == step) {
             self.check(shard, Haste::Now).await;

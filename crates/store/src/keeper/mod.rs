@@ -74,6 +74,9 @@ struct Shared {
 struct State {
     /// Until the files of the last life are verified, an inventory would call them lost.
     has_taken_stock: bool,
+    /// A second reading would itself be stale by the time it took, so for that long the first
+    /// one stands. After a blackout, this spares the restore a pass over every shard.
+    trusted_until: Option<tokio::time::Instant>,
     shards: BTreeMap<ShardId, Shard>,
     jobs: BTreeMap<Ticket, Assigned>,
     disk_trouble: Option<String>,
