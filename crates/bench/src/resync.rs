@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fmt,
     io::{self, Read, Write},
     net::{TcpListener, TcpStream},
     time::{Duration, Instant},
@@ -12,7 +13,7 @@ use spareline_node::unix_seconds;
 use spareline_protocol::RunSpec;
 
 use crate::{
-    cluster::{Cluster, Site},
+    cluster::{Cluster, Site, until},
     figures::{mean, row},
     history::{self, check_agreement},
     usage,
@@ -42,17 +43,21 @@ pub struct Args {
     joins: u32,
 }
 
+/// Bytes a second, into memory that has to be faulted in and into memory that is there.
+#[derive(Clone, Copy)]
+struct Rates {
+    cold: f64,
+    warm: f64,
+}
+
 pub async fn run(site: &Site, args: Args) -> Result<()> {
     row("load before", usage::load());
     let bytes = args.slice_mb * 1_000_000;
-    let link_rate = match args.link_mbit {
-        Some(mbit) => mbit as f64 * 125_000.0,
-        None => {
-            row("TCP from and to one warm buffer", format_rate(tcp_rate(bytes, CHUNK_BYTES)?));
-            tcp_rate(bytes, bytes as usize)?
-        }
+    let link = match args.link_mbit.map(|mbit| mbit as f64 * 125_000.0) {
+        Some(cap) => Rates { cold: cap, warm: cap },
+        None => copy_plainly(bytes)?,
     };
-    row(args.link_mbit.map_or("a plain TCP copy", |_| "the link"), format_rate(link_rate));
+    row(args.link_mbit.map_or("a plain TCP copy", |_| "the link"), link);
 
     let spec = RunSpec {
         groups: args.survivors + 1,
@@ -68,24 +73,18 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     survivors.iter().try_for_each(|name| cluster.start_host(name, args.compute_ms))?;
 
     // The first steps pay for fresh memory.
-    let (mut step, mut calm_s, mut busy_s, mut rates) = (2, Vec::new(), Vec::new(), Vec::new());
+    let (mut step, mut calm_s, mut busy_s, mut resyncs) = (2, Vec::new(), Vec::new(), Vec::new());
     for (name, nth) in joiners.iter().zip(0..) {
-        let commits = await_commit(&cluster, step + CALM_STEPS).await?;
-        calm_s.extend(step_times(&commits, step));
+        calm_s.extend(step_times(&await_commit(&cluster, step + CALM_STEPS).await?, step));
         step += CALM_STEPS;
         let phase = f64::from(nth) / f64::from(args.joins);
         tokio::time::sleep(Duration::from_secs_f64(mean(&calm_s) * phase)).await;
-
-        let began_t = unix_seconds();
-        cluster.start_host(name, args.compute_ms)?;
-        let took_s = cluster.await_line(name, "resynced", |_| true).await?.t - began_t;
+        let rates = join(&mut cluster, name, &args).await?;
         let committed = history::times(&cluster.history("c0"), "committed").len() as u64;
-        cluster.kill(name);
         busy_s.extend(step_times(&await_commit(&cluster, committed + 1).await?, step));
         step = committed + 1;
-        rates.push(bytes as f64 / took_s);
-        let label = format!("a resync begun {:.0}% into a step", phase * 100.0);
-        row(&label, format!("{}, {took_s:.2} s", format_rate(bytes as f64 / took_s)));
+        row(&format!("a joiner started {:.0}% into a step", phase * 100.0), rates);
+        resyncs.push(rates);
     }
     cluster.await_line(&survivors[0], "applied", |line| line.step == step).await?;
     check_agreement(names.iter().map(|name| cluster.history(name)))?;
@@ -94,8 +93,36 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     row("a step without a resync", format!("{calm:.3} s, mean of {}", calm_s.len()));
     row("a step during a resync", format!("{busy:.3} s, mean of {}", busy_s.len()));
     row("survivors are slower by", format!("{:.1}%", (busy / calm - 1.0) * 100.0));
-    row("a resync, as a share of the link", format!("{:.0}%", mean(&rates) / link_rate * 100.0));
+    let share = |rate: fn(&Rates) -> f64| {
+        let slowness: Vec<_> = resyncs.iter().map(|resync| rate(&link) / rate(resync)).collect();
+        format!("{:.0}%", 100.0 / mean(&slowness))
+    };
+    row("a resync, as a share of the link: warm", share(|rates| rates.warm));
+    row("a resync, as a share of the link: cold", share(|rates| rates.cold));
     Ok(())
+}
+
+/// Times a new host until it has a verified slice: cold from the start of its process, and warm
+/// from its first share, by which time it has its memory.
+async fn join(cluster: &mut Cluster, name: &str, args: &Args) -> Result<Rates> {
+    let started_t = unix_seconds();
+    cluster.start_host(name, args.compute_ms)?;
+    // A report can be a heartbeat old, so the last look that saw nothing is what counts.
+    let mut blank_t = started_t;
+    until("the first share", async || {
+        let status = cluster.status().await.ok()?;
+        let has_begun = status.resyncs.iter().any(|it| it.host == name && it.donor.is_some());
+        let has_ended = cluster.history(name).iter().any(|line| line.event == "resynced");
+        if !(has_begun || has_ended) {
+            blank_t = started_t.max(unix_seconds() - RunSpec::default().heartbeat().as_secs_f64());
+        }
+        (has_begun || has_ended).then_some(())
+    })
+    .await?;
+    let ended_t = cluster.await_line(name, "resynced", |_| true).await?.t;
+    cluster.kill(name);
+    let bytes = args.slice_mb as f64 * 1e6;
+    Ok(Rates { cold: bytes / (ended_t - started_t), warm: bytes / (ended_t - blank_t) })
 }
 
 /// Returns the time of every commit up to this one.
@@ -110,21 +137,27 @@ fn step_times(commits: &BTreeMap<u64, f64>, after: u64) -> impl Iterator<Item = 
     commits.range(after + 1..).map(|(step, t)| t - commits[&(step - 1)])
 }
 
-/// The bytes a second of one connection between two threads, each with a buffer of this size. The
-/// receiver's is fresh, as a joiner's memory is.
-fn tcp_rate(bytes: u64, buffer_bytes: usize) -> Result<f64> {
+/// Sends this much from one thread's memory to another's over one connection, twice.
+fn copy_plainly(bytes: u64) -> Result<Rates> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
-    let mut sender = TcpStream::connect(listener.local_addr()?)?;
+    let sender = TcpStream::connect(listener.local_addr()?)?;
     let (mut receiver, _) = listener.accept()?;
-    let (source, mut target) = (vec![1u8; buffer_bytes], vec![0u8; buffer_bytes]);
-    let (turns, began) = (bytes.div_ceil(buffer_bytes as u64), Instant::now());
-    std::thread::scope(|scope| {
-        let chunks = (0..turns).flat_map(|_| source.chunks(CHUNK_BYTES));
-        scope.spawn(move || chunks.into_iter().try_for_each(|chunk| sender.write_all(chunk)));
-        (0..turns).try_for_each(|_| receiver.read_exact(&mut target))?;
-        io::Result::Ok(())
-    })?;
-    Ok(turns as f64 * buffer_bytes as f64 / began.elapsed().as_secs_f64())
+    let (source, mut target) = (vec![1u8; bytes as usize], vec![0u8; bytes as usize]);
+    let mut copy = || {
+        let began = Instant::now();
+        std::thread::scope(|scope| {
+            scope.spawn(|| source.chunks(CHUNK_BYTES).try_for_each(|it| (&sender).write_all(it)));
+            receiver.read_exact(&mut target)
+        })?;
+        io::Result::Ok(bytes as f64 / began.elapsed().as_secs_f64())
+    };
+    Ok(Rates { cold: copy()?, warm: copy()? })
+}
+
+impl fmt::Display for Rates {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} cold, {} warm", format_rate(self.cold), format_rate(self.warm))
+    }
 }
 
 pub fn format_rate(bytes_per_second: f64) -> String {

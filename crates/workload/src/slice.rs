@@ -1,6 +1,6 @@
 //! One rank's parameters and optimizer state.
 
-use std::ops::Range;
+use std::{hint::black_box, ops::Range, thread};
 
 use bytemuck::cast_slice;
 use spareline_host::{Sum, all_finite};
@@ -38,6 +38,28 @@ pub(crate) fn digest_of([p, m, v]: [&[Word]; 3], first: u64) -> Digest {
     runs.map(|(((p, m), v), first)| kernels::digest(p, m, v, first)).sum()
 }
 
+/// The kernel hands out a page when it is first touched; an accelerator's memory is there once it
+/// is allocated. Left to a joiner's first update, the faults can take so long that it falls behind.
+fn take_pages(tensors: &mut [Vec<f32>; 3]) {
+    const FLOATS_PER_PAGE: usize = 1024;
+    const FLOATS_PER_THREAD_MIN: usize = 16 << 20;
+    let touch = |tensor: &mut Vec<f32>| {
+        tensor.iter_mut().step_by(FLOATS_PER_PAGE).for_each(|value| *value = black_box(0.0));
+    };
+    let [own, others @ ..] = tensors;
+    thread::scope(|scope| {
+        for tensor in others {
+            if tensor.len() < FLOATS_PER_THREAD_MIN {
+                touch(tensor);
+            } else {
+                // Without the thread, the pages are still taken when they are first used.
+                let _ = thread::Builder::new().spawn_scoped(scope, || touch(tensor));
+            }
+        }
+        touch(own);
+    });
+}
+
 impl Slice {
     /// Room for the slice of one of `ranks` ranks, all zero.
     pub fn new(seed: u64, parameters: u64, rank: Rank, ranks: u32) -> Result<Self, Refusal> {
@@ -51,7 +73,8 @@ impl Slice {
                 )
             })
         };
-        let tensors = [zeroed()?, zeroed()?, zeroed()?];
+        let mut tensors = [zeroed()?, zeroed()?, zeroed()?];
+        take_pages(&mut tensors);
         Ok(Self { seed: seed as u32, parameters, start: range.start, tensors })
     }
 
