@@ -63,7 +63,7 @@ impl Leader {
     /// A connection has closed: the link itself, or that of one host behind a captain's link.
     pub(crate) fn on_closed(&mut self, ledger: &Ledger, link: LinkId, only: Option<Incarnation>) {
         let (first, last) = only.map_or((Incarnation(0), Incarnation(u64::MAX)), |one| (one, one));
-        let (now, timed_out_after) = (self.now(), self.sessions.patience * 4);
+        let (now, patience) = (self.now(), self.sessions.patience);
         let mut is_urgent = false;
         for (_, caller) in self.callers.extract_if((link, first)..=(link, last), |_| true) {
             if self.lobby.get(&caller).is_some_and(|applicant| applicant.link == link) {
@@ -73,8 +73,8 @@ impl Leader {
             if let Some(session) = session.filter(|session| session.link == Some(link)) {
                 session.link = None;
                 // A captain's death says nothing about its crew, who will call in themselves.
-                // Nor does a close after a long silence: that is TCP giving up on a partition.
-                let was_heard = session.silent_for(now) < timed_out_after;
+                // Nor does a close after a silence: that is TCP giving up on a partition.
+                let was_heard = session.silent_for(now) < patience;
                 session.closed = was_heard && (only.is_some() || !session.relayed);
                 is_urgent |= session.closed;
             }

@@ -123,8 +123,9 @@ impl Leader {
         }
         if !faults.is_empty() {
             faults.into_iter().for_each(|fault| evict(ledger, &mut lineup, fault));
-            // Silence that stops the whole run is an outage, and nobody is blamed for one.
-            if lineup.roster.len() < view.quorum() {
+            // Silence that stops the whole run is an outage, and nobody is blamed for one: not even
+            // the hosts whose last report happened to be the oldest.
+            if lineup.roster.without(&view.quiet_groups(view.patience / 2)).len() < view.quorum() {
                 lineup.faults.retain(|fault| fault.cause != Cause::Silent);
             }
             return Some(reshape(ledger, lineup));
@@ -244,6 +245,7 @@ impl Leader {
             step_time: self.tempo.step.get(),
             unfit: &self.unfit,
             gathering: self.recovery.is_gathering(view),
+            expects_returns: self.recovery.expects_returns(now),
         };
         let mut lineup = unchanged(ledger);
         if staffing.plan(&mut lineup) {

@@ -72,8 +72,9 @@ impl Lateness {
         }
         let is_quiet = |host| view.session(host).silent_for(view.now) > tempo.haste();
         let quiet: Vec<_> = view.workers().filter(|&(_, host)| is_quiet(host)).collect();
-        let groups: GroupSet = quiet.iter().map(|&(group, _)| group).collect();
-        // Many at once is a hiccup of the network, which haste would turn into many faults.
+        // Many at once is a hiccup of the network, which haste would turn into many faults. Their
+        // last reports are up to a heartbeat apart, so those that are nearly due count too.
+        let groups = view.quiet_groups(tempo.haste() - view.ledger.spec().heartbeat());
         let is_few = groups.len() <= (view.ledger.roster().len() / 8).max(1);
         let quiet = quiet.into_iter().filter(|_| is_few);
         quiet.map(|(_, host)| Fault { host, cause: Cause::Silent }).collect()

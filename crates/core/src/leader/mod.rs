@@ -223,6 +223,10 @@ impl Leader {
     ) {
         let now = self.now();
         let host = ledger.seating().incarnated(from);
+        let was_silent = |host| self.sessions[host].silent_for(now) > self.sessions.patience;
+        if ledger.roster().is_empty() && host.is_some_and(was_silent) {
+            self.recovery.note_return(now);
+        }
         match (request, host.filter(|&host| self.sessions[host].link == Some(link))) {
             (Request::Hello(hello), _) => self.on_hello(now, ledger, link, hello),
             (Request::Report(report), Some(host)) => self.on_report(now, ledger, host, report),

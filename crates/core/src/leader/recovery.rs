@@ -1,6 +1,6 @@
 //! Ending a pause: with the groups that are ready, or by falling back to a checkpoint.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank};
 
@@ -17,6 +17,10 @@ const GATHERING_QUIET: Duration = Duration::from_secs(3);
 const BLACKOUT_QUIET: Duration = Duration::from_secs(1);
 /// A replay is twice as slow if one group misses it, so it pays to wait a little.
 const LOADING_QUIET: Duration = Duration::from_secs(1);
+/// TCP backs off during an outage, so hosts come back from one up to this far apart.
+const RETURN_QUIET: Duration = Duration::from_secs(3);
+/// A host that keeps coming and going must not put off the repair for good.
+const RETURN_WAVE_MAX: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct Recovery {
@@ -24,11 +28,25 @@ pub(super) struct Recovery {
     arrival_at: Now,
     ready_count: usize,
     lost_since: Option<Now>,
+    /// From the first of a wave of hosts that came back to a paused run, until no more are expected.
+    wave: Option<Range<Now>>,
 }
 
 impl Recovery {
     pub fn new(now: Now) -> Self {
-        Self { arrival_at: now, ready_count: 0, lost_since: None }
+        Self { arrival_at: now, ready_count: 0, lost_since: None, wave: None }
+    }
+
+    /// A silent host has spoken again, while the run is paused.
+    pub fn note_return(&mut self, now: Now) {
+        let wave = self.wave.take().filter(|wave| now < wave.end + RETURN_QUIET);
+        let start = wave.map_or(now, |wave| wave.start);
+        self.wave = Some(start..(now + RETURN_QUIET).min(start + RETURN_WAVE_MAX));
+    }
+
+    /// Whether an outage is ending. The hosts that are still silent then are about to speak.
+    pub fn expects_returns(&self, now: Now) -> bool {
+        self.wave.as_ref().is_some_and(|wave| wave.contains(&now))
     }
 
     pub fn note_arrival(&mut self, now: Now) {
@@ -67,6 +85,10 @@ impl Recovery {
         let is_quiet = view.now > self.arrival_at + BLACKOUT_QUIET;
         if !is_open || lost_lane(view).is_none() && !(is_quiet && is_blackout(view)) {
             self.lost_since = None;
+            return false;
+        }
+        let is_silent = |(host, _)| view.presence(host) == Presence::Silent;
+        if self.expects_returns(view.now) && view.ledger.seating().hosts().any(is_silent) {
             return false;
         }
         // A copy may have moved since the last reports, and keepers are checking their disks.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{GroupId, Holding, HostId, Incarnation, Now, Report};
+use spareline_protocol::{GroupId, GroupSet, Holding, HostId, Incarnation, Now, Report};
 
 use crate::{
     coordinator::LinkId,
@@ -198,6 +198,12 @@ impl<'a> View<'a> {
         let view = *self;
         let crew = move |group| view.crew(group).map(move |host| (group, host));
         self.ledger.roster().iter().flat_map(crew)
+    }
+
+    /// The groups in the roster with a host that has been silent for longer than this.
+    pub(super) fn quiet_groups(&self, silence: Duration) -> GroupSet {
+        let is_quiet = |host| self.session(host).silent_for(self.now) > silence;
+        self.workers().filter(|&(_, host)| is_quiet(host)).map(|(group, _)| group).collect()
     }
 
     pub(super) fn quorum(&self) -> usize {

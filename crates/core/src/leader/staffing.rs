@@ -45,6 +45,7 @@ pub(super) struct Staffing<'a> {
     /// Hosts in the roster that ought to go, but that the quorum cannot spare.
     pub unfit: &'a BTreeSet<HostId>,
     pub gathering: bool,
+    pub expects_returns: bool,
 }
 
 impl Staffing<'_> {
@@ -315,6 +316,7 @@ impl Staffing<'_> {
         match view.presence(host) {
             _ if self.is_working(slot) => Health::Sound,
             Presence::Closed => Health::Failed,
+            Presence::Silent if self.expects_returns => Health::Doubtful,
             Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
             Presence::Silent | Presence::Awaited => Health::Doubtful,
             // Without a spare, even an unfit host gets another chance once it is off the bench.

@@ -1,0 +1,39 @@
+//! What an outage of the network must not cost. Each case was first seen on separate machines.
+
+use std::time::Duration;
+
+use spareline_protocol::Step;
+use spareline_sim::{Detail, Fault, Shape, World};
+
+/// Cuts every host off from the coordinators, and lets them back one by one, as TCP's backoff
+/// does. Returns what the log brought about.
+fn outage(seed: u64, lasting: Duration) -> Vec<String> {
+    let mut shape = Shape::plain(8, 2);
+    shape.spec.min_groups = 5;
+    shape.compute_time = Duration::from_millis(300);
+    let slots: Vec<_> = shape.spec.slots().collect();
+    let mut world = World::new(shape, seed, Detail::Log);
+    let limit = Duration::from_secs(60);
+    assert_eq!(world.run_until(limit, |world| world.committed() >= Step(15)), Ok(true));
+    assert_eq!(world.run_for(Duration::from_millis(37 * seed)), Ok(()));
+    world.take_trace();
+
+    for (slot, nth) in slots.into_iter().zip(0..) {
+        let (host, turn) = (world.holder(slot).unwrap(), (nth * 7 + seed as u32) % 16);
+        let from = world.coordinator_nodes().collect();
+        let cut = Fault::Cut { from, to: vec![host], is_one_way: false, severs: true };
+        world.inflict(cut, lasting + Duration::from_millis(130) * turn);
+    }
+    assert_eq!(world.run_until(limit, |world| world.committed() >= Step(30)), Ok(true));
+    world.take_trace().into_iter().map(|line| line.text).collect()
+}
+
+#[test]
+fn an_outage_blames_nobody_and_moves_nobody() {
+    for seed in 0..10 {
+        let log = outage(seed, Duration::from_secs(7));
+        let is_harm =
+            |line: &&String| ["blame", "seat", "restore"].iter().any(|w| line.contains(w));
+        assert_eq!(log.iter().find(is_harm), None, "seed {seed}: {log:#?}");
+    }
+}
