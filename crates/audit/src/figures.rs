@@ -10,7 +10,7 @@ use crate::{Expect, Run};
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
     /// The share of the ideal throughput that was reached; 0 if a promise broke, and `None`
-    /// without an ideal step or a second commit.
+    /// without an ideal step, a second commit or clocks that agree.
     pub goodput: Option<f64>,
     /// The longest gap between commits, or from the last to the end, less the median gap.
     pub longest_stall_s: f64,
@@ -117,5 +117,5 @@ fn goodput(run: &Run, timeline: &Timeline) -> Option<f64> {
     let group_steps: usize = earning.map(|commit| commit.groups.len()).sum();
     let earned_s = group_steps as f64 * run.ideal_step_s()?;
     let spent_s = f64::from(run.groups) * timeline.duration_s();
-    (spent_s > 0.0).then(|| earned_s / spent_s)
+    (spent_s > 0.0 && !timeline.has_skew).then(|| earned_s / spent_s)
 }

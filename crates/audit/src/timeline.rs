@@ -8,6 +8,9 @@ use crate::record::{Group, Step};
 
 /// A time may lose its last digits on the way through JSON.
 const ROUNDING_S: f64 = 1e-4;
+/// Clocks that are kept in step differ by less.
+const SKEW_MIN_S: f64 = 1.0;
+pub const SKEW: &str = "the coordinators' clocks disagree or jumped, so times mean nothing";
 
 /// Gap `n` runs from commit `n` to the next, and the last gap to the end of the run.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +20,8 @@ pub struct Timeline {
     pub start_t: f64,
     pub end_t: f64,
     pub median_gap_s: f64,
+    /// Some commit is dated well before the one that it follows, so no time here can be trusted.
+    pub has_skew: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -35,10 +40,12 @@ impl Timeline {
     pub fn new(run: &Run, log: &Log) -> Timeline {
         let on_disks = log.checkpoints.iter().map(|(&step, &(seen, _))| (step, seen)).collect();
         let mut commits: Vec<TimedCommit> = Vec::new();
+        let mut has_skew = false;
         for (&step, commit) in &log.commits {
             let Some(seen) = commit.seen else { continue };
             // A new leader's clock may be behind the last one's.
             let t = commits.last().map_or(seen.t, |last| seen.t.max(last.t));
+            has_skew |= t > seen.t + SKEW_MIN_S;
             if run.ended_t.is_some_and(|ended_t| t > ended_t + ROUNDING_S) {
                 break;
             }
@@ -60,6 +67,7 @@ impl Timeline {
             end_t: run.ended_t.map_or(last.t, |ended_t| ended_t.max(last.t)),
             median_gap_s: median(gaps_s).unwrap_or(0.0),
             commits,
+            has_skew,
         }
     }
 

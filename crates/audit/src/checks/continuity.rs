@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use super::{Check, Evidence, NO_FAULTS};
 use crate::record::Fault;
+use crate::timeline::SKEW;
 
 const STALL_MAX_S: f64 = 30.0;
 
@@ -15,6 +16,9 @@ const IN_FLIGHT_MAX_S: f64 = 1.0;
 pub fn one_group(evidence @ &Evidence { record, log, timeline, .. }: &Evidence) -> Check {
     let mut check = Check::new("a fault in one group stalls the run under 30 s, with no restore");
     let Some(faults) = &record.faults else { return check.skip(NO_FAULTS) };
+    if timeline.has_skew {
+        return check.skip(SKEW);
+    }
     let incidents = evidence.incidents.iter().filter(|incident| incident.groups.len() == 1);
     let gaps: BTreeSet<_> = incidents.flat_map(|incident| incident.onset.clone()).collect();
     for gap in gaps.into_iter().filter(|&gap| must_ride_out(evidence, faults, gap)) {
@@ -53,6 +57,9 @@ fn must_ride_out(evidence: &Evidence, faults: &[Fault], gap: usize) -> bool {
 pub fn majority(&Evidence { record, timeline, .. }: &Evidence) -> Check {
     let mut check = Check::new("no step commits while most coordinators are dead or paused");
     let Some(faults) = &record.faults else { return check.skip(NO_FAULTS) };
+    if timeline.has_skew {
+        return check.skip(SKEW);
+    }
     let coordinators = record.coordinators();
     let stops = |name| faults.iter().filter(|fault| fault.stops() && fault.struck(name)).collect();
     let stops: Vec<Vec<&Fault>> = coordinators.iter().map(|name| stops(name)).collect();

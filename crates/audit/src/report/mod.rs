@@ -13,7 +13,7 @@ use crate::checks::{self, Evidence};
 use crate::incidents::{self, Eviction, FaultKind, Incident};
 use crate::log::Log;
 use crate::record::Record;
-use crate::timeline::Timeline;
+use crate::timeline::{SKEW, Timeline};
 use crate::{Error, Expectation, Figures, Promise, Run, Verdict};
 
 const MALFORMED_SHOWN_MAX: usize = 5;
@@ -57,7 +57,7 @@ impl Report {
             promises,
             expectations,
             failures,
-            notes: notes(run, record),
+            notes: notes(run, record, &timeline),
             fault_kinds: incidents::by_kind(&incidents),
             unexplained_evictions: incidents::unexplained(record, &timeline, &incidents),
             incidents,
@@ -99,7 +99,7 @@ fn failures(run: &Run, record: &Record, log: &Log) -> Vec<String> {
     failures
 }
 
-fn notes(run: &Run, record: &Record) -> Vec<String> {
+fn notes(run: &Run, record: &Record, timeline: &Timeline) -> Vec<String> {
     let unindexed = record.holdings().filter(|(_, index, _)| index.0.is_none()).count() as u64;
     let counts = [
         ("storm draws skipped for want of a target", run.skipped_draws),
@@ -110,6 +110,7 @@ fn notes(run: &Run, record: &Record) -> Vec<String> {
     run.notes
         .iter()
         .cloned()
+        .chain(timeline.has_skew.then(|| SKEW.to_owned()))
         .chain(counts.map(|(what, count)| format!("{what}: {count}")))
         .collect()
 }

@@ -97,6 +97,7 @@ fn histories_alone_suffice_whatever_their_clocks_said() {
     let report = story.audit_after(remove).unwrap();
     assert!(report.passed, "{report}");
     assert_eq!(report.promises[2].verdict, Verdict::Unchecked);
+    assert_eq!(report.figures.goodput, None);
     assert!(report.to_string().contains("(the record has no final.safetensors)"));
 }
 
