@@ -9,8 +9,8 @@ use std::{net::SocketAddr, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Duty, Epoch, Incarnation, Inventory, Mark, Model, Rank, Refusal, RestoreId, Round,
-    RunId, RunSpec, Slot, Step, StepRecord,
+    Digest, Duty, Epoch, GroupId, Incarnation, Inventory, Mark, Model, Rank, Refusal, RestoreId,
+    Round, RunId, RunSpec, Slot, Step, StepRecord,
 };
 
 /// Sent towards a coordinator.
@@ -193,6 +193,8 @@ pub struct Vote {
     /// For display only.
     pub loss: Option<f32>,
     pub took: Duration,
+    /// From a reducer: the group whose parts came last, and how long after all the others.
+    pub waited: Option<(GroupId, Duration)>,
 }
 
 /// From the leader to a host. Notices arrive in order and say only what the log holds.

@@ -17,6 +17,8 @@ use super::{Blocks, Effect, Sum, blocks::add_up};
 struct Contact {
     peer: Peer,
     heard_at: Option<Now>,
+    /// When its latest part came.
+    delivered_at: Option<Now>,
     /// When it was last given a sign of life.
     answered_at: Option<Now>,
     /// The first ping that it has not answered.
@@ -55,6 +57,7 @@ impl Exchange {
             Some(Contact {
                 peer,
                 heard_at: None,
+                delivered_at: None,
                 answered_at: None,
                 pinged_at: None,
                 is_owed: false,
@@ -86,6 +89,17 @@ impl Exchange {
 
     pub fn is_complete(&self) -> bool {
         self.missing == 0 && self.sent_at.is_some()
+    }
+
+    /// The peer whose parts came last, and how long after those of everyone else. It takes two
+    /// peers to tell a slow one from a slow network.
+    pub fn waited(&self) -> Option<(GroupId, Duration)> {
+        let delivered =
+            |&(group, place): &(_, usize)| Some((self.contacts[place].delivered_at?, group));
+        let mut arrivals: Vec<_> = self.parts.iter().filter_map(delivered).collect();
+        arrivals.sort_unstable();
+        let &[.., (others_at, _), (last_at, group)] = &arrivals[..] else { return None };
+        Some((group, last_at.saturating_sub(others_at.max(self.sent_at?))))
     }
 
     /// Takes the sum from a trainer that has made the exchange by its own means.
@@ -148,6 +162,7 @@ impl Exchange {
     /// Takes a frame of this round, and says whether its sender has any business sending it.
     pub fn receive(
         &mut self,
+        now: Now,
         from: Incarnation,
         message: &PeerMessage,
         payload: Bytes,
@@ -161,7 +176,10 @@ impl Exchange {
         let fits = block < self.blocks.count() && self.blocks.range(block).len() == payload.len();
         let Some(&place) = self.places.get(&from).filter(|_| fits) else { return false };
         match *message {
-            PeerMessage::Part { group, .. } => self.on_part(place, block, group, payload, out),
+            PeerMessage::Part { group, .. } => {
+                self.contacts[place].delivered_at = Some(now);
+                self.on_part(place, block, group, payload, out)
+            }
             _ if self.blocks.reducer(block) == place => {
                 self.missing -= usize::from(self.sum[block].replace(payload).is_none());
                 true

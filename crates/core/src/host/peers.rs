@@ -39,7 +39,7 @@ impl Host {
                 let epoch = crate::sabotage::epoch_of(epoch, self.round.epoch);
                 match (epoch, step).cmp(&(self.round.epoch, self.round.step)) {
                     Ordering::Less => self.reject(peer, epoch, step),
-                    Ordering::Equal => self.on_block(peer, &message, payload),
+                    Ordering::Equal => self.on_block(now, peer, &message, payload),
                     Ordering::Greater => self.keep_for_later(peer, message, payload),
                 }
             }
@@ -106,10 +106,10 @@ impl Host {
         }
     }
 
-    fn on_block(&mut self, peer: Peer, message: &PeerMessage, payload: Bytes) {
+    fn on_block(&mut self, now: Now, peer: Peer, message: &PeerMessage, payload: Bytes) {
         let Some(exchange) = &mut self.exchange else { return };
         self.progress = self.progress.wrapping_add(1);
-        if !exchange.receive(peer.incarnation, message, payload, &mut self.out) {
+        if !exchange.receive(now, peer.incarnation, message, payload, &mut self.out) {
             self.reject(peer, self.round.epoch, self.round.step);
         } else if exchange.overflowed {
             self.complain(TroubleKind::Overflow);

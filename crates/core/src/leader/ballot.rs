@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use spareline_protocol::{Digest, GroupId, HostId, Rank, Slot, Vote};
 
+use super::tempo::median;
 use crate::ledger::Ledger;
 
 #[derive(Debug)]
@@ -53,6 +54,14 @@ impl Ballot {
         times.max_by_key(|&(_, took)| took)
     }
 
+    /// The host whose parts most of a lane's reducers had to wait for, and for how long.
+    pub fn laggard(&self, rank: Rank) -> Option<(Slot, Duration)> {
+        let waits = self.votes.iter().filter_map(|crew| crew.get(rank.index())?.as_ref()?.waited);
+        let group = majority(waits.clone().map(|(group, _)| group))?;
+        let lags = waits.filter_map(|(named, lag)| (named == group).then_some(lag));
+        Some((Slot { group, rank }, median(lags)?))
+    }
+
     /// Each group measured the same sum, so any will do. Ranks are added in order.
     pub fn norm_squared(&self) -> f64 {
         let crew = self.votes.iter().find(|crew| !crew.is_empty());
@@ -87,13 +96,12 @@ impl Ballot {
     }
 }
 
-/// The digest that more than half have, if there is one.
-pub(super) fn majority(digests: impl Iterator<Item = Digest>) -> Option<Digest> {
-    let mut digests: Vec<_> = digests.collect();
-    digests.sort_unstable();
-    let middle = *digests.get(digests.len() / 2)?;
-    (digests.iter().filter(|&&digest| digest == middle).count() * 2 > digests.len())
-        .then_some(middle)
+/// The value that more than half have, if there is one.
+pub(super) fn majority<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    let middle = *values.get(values.len() / 2)?;
+    (values.iter().filter(|&&value| value == middle).count() * 2 > values.len()).then_some(middle)
 }
 
 #[cfg(test)]

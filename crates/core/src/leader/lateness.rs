@@ -2,7 +2,7 @@
 //!
 //! Both are judged against their peers in the same step, never against a fixed timeout.
 
-use std::time::Duration;
+use std::{cmp::max_by_key, time::Duration};
 
 use spareline_protocol::{GroupId, GroupSet, HostId, Now, Slot};
 
@@ -67,16 +67,11 @@ impl Lateness {
 
     /// The few hosts that an overdue step is waiting for, and that have stopped reporting.
     pub fn quiet(&self, view: View, tempo: &Tempo) -> Vec<Fault> {
-        if !self.is_overdue(view, tempo) {
+        if !self.is_overdue(view, tempo) || is_hiccup(view, tempo) {
             return Vec::new();
         }
         let is_quiet = |host| view.session(host).silent_for(view.now) > tempo.haste();
-        let quiet: Vec<_> = view.workers().filter(|&(_, host)| is_quiet(host)).collect();
-        // Many at once is a hiccup of the network, which haste would turn into many faults. Their
-        // last reports are up to a heartbeat apart, so those that are nearly due count too.
-        let groups = view.quiet_groups(tempo.haste() - view.ledger.spec().heartbeat());
-        let is_few = groups.len() <= (view.ledger.roster().len() / 8).max(1);
-        let quiet = quiet.into_iter().filter(|_| is_few);
+        let quiet = view.workers().filter(|&(_, host)| is_quiet(host));
         quiet.map(|(_, host)| Fault { host, cause: Cause::Silent }).collect()
     }
 
@@ -97,7 +92,7 @@ impl Lateness {
                 faults.extend(late.into_iter().map(|host| Fault { host, cause: cause(host) }));
             }
         }
-        faults
+        if !faults.is_empty() && is_hiccup(view, tempo) { Vec::new() } else { faults }
     }
 
     /// Takes note of a complete ballot, and names the hosts whose groups the run is better off
@@ -124,8 +119,14 @@ impl Lateness {
         let step = tempo.step.get().saturating_sub(tempo.spread.get()).max(usual);
         let pays_from = step / (groups.len() as u32 - 1).max(1);
         let bearable = usual + pays_from.max(usual / 4).max(SLOW_BY_MIN);
+        let laggards: Vec<_> =
+            ledger.spec().ranks().filter_map(|rank| ballot.laggard(rank)).collect();
         let mut faults = Vec::new();
-        for (group, (rank, took)) in groups {
+        for (group, computed) in groups {
+            // A slow link holds everyone up as a slow processor does, but only peers can see it.
+            let sent = laggards.iter().filter(|(slot, _)| slot.group == group);
+            let sent = sent.map(|&(slot, lag)| (slot.rank, usual + lag));
+            let (rank, took) = sent.fold(computed, |a, b| max_by_key(a, b, |&(_, took)| took));
             let slow_steps = &mut self.slow_steps[group.index()];
             *slow_steps = if took > bearable { *slow_steps + 1 } else { 0 };
             if *slow_steps >= SLOW_STEPS_MIN {
@@ -136,6 +137,13 @@ impl Lateness {
         }
         faults
     }
+}
+
+/// Whether so many groups have fallen quiet at once that the network is the likelier cause. Their
+/// last reports are up to a heartbeat apart, so those that are nearly due count too.
+fn is_hiccup(view: View, tempo: &Tempo) -> bool {
+    let quiet = view.quiet_groups(tempo.haste().saturating_sub(view.ledger.spec().heartbeat()));
+    quiet.len() > (view.ledger.roster().len() / 8).max(1)
 }
 
 /// How long the host took for the gradient of the step in flight, if it has it.

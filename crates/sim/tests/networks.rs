@@ -1,9 +1,11 @@
-//! What an outage of the network must not cost. Each case was first seen on separate machines.
+//! What a real network does and loopback does not. Each case was first seen on separate machines.
 
 use std::time::Duration;
 
 use spareline_protocol::Step;
 use spareline_sim::{Detail, Fault, Shape, World};
+
+const LIMIT: Duration = Duration::from_secs(60);
 
 /// Cuts every host off from the coordinators, and lets them back one by one, as TCP's backoff
 /// does. Returns what the log brought about.
@@ -13,8 +15,7 @@ fn outage(seed: u64, lasting: Duration) -> Vec<String> {
     shape.compute_time = Duration::from_millis(300);
     let slots: Vec<_> = shape.spec.slots().collect();
     let mut world = World::new(shape, seed, Detail::Log);
-    let limit = Duration::from_secs(60);
-    assert_eq!(world.run_until(limit, |world| world.committed() >= Step(15)), Ok(true));
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(15)), Ok(true));
     assert_eq!(world.run_for(Duration::from_millis(37 * seed)), Ok(()));
     world.take_trace();
 
@@ -24,16 +25,29 @@ fn outage(seed: u64, lasting: Duration) -> Vec<String> {
         let cut = Fault::Cut { from, to: vec![host], is_one_way: false, severs: true };
         world.inflict(cut, lasting + Duration::from_millis(130) * turn);
     }
-    assert_eq!(world.run_until(limit, |world| world.committed() >= Step(30)), Ok(true));
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(30)), Ok(true));
     world.take_trace().into_iter().map(|line| line.text).collect()
 }
 
 #[test]
 fn an_outage_blames_nobody_and_moves_nobody() {
-    for seed in 0..10 {
+    for seed in 0..40 {
         let log = outage(seed, Duration::from_secs(7));
         let is_harm =
             |line: &&String| ["blame", "seat", "restore"].iter().any(|w| line.contains(w));
         assert_eq!(log.iter().find(is_harm), None, "seed {seed}: {log:#?}");
     }
+}
+
+#[test]
+fn a_host_behind_a_slow_link_is_replaced() {
+    let mut shape = Shape::plain(8, 2);
+    shape.compute_time = Duration::from_millis(100);
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(15)), Ok(true));
+    let slot = "g5r1".parse().unwrap();
+    let slow = world.holder(slot).unwrap();
+    // Too little for a silence or a missed deadline, but it doubles the step.
+    world.inflict(Fault::Lag(slow, Duration::from_millis(120)), LIMIT);
+    assert_eq!(world.run_until(LIMIT / 4, |world| world.holder(slot) != Some(slow)), Ok(true));
 }
