@@ -5,7 +5,7 @@ use spareline_protocol::{
 };
 
 use super::{
-    Blocks, Effect, Host, Record, State,
+    Blocks, Effect, Host, Job, Record, State,
     sums::{Settled, Sums},
 };
 
@@ -145,11 +145,15 @@ impl Host {
     fn review_state(&mut self, has_every_record: bool) {
         let head = self.round.step.previous();
         let backlog_max = self.layout().map_or(0, Sums::backlog_max);
+        let is_applying = self.running.as_ref().is_some_and(|it| matches!(it.job, Job::Apply(_)));
         let is_lost = match &mut self.state {
             State::Nothing => false,
             State::Seeded | State::Loading(_) => !self.round.loading,
             State::Whole { step, .. } => !has_every_record || head.0 > step.0 + backlog_max,
             State::Joining(resync) => {
+                if !is_applying {
+                    resync.reconsider(head);
+                }
                 if head.0 >= resync.step.0 + backlog_max {
                     resync.press_on();
                 }

@@ -70,6 +70,8 @@ pub(super) struct Resync {
     /// The time that one share takes under the cap on resyncs.
     pace: Duration,
     next_at: Now,
+    /// With fewer shares than this, it is cheaper to fetch them again than to fetch a sum.
+    shares_per_sum: u64,
 }
 
 impl Resync {
@@ -103,6 +105,12 @@ impl Resync {
             timeouts: 0,
             pace,
             next_at: now + pace,
+            // Sums are not under the cap on resyncs, so there they are always the cheaper.
+            shares_per_sum: if pace.is_zero() {
+                layout.gradient_bytes() as u64 / share_bytes
+            } else {
+                0
+            },
         }
     }
 
@@ -238,6 +246,20 @@ impl Resync {
         }
     }
 
+    /// Gives up a start that came too late in its step to be worth rolling forward. It does so
+    /// only once, or a joiner that gets little in every step would never get anywhere.
+    pub fn reconsider(&mut self, head: Step) {
+        if head > self.step
+            && !self.is_blank()
+            && u64::from(self.installed) < std::mem::take(&mut self.shares_per_sum)
+            && !self.is_complete()
+        {
+            (self.step, self.installed, self.wanted) = (head, 0, (0..self.count).collect());
+            self.asked.clear();
+            self.arrived.clear();
+        }
+    }
+
     /// The step that a blank state can jump to, as it has nothing to roll forward.
     pub fn skip_to(&mut self, heard: Step) {
         let pending = self.asked.values().map(|asked| asked.step);
@@ -251,5 +273,35 @@ impl Resync {
         self.installed += due.len() as u32;
         self.expected = due.last().map_or(self.expected, |(_, (.., digest))| *digest);
         due.into_iter().map(|(_, (_, bytes, _))| bytes).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{Rank, RestoreId};
+
+    use super::*;
+
+    fn install_one(resync: &mut Resync) {
+        let address = ([127, 0, 0, 1], 1).into();
+        let donor = Peer { incarnation: Incarnation(1), address, trainer_port: 0 };
+        let at = StateId { restore: RestoreId(0), rank: Rank(0), step: resync.step };
+        resync.ask(Now::ZERO, at, &[vec![donor]], &mut Vec::new());
+        let share = Share { index: 0, of: resync.count };
+        resync.on_share(donor.incarnation, at.step, share, Digest(0), Bytes::new());
+        assert_eq!(resync.take_installable().len(), 1);
+    }
+
+    #[test]
+    fn a_start_smaller_than_a_sum_is_given_up_but_only_once() {
+        let (summed_bytes, state_bytes) = (4 << 20, 12 << 20);
+        let layout = Layout { summed_bytes, state_bytes, shares_max: 12, ..Layout::default() };
+        let mut resync = Resync::new(Now::ZERO, Step(7), &layout, &RunSpec::default(), 0);
+        install_one(&mut resync);
+        resync.reconsider(Step(8));
+        assert_eq!((resync.is_blank(), resync.step), (true, Step(8)));
+        install_one(&mut resync);
+        resync.reconsider(Step(9));
+        assert_eq!((resync.is_blank(), resync.step), (false, Step(8)));
     }
 }
