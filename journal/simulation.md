@@ -1,0 +1,128 @@
+# The simulator, and what it found
+
+The state machines passed the first drills almost at once. But a drill tries a few faults a minute,
+and the races that matter need two or three things to happen within a millisecond. `crates/sim` runs
+the real coordinators (Raft and the gate included) and the real hosts in one thread, over models of
+TCP, disks, clocks and a trainer, and a seed decides everything.
+
+    cargo run --release -p spareline-sim -- --seeds 0..100000
+    cargo run --release -p spareline-sim -- --seed 4711 --trace     # or --messages
+
+## What a seed does
+
+It draws a cluster (1, 3 or 5 coordinators, 1 to 8 groups of 1 to 4 ranks, steps of 5 ms to 20 s,
+and every option of the spec and of a trainer's layout), and then one of three plots:
+
+- **A storm** of up to 60 strikes of a few kinds, half of them timed just after something happened.
+- **Groups fail one by one**, perhaps with a coordinator, but leave a quorum. No restore and no stall
+  of 30 s is allowed, and if there are spares, full strength must return *while the faults last*.
+- **Drains**, which may cost no step and no group.
+
+Then all is healed, and full strength and a new checkpoint in every tier must come within 25 s plus
+the time for some steps. Some seeds go on to a clean stop, or take the disks of all coordinators.
+The judge keeps its own replay of the log; `Rule` in `judge/mod.rs` lists what it checks.
+
+Two choices paid most. Trainers that compute in *collectives*, as FSDP does, showed a class of bugs
+that the drill's trainer cannot. And tight bounds showed more than the promises did: several bugs below
+were waits of a minute or two, and passed while the bound on a recovery was 150 s.
+
+## The counts
+
+Seeds 0 to 99,999 pass at commit 119e37b. They took 27 minutes of processor time, 16 ms a seed, on a
+shared Xeon. They are also the seeds that the bugs below were found with, and the last round of them
+still found one, so expect fresh seeds to find more. `cargo test` runs the first 1,000.
+
+| | | | |
+|---|--:|---|--:|
+| Simulated time | 23.7 days | Events | 1.66 billion |
+| Faults | 1,591,969 | Hosts blamed | 238,928 |
+| Steps committed | 2,999,769 | Steps replayed | 108,132 |
+| Resyncs | 156,313 | Restores | 30,181 |
+| Checkpoints | 752,606 | Elections | 186,041 |
+| Breaches | 0 | Forgotten commits (see below) | 2 |
+
+## The checks can fail
+
+`cargo test -p spareline-sim --test sabotage -- --nocapture` removes one safeguard at a time. Only
+that test turns the feature on. The first seed that notices:
+
+| Without | Seed | Verdict |
+|---|--:|---|
+| the epoch check | 98 | step 6 is settled without a sound vote of g0r1 |
+| the wait for the commit | 0 | d0h0 applies step 1 before its commit |
+| the second copy | 0 | checkpoint 7 lacks a second copy |
+| the rejoin gate | 58 | step 28 is committed a second time |
+
+## What it found
+
+Each seed is the one that showed the bug at the time. Any change to the code deals new cards.
+
+| Seed | What happened | Cause |
+|---|---|---|
+| | **Wrong state, or a lost commit** | |
+| 3089 | A host recorded the seed as the state of step 1 | Step 1 committed while it was seeding, and it took the current step for its own |
+| 6301 | Two of five coordinators lost their disks, and went on without a step that hosts had applied | Paused hosts counted as witnesses, by what they had said when they connected |
+| | **Stalls for good** | |
+| 896 | A host that could send but not hear held up every step | Its heartbeats arrived, and nothing said that it was deaf |
+| 4342 | The wrong end of a link was evicted, and then the quorum could not spare the right one | Groups came back only at a commit |
+| 48123 | The only group in the roster hung, while another stood ready | Lateness is judged against peers, and it had none |
+| 52318, 87473 | The only useful host could reach every coordinator but the leader | It took two hosts to bring a handover |
+| 793 | A host never seeded | It was prepared before it had heard of any round, and began to resync |
+| 2441 | A fenced host never warmed up again | It heard of its new crew before the fence, and computed once more |
+| 9082 | After a handover, the new host asked a dead one for a sum for ever | Silent donors were retried without end |
+| 63818 | In a replay, the hosts of one crew waited in different collectives | They had heard of different rounds, which dealt the parts differently |
+| 75832 | A replay evicted its groups in turn | Groups without a part finished in no time, and set the standard |
+| 6074 | 140 epochs of handovers in one step | A relief was judged by when its predecessor had been asked |
+| 47154 | Joiners copied a corrupt state again and again | The donor's check of its state waited for the copying to end |
+| 60888 | A restore never got its hosts | A drained spare could neither leave, as it had the last copy, nor be seated |
+| 65732 | A host in the roster did nothing | It had lost its state and resynced while there was no leader to notice |
+| 6520 | One trainer kept giving up its own exchange | That names no peer, so the round was only redone |
+| | **Groups that came back late or never** | |
+| 1121 | A follower sat in a collective with a mate that was gone | It warmed up on its own judgement, by a round that had ended |
+| 7248 | A resync stopped one share short | The share came during an update, and was too old after it |
+| 10422 | A follower waited for a block that was lost with a connection | Blocks of later steps counted as signs of life |
+| 1125, 88194 | A joiner that was cut off from one donor never caught up | Each sum waited for that donor anew |
+| 86555 | An understudy had the lane of its former rank | The two lanes had the same version |
+| 113 | One slow host in a crew with collectives was never replaced | All of the crew were late, and none was stuck |
+| 34937 | Two bad hosts in a row passed for a bad batch, for good | No third host was ever tried |
+| 86347 | Two bad hosts of one domain took turns | Placement prefers the domain to a clean record |
+| | **Checkpoints** | |
+| 157 | None was ever saved again after a replay from far back | A save waited for digests that the log had let go of |
+| 5802, 12054 | None for a minute | The archivist did not learn that a writer had lost the state, or had had a full disk |
+| 97 | A stop waited two minutes, and saved nothing | The spare that was to take the second copy had been sent home first |
+| 6368 | A stop right after a restore waited two minutes | Uploads waited for a step that was not coming |
+| 14088 | A restore, though a spare had the state | Only seated hosts counted |
+| 40919 | A second restore, though every lane had loaded the first | While loading, hosts looked only to the shards |
+| | **Others** | |
+| 1031 | SIGTERM for the only seated host stopped a run that had spares | It looked like the end of the job |
+| 2617 | With 10 ms steps, a drain cost a group | The wait for an understudy was counted in steps |
+| 4119, 4979 | A host was refused for a clash of names with its own past life | After a pause, the leader moved some deadlines and forgot others. Its clock now stops |
+| 40475 | A dead process ousted its successor | It had lost power while it waited to join |
+| 65 | A host that had ended spun | It still asked to be woken for its resync |
+
+One fix made a bug of its own (748): seating the spare with the last copy could mix two domains in a
+block, which strands the rest of both when spares may not be borrowed.
+
+## Where the checks were wrong
+
+Plain mistakes in the judge aside, these demands went beyond what the design can give. Each is now an
+exception in the code, and a limit of Spareline:
+
+- **A commit can be forgotten** when a coordinator's disk is lost, the other copies are out of reach,
+  and no host remembers it, because none had heard or all have lost power or disks. This is the first
+  case under "What is not covered" in [rejoin-gate.md](rejoin-gate.md). It does not take the loss of
+  a majority of disks. The simulator counts these, and allows no other second commit.
+- **A bit that flips between seeding and the first digest** has nothing to be checked against but the
+  vote, so the host records a wrong step 0. The simulator does not flip bits in that window.
+- **One broken link between the last two groups** does not show which end is at fault. If the wrong
+  one is kept, it trains on alone, and no spare can copy its state until the link is back.
+- **A hang while the model is being built** is noticed only after a quarter of an hour.
+- **A trainer that makes its own connections** cannot say which is broken. If both ends still reach
+  the leader, the run stalls until the link is back. Storms do this, but the 30 s are not demanded.
+
+## What it does not see
+
+The runtimes: sockets, TLS, threads, files, and the real keeper. Links have delay but no bandwidth, so
+nothing here is a measure of speed, and memory is checked only by the sizes of queues, logs and disks.
+Runs that start from another's checkpoint, accepted divergence and `accept-loss` are not drawn. A
+trainer here always checks its digest before an update.
