@@ -31,6 +31,10 @@ forgotten a term acknowledged a deposed leader. Both are now tests that breach w
 4. **The floor.** The replica now follows a leader, but votes as if it held the best log that it
    saw, and does not stand. Once it holds that log, it is trusted.
 
+Two rules came from the [independent audit](independent-audit.md). If every replica answers, hosts of
+`min_groups` groups are witnesses enough, after 3 s. If one is absent, an empty disk does not make a
+majority unless some host remembers the log.
+
 Otherwise it waits, and its status says why and what to do. `accept_loss` is the operator's way on.
 If the lost log turns up later, its replica erases it and copies the majority's.
 

@@ -149,6 +149,7 @@ QUIET = [
     case("flip-last-step", fault(2.95, "flip", "g0"), seconds=3),
     case("flip-spare", fault(1, "flip", "any-spare"), KILL),
     case("nan-lane", fault(2, "nan", "r0", 3)),
+    case("nan-in-replay", BLACKOUT, fault(5, "nan", "all-hosts", 2, when="restore"), **LONG_REPLAY),
     case("nan-for-good", fault(2, "nan", "g0r0"), **NO_RESTORE),
     case("nan-group", fault(2, "nan", "g0", 5), **TWO, **NO_RESTORE),
     case("nan-at-quorum", fault(2, "nan", "g0r0", 4), **TIGHT, **NO_RESTORE),
@@ -163,7 +164,7 @@ QUIET = [
     case("hang-joiner", KILL, fault(2, "hang", "joiner"), seconds=28, **SLOW_RESYNC),
     case("hang-donor", KILL, fault(2, "hang", "resync-source"), seconds=28, **SLOW_RESYNC),
     case("hang-in-replay", BLACKOUT, fault(5, "hang", "any-host", when="restore"), seconds=28),
-    case("hang-spares", fault(1, "hang", "d0", 30), seconds=20, groups=4),
+    case("hang-spares", fault(1, "hang", "d0"), seconds=20, expect={"groups_at_end": 3}),
     case("slow-at-quorum", fault(2, "slow", "g0r0", 8, factor=10), **TIGHT, **BARE, **NO_RESTORE),
     case("slow-for-good", fault(2, "slow", "g0r0", factor=3), expect={"goodput": 0.7}),
     case("slow-bare", fault(2, "slow", "g0r0", 15, factor=4), **BARE, **NO_RESTORE),
@@ -337,6 +338,7 @@ CHURN = [
         "flapping-at-quorum", *(fault(1 + n, "kill", "d0", 0.2) for n in range(8)), **TIGHT, **BARE
     ),
     case("flapping-leader", *(fault(1 + 1.5 * n, "kill", "leader", 0.2) for n in range(8))),
+    case("pause-then-kill", fault(1, "pause", "everything", 15), BLACKOUT, seconds=12),
     case("rolling-lane", *(fault(2 + n, "kill", f"g{n}r0", 5) for n in range(3)), **NO_RESTORE),
     case("diagonal", fault(2, "kill", ["g0r0", "g1r1"], 9), groups=2, min_groups=1, **BARE),
 ]

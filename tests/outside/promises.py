@@ -171,6 +171,9 @@ def bad_gradients_never_commit(record: Record) -> Iterator[str]:
         if not event["contributed"] or step - 1 not in record.commit_t:
             continue
         began, ended = record.commit_t[step - 1], record.commit_t[step]
+        is_replay = any(ended < restore["t"] < event["t"] for restore in record.restores)
+        if is_replay or not range(*record.slice_of(event["rank"])):
+            continue
         for fault in record.faults:
             kills = record.struck(fault.start, ended, "kill")
             throughout = fault.start + SIGNAL_S < began and ended < fault.stop - SIGNAL_S

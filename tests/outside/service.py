@@ -10,6 +10,7 @@ from record import Record
 DISABLING = ("kill", "pause", "isolate", "hang", "nan", "slow", "drain")
 # What noticing a fault and recovering from it may take, beyond the work itself.
 REACTION_S = 4.0
+HUNG_JOINER_S = 6.0
 # How long a new leader waits for hosts that may have the last copy of a slice.
 UNHEARD_GRACE_S = 15.0
 
@@ -122,7 +123,10 @@ def returns_to_full_strength(record: Record) -> Iterator[str]:
     resumed = [t for t in record.commit_t.values() if t > max(edges, default=0)]
     last = record.steps[-1]
     calm_s = max(resumed, default=0) - min(resumed, default=0)
-    if calm_s > 2 * recovery_s(record) and len(last["groups"]) < record.groups:
+    # A spare shows that it hangs only once it is tried.
+    hung = record.struck(math.inf, math.inf, "hang")
+    allowed = 2 * recovery_s(record) + len(hung) * (HUNG_JOINER_S + 3 * median_gap_s(record))
+    if calm_s > allowed and len(last["groups"]) < record.groups:
         yield f"it ends with {last}, {calm_s:.0f} s after the last fault"
 
 

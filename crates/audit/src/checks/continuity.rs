@@ -69,7 +69,14 @@ pub fn majority(&Evidence { record, timeline, .. }: &Evidence) -> Check {
             fault.t < commit.t - IN_FLIGHT_MAX_S
                 && fault.undone_t.is_none_or(|undone_t| undone_t > commit.t + IN_FLIGHT_MAX_S)
         };
-        let down = stops.iter().filter(|faults| faults.iter().any(throughout)).count();
+        let is_down = |faults: &&Vec<&Fault>| {
+            // A pause ends with the process, so only those since the last kill count.
+            let kills = faults.iter().filter(|fault| fault.action == "kill" && fault.t < commit.t);
+            let killed_t = kills.map(|fault| fault.t).fold(f64::MIN, f64::max);
+            let holds = |fault: &&&Fault| fault.action == "kill" || fault.t > killed_t;
+            faults.iter().filter(holds).any(throughout)
+        };
+        let down = stops.iter().filter(is_down).count();
         check.require(down == 0 || 2 * down < coordinators.len(), || {
             let (step, of) = (commit.step, coordinators.len());
             format!("step {step} committed with {down} of {of} coordinators stopped")

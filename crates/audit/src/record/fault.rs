@@ -34,8 +34,10 @@ impl Fault {
                 continue;
             }
             // A fault on many nodes may be undone node by node, and lasts until the last is.
-            let undone = faults.iter_mut().rev().filter(|fault| fault.is_undone_by(&line));
-            if let Some(fault) = undone.min_by_key(|fault| fault.undone_t.is_some()) {
+            // Of a storm's faults that look alike, the first to strike is the first to end.
+            let undone = faults.iter_mut().filter(|fault| fault.is_undone_by(&line));
+            let order = |fault: &&mut Fault| fault.undone_t.map_or(f64::MIN, |t| -t);
+            if let Some(fault) = undone.min_by(|a, b| order(a).total_cmp(&order(b))) {
                 fault.undone_t = Some(line.t);
                 fault.disk = line.disk.or(fault.disk.take());
             }
@@ -89,6 +91,18 @@ mod tests {
             {"t": 2, "do": "kill", "nodes": ["c0", "c1"], "target": "everything"},
             {"t": 3, "do": "kill", "nodes": [], "target": "c0", "undo": true},
             {"t": 4, "do": "kill", "nodes": ["c0", "c1"], "target": "everything", "undo": true},
+        ]);
+        let faults = Fault::pair(serde_json::from_value(lines).unwrap());
+        assert_eq!((faults[0].undone_t, faults[1].undone_t), (Some(3.0), Some(4.0)));
+    }
+
+    #[test]
+    fn a_storms_overlapping_faults_end_in_the_order_in_which_they_struck() {
+        let lines = json!([
+            {"t": 1, "do": "pause", "nodes": ["c0"]},
+            {"t": 2, "do": "pause", "nodes": ["c0", "h0"]},
+            {"t": 3, "do": "pause", "nodes": [], "undo": true},
+            {"t": 4, "do": "pause", "nodes": ["c0", "h0"], "undo": true},
         ]);
         let faults = Fault::pair(serde_json::from_value(lines).unwrap());
         assert_eq!((faults[0].undone_t, faults[1].undone_t), (Some(3.0), Some(4.0)));

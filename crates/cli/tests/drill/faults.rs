@@ -282,3 +282,29 @@ fn a_group_that_is_known_to_be_dead_is_not_awaited_as_a_witness() {
     .passes();
     assert!(!drill.json("report.json")["notes"].to_string().contains("undone"));
 }
+
+#[test]
+fn nans_everywhere_in_a_replay_are_the_machines_fault() {
+    let drill = Drill::new(
+        "checkpoint = { every_steps = 0 }
+         run = { seconds = 4 }
+         fault = [
+             { at_s = 0.5, do = 'kill', target = 'all-hosts', for_s = 0.5 },
+             { at_s = 0.5, do = 'nan', target = 'all-hosts', when = 'restore', for_s = 1 },
+         ]",
+    )
+    .passes();
+    assert!(!drill.json("report.json")["notes"].to_string().contains("not finite"));
+}
+
+#[test]
+fn a_pause_that_a_kill_has_ended_is_no_loss_of_the_majority() {
+    Drill::new(
+        "run = { seconds = 6 }
+         fault = [
+             { at_s = 0.5, do = 'pause', target = 'all-coordinators' },
+             { at_s = 1, do = 'kill', target = 'all-coordinators', for_s = 0.5 },
+         ]",
+    )
+    .passes();
+}

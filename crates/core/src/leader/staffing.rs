@@ -98,10 +98,15 @@ impl Staffing<'_> {
     fn is_stalled(&self, host: HostId, rank: Rank) -> bool {
         let view = self.view;
         let strikes = view.ledger.seating().host(host).strikes;
-        let limit = (STALL_MIN + self.step_time * 3) * (1 << strikes.min(4));
-        let session = view.session(host);
-        let limit =
-            if session.report.preparing { limit.max(self.preparing_max(rank)) } else { limit };
+        let (session, least) = (view.session(host), STALL_MIN + self.step_time * 3);
+        let limit = if session.report.preparing {
+            least.max(self.preparing_max(rank))
+        } else if session.report.stuck {
+            least
+        } else {
+            // It may have been given up before for a task that rightly takes longer.
+            least * (1 << strikes.min(4))
+        };
         view.is_alive(host)
             && view.now > session.progressed_at + limit
             && !view.is_current(host)
@@ -268,6 +273,8 @@ impl Staffing<'_> {
                 && view.is_alive(host)
                 && !(view.is_benched(host) || view.is_leaving(host))
                 && !(view.session(host).report.stuck || view.session(host).report.deaf)
+                // It is still at the task that it was given up for.
+                && !(view.session(host).report.preparing && record.blamed == Some(Cause::Hung))
         });
         let spares = idle.map(|(host, record)| Spare {
             host,

@@ -82,7 +82,11 @@ impl NonFinite {
             return Ok(Vec::new());
         }
         let sound = roster.without(&groups);
-        if sound.is_empty() && (roster.len() > 1 || view.ledger.spec().groups == 1) {
+        // A step that is replayed exactly is known to have finite gradients.
+        let is_known_finite =
+            step <= view.ledger.committed() && !view.ledger.spec().accept_divergence;
+        let has_spoken_for_all = roster.len() > 1 || view.ledger.spec().groups == 1;
+        if sound.is_empty() && has_spoken_for_all && !is_known_finite {
             return Err(blown_up(format!("every group's gradient for step {step} is not finite")));
         }
         let is_done = |group| view.crew(group).all(|host| took(view, host).is_some());
@@ -100,7 +104,7 @@ impl NonFinite {
             let seats = hosts.iter().filter_map(|&host| Some((slot(host)?, host)));
             let mut cause = Cause::NonFinite;
             for (slot, host) in seats {
-                if self.convicts_batch(slot, batch, host) {
+                if !is_known_finite && self.convicts_batch(slot, batch, host) {
                     poisoned.insert(group);
                     cause = Cause::BadBatch;
                 }
