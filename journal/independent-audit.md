@@ -1,0 +1,71 @@
+# The independent audit
+
+**Decision.** The promises were listed from the documents, and a checker was written for them before
+its author had read any code. It is kept, in [`tests/outside`](../tests/outside/README.md). It judges
+service as well as safety, because a run that waits for ever breaks no promise about its log.
+
+## What was run
+
+On one 32-core Linux machine that was busy with other work (load 35 to 175), up to 75 drills at a time.
+The times below tell a stall from none. They are not benchmarks.
+
+| Round | Drills | With a finding |
+|---|---|---|
+| Hand-written: odd sizes, every moment, quiet faults, partitions, disks, signals and garbage from outside | 183 | 6 |
+| Random storms on small clusters | 200 | 41 |
+| Aimed at jitter, blackouts and the gate | 45 | 5 |
+| Random storms on 6 to 9 groups of 4 | 40 | 1 |
+| Aimed again, after the first fixes | 63 | 5 |
+| Random storms, with a loss for good in their midst | 240 | 9 |
+| All 225 hand-written cases and 60 new storms, after the last fixes | 285 | 2 |
+
+    python tests/outside/audit.py '*' --random 440..500 --jobs 75
+
+Of the last two, one is the late ending described below. The other missed its goodput while the load
+had doubled every step's time; its straggler was replaced in 2 s, and on its own it passed.
+
+No drill gave wrong parameters, a wrong digest, a wrong shard in a complete checkpoint, a malformed
+record or a process left behind. One committed a step twice. The other real findings were bad service.
+
+## Findings
+
+| What was seen | Cause | Now |
+|---|---|---|
+| Step 10 and its successors committed twice. One coordinator was stale, one came back empty, the third was away, and every host was wiped. | The gate counted an empty disk towards a majority, on the word of hosts that remembered nothing. | It waits for the third. With an *old* disk this cannot be seen, and remains a limit. |
+| After a blackout that 2 of 4 groups did not survive, the run never resumed, with three sound disks and `min_groups = 2`. | The missing groups could have been a quorum, so they were awaited as witnesses. | Groups that the log knows to be dead do not count. With every coordinator back, a quorum's hosts suffice after 3 s. |
+| A blackout of 1 s stalled the run for 18 s if one domain stayed dead. | A new leader waited 15 s for any host that it had not heard from. | Not if those that it has heard from show a blackout, or the log knows the host to be dead. |
+| Healthy groups were evicted with `jitter` at 0.5 and above. | The deadline went by the groups that had finished, which are the quick ones. | It goes by how long the slowest group usually takes, too. |
+| A spare that hung before it had a model kept its group out. | Building a model was allowed 15 minutes. | It gets 100 times what its lane took, and is not chosen again while it hangs. |
+| Hung hosts that had been seated elsewhere kept groups out for 15 s and more. | Each earlier fault doubled the patience with them. | Not for a host that says that it is stuck. |
+| Unrelated NaN faults halted five runs for good, as a "bad batch". | Any two hosts of a group convicted its batch, even of different ranks, or known for NaNs. | It takes two sound hosts in the same slot. |
+| NaNs in a replay halted the run, with no state left to read. | They were taken for the model's. | The log shows that the step was finite, so the hosts are blamed. |
+| The drill failed a sound run for "committing without a majority". | Its checker paired overlapping pauses wrongly. Reading that code showed that it also let a pause outlast a kill. | Both are mended. |
+| Scenarios with fewer parameters than ranks, or a cap such as 12.5, were refused. | Validation. | They run. |
+
+While checking these fixes, the simulator found a livelock: a host that was handed a slot lost its
+state, resynced before the leader noticed, and never joined the round. It now keeps the round. It also
+showed a step committed twice after an empty disk and a power cut, with the third coordinator away and
+the hosts' last marks unsynced. That is the first limit of [the gate](rejoin-gate.md), and is not fixed.
+
+Most fixes have a drill in `crates/cli/tests/drill/faults.rs`, or a test beside their code. Those for
+jitter and for the 18 s stall are about time, and are held by cases of the outside audit alone. The
+livelock, and the patience with stuck hosts, have no test of their own.
+
+## Left as it is
+
+These are in [GUARANTEES.md](../docs/GUARANTEES.md).
+
+- Losing a lane and the leader at once stalls the run for 16 to 18 s. The new leader cannot tell that the
+  lane is dead, and a needless restore would cost a large run more.
+- With the exchange five times as long as the compute, on 8 Mbit/s, a resync had not ended after 33 s,
+  and no checkpoint had completed in 58 steps. Both get 4% of a full link, so that steps stay within 5%.
+  The same case does return to full strength within 70 s.
+- With steps of 40 ms on a loaded machine, one or two more committed after a run's time was up.
+
+## What the audit got wrong
+
+Most of the second round's 41 were not findings of their own: scenarios that were refused for too few
+parameters, and the audit's own false alarms. It paired overlapping faults wrongly, just as the drill's
+checker did, since the record did not say that an undoing omits nodes that another fault still holds. It
+also expected a NaN from a rank with no parameters. It sees no packets: what hosts sent is known from
+their histories, their shards and their final state.
