@@ -7,7 +7,7 @@ use crate::{Cluster, Kind, Plan};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Costs {
-    /// How long a host may be silent before its group is fenced.
+    /// How long a host that holds up the step may be silent before its group is fenced.
     pub silence_s: f64,
     /// How long it may be silent before a spare takes its slot.
     pub grace_s: f64,
@@ -30,13 +30,13 @@ pub struct Costs {
 impl Default for Costs {
     fn default() -> Self {
         Self {
-            // The leader's patience, by design.
-            silence_s: 0.75,
-            grace_s: 1.5,
-            hang_s: 0.8,
-            hang_steps: 0.5,
-            // The middle of the 0.3 to 0.7 s that the election's timers allow.
-            failover_s: 0.5,
+            // The leader's rules on a quiet cluster: see `journal/how-long-to-wait.md`.
+            silence_s: 0.35,
+            grace_s: 1.4,
+            hang_s: 0.35,
+            hang_steps: 0.25,
+            // For a silent leader. One that hangs up is replaced within milliseconds.
+            failover_s: 0.4,
             // Measured: in `scenarios/one-group.toml` a killed host's group misses one step.
             rejoin_steps: 1.0,
             // The design's target, not yet a measurement.
@@ -48,9 +48,8 @@ impl Default for Costs {
     }
 }
 
-/// Slots, and the seconds that a step took beyond the ideal one. Measured with a prototype of the
-/// step, with every host on one 32-core machine, in the shapes of a 48-host run,
-/// `scenarios/steady.toml` and `scenarios/kestrel.toml`.
+/// Slots, and the seconds that a step took beyond the ideal one. Measured with every host on one
+/// 32-core machine: `scenarios/one-group.toml`, `scenarios/steady.toml`, `scenarios/kestrel.toml`.
 const STEP_OVERHEADS_S: [(usize, f64); 3] = [(48, 0.005), (384, 0.035), (3072, 0.181)];
 
 /// The time from a blackout to the next new step.
@@ -96,8 +95,11 @@ impl Plan {
     fn detection_s(&self, kind: Kind, left_s: f64) -> f64 {
         match kind {
             Kind::Crash => 0.0,
-            Kind::Silence => self.costs.silence_s,
-            Kind::Hang => left_s + self.costs.hang_s.max(self.costs.hang_steps * self.period_s()),
+            Kind::Silence => left_s.max(self.costs.silence_s).min(self.costs.grace_s),
+            Kind::Hang => {
+                let late_s = self.costs.hang_s.max(self.costs.hang_steps * self.period_s());
+                (left_s - self.exchange_s()).max(0.0) + late_s
+            }
         }
     }
 
@@ -107,9 +109,10 @@ impl Plan {
         self.detection_s(kind, left_s).max(grace_s)
     }
 
-    /// What every other group loses: the wait beyond the step's end, then the exchange again.
+    /// What every other group loses. The exchange begins again at the fence, which costs nothing
+    /// if it had not yet begun.
     pub(crate) fn stall_s(&self, kind: Kind, left_s: f64) -> f64 {
-        (self.detection_s(kind, left_s) - left_s).max(0.0) + self.exchange_s()
+        (self.detection_s(kind, left_s) + self.exchange_s() - left_s).max(0.0)
     }
 
     /// How long a host takes to receive its slice.
