@@ -8,6 +8,9 @@ use spareline_consensus::{Image, Write};
 use spareline_node::{Hooks, write_atomically};
 use spareline_protocol::{Refusal, RunId, RunSpec};
 
+/// Goes up with every change to what the log holds, be it here, in an entry or in the ledger.
+const FORMAT_VERSION: u32 = 1;
+
 const FILE: &str = "log.redb";
 const DAMAGED_FILE: &str = "log.redb.damaged";
 const ROOM_FILE: &str = "room";
@@ -20,6 +23,7 @@ const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const STATE: Single = TableDefinition::new("state");
 const SNAPSHOT: Single = TableDefinition::new("snapshot");
 const LABEL: Single = TableDefinition::new("label");
+const FORMAT: Single = TableDefinition::new("format");
 type Single = TableDefinition<'static, (), &'static [u8]>;
 
 /// Says which run a log belongs to.
@@ -42,15 +46,32 @@ pub struct Contents {
     pub label: Option<Label>,
 }
 
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// A sound log that this version would misread. It must not be taken for a damaged one.
+    #[error(transparent)]
+    OtherFormat(Refusal),
+    /// This may pass, as when the disk is full.
+    #[error(transparent)]
+    Disk(redb::Error),
+}
+
+impl<E: Into<redb::Error>> From<E> for OpenError {
+    fn from(error: E) -> Self {
+        Self::Disk(error.into())
+    }
+}
+
 impl Disk {
     /// Reads and checks the whole log. A damaged one is moved aside and counts as an empty disk,
-    /// which the gate knows how to deal with. An error may pass, as when the disk is full.
-    pub fn open(folder: &Path, hooks: &Hooks) -> Result<(Self, Contents), redb::Error> {
+    /// which the gate knows how to deal with.
+    pub fn open(folder: &Path, hooks: &Hooks) -> Result<(Self, Contents), OpenError> {
         hooks.check_disk()?;
         let path = folder.join(FILE);
-        let loaded = catch_unwind(|| load(&path)).unwrap_or_else(|_| Err(damaged("unreadable")));
+        let loaded =
+            catch_unwind(|| load(&path)).unwrap_or_else(|_| Err(damaged("unreadable").into()));
         let (database, contents) = match loaded {
-            Err(error) if is_damage(&error) => {
+            Err(OpenError::Disk(error)) if is_damage(&error) => {
                 let aside = folder.join(DAMAGED_FILE);
                 tracing::warn!(%error, moved_to = %aside.display(), "the log is damaged; starting with none");
                 fs::rename(&path, aside)?;
@@ -93,9 +114,7 @@ impl Disk {
 
     pub fn label(&self, label: &Label) -> Result<(), redb::Error> {
         self.hooks.check_disk()?;
-        let transaction = self.database.begin_write()?;
-        transaction.open_table(LABEL)?.insert((), &*encode(label))?;
-        Ok(transaction.commit()?)
+        write_single(&self.database, LABEL, label)
     }
 }
 
@@ -128,14 +147,20 @@ impl Label {
     }
 }
 
-fn load(path: &Path) -> Result<(Database, Contents), redb::Error> {
+fn load(path: &Path) -> Result<(Database, Contents), OpenError> {
     let mut builder = Database::builder();
     let database =
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
+    let format = read_single::<u32>(&database.begin_read()?, FORMAT)?;
+    match format {
+        Some(FORMAT_VERSION) => {}
+        Some(other) => return Err(OpenError::OtherFormat(other_format(path, other))),
+        None => write_single(&database, FORMAT, &FORMAT_VERSION)?,
+    }
     let transaction = database.begin_read()?;
     let mut image = Image {
-        state: read(&transaction, STATE)?.unwrap_or_default(),
-        snapshot: read(&transaction, SNAPSHOT)?.unwrap_or_default(),
+        state: read_single(&transaction, STATE)?.unwrap_or_default(),
+        snapshot: read_single(&transaction, SNAPSHOT)?.unwrap_or_default(),
         entries: Vec::new(),
     };
     match transaction.open_table(ENTRIES) {
@@ -147,14 +172,34 @@ fn load(path: &Path) -> Result<(Database, Contents), redb::Error> {
         }
     }
     if !image.is_well_formed() {
-        return Err(damaged("its entries do not form a log"));
+        return Err(damaged("its entries do not form a log").into());
     }
-    let label = read(&transaction, LABEL)?;
+    let label = read_single(&transaction, LABEL)?;
     drop(transaction);
     Ok((database, Contents { image, label }))
 }
 
-fn read<T: DeserializeOwned>(
+fn other_format(path: &Path, format: u32) -> Refusal {
+    Refusal::new(
+        format!(
+            "{} has format {format}, but this Spareline reads format {FORMAT_VERSION}",
+            path.display()
+        ),
+        "use the version of Spareline that wrote it, or start a new run with --from-store",
+    )
+}
+
+fn write_single(
+    database: &Database,
+    table: Single,
+    value: &impl Serialize,
+) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    transaction.open_table(table)?.insert((), &*encode(value))?;
+    Ok(transaction.commit()?)
+}
+
+fn read_single<T: DeserializeOwned>(
     transaction: &redb::ReadTransaction,
     table: Single,
 ) -> Result<Option<T>, redb::Error> {
@@ -245,6 +290,21 @@ mod tests {
         fs::write(temp.path().join(FILE), [0xab; 5000]).unwrap();
         assert_eq!(reopen(temp.path()), Image::default());
         assert_eq!(fs::read(temp.path().join(DAMAGED_FILE)).unwrap(), [0xab; 5000]);
+    }
+
+    #[test]
+    fn a_log_of_another_format_is_refused_and_left_in_place() {
+        let temp = tempfile::tempdir().unwrap();
+        let last = fill(temp.path()).pop();
+        let stamp = |format: u32| {
+            write_single(&Database::open(temp.path().join(FILE)).unwrap(), FORMAT, &format)
+                .unwrap();
+        };
+        stamp(FORMAT_VERSION + 1);
+        let opened = Disk::open(temp.path(), &Hooks::default());
+        assert!(matches!(opened, Err(OpenError::OtherFormat(_))));
+        stamp(FORMAT_VERSION);
+        assert_eq!(last, Some(reopen(temp.path())));
     }
 
     proptest! {

@@ -23,7 +23,7 @@ use tokio::{
 use crate::{
     admin::{Reply, Request},
     chronicle::Chronicle,
-    disk::{Contents, Disk},
+    disk::{Contents, Disk, OpenError},
     links::{Link, Links},
     peers::{PeerMessage, Peers},
     timeline::Story,
@@ -246,7 +246,8 @@ impl Decider {
     fn begin_life(&mut self) -> Result<(), Refusal> {
         let (disk, Contents { image, label }) = match Disk::open(&self.dir, &self.hooks) {
             Ok(opened) => opened,
-            Err(error) => {
+            Err(OpenError::OtherFormat(refusal)) => return Err(refusal),
+            Err(OpenError::Disk(error)) => {
                 self.end_life(&error);
                 return Ok(());
             }
