@@ -12,11 +12,12 @@ use anyhow::{Context, Result, ensure};
 use spareline_coordinator::{admin::Client, status::Detail};
 use spareline_net::{Network, Security};
 use spareline_protocol::{Command, RunSpec, Step, Wish};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     cluster::{COORDINATORS, Cluster, Site, files_under, until},
     figures::{latencies, median, row},
-    puppet::{self, Casting, OwnedTask, SharedTally, Stage, StepTimes},
+    puppet::{self, Casting, SharedTally, Stage, StepTimes},
     usage::{self, Usage},
 };
 
@@ -110,7 +111,7 @@ async fn restart_a_follower(cluster: &mut Cluster, is_emptied: bool) -> Result<f
 /// The groups' hosts and one spare.
 struct Pool {
     stage: Stage,
-    alive: BTreeMap<String, OwnedTask>,
+    alive: BTreeMap<String, AbortOnDropHandle<()>>,
     in_repair: VecDeque<String>,
     faults: u64,
 }

@@ -4,11 +4,11 @@
 //! and 2 for bad input, which is any error that is or wraps a [`spareline_protocol::Refusal`].
 
 mod commands;
-pub mod config;
+mod config;
 mod error;
 mod logging;
-pub mod options;
-pub mod runtime;
+mod options;
+mod runtime;
 
 use std::{ffi::OsString, process::ExitCode};
 

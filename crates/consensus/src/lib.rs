@@ -21,7 +21,7 @@ mod pace;
 mod peer;
 mod replica;
 mod status;
-mod store;
+mod storage;
 #[cfg(test)]
 mod tests;
 

@@ -6,12 +6,12 @@ use spareline_protocol::Mark;
 use crate::{Entry, Image, ReplicaId, Snapshot};
 
 /// A copy of the disk in memory. Compaction keeps it small.
-pub(crate) struct Store {
+pub(crate) struct ImageStorage {
     pub image: Image,
     pub replicas: u32,
 }
 
-impl Store {
+impl ImageStorage {
     /// The entries from index `low` up to, but without, `high`.
     fn slice(&self, low: u64, high: u64) -> Result<&[Entry], StorageError> {
         let first = self.image.snapshot.mark.index + 1;
@@ -21,7 +21,7 @@ impl Store {
     }
 }
 
-impl raft::Storage for Store {
+impl raft::Storage for ImageStorage {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let state = self.image.state;
         let hard_state = eraftpb::HardState {

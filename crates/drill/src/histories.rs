@@ -1,7 +1,7 @@
 //! Follows histories as they grow.
 //!
-//! The coordinators' give the exact time of each commit, which the drill's clock starts and ends by. And unlike
-//! a status they can be read while the leader is dead or paused.
+//! The coordinators' give the exact time of each commit, which the drill's clock starts and ends
+//! by. And unlike a status they can be read while the leader is dead or paused.
 
 use std::{collections::HashMap, fs::File, io::Read, path::PathBuf};
 
@@ -23,7 +23,7 @@ pub enum Entry {
     Rejected { from: String, step: Step },
 }
 
-pub struct Chronicle {
+pub struct Histories {
     tails: Vec<Tail>,
     pub first_t: Option<f64>,
     pub latest: Option<Commit>,
@@ -40,7 +40,7 @@ struct Tail {
     unfinished: Vec<u8>,
 }
 
-impl Chronicle {
+impl Histories {
     pub fn new(histories: impl Iterator<Item = PathBuf>) -> Self {
         let tails = histories.map(|path| Tail { path, file: None, unfinished: Vec::new() });
         Self {
@@ -118,9 +118,9 @@ mod tests {
         fs::write(&paths[0], line(5.5, 1) + "\n").unwrap();
         fs::write(&paths[1], line(5.0, 1) + "\n" + head).unwrap();
 
-        let mut chronicle = Chronicle::new(paths.iter().cloned());
-        assert_eq!((chronicle.read().len(), chronicle.first_t), (1, Some(5.0)));
+        let mut histories = Histories::new(paths.iter().cloned());
+        assert_eq!((histories.read().len(), histories.first_t), (1, Some(5.0)));
         writeln!(File::options().append(true).open(&paths[1]).unwrap(), "{rest}").unwrap();
-        assert_eq!((chronicle.read().len(), chronicle.step()), (1, Step(2)));
+        assert_eq!((histories.read().len(), histories.step()), (1, Step(2)));
     }
 }

@@ -2,16 +2,16 @@
 //!
 //! [`run`] takes a [`Scenario`] from launch to report. On the way, the `director` decides when
 //! each fault strikes and whom, and the `stage` makes it so: by signals through the `fleet`, by
-//! hooks through the `switchboard`, and on `disk`. The `lookout` and the `chronicle` tell both
+//! hooks through the `switchboard`, and on `disk`. The `lookout` and the `histories` tell both
 //! what the run is doing. `docs/DRILLS.md` describes scenarios and records.
 
 mod aim;
-mod chronicle;
 mod director;
 mod disk;
 mod fleet;
 mod forecast;
 mod harvest;
+mod histories;
 mod launch;
 mod layout;
 mod lookout;

@@ -12,7 +12,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use spareline_coordinator::status::{State, Status};
 use spareline_protocol::GroupId;
 
-use crate::chronicle::{Commit, Entry};
+use crate::histories::{Commit, Entry};
 
 /// Without a terminal, the state is printed this often.
 const PLAIN_GAP: Duration = Duration::from_secs(5);

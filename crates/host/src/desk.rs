@@ -1,10 +1,8 @@
 //! Where the runtime leaves things for the trainer's thread.
 
-use std::{
-    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use spareline_core::host::Task;
 use spareline_protocol::Ending;
 
@@ -58,7 +56,7 @@ impl Desk {
     }
 
     pub fn ending(&self) -> Option<Ending> {
-        self.tray().ending.clone()
+        self.tray.lock().ending.clone()
     }
 
     pub fn next(&self, timeout: Duration) -> Next {
@@ -69,18 +67,15 @@ impl Desk {
         }
     }
 
-    fn tray(&self) -> MutexGuard<'_, Tray> {
-        self.tray.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn change(&self, change: impl FnOnce(&mut Tray)) {
-        change(&mut self.tray());
+        change(&mut self.tray.lock());
         self.changed.notify_all();
     }
 
     fn wait(&self, timeout: Duration, done: impl Fn(&Tray) -> bool) -> MutexGuard<'_, Tray> {
-        let waited = self.changed.wait_timeout_while(self.tray(), timeout, |tray| !done(tray));
-        waited.unwrap_or_else(PoisonError::into_inner).0
+        let mut tray = self.tray.lock();
+        self.changed.wait_while_for(&mut tray, |tray| !done(tray), timeout);
+        tray
     }
 }
 
@@ -90,7 +85,7 @@ pub struct Cancel(pub(crate) Arc<Desk>);
 
 impl Cancel {
     pub fn is_cancelled(&self) -> bool {
-        self.0.tray().is_cancelled()
+        self.0.tray.lock().is_cancelled()
     }
 
     /// Sleeps for the duration or until the task is cancelled, and returns whether it was.
@@ -100,7 +95,7 @@ impl Cancel {
 
     /// Whether the host has ended, and not just this task.
     pub fn is_final(&self) -> bool {
-        self.0.tray().ending.is_some()
+        self.0.tray.lock().ending.is_some()
     }
 }
 

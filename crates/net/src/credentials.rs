@@ -109,11 +109,6 @@ impl Credentials {
     pub fn http_server_config(&self) -> Arc<ServerConfig> {
         self.http.clone()
     }
-
-    /// For clients of that page, which must ask for the name `coordinator.spareline`.
-    pub fn http_client_config(&self) -> Arc<ClientConfig> {
-        self.client.clone()
-    }
 }
 
 /// The name and the text of each file.

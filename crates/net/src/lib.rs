@@ -26,8 +26,3 @@ pub use outbox::{Backlog, Outbox, SendError};
 pub use reader::FrameReader;
 pub use redial::Redial;
 pub use writer::FrameWriter;
-
-/// Locks a mutex whose data is sound even if a holder panicked.
-fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}

@@ -1,16 +1,11 @@
 //! A bounded queue in front of a connection's writer, so that a slow peer blocks nobody.
 
-use std::{
-    collections::VecDeque,
-    io,
-    pin::pin,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{collections::VecDeque, io, pin::pin, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{Frame, FrameWriter, lock};
+use crate::{Frame, FrameWriter};
 
 const BATCH_FRAMES_MAX: usize = 64;
 const BATCH_BYTES: usize = 256 << 10;
@@ -63,7 +58,7 @@ impl Outbox {
 
     /// Queues the frame without waiting.
     pub fn send(&self, frame: Frame) -> Result<(), SendError> {
-        let mut queue = lock(&self.0.queue);
+        let mut queue = self.0.queue.lock();
         if queue.closed {
             return Err(SendError::Closed);
         }
@@ -78,7 +73,7 @@ impl Outbox {
 
     /// Drops the [perishable](Frame::perishable) frames that wait behind the one at the head.
     pub fn abandon(&self) {
-        let mut queue = lock(&self.0.queue);
+        let mut queue = self.0.queue.lock();
         let mut head = !queue.writing;
         queue.frames.retain(|frame| std::mem::take(&mut head) || !frame.perishable);
         queue.bytes = queue.frames.iter().map(Frame::size_bytes).sum();
@@ -86,12 +81,12 @@ impl Outbox {
 
     /// Whether everything has been handed to the socket.
     pub fn is_idle(&self) -> bool {
-        let queue = lock(&self.0.queue);
+        let queue = self.0.queue.lock();
         queue.closed || (queue.frames.is_empty() && !queue.writing)
     }
 
     pub fn is_closed(&self) -> bool {
-        lock(&self.0.queue).closed
+        self.0.queue.lock().closed
     }
 
     /// Waits until the outbox [is idle](Self::is_idle).
@@ -108,7 +103,7 @@ impl Outbox {
 
 impl Drop for Outbox {
     fn drop(&mut self) {
-        lock(&self.0.queue).closed = true;
+        self.0.queue.lock().closed = true;
         self.0.filled.notify_one();
         self.0.dropped.notify_one();
     }
@@ -142,7 +137,7 @@ impl Backlog {
 
     /// Returns false when no frame will ever come again.
     fn take_batch(&self, batch: &mut Vec<Frame>) -> bool {
-        let mut queue = lock(&self.0.queue);
+        let mut queue = self.0.queue.lock();
         let mut bytes = 0;
         while bytes < BATCH_BYTES
             && batch.len() < BATCH_FRAMES_MAX
@@ -159,7 +154,7 @@ impl Backlog {
 
 impl Drop for Backlog {
     fn drop(&mut self) {
-        *lock(&self.0.queue) = Queue { closed: true, ..Queue::default() };
+        *self.0.queue.lock() = Queue { closed: true, ..Queue::default() };
         self.0.drained.notify_waiters();
     }
 }

@@ -4,19 +4,15 @@
 //! are admitted a millisecond's worth at a time, so a gradient never waits long behind bulk.
 
 use std::{
-    sync::{
-        Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep_until},
 };
-
-use crate::lock;
 
 const QUANTUM_BYTES_MIN: usize = 1 << 10;
 const QUANTUM_BYTES_MAX: usize = 256 << 10;
@@ -107,11 +103,11 @@ impl Pacer {
     }
 
     pub fn set_mbit(&self, mbit: u64) {
-        lock(&self.link).mbit = mbit;
+        self.link.lock().mbit = mbit;
     }
 
     pub fn hold_bulk(&self, held: bool) {
-        lock(&self.link).bulk_held = held;
+        self.link.lock().bulk_held = held;
         if !held {
             self.bulk_released.notify_waiters();
         }
@@ -121,10 +117,10 @@ impl Pacer {
     pub async fn admit(&self, priority: Priority, wanted: usize) -> usize {
         match priority {
             Priority::Control => {
-                lock(&self.link).charge(wanted);
+                self.link.lock().charge(wanted);
                 wanted
             }
-            Priority::Lane if lock(&self.link).mbit == 0 => wanted,
+            Priority::Lane if self.link.lock().mbit == 0 => wanted,
             Priority::Lane => self.admit_lane(wanted).await,
             Priority::Bulk => self.admit_bulk(wanted).await,
         }
@@ -134,11 +130,11 @@ impl Pacer {
         let alone = self.lane_senders.fetch_add(1, Relaxed) == 0;
         let _counted = Counted(&self.lane_senders);
         if alone {
-            lock(&self.link).forget_idle_time(Instant::now());
+            self.link.lock().forget_idle_time(Instant::now());
         }
         let _turn = self.lane_turn.lock().await;
         self.until_free().await;
-        lock(&self.link).grant(Instant::now(), wanted)
+        self.link.lock().grant(Instant::now(), wanted)
     }
 
     async fn admit_bulk(&self, wanted: usize) -> usize {
@@ -150,7 +146,7 @@ impl Pacer {
         loop {
             let released = self.bulk_released.notified();
             let wake_at = {
-                let (mut link, now) = (lock(&self.link), Instant::now());
+                let (mut link, now) = (self.link.lock(), Instant::now());
                 let contended = self.lane_senders.load(Relaxed) > 0;
                 if yielded && !contended {
                     link.forget_idle_time(now);
@@ -174,7 +170,7 @@ impl Pacer {
 
     async fn until_free(&self) {
         loop {
-            let free_at = lock(&self.link).free_at;
+            let free_at = self.link.lock().free_at;
             if free_at <= Instant::now() {
                 return;
             }

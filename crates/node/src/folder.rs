@@ -5,9 +5,9 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::{Mutex, PoisonError},
 };
 
+use parking_lot::Mutex;
 use rustix::{
     fs::{FlockOperation, fcntl_lock},
     io::Errno,
@@ -26,7 +26,7 @@ static OPEN: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 /// Whom a folder belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role<'a> {
+pub enum Owner<'a> {
     /// With its name: a coordinator on another's disk would take over the other's votes.
     Coordinator(&'a str),
     Host,
@@ -43,7 +43,7 @@ impl Folder {
     /// Creates the folder if need be, and locks it.
     ///
     /// Refuses one that is in use, belongs to another role, or holds files that are not ours.
-    pub fn open(path: &Path, role: Role) -> Result<Self, Refusal> {
+    pub fn open(path: &Path, owner: Owner) -> Result<Self, Refusal> {
         let unusable = |error: io::Error| {
             Refusal::new(
                 format!("cannot use {} as a data folder: {error}", path.display()),
@@ -64,9 +64,9 @@ impl Folder {
                 "stop that node, or give each node a --dir of its own",
             ));
         };
-        let ours = match role {
-            Role::Coordinator(name) => format!("coordinator-{name}"),
-            Role::Host => "host".to_owned(),
+        let ours = match owner {
+            Owner::Coordinator(name) => format!("coordinator-{name}"),
+            Owner::Host => "host".to_owned(),
         };
         match folder.claim(&ours).map_err(unusable)? {
             owner if owner == ours => Ok(folder),
@@ -88,7 +88,7 @@ impl Folder {
     }
 
     fn lock(path: PathBuf) -> io::Result<Option<Self>> {
-        if !OPEN.lock().unwrap_or_else(PoisonError::into_inner).insert(path.clone()) {
+        if !OPEN.lock().insert(path.clone()) {
             return Ok(None);
         }
         let mut folder = Self { path, lock: None };
@@ -120,7 +120,7 @@ impl Drop for Folder {
     fn drop(&mut self) {
         // Closing our file later would release the lock of whoever opens the folder next.
         self.lock = None;
-        OPEN.lock().unwrap_or_else(PoisonError::into_inner).remove(&self.path);
+        OPEN.lock().remove(&self.path);
     }
 }
 
@@ -160,33 +160,33 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
 mod tests {
     use super::*;
 
-    fn refusal(path: &Path, role: Role) -> String {
-        Folder::open(path, role).unwrap_err().cause
+    fn refusal(path: &Path, owner: Owner) -> String {
+        Folder::open(path, owner).unwrap_err().cause
     }
 
     #[test]
     fn a_folder_serves_one_node_at_a_time() {
         let temp = tempfile::tempdir().unwrap();
-        let first = Folder::open(temp.path(), Role::Host).unwrap();
-        assert!(refusal(temp.path(), Role::Host).contains("in use"));
+        let first = Folder::open(temp.path(), Owner::Host).unwrap();
+        assert!(refusal(temp.path(), Owner::Host).contains("in use"));
         drop(first);
-        Folder::open(temp.path(), Role::Host).unwrap();
+        Folder::open(temp.path(), Owner::Host).unwrap();
     }
 
     #[test]
     fn a_folder_keeps_its_owner() {
         let temp = tempfile::tempdir().unwrap();
-        Folder::open(temp.path(), Role::Coordinator("c0")).unwrap();
-        assert!(refusal(temp.path(), Role::Host).contains("belongs to a coordinator named c0"));
-        assert!(refusal(temp.path(), Role::Coordinator("c1")).contains("named c1"));
-        Folder::open(temp.path(), Role::Coordinator("c0")).unwrap();
+        Folder::open(temp.path(), Owner::Coordinator("c0")).unwrap();
+        assert!(refusal(temp.path(), Owner::Host).contains("belongs to a coordinator named c0"));
+        assert!(refusal(temp.path(), Owner::Coordinator("c1")).contains("named c1"));
+        Folder::open(temp.path(), Owner::Coordinator("c0")).unwrap();
     }
 
     #[test]
     fn a_folder_with_other_files_is_left_untouched() {
         let temp = tempfile::tempdir().unwrap();
         fs::write(temp.path().join("thesis.tex"), "").unwrap();
-        assert!(refusal(temp.path(), Role::Host).contains("not a Spareline node's"));
+        assert!(refusal(temp.path(), Owner::Host).contains("not a Spareline node's"));
         assert_eq!(file_names(temp.path()).unwrap(), ["thesis.tex"]);
     }
 

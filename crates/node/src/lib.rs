@@ -10,7 +10,7 @@ pub mod hooks;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub use folder::{Folder, Role, write_atomically};
+pub use folder::{Folder, Owner, write_atomically};
 pub use history::{Event, History, ShardCopies, unix_seconds};
 pub use hooks::{Hooks, Moment, Switches};
 

@@ -14,8 +14,6 @@ mod origin;
 mod piece;
 mod transfer;
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
-
 use bytes::Bytes;
 use spareline_protocol::Shard;
 
@@ -41,11 +39,6 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
         // The runtime is shutting down, and is about to drop the caller too.
         Err(_) => std::future::pending().await,
     }
-}
-
-/// Locks a mutex whose data is sound even if a holder panicked.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Room for a shard, without trusting a size that came from outside to fit in memory.

@@ -1,11 +1,12 @@
 //! The loop that takes a host's tasks, and the faults that a drill can ask of it.
 
 use std::{
-    sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::{Bytes, BytesMut};
+use parking_lot::RwLock;
 use spareline_host::{Cancel, Done, Host, Layout, Next, Options, Snapshot, Snapshotter, Task};
 use spareline_node::Hooks;
 use spareline_protocol::{Ending, Model, Part, Refusal, RunSpec, Share, Slot, Step};
@@ -43,21 +44,13 @@ pub fn train(options: Options, workload: Workload) -> anyhow::Result<Ending> {
 }
 
 #[derive(Default)]
-struct State(RwLock<Slice>);
-
-impl State {
-    fn read(&self) -> RwLockReadGuard<'_, Slice> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn write(&self) -> RwLockWriteGuard<'_, Slice> {
-        self.0.write().unwrap_or_else(PoisonError::into_inner)
-    }
+struct State {
+    slice: RwLock<Slice>,
 }
 
 impl Snapshotter for State {
     fn snapshot(&self, share: Share) -> anyhow::Result<Snapshot> {
-        self.read().snapshot(share)
+        self.slice.read().snapshot(share)
     }
 }
 
@@ -85,14 +78,14 @@ impl Trainer {
             Task::Prepare { slot, spec } => Done::Prepared(self.prepare(slot, *spec)?),
             Task::Seed => self.seed()?,
             Task::Install(snapshots) => self.install(&snapshots),
-            Task::Digest => Done::Digest(self.state.read().digest()),
+            Task::Digest => Done::Digest(self.state.slice.read().digest()),
             Task::Warm(crew) => {
                 let waited = self.take_seat(crew.slot).elapsed();
                 Done::Warm { after: self.workload.warmup.saturating_sub(waited) }
             }
             Task::Compute { step, part, crew } => self.compute(step, part, crew.slot),
             Task::Apply { sum, .. } => {
-                let (before, after) = self.state.write().apply(&sum);
+                let (before, after) = self.state.slice.write().apply(&sum);
                 Done::Applied { before: Some(before), after }
             }
             Task::Exchange { .. } | Task::Measure(_) => unreachable!("the layout asks for neither"),
@@ -106,7 +99,7 @@ impl Trainer {
     fn prepare(&mut self, slot: Slot, spec: RunSpec) -> Result<Layout, Refusal> {
         self.take_seat(slot);
         self.lent.clear();
-        let mut slice = self.state.write();
+        let mut slice = self.state.slice.write();
         // The old slice goes first, so that there are never two.
         *slice = Slice::default();
         *slice = Slice::new(spec.seed, self.workload.parameters, slot.rank, spec.hosts_per_group)?;
@@ -127,14 +120,14 @@ impl Trainer {
 
     fn seed(&self) -> anyhow::Result<Done> {
         match &self.spec.origin {
-            Some(origin) => self.state.write().start_from(origin)?,
-            None => self.state.write().seed(),
+            Some(origin) => self.state.slice.write().start_from(origin)?,
+            None => self.state.slice.write().seed(),
         }
         Ok(Done::Changed)
     }
 
     fn install(&self, snapshots: &[Bytes]) -> Done {
-        let mut slice = self.state.write();
+        let mut slice = self.state.slice.write();
         match snapshots.iter().try_for_each(|snapshot| slice.install(snapshot).map(drop)) {
             Ok(()) => Done::Changed,
             Err(error) => {
@@ -147,12 +140,12 @@ impl Trainer {
     fn compute(&mut self, step: Step, part: Part, slot: Slot) -> Done {
         let started = Instant::now();
         let mut gradient = self.gradient_buffer();
-        let mut found = self.state.read().compute(part, &mut gradient);
+        let mut found = self.state.slice.read().compute(part, &mut gradient);
         let is_cancelled =
             self.cancel.sleep(self.pace(step, slot).saturating_sub(started.elapsed()));
         if self.suffer_flips() {
             // Damage during the computation reaches the gradient, as it would on an accelerator.
-            found = self.state.read().compute(part, &mut gradient);
+            found = self.state.slice.read().compute(part, &mut gradient);
         }
         if self.hooks.switches().nan
             && let Some(first) = gradient.first_chunk_mut()
@@ -182,13 +175,13 @@ impl Trainer {
     fn gradient_buffer(&mut self) -> BytesMut {
         let returned = self.lent.extract_if(.., |gradient| gradient.is_unique()).last();
         let reused = returned.and_then(|gradient| gradient.try_into_mut().ok());
-        reused.unwrap_or_else(|| BytesMut::zeroed(self.state.read().gradient_bytes()))
+        reused.unwrap_or_else(|| BytesMut::zeroed(self.state.slice.read().gradient_bytes()))
     }
 
     /// Returns whether the drill had a bit flipped since the last look.
     fn suffer_flips(&self) -> bool {
         let flips = std::iter::from_fn(|| self.hooks.take_flip());
-        flips.map(|choice| self.state.write().flip(choice)).count() > 0
+        flips.map(|choice| self.state.slice.write().flip(choice)).count() > 0
     }
 }
 

@@ -15,9 +15,9 @@ use spareline_net::{Listener, Network, Role, Security};
 use spareline_protocol::{Identity, Incarnation, Inventory, Model, Peer, Refusal, Wish};
 use tokio::{
     sync::mpsc,
-    task::AbortHandle,
     time::{Instant, sleep_until},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::tally::{SharedTally, StepTimes, Tally};
 use self::{trainer::Trainer, wires::Wires};
@@ -40,21 +40,6 @@ pub struct Stage {
     pub tally: SharedTally,
 }
 
-/// A task that ends with its owner. For a puppet that is a crash: its sockets just close.
-pub struct OwnedTask(AbortHandle);
-
-impl OwnedTask {
-    fn spawn(task: impl Future<Output = ()> + Send + 'static) -> Self {
-        Self(tokio::spawn(task).abort_handle())
-    }
-}
-
-impl Drop for OwnedTask {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
 struct Puppet {
     host: Host,
     started: Instant,
@@ -67,7 +52,7 @@ struct Puppet {
     me: Incarnation,
 }
 
-pub fn start(casting: Casting, stage: &Stage) -> Result<OwnedTask, Refusal> {
+pub fn start(casting: Casting, stage: &Stage) -> Result<AbortOnDropHandle<()>, Refusal> {
     let Casting { name, domain, wish, listen } = casting;
     let network = Network::new(&name, Security::Loopback);
     let listener = network.listen(listen, Role::Host, |_| Ok(()))?;
@@ -85,7 +70,7 @@ pub fn start(casting: Casting, stage: &Stage) -> Result<OwnedTask, Refusal> {
         tally: stage.tally.clone(),
         me,
     };
-    Ok(OwnedTask::spawn(puppet.run(listener, inbox)))
+    Ok(AbortOnDropHandle::new(tokio::spawn(puppet.run(listener, inbox))))
 }
 
 impl Puppet {

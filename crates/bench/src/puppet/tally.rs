@@ -1,11 +1,9 @@
 //! What the puppets have seen, by the wall clock, which the processes of one machine share.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spareline_coordinator::admin::Span;
 use spareline_core::host::Record;
@@ -35,14 +33,7 @@ pub struct Tally {
     pub failed_dials: u64,
 }
 
-#[derive(Clone, Default)]
-pub struct SharedTally(Arc<Mutex<Tally>>);
-
-impl SharedTally {
-    pub fn lock(&self) -> MutexGuard<'_, Tally> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
+pub type SharedTally = Arc<Mutex<Tally>>;
 
 impl StepTimes {
     pub fn latency_s(&self) -> f64 {

@@ -7,8 +7,9 @@ use spareline_core::host::{Event, MemberId, Route};
 use spareline_net::{Connection, Frame, Introduction, Network, Outbox, Purpose, Redial};
 use spareline_protocol::{Down, Incarnation, Peer, PeerMessage, RunId, Up};
 use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{OwnedTask, Stage, dial::dial};
+use super::{Stage, dial::dial};
 
 const OUTBOX_BYTES_MAX: usize = 16 << 20;
 
@@ -20,8 +21,8 @@ pub(super) enum Input {
 pub(super) struct Wires {
     pub run: RunId,
     context: Context,
-    routes: BTreeMap<Route, (Option<Outbox>, OwnedTask)>,
-    members: BTreeMap<MemberId, (Outbox, OwnedTask)>,
+    routes: BTreeMap<Route, (Option<Outbox>, AbortOnDropHandle<()>)>,
+    members: BTreeMap<MemberId, (Outbox, AbortOnDropHandle<()>)>,
     member_ids: u64,
     peers: BTreeMap<Incarnation, Outbox>,
 }
@@ -74,7 +75,12 @@ impl Wires {
         self.routes.retain(|route, _| wanted.contains_key(route));
         for (route, (address, purpose)) in wanted {
             self.routes.entry(route).or_insert_with(|| {
-                (None, OwnedTask::spawn(self.context.clone().keep_open(route, address, purpose)))
+                (
+                    None,
+                    AbortOnDropHandle::new(tokio::spawn(
+                        self.context.clone().keep_open(route, address, purpose),
+                    )),
+                )
             });
         }
     }
@@ -97,12 +103,12 @@ impl Wires {
         }
         self.member_ids += 1;
         let member = MemberId(self.member_ids);
-        let task = OwnedTask::spawn(async move {
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
             while let Ok(up) = reader.recv().await {
                 context.tell(Event::FromMember(member, up)).await;
             }
             context.tell(Event::MemberClosed(member)).await;
-        });
+        }));
         self.members.insert(member, (writer.spawn(OUTBOX_BYTES_MAX), task));
     }
 

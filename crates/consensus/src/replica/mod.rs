@@ -14,7 +14,7 @@ use spareline_protocol::{Incarnation, Mark};
 use self::{rejoin::Standing, timers::Timers};
 use crate::{
     Config, Declined, Gated, Image, Output, PeerStatus, ReplicaId, Role, Snapshot, Status,
-    Testimony, Write, outline::Outline, pace::Pace, peer::Peer, store::Store,
+    Testimony, Write, outline::Outline, pace::Pace, peer::Peer, storage::ImageStorage,
 };
 
 const APPEND_BYTES_MAX: u64 = 1 << 20;
@@ -25,7 +25,7 @@ const APPENDS_IN_FLIGHT_MAX: usize = 64;
 /// Call [`Replica::drain`] after any other call, or after a batch of them to share one sync.
 pub struct Replica {
     config: Config,
-    node: RawNode<Store>,
+    node: RawNode<ImageStorage>,
     life: Incarnation,
     peers: BTreeMap<ReplicaId, Peer>,
     standing: Standing,
@@ -227,7 +227,7 @@ impl Replica {
     }
 }
 
-fn start_raft(config: &Config, image: Image) -> RawNode<Store> {
+fn start_raft(config: &Config, image: Image) -> RawNode<ImageStorage> {
     let settings = raft::Config {
         id: config.me.to_raft(),
         applied: image.snapshot.mark.index,
@@ -237,7 +237,7 @@ fn start_raft(config: &Config, image: Image) -> RawNode<Store> {
         max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
         ..raft::Config::default()
     };
-    let store = Store { image, replicas: config.replicas };
+    let store = ImageStorage { image, replicas: config.replicas };
     let logger = slog::Logger::root(slog::Discard, slog::o!());
     RawNode::new(&settings, store, &logger).expect("the settings are valid and the image is sound")
 }

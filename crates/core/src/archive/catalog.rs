@@ -106,11 +106,6 @@ impl Catalog {
         self.checkpoints.keys().next().copied()
     }
 
-    /// The newest complete checkpoint, whichever tier has it.
-    pub fn newest_step(&self) -> Option<Step> {
-        self.checkpoints.keys().next_back().copied()
-    }
-
     pub fn newest_in(&self, tier: Tier) -> Option<Step> {
         self.in_tier(tier).next_back().map(|checkpoint| checkpoint.step)
     }

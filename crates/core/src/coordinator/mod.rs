@@ -83,11 +83,6 @@ impl Coordinator {
         self.office.as_ref()?.leader.as_ref()
     }
 
-    /// The number of hosts and captains connected to this coordinator.
-    pub fn witness_count(&self) -> usize {
-        self.witnesses.count()
-    }
-
     pub fn wake_at(&self) -> Now {
         let own = self.replica.wake_at().min(self.hearing_at);
         self.leader().map_or(own, |leader| own.min(leader.wake_at()))

@@ -26,9 +26,9 @@ use tokio::{
 
 use crate::{
     aim::{Fitness, Scene},
-    chronicle::Chronicle,
     director::Director,
     fleet::Fleet,
+    histories::Histories,
     launch::{self, Launcher},
     layout::{Layout, NodeId},
     lookout::Lookout,
@@ -95,7 +95,7 @@ struct Drill {
     stage: Stage,
     director: Director,
     lookout: Lookout,
-    chronicle: Chronicle,
+    histories: Histories,
     progress: Progress,
     network: Network,
     /// What the checker will be told, with the drill's own failures and notes.
@@ -133,7 +133,7 @@ impl Drill {
         Ok(Self {
             director: Director::new(schedule::blows(&scenario)),
             lookout: Lookout::start(client, Arc::clone(&layout)),
-            chronicle: Chronicle::new(histories),
+            histories: Histories::new(histories),
             progress: Progress::new(scenario.cluster.groups),
             network,
             description: scenario.description(),
@@ -188,7 +188,7 @@ impl Drill {
     }
 
     async fn tick(&mut self) -> anyhow::Result<()> {
-        self.read_chronicle();
+        self.read_histories();
         if let Some(now) = self.now() {
             if self.director.comes_due(self.directed, now) {
                 self.lookout.refresh().await;
@@ -207,9 +207,9 @@ impl Drill {
         Ok(())
     }
 
-    fn read_chronicle(&mut self) {
-        let entries = self.chronicle.read();
-        if let (None, Some(first_t)) = (self.began, self.chronicle.first_t) {
+    fn read_histories(&mut self) {
+        let entries = self.histories.read();
+        if let (None, Some(first_t)) = (self.began, self.histories.first_t) {
             let ago = Duration::try_from_secs_f64(unix_seconds() - first_t).unwrap_or_default();
             self.began = Instant::now().checked_sub(ago);
             let took_s = first_t - self.description.launched_t.unwrap_or(first_t);
@@ -234,9 +234,9 @@ impl Drill {
 
     async fn on_reached(&mut self, reached: Reached) -> anyhow::Result<()> {
         let Reached { node, moment, donor, .. } = reached;
-        self.read_chronicle();
+        self.read_histories();
         // A host that seeds itself at the start of the run is not in a restore.
-        let is_real = moment != Moment::Restore || self.chronicle.restore.is_some();
+        let is_real = moment != Moment::Restore || self.histories.restore.is_some();
         let is_running = self.stage.fitness(node, Action::Pause) == Fitness::Fit;
         if !(is_real && is_running && self.stage.is_armed(node, moment)) {
             return Ok(());

@@ -33,7 +33,7 @@ impl Drill {
             Some(parameters) => parameters.write(&record)?,
             None => self.fail(format!("the outcome could not be read: {}", crop.obstacle)),
         }
-        let latest_t = self.chronicle.latest.as_ref().map(|commit| commit.t);
+        let latest_t = self.histories.latest.as_ref().map(|commit| commit.t);
         self.description.ended_t = self.description.ended_t.filter(|&t| Some(t) > latest_t);
         Ok(())
     }
@@ -64,8 +64,8 @@ impl Drill {
         }
         let log = self.lookout.client().known_log().await?;
         let step = log.last().map_or(Step(0), |span| span.last);
-        self.read_chronicle();
-        let is_short = step < last.max(self.chronicle.step());
+        self.read_histories();
+        let is_short = step < last.max(self.histories.step());
         // A leader's short log is a breach, for the checker to see. Another's is merely stale.
         crop.log = Some(log).filter(|_| !is_short || self.lookout.view().status.current);
         if is_short {
@@ -97,7 +97,7 @@ impl Drill {
     /// Hosts without a slot come last: a run that halts lets go of every slot.
     fn holders(&self, rank: Rank) -> Vec<Peer> {
         let seats = self.scene().seats;
-        let roster = self.chronicle.latest.as_ref().map_or(&[][..], |commit| &commit.groups);
+        let roster = self.histories.latest.as_ref().map_or(&[][..], |commit| &commit.groups);
         let rate = |node| {
             let (faults, peer) = self.stage.witness(node)?;
             let slot = seats.get(&node);

@@ -26,7 +26,7 @@ impl Drill {
         let now = self.now().unwrap_or_default();
         self.director.close(now, &mut self.stage).into_iter().for_each(|it| self.fail(it));
         self.description.skipped_draws = self.director.skipped_draws;
-        self.progress.say(Tone::Plain, format!("the run ends at step {}", self.chronicle.step()));
+        self.progress.say(Tone::Plain, format!("the run ends at step {}", self.histories.step()));
 
         let status = self.lookout.view().status.clone();
         if !matches!(status.state, State::Training | State::Reduced | State::Held) {
@@ -43,7 +43,7 @@ impl Drill {
     pub(super) fn share_done(&self) -> f64 {
         match (self.scenario.run.seconds, self.scenario.run.steps) {
             (Some(seconds), _) => self.now().unwrap_or_default().as_secs_f64() / seconds,
-            (None, steps) => self.chronicle.step().0 as f64 / steps.unwrap_or(1) as f64,
+            (None, steps) => self.histories.step().0 as f64 / steps.unwrap_or(1) as f64,
         }
     }
 
@@ -113,26 +113,26 @@ impl Drill {
     /// Runs until the first commit after `length`. Returns the step after which the run holds.
     async fn run_for(&mut self, length: Duration) -> anyhow::Result<Step> {
         let time_up = self.began.unwrap_or_else(Instant::now) + length;
-        let time_up_t = self.chronicle.first_t.unwrap_or_default() + length.as_secs_f64();
+        let time_up_t = self.histories.first_t.unwrap_or_default() + length.as_secs_f64();
         self.turn_until(time_up, |_| false).await?;
         self.tick().await?;
 
-        let has_come = self.chronicle.latest.as_ref().is_some_and(|commit| commit.t > time_up_t);
-        let last = if has_come { self.chronicle.step() } else { self.chronicle.step().next() };
+        let has_come = self.histories.latest.as_ref().is_some_and(|commit| commit.t > time_up_t);
+        let last = if has_come { self.histories.step() } else { self.histories.step().next() };
         self.ask_to_hold(last);
-        let is_over = |drill: &mut Self| drill.is_hold_settled() && drill.chronicle.step() >= last;
+        let is_over = |drill: &mut Self| drill.is_hold_settled() && drill.histories.step() >= last;
         self.turn_until(time_up + LAST_COMMIT_WAIT, is_over).await?;
-        if self.chronicle.step() < last {
+        if self.histories.step() < last {
             self.description.ended_t = Some(time_up_t + LAST_COMMIT_WAIT.as_secs_f64());
-            self.ask_to_hold(self.chronicle.step());
+            self.ask_to_hold(self.histories.step());
         }
-        Ok(last.min(self.chronicle.step()))
+        Ok(last.min(self.histories.step()))
     }
 
     /// Runs until `last` commits, or until it is clear that it never will.
     async fn run_until(&mut self, last: Step) -> anyhow::Result<Step> {
         let mut restore = None;
-        while self.chronicle.step() < last {
+        while self.histories.step() < last {
             self.turn().await?;
             let now_restoring = self.lookout.view().status.restore;
             let has_more = self.now().is_some_and(|now| self.director.next_after(now).is_some());
@@ -141,7 +141,7 @@ impl Drill {
             }
             if self.stirred.elapsed() > self.patience() {
                 let (step, why) =
-                    (self.chronicle.step(), self.lookout.view().status.summary.clone());
+                    (self.histories.step(), self.lookout.view().status.summary.clone());
                 self.fail(format!("the run got to step {step} of {last}, and no further: {why}"));
                 self.description.ended_t = Some(unix_seconds());
                 self.ask_to_hold(step);

@@ -11,8 +11,9 @@ use spareline_core::host::{Event, MemberId};
 use spareline_net::{Connection, Frame, FrameReader, Greeting, Outbox, Purpose};
 use spareline_protocol::{Incarnation, Inspected, Peer, Refusal, RunId, Share};
 use tokio::{sync::oneshot, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input, OwnedTask, trainer::Inspection};
+use super::{Context, Input, trainer::Inspection};
 
 const MEMBER_OUTBOX_BYTES_MAX: usize = 16 << 20;
 const INSPECTOR_IDLE_MAX: Duration = Duration::from_secs(60);
@@ -40,7 +41,7 @@ pub(super) fn vet(
 
 pub(super) struct Callers {
     context: Context,
-    members: BTreeMap<MemberId, (Outbox, OwnedTask)>,
+    members: BTreeMap<MemberId, (Outbox, AbortOnDropHandle<()>)>,
     member_ids: u64,
     /// Each reader holds a clone of its peer's name.
     names: HashMap<Incarnation, Arc<str>>,
@@ -62,7 +63,11 @@ impl Callers {
                 self.member_ids += 1;
                 let member = MemberId(self.member_ids);
                 let outbox = connection.writer.spawn(MEMBER_OUTBOX_BYTES_MAX);
-                let task = OwnedTask::spawn(read_member(context, member, connection.reader));
+                let task = AbortOnDropHandle::new(tokio::spawn(read_member(
+                    context,
+                    member,
+                    connection.reader,
+                )));
                 self.members.insert(member, (outbox, task));
             }
             Purpose::Inspect => drop(tokio::spawn(serve_inspector(context, connection))),

@@ -15,8 +15,7 @@ use bytes::Buf;
 use spareline_node::Hooks;
 use spareline_protocol::{Mark, Refusal, RunId};
 use tokio::sync::Notify;
-
-use super::OwnedTask;
+use tokio_util::task::AbortOnDropHandle;
 
 const FILE_NAME: &str = "mark";
 const RECORD_BYTES: usize = 32;
@@ -27,7 +26,7 @@ pub(super) struct Memory {
     remembered: Option<(RunId, Mark)>,
     failing: bool,
     sync_wanted: Arc<Notify>,
-    _syncer: OwnedTask,
+    _syncer: AbortOnDropHandle<()>,
 }
 
 impl Memory {
@@ -47,7 +46,11 @@ impl Memory {
             })
         });
         let sync_wanted = Arc::new(Notify::new());
-        let syncer = OwnedTask::spawn(keep_synced(file.clone(), dir.into(), sync_wanted.clone()));
+        let syncer = AbortOnDropHandle::new(tokio::spawn(keep_synced(
+            file.clone(),
+            dir.into(),
+            sync_wanted.clone(),
+        )));
         Ok(Self { file, hooks, remembered, failing: false, sync_wanted, _syncer: syncer })
     }
 

@@ -24,7 +24,6 @@ use spareline_store::Keeper;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
-    task::AbortHandle,
     time::{Instant, sleep_until, timeout},
 };
 
@@ -87,21 +86,6 @@ impl Context {
     }
 }
 
-/// A task that ends with its owner.
-struct OwnedTask(AbortHandle);
-
-impl OwnedTask {
-    fn spawn(task: impl Future<Output = ()> + Send + 'static) -> Self {
-        Self(tokio::spawn(task).abort_handle())
-    }
-}
-
-impl Drop for OwnedTask {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
 pub(crate) struct Runtime {
     machine: Machine,
     started: Instant,
@@ -135,7 +119,7 @@ impl Runtime {
         let address = SocketAddr::new(advertised, listener.local_address().port());
         let peer = Peer { incarnation, address, trainer_port: options.trainer_port };
 
-        let folder = Folder::open(&options.dir, spareline_node::Role::Host)?;
+        let folder = Folder::open(&options.dir, spareline_node::Owner::Host)?;
         let history = History::open(options.history.as_deref())?;
         if options.leave_on_sigterm {
             leave_on_sigterm(local.clone(), desk.clone()).map_err(no_resources)?;

@@ -10,8 +10,9 @@ use spareline_core::host::Layout;
 use spareline_net::{Backlog, Connection, DialError, Frame, Introduction, Outbox, Purpose};
 use spareline_protocol::{Incarnation, Peer, PeerMessage};
 use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input, OwnedTask};
+use super::{Context, Input};
 
 /// A peer that could not be reached is not dialled again sooner. Frames for it wait.
 const REDIAL: Duration = Duration::from_millis(50);
@@ -32,7 +33,7 @@ struct Link {
     serial: u64,
     used_at: Instant,
     outbox: Outbox,
-    _task: OwnedTask,
+    _task: AbortOnDropHandle<()>,
 }
 
 pub(super) struct Peers {
@@ -138,7 +139,7 @@ impl Peers {
         let not_before = self.lost_at.remove(&key).map(|lost_at| lost_at + REDIAL);
         self.serials += 1;
         let (context, serial) = (self.context.clone(), self.serials);
-        let task = OwnedTask::spawn(async move {
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
             if let Some(instant) = not_before {
                 sleep_until(instant).await;
             }
@@ -146,7 +147,7 @@ impl Peers {
                 tracing::debug!(address = %peer.address, %error, "lost a peer");
             }
             context.send(Input::LinkLost(key, serial)).await;
-        });
+        }));
         self.links.insert(key, Link { serial, used_at: Instant::now(), outbox, _task: task });
     }
 }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use spareline_core::host::{Event, Route};
 use spareline_net::{Connection, DialError, Frame, Introduction, Outbox, Purpose, Redial};
 use spareline_protocol::{Down, Peer, Refusal, Up};
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input, OwnedTask};
+use super::{Context, Input};
 
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
 
@@ -42,7 +43,7 @@ pub(super) struct Routes {
 struct Dialler {
     serial: u64,
     open: Option<(String, Outbox)>,
-    _task: OwnedTask,
+    _task: AbortOnDropHandle<()>,
 }
 
 impl Routes {
@@ -148,7 +149,7 @@ impl Routes {
             self.diallers.entry(route).or_insert_with(|| {
                 self.serials += 1;
                 let call = Call { context: self.context.clone(), route, serial: self.serials };
-                let task = OwnedTask::spawn(call.keep_open(address, purpose));
+                let task = AbortOnDropHandle::new(tokio::spawn(call.keep_open(address, purpose)));
                 Dialler { serial: self.serials, open: None, _task: task }
             });
         }

@@ -1,14 +1,9 @@
 //! A [`spareline_host::Host`] for a trainer that is written in Python.
 
-use std::{
-    fmt::Display,
-    path::PathBuf,
-    str::FromStr,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::Duration,
-};
+use std::{fmt::Display, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use spareline_host::{self as host, Cancel, Next, Snapshotter};
 use spareline_protocol::{Digest, Ending, GroupId, Model, Refusal, Share, Step, Wish};
@@ -103,7 +98,7 @@ struct Snapshots(Mutex<Option<Py<PyAny>>>);
 
 impl Snapshotter for Snapshots {
     fn snapshot(&self, share: Share) -> anyhow::Result<host::Snapshot> {
-        let take = lock(&self.0);
+        let take = self.0.lock();
         let take = take.as_ref().context("the trainer has no state")?;
         let Snapshot { bytes, start, stop, digest } = Python::attach(|py| {
             let copy = take.call1(py, (share.index, share.of)).and_then(|c| Ok(c.extract(py)?));
@@ -156,9 +151,9 @@ impl Host {
                 Next::End(Ending::Failed(refusal)) => return Err(failure(refusal)),
                 Next::Task(task) => {
                     if let host::Task::Compute { crew, .. } = &task {
-                        *lock(&self.group) = crew.slot.group;
+                        *self.group.lock() = crew.slot.group;
                     }
-                    match Task::new(task, *lock(&self.group)) {
+                    match Task::new(task, *self.group.lock()) {
                         Some(task) => return Ok(task),
                         None => host.finish(host::Done::Failed),
                     }
@@ -178,7 +173,7 @@ impl Host {
 
     /// `take` is called on another thread, with a share's index and the number of shares.
     fn serve_snapshots(&self, py: Python<'_>, take: Py<PyAny>) {
-        py.detach(|| *lock(&self.snapshots.0) = Some(take));
+        py.detach(|| *self.snapshots.0.lock() = Some(take));
     }
 
     fn leave(&self) -> PyResult<()> {
@@ -187,20 +182,16 @@ impl Host {
 
     /// After this no thread of the host enters Python, so the interpreter may shut down.
     fn close(&self, py: Python<'_>) {
-        let host = lock(&self.running).take();
+        let host = self.running.lock().take();
         py.detach(|| {
             drop(host);
-            lock(&self.snapshots.0).take()
+            self.snapshots.0.lock().take()
         });
     }
 }
 
 impl Host {
     fn running(&self) -> PyResult<Arc<host::Host>> {
-        lock(&self.running).clone().ok_or_else(|| failure("this host has left the run"))
+        self.running.lock().clone().ok_or_else(|| failure("this host has left the run"))
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

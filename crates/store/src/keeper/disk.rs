@@ -16,7 +16,7 @@ use spareline_protocol::{Shard, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::{Keeper, name};
-use crate::{blocking, buffer_for, lock};
+use crate::{blocking, buffer_for};
 
 /// The most that one reader takes before others get a turn.
 pub(super) const READ_BYTES_MAX: u64 = 4 << 20;
@@ -225,10 +225,10 @@ impl Keeper {
         self.take_stock().await;
         loop {
             sleep(SCRUB_REST).await;
-            if lock(&self.0.state).disk_trouble.is_some() {
+            if self.0.state.lock().disk_trouble.is_some() {
                 self.in_turn(&self.0.writing, Self::try_writing).await;
             }
-            let shards: Vec<_> = lock(&self.0.state).shards.values().rev().copied().collect();
+            let shards: Vec<_> = self.0.state.lock().shards.values().rev().copied().collect();
             for shard in shards {
                 self.check(shard, Haste::Scrub).await;
             }

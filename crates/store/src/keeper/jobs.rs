@@ -10,7 +10,7 @@ use super::{
     Keeper,
     disk::{Cause, Haste},
 };
-use crate::{Pace, Store, StoreError, blocking, lock};
+use crate::{Pace, Store, StoreError, blocking};
 
 pub(super) struct Assigned {
     job: Job,
@@ -94,10 +94,10 @@ impl Keeper {
 
     /// What it finds shows in the inventory.
     async fn verify(&self, step: Step) -> Result<(), Outcome> {
-        if lock(&self.0.state).trusted_until.is_some_and(|until| Instant::now() < until) {
+        if self.0.state.lock().trusted_until.is_some_and(|until| Instant::now() < until) {
             return Ok(());
         }
-        let shards: Vec<_> = lock(&self.0.state).shards.values().copied().collect();
+        let shards: Vec<_> = self.0.state.lock().shards.values().copied().collect();
         for shard in shards.into_iter().filter(|shard| shard.id.step == step) {
             self.check(shard, Haste::Now).await;
         }

@@ -16,12 +16,13 @@ use std::{
     collections::BTreeMap,
     path::PathBuf,
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use spareline_core::host::Snapshot;
 use spareline_net::Network;
 use spareline_node::{History, Hooks};
@@ -29,7 +30,7 @@ use spareline_protocol::{Chore, Inventory, RunId, Shard, ShardId, Source, Ticket
 use tokio::sync::{OnceCell, Semaphore};
 
 use self::{disk::Cause, jobs::Assigned};
-use crate::{Store, blocking, fetch_remote, lock};
+use crate::{Store, blocking, fetch_remote};
 
 /// Shards that a host has on their way in at once.
 const FETCHES_MAX: usize = 4;
@@ -153,7 +154,7 @@ impl Keeper {
     }
 
     fn find(&self, id: ShardId) -> Option<Shard> {
-        lock(&self.0.state).shards.get(&id).copied()
+        self.0.state.lock().shards.get(&id).copied()
     }
 
     fn has(&self, shard: &Shard) -> bool {
@@ -162,7 +163,7 @@ impl Keeper {
 
     /// Changes the state and reports it under one lock, so that inventories stay in order.
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = lock(&self.0.state);
+        let mut state = self.0.state.lock();
         let result = change(&mut state);
         if state.has_taken_stock {
             (self.0.on_event)(KeeperEvent::Inventory(Inventory {

@@ -9,11 +9,12 @@ use std::{
     net::SocketAddr,
     ops::Range,
     os::unix::fs::PermissionsExt,
-    sync::{Arc, Mutex},
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use spareline_protocol::{Shard, Source};
 use tempfile::NamedTempFile;
 
@@ -22,7 +23,7 @@ use super::{
     disk::{Cause, Haste},
 };
 use crate::{
-    blocking, lock,
+    blocking,
     transfer::{Incoming, from_holders},
 };
 
@@ -91,7 +92,7 @@ impl Keeper {
     ) -> io::Result<Bytes> {
         let is_last = range.end == shard.size_bytes;
         let hash = move |bytes: Vec<u8>| {
-            let mut hasher = lock(&hasher);
+            let mut hasher = hasher.lock();
             hasher.update(&bytes);
             if is_last && hasher.finalize() != shard.checksum {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "the shard is damaged"));
