@@ -45,7 +45,8 @@ record or a process left behind. One committed a step twice. The other real find
 While checking these fixes, the simulator found a livelock: a host that was handed a slot lost its
 state, resynced before the leader noticed, and never joined the round. It now keeps the round. It also
 showed a step committed twice after an empty disk and a power cut, with the third coordinator away and
-the hosts' last marks unsynced. That is the first limit of [the gate](rejoin-gate.md), and is not fixed.
+the hosts' last marks unsynced. An empty disk no longer makes a majority. With an *old* disk it
+remains the first limit of [the gate](rejoin-gate.md).
 
 Most fixes have a drill in `crates/cli/tests/drill/faults.rs`, or a test beside their code. Those for
 jitter and for the 18 s stall are about time, and are held by cases of the outside audit alone. The
@@ -55,8 +56,9 @@ livelock, and the patience with stuck hosts, have no test of their own.
 
 These are in [GUARANTEES.md](../docs/GUARANTEES.md).
 
-- Losing a lane and the leader at once stalls the run for 16 to 18 s. The new leader cannot tell that the
-  lane is dead, and a needless restore would cost a large run more.
+- Losing a lane and the leader at once stalled the run for 16 to 18 s, as the new leader could not tell
+  that the lane was dead. Followers now remember who hung up on them, which made it 1.4 s in one drill.
+  With captains, they have no such connections, and the wait remains.
 - With the exchange five times as long as the compute, on 8 Mbit/s, a resync had not ended after 33 s,
   and no checkpoint had completed in 58 steps. Both get 4% of a full link, so that steps stay within 5%.
   The same case does return to full strength within 70 s.

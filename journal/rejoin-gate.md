@@ -32,8 +32,9 @@ forgotten a term acknowledged a deposed leader. Both are now tests that breach w
    saw, and does not stand. Once it holds that log, it is trusted.
 
 Two rules came from the [independent audit](independent-audit.md). If every replica answers, hosts of
-`min_groups` groups are witnesses enough, after 3 s. If one is absent, an empty disk does not make a
-majority unless some host remembers the log.
+`min_groups` groups are witnesses enough, after 3 s. If one is absent, an empty disk never makes a
+majority. At first it did if hosts remembered the log, and the simulator then lost a commit that they
+had not yet heard of. So one dead coordinator and one wiped one now pause the run, which costs time.
 
 Otherwise it waits, and its status says why and what to do. `accept_loss` is the operator's way on.
 If the lost log turns up later, its replica erases it and copies the majority's.
@@ -80,7 +81,8 @@ on argument alone.
 
 ## What is not covered
 
-1. **A commit that no answering host remembers**, when a disk that held it went back and its other
+1. **A commit that no answering host remembers**, when a disk that held it went back (to an older
+   log, which looks sound, unlike an empty one) and its other
    copies are out of reach for over a second. The majority goes on without it. Wiped hosts remember
    nothing, so with them only sound disks, or one bad disk with every replica present, are safe.
 2. **News that reaches a host after it testified.** The leader that made such a commit may be cut

@@ -10,7 +10,8 @@
 //! 1. A majority of trusted replicas answered. One of them was in every quorum that we were in.
 //! 2. Every replica answered, every log is empty, and no host has seen an entry: a first start.
 //! 3. A majority answered, counting ourselves and others as doubtful, and enough hosts testify
-//!    that they acted on nothing beyond the best of these logs. If every replica answered, and
+//!    that they acted on nothing beyond the best of these logs. While a replica is absent, an
+//!    empty disk does not count. If every replica answered, and
 //!    there are several, only a majority of bad disks can hide a commit, and fewer hosts will do.
 
 use std::time::Duration;
@@ -79,6 +80,11 @@ impl Survey<'_> {
         }
         if let Some(committed) = self.missing_entry().filter(|_| !self.is_vouched_for()) {
             return Err(Gated::EntriesMissing { committed, best: floor.last });
+        }
+        // An empty disk is known to have lost something. An absent replica may have the only other
+        // copy, and no witness can rule out a commit that it had yet to hear of.
+        if !self.absent.is_empty() && !self.has_majority_of_logs() {
+            return Err(Gated::TooFewLogs { absent: self.absent.clone() });
         }
         let is_safe = blank || self.has_enough_witnesses() || self.can_trust_disks();
         if is_safe { Ok(floor) } else { Err(Gated::TooFewWitnesses) }
@@ -157,13 +163,7 @@ impl Survey<'_> {
     /// too few seats to count them by, so the replica with the newest one must be satisfied too.
     fn has_enough_witnesses(&self) -> bool {
         let newest = self.present().map(|report| report.commit).max();
-        // An empty disk is known to have lost something, and hosts that lost theirs cannot say
-        // whether an absent replica still has it.
-        let is_blind = !self.absent.is_empty()
-            && !self.has_majority_of_logs()
-            && self.witnessed() == Mark::default();
-        !is_blind
-            && self.own.testimony.enough
+        self.own.testimony.enough
             && self.present().any(|report| Some(report.commit) == newest && report.testimony.enough)
     }
 

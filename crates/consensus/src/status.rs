@@ -49,6 +49,8 @@ pub enum Gated {
     NoMajority { absent: Vec<ReplicaId> },
     #[error("its log is empty, and a run begins only with every coordinator; missing: {}", list(.absent))]
     FirstStart { absent: Vec<ReplicaId> },
+    #[error("only a minority of the coordinators that answer has a log; missing: {}", list(.absent))]
+    TooFewLogs { absent: Vec<ReplicaId> },
     #[error("too few hosts have answered to show that the coordinators' disks are up to date")]
     TooFewWitnesses,
     #[error(
@@ -72,6 +74,9 @@ impl Gated {
                 "start the missing coordinators; where a machine is gone, use an empty folder"
             }
             Self::FirstStart { .. } => "start the missing coordinators",
+            Self::TooFewLogs { .. } => {
+                "start the missing coordinators; if their disks are gone, accept the possible loss"
+            }
             Self::TooFewWitnesses => {
                 "start the run's hosts; if they are gone for good, accept the possible loss"
             }
@@ -85,7 +90,10 @@ impl Gated {
 
     /// Whether [`crate::Replica::accept_loss`] would end this wait.
     pub fn can_be_overridden(&self) -> bool {
-        matches!(self, Self::TooFewWitnesses | Self::EntriesMissing { .. })
+        matches!(
+            self,
+            Self::TooFewLogs { .. } | Self::TooFewWitnesses | Self::EntriesMissing { .. }
+        )
     }
 }
 

@@ -137,6 +137,19 @@ fn an_empty_disk_and_wiped_hosts_wait_for_the_only_other_copy() {
 }
 
 #[test]
+fn no_witness_lets_an_empty_disk_make_a_majority() {
+    let mut world = three(false);
+    let [leader, forgetful, _] = world.cast();
+    world.kill(leader);
+    world.restart_with(forgetful, Image::default());
+    world.run(10_000);
+    assert!(matches!(world.gated(forgetful), Some(Gated::TooFewLogs { .. })));
+    assert_eq!(world.leader(), None);
+    world.start(leader);
+    world.expect_progress();
+}
+
+#[test]
 fn a_first_start_needs_every_replica_and_no_host() {
     let mut world = World::new(3, 1);
     world.judge.hosts = Hosts::Dead;

@@ -96,9 +96,10 @@ impl Coordinator {
             Event::Wake => self.wake(now),
             Event::Up(link, up) => self.on_up(now, link, up),
             Event::LinkClosed(link) => {
-                self.witnesses.forget(link);
+                let name = self.witnesses.forget(now, link);
                 if let Some((leader, ledger)) = self.leading() {
                     leader.on_closed(ledger, link, None);
+                    name.into_iter().for_each(|name| leader.on_hung_up(ledger, &name));
                 }
             }
             Event::FromReplica(from, ReplicaMessage::Consensus(message)) => {
@@ -138,6 +139,7 @@ impl Coordinator {
         self.settle(now);
         if now >= self.hearing_at {
             self.hearing_at = now + HEARING_GAP;
+            self.witnesses.expire(now);
             self.replica.testify(self.witnesses.sum_up(now, self.state.ledger.as_ref()));
             let adrift = self.witnesses.adrift_count(now);
             if adrift > 0
@@ -276,7 +278,8 @@ impl Coordinator {
     fn take_office(&mut self, now: Now) {
         if let (Some(office), Some(ledger)) = (&mut self.office, &self.state.ledger) {
             let inherited_ending = self.state.ended_unix_ms < self.config.started_unix_ms;
-            office.leader = Some(Leader::new(now, ledger, inherited_ending));
+            let leader = office.leader.insert(Leader::new(now, ledger, inherited_ending));
+            self.witnesses.hung_up().for_each(|name| leader.on_hung_up(ledger, name));
             self.effects.extend(self.lead().map(Effect::Broadcast));
         }
     }

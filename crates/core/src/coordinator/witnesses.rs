@@ -12,16 +12,21 @@ const ADRIFT_LASTS: Duration = Duration::from_secs(1);
 
 /// A host that has not repeated its testimony may be paused, and have heard more since it spoke.
 const TESTIMONY_LASTS: Duration = Duration::from_millis(1200);
+/// Longer than an election.
+const HANG_UP_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Witnesses {
     testimonies: BTreeMap<LinkId, (Now, Testimony)>,
     adrift: BTreeMap<LinkId, Now>,
+    /// By name, the hosts whose connections have closed lately.
+    hung_up: BTreeMap<String, Now>,
 }
 
 impl Witnesses {
     /// Returns whether the link is new.
     pub fn hear(&mut self, now: Now, link: LinkId, testimony: Testimony) -> bool {
+        self.hung_up.remove(&testimony.name);
         self.testimonies.insert(link, (now, testimony)).is_none()
     }
 
@@ -31,9 +36,21 @@ impl Witnesses {
         }
     }
 
-    pub fn forget(&mut self, link: LinkId) {
-        self.testimonies.remove(&link);
+    /// Returns the name of the host whose link it was.
+    pub fn forget(&mut self, now: Now, link: LinkId) -> Option<String> {
         self.adrift.remove(&link);
+        let (_, Testimony { name, .. }) = self.testimonies.remove(&link)?;
+        self.hung_up.insert(name.clone(), now);
+        Some(name)
+    }
+
+    /// The hosts that a leader which fails now may not have seen off.
+    pub fn hung_up(&self) -> impl Iterator<Item = &str> {
+        self.hung_up.keys().map(String::as_str)
+    }
+
+    pub fn expire(&mut self, now: Now) {
+        self.hung_up.retain(|_, at| now < *at + HANG_UP_LASTS);
     }
 
     pub fn count(&self) -> usize {

@@ -84,6 +84,16 @@ impl Leader {
         }
     }
 
+    /// A host that had no session here has closed its connection, as when it died together with
+    /// the last leader. Without this, a new leader could not tell it from one that is cut off.
+    pub(crate) fn on_hung_up(&mut self, ledger: &Ledger, name: &str) {
+        // With captains, a host also hangs up when it moves behind one.
+        let host = ledger.seating().named(name).filter(|_| !ledger.spec().uses_captains());
+        if let Some(host) = host.filter(|&host| self.sessions[host].number == 0) {
+            self.sessions[host].closed = true;
+        }
+    }
+
     /// Whether hosts are streaming in. Those that still wait for room hear no leader, and a
     /// change of leader would not help them.
     pub(crate) fn is_receiving(&self, ledger: &Ledger) -> bool {
