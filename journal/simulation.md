@@ -98,6 +98,8 @@ Each seed is the one that showed the bug at the time. Any change to the code dea
 | 2617 | With 10 ms steps, a drain cost a group | The wait for an understudy was counted in steps |
 | 4119, 4979 | A host was refused for a clash of names with its own past life | After a pause, the leader moved some deadlines and forgot others. Its clock now stops |
 | 40475 | A dead process ousted its successor | It had lost power while it waited to join |
+| 205314 | A crew and its spares stayed silent for good | They heard their captain, which did not hear them, so they never called in themselves |
+| 206817 | A host never loaded its shards | It was moved to another rank and back within one restore, and was not told again |
 | 65 | A host that had ended spun | It still asked to be woken for its resync |
 
 One fix made a bug of its own (748): seating the spare with the last copy could mix two domains in a

@@ -55,6 +55,10 @@ impl Archivist {
                 });
                 let duty = Duty::Load { restore: scene.restore, sources: sources.collect() };
                 orders.push(Order::Tell(host, duty));
+                // A host remembers only its last directions, and may yet return to a former rank.
+                let others =
+                    self.directions.lanes.iter_mut().filter(|(other, _)| Some(**other) != rank);
+                others.for_each(|(_, lane)| _ = lane.told.remove(&host));
             }
         }
     }

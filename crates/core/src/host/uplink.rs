@@ -19,6 +19,13 @@ const VOTE_LINGER: Duration = Duration::from_millis(1);
 const REPORT_LINGER: Duration = Duration::from_millis(50);
 const OUTBOX_MAX: usize = 1024;
 
+#[derive(Debug, Default)]
+struct Member {
+    /// Known from its first request.
+    host: Option<Incarnation>,
+    heard_at: Now,
+}
+
 #[derive(Debug)]
 pub(super) struct Uplink {
     me: Incarnation,
@@ -40,7 +47,7 @@ pub(super) struct Uplink {
     dialled: Option<(bool, Option<Peer>)>,
 
     coordinators: Vec<String>,
-    members: BTreeMap<MemberId, Option<Incarnation>>,
+    members: BTreeMap<MemberId, Member>,
     outbox: Vec<(Incarnation, Request)>,
     pub flush_at: Option<Now>,
 }
@@ -128,7 +135,7 @@ impl Uplink {
                 return None;
             }
             Down::To(host, _) if host != self.me => {
-                let member = self.members.iter().filter(|(_, known)| **known == Some(host));
+                let member = self.members.iter().filter(|(_, known)| known.host == Some(host));
                 out.push(Effect::ToMembers(member.map(|(&id, _)| id).collect(), down));
                 return None;
             }
@@ -208,6 +215,10 @@ impl Uplink {
     }
 
     pub fn on_heartbeat(&mut self, now: Now, testimony: &Testimony, out: &mut Vec<Effect>) {
+        // A member that hears its captain stays with it, even if the captain does not hear back.
+        let limit = HELLO_AGAIN_AFTER + self.patience;
+        let unheard = self.members.extract_if(.., |_, member| now > member.heard_at + limit);
+        out.extend(unheard.map(|(member, _)| Effect::CloseMember(member)));
         if self.leaderless_for(now) < CREW_KEPT_FOR {
             self.tell_crew(|| Down::Beat { patience: self.patience }, out);
         }
@@ -227,6 +238,7 @@ impl Uplink {
     pub fn excuse(&mut self, now: Now, lost: Duration) {
         self.leader_heard_at += lost;
         self.captain_heard_at += lost;
+        self.members.values_mut().for_each(|member| member.heard_at += lost);
         // The leader's complaints of our silence are about to be read. They are no reason to
         // have it replaced.
         if lost > self.patience / 2 {
@@ -254,13 +266,14 @@ impl Uplink {
             return out.push(Effect::CloseMember(member));
         }
         let known = self.members.entry(member).or_default();
+        known.heard_at = now;
         match up {
             Up::Testimony(_) if self.route.is_some() => {
                 out.push(Effect::ToMembers(vec![member], self.lead()));
             }
             Up::Requests(requests) => {
                 for (host, request) in requests {
-                    *known = Some(host);
+                    known.host = Some(host);
                     let is_routine =
                         matches!(&request, Request::Report(report) if report.trouble.is_none());
                     let due = now + if is_routine { REPORT_LINGER } else { VOTE_LINGER };
@@ -276,8 +289,8 @@ impl Uplink {
     }
 
     pub fn on_member_closed(&mut self, member: MemberId, out: &mut Vec<Effect>) {
-        let Some(host) = self.members.remove(&member).flatten() else { return };
-        let has_reconnected = self.members.values().any(|&known| known == Some(host));
+        let Some(host) = self.members.remove(&member).and_then(|known| known.host) else { return };
+        let has_reconnected = self.members.values().any(|known| known.host == Some(host));
         if let Some(route) = self.route.filter(|_| !has_reconnected) {
             self.flush(out);
             out.push(Effect::Up(route, Up::Gone(host)));
