@@ -62,7 +62,7 @@ def seed_everything(seed: int) -> None:
     # torch.manual_seed would record a stack trace for every kind of device that is not in use.
     torch.default_generator.manual_seed(seed)
     if torch.cuda.is_initialized():
-        torch.cuda.manual_seed(seed)
+        torch.cuda.manual_seed_all(seed)
     random.seed(seed)
     np.random.seed(seed % (1 << 32))
 

@@ -37,7 +37,7 @@ def of_tensors(tensors: Mapping[str, Tensor]) -> int:
     """Digests each tensor where it is. Returns only when its device has caught up."""
     here = {name: (t.dtype, memory(t)) for name, t in tensors.items() if t.is_cpu}
     elsewhere = {name: tensor for name, tensor in tensors.items() if not tensor.is_cpu}
-    return (of_memory(here) + with_torch(elsewhere)) % MODULUS
+    return (of_memory(here) + (with_torch(elsewhere) if elsewhere else 0)) % MODULUS
 
 
 def of_memory(runs: Mapping[str, tuple[torch.dtype, Memory]]) -> int:

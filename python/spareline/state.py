@@ -36,7 +36,9 @@ class State:
         self.buffers = Buffers(model)
         self.extras = Extras(model, optimizers, extras)
         self._owners = _owners(self.parameters, optimizers)
-        self._frozen = [name for name, p in self.parameters.items() if not p.requires_grad]
+        self._frozen: dict[str, Tensor] = {
+            name: p for name, p in self.parameters.items() if not p.requires_grad
+        }
         self._frozen_digest = 0
         self._staging = Staging(self.device)
         sizes = (local(parameter).numel() for parameter in self.parameters.values())
@@ -48,19 +50,19 @@ class State:
         """Notes the state after a change."""
         self._units = [self._read(name) for name in self.parameters]
         self._extras = self.extras.read()
+        everything = self._share(0, len(self._units), with_rest=True)
+        self._tensors = everything.tensors
+        self._values_digest = Content(values=everything.values).digest()
 
     def digest(self) -> int:
         """Reads all of the state."""
-        frozen = Content({name: self.parameters[name] for name in self._frozen})
-        self._frozen_digest = frozen.digest()
+        self._frozen_digest = Content(self._frozen).digest() if self._frozen else 0
         return self.digest_after_update()
 
     def digest_after_update(self) -> int:
         """Reads only what an update changes. In fine-tuning that is a small part."""
-        content = self._share(0, len(self._units), with_rest=True)
-        for name in self._frozen:
-            del content.tensors[name]
-        return (content.digest() + self._frozen_digest) % MODULUS
+        changing = Content({k: t for k, t in self._tensors.items() if k not in self._frozen})
+        return (changing.digest() + self._values_digest + self._frozen_digest) % MODULUS
 
     def size_bytes(self) -> int:
         trained = sum(local(self.parameters[name]).nbytes for name in self._owners)
@@ -78,8 +80,7 @@ class State:
 
     def versions(self) -> dict[str, int]:
         """Autograd's count of the writes to each tensor."""
-        tensors = self._share(0, len(self._units), with_rest=True).tensors
-        return {name: tensor._version for name, tensor in tensors.items()}
+        return {name: tensor._version for name, tensor in self._tensors.items()}
 
     def snapshot(self, index: int, of: int) -> _native.Snapshot:
         first, last = self._cut(index, of), self._cut(index + 1, of)

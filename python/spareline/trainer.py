@@ -47,10 +47,11 @@ class Trainer:
         self._update = Update(
             self.state, self.gradients, recipe.optimizers, recipe.clip_norm, recipe.on_step
         )
-        self._seed = Seed(self.state, folder)
         #: `None` while the state is being put together, when a pass over all of it would be wasted.
         self._digest: int | None = self.state.digest()
         self._versions = self.state.versions()
+        # Only now: the digest has waited for the device, which a snapshot does not.
+        self._seed = Seed(self.state, folder)
         self._seat: Task.Prepare | None = None
         #: The step that led to the present state, if this host applied it to a whole slice.
         self.commit: Commit | None = None
