@@ -28,5 +28,8 @@ The generator won, at two costs.
 - A host whose model differed was refused, restarted and refused again, while the others trained on
   without it and nobody read the error. `spareline run` now ends if a node's first process is
   refused, and does not restart a later one.
+- On two busy cores, three interpreters came up 3.6 s and 1.6 s apart, and the run began with one
+  group: the leader waited 3 s for the next host. It now waits three times as long as the first host
+  took to come, up to 20 s.
 - `accept_divergence` was fixed by the log's first entry, so a run that had stopped on a divergence
   could not be told to accept it. A leader now logs the keys that may change.

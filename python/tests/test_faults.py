@@ -51,7 +51,7 @@ def test_a_hang_in_python_is_noticed(cluster: Cluster, device: str):
     hang.touch()
     cluster.train(groups=1)
     hang.unlink()
-    cluster.train(groups=2)
+    cluster.train(groups=2, steps=15)  # Enough for a whole epoch.
     cluster.stop()
     check(cluster, groups=2, device=device)
 
@@ -75,7 +75,7 @@ def test_gradients_over_gloo(cluster: Cluster, device: str):
 
     cluster.black_out()
     cluster.start(*options)
-    cluster.train(groups=3)
+    cluster.train(groups=3, steps=10)
     cluster.stop()
     check(cluster, groups=3, device=device)
 

@@ -12,7 +12,9 @@ pub(super) const OUTAGE_GRACE: Duration = Duration::from_secs(15);
 /// A host whose connection was merely reset is back within this.
 pub(super) const RECONNECT_GRACE: Duration = Duration::from_millis(700);
 /// Hosts that start together rarely arrive further apart.
-const GATHERING_QUIET: Duration = Duration::from_secs(3);
+const GATHERING_QUIET_MIN: Duration = Duration::from_secs(3);
+/// Those that are slow to start, as when they import PyTorch, also arrive further apart.
+const GATHERING_QUIET_MAX: Duration = Duration::from_secs(20);
 /// After a blackout, hosts that have not called this long after the last one did are taken for dead.
 const BLACKOUT_QUIET: Duration = Duration::from_secs(1);
 /// A replay is twice as slow if one group misses it, so it pays to wait a little.
@@ -26,6 +28,8 @@ const RETURN_WAVE_MAX: Duration = Duration::from_secs(8);
 pub(super) struct Recovery {
     /// When a host last joined, or the number of ready groups last grew.
     arrival_at: Now,
+    /// How long the first host took to come.
+    start_up: Option<Duration>,
     ready_count: usize,
     lost_since: Option<Now>,
     /// From the first of a wave of hosts that came back to a paused run, until no more are expected.
@@ -34,7 +38,7 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub fn new(now: Now) -> Self {
-        Self { arrival_at: now, ready_count: 0, lost_since: None, wave: None }
+        Self { arrival_at: now, start_up: None, ready_count: 0, lost_since: None, wave: None }
     }
 
     /// A silent host has spoken again, while the run is paused.
@@ -50,7 +54,12 @@ impl Recovery {
     }
 
     pub fn note_arrival(&mut self, now: Now) {
+        self.start_up.get_or_insert(now.saturating_sub(self.arrival_at));
         self.arrival_at = now;
+    }
+
+    fn gathering_quiet(&self) -> Duration {
+        (self.start_up.unwrap_or_default() * 3).clamp(GATHERING_QUIET_MIN, GATHERING_QUIET_MAX)
     }
 
     /// Whether a run that is being started should wait for more hosts before it improvises.
@@ -59,7 +68,7 @@ impl Recovery {
     }
 
     pub fn has_arrivals(&self, now: Now) -> bool {
-        now < self.arrival_at + GATHERING_QUIET
+        now < self.arrival_at + self.gathering_quiet()
     }
 
     /// The groups that a paused run can go on with, once it is no use waiting for more.
@@ -72,7 +81,7 @@ impl Recovery {
         }
         let quiet = match (view.ledger.is_gathering(), view.ledger.is_loading()) {
             _ if ready.len() == spec.groups as usize => Duration::ZERO,
-            (true, _) => GATHERING_QUIET,
+            (true, _) => self.gathering_quiet(),
             (_, true) => LOADING_QUIET,
             _ => spec.heartbeat(),
         };
