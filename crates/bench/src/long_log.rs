@@ -120,7 +120,7 @@ impl Pool {
     fn new(cluster: &Cluster) -> Result<Self> {
         let (coordinators, tally) = (cluster.addresses.clone(), SharedTally::default());
         let mut pool = Self {
-            stage: Stage { coordinators, compute: Duration::ZERO, tally },
+            stage: Stage { coordinators, compute: Duration::ZERO, courtesy: Duration::ZERO, tally },
             alive: BTreeMap::new(),
             in_repair: (0..MACHINES).map(|nth| format!("h{nth}")).collect(),
             faults: 0,
@@ -132,7 +132,8 @@ impl Pool {
     fn repair(&mut self) -> Result<()> {
         let name = self.in_repair.pop_front().context("no machine is in repair")?;
         let (domain, listen) = (name.clone(), ([127, 0, 0, 1], 0).into());
-        let casting = Casting { name: name.clone(), domain, wish: Wish::Any, listen };
+        let casting =
+            Casting { name: name.clone(), domain, wish: Wish::Any, listen, delay: Duration::ZERO };
         self.alive.insert(name, puppet::start(casting, &self.stage)?);
         Ok(())
     }

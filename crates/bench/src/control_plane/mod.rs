@@ -15,7 +15,8 @@ use self::troupe::Troupe;
 use crate::{
     cluster::{COORDINATORS, Cluster, Site, until},
     figures::{latencies, quantile, row},
-    puppet::{StepTimes, Tally},
+    history,
+    puppet::{StepTimes, Tally, trainer::JITTER},
     usage::{self, Usage},
 };
 
@@ -142,20 +143,26 @@ impl Rig {
     }
 
     async fn time_steps(&mut self, steps: u64) -> Result<Steady> {
-        let leader = self.cluster.pid(&self.cluster.status().await?.coordinator);
+        let name = self.cluster.status().await?.coordinator;
+        let leader = self.cluster.pid(&name);
         let pids: Vec<_> = self.troupes.iter().map(Troupe::pid).collect();
         let hosts_cpu_s = || pids.iter().map(|&pid| Ok(Usage::of(pid)?.cpu_s)).sum::<Result<f64>>();
         let (began_t, leader_before, hosts_before_s) =
             (unix_seconds(), Usage::of(leader)?, hosts_cpu_s()?);
-        let mut latencies_s = Vec::new();
+        let (mut latencies_s, mut to_log_s, mut to_captains_s) = (vec![], vec![], vec![]);
         for _ in 0..steps {
             let (times, size) = self.next_commit().await?;
             ensure!(size == self.groups, "step {} had only {size} groups", self.step);
             ensure!(times.told >= self.hosts, "only {} heard of step {}", times.told, self.step);
+            let commits = history::times(&self.cluster.history(&name), "committed");
+            to_log_s.push(commits[&self.step.0] - times.voted_t);
+            to_captains_s.push(times.captains_told_t - times.voted_t);
             latencies_s.push(times.latency_s());
         }
         let (took_s, used) = (unix_seconds() - began_t, Usage::of(leader)?);
         let leader_cores = (used.cpu_s - leader_before.cpu_s) / took_s;
+        row("last vote to the commit", latencies(&to_log_s));
+        row("last vote to last captain told", latencies(&to_captains_s));
         row("last vote to last host told", latencies(&latencies_s));
         let Usage { rss_mb, peak_rss_mb, .. } = used;
         row("leader", format!("{leader_cores:.2} cores, {rss_mb:.0} MB, peak {peak_rss_mb:.0} MB"));
@@ -164,11 +171,12 @@ impl Rig {
         Ok(Steady { hosts: self.hosts, latencies_s, leader_cores, leader_peak_mb: peak_rss_mb })
     }
 
-    /// Sleeps until just before the next votes, when a fault has the least time to be hidden in.
+    /// Sleeps until shortly before the last vote, when a fault has the least time to be hidden in.
     async fn await_votes(&mut self) -> Result<Tally> {
         let tally = self.tally()?;
-        let left_s = tally.steps[&self.step].told_t + self.compute.as_secs_f64() - unix_seconds();
-        sleep(Duration::from_secs_f64((left_s - 0.15).max(0.0))).await;
+        let slowest_s = self.compute.as_secs_f64() * (1.0 + JITTER);
+        let left_s = tally.steps[&self.step].told_t + slowest_s - 0.05 - unix_seconds();
+        sleep(Duration::from_secs_f64(left_s.max(0.0))).await;
         Ok(tally)
     }
 

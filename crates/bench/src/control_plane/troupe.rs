@@ -20,6 +20,7 @@ use crate::{
 
 /// Below the ephemeral range. Tens of thousands of listeners inside it would use it up.
 const FIRST_PORT: u16 = 20_000;
+const COURTESY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,7 +33,12 @@ pub struct Args {
 pub async fn serve(args: Args) -> Result<()> {
     let Args { first, end, compute_ms, coordinators } = args;
     let tally = SharedTally::default();
-    let stage = Stage { coordinators, compute: Duration::from_millis(compute_ms), tally };
+    let stage = Stage {
+        coordinators,
+        compute: Duration::from_millis(compute_ms),
+        courtesy: COURTESY,
+        tally,
+    };
     let puppets = (first..end).map(|host| puppet::start(cast(host), &stage));
     let _puppets = puppets.collect::<Result<Vec<_>, _>>()?;
     let answer = move || {
@@ -61,6 +67,7 @@ fn cast(host: u32) -> Casting {
         domain: format!("d{}", host / (HOSTS_PER_DOMAIN + 1)),
         wish,
         listen: SocketAddr::from((ip, FIRST_PORT + nth as u16)),
+        delay: Duration::from_millis(rand::random_range(0..250)),
     }
 }
 

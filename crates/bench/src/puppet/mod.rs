@@ -30,6 +30,8 @@ pub struct Casting {
     pub domain: String,
     pub wish: Wish,
     pub listen: SocketAddr,
+    /// How long until it starts, which also sets the phase of its heartbeats.
+    pub delay: Duration,
 }
 
 /// What the puppets of one process share.
@@ -37,6 +39,9 @@ pub struct Casting {
 pub struct Stage {
     pub coordinators: Vec<String>,
     pub compute: Duration,
+    /// How long a member waits between reading a commit and acting on it. On a shared thread, its
+    /// work would else stand between a thousand others and their sockets.
+    pub courtesy: Duration,
     pub tally: SharedTally,
 }
 
@@ -50,10 +55,11 @@ struct Puppet {
     answer: Option<(Instant, Done)>,
     tally: SharedTally,
     me: Incarnation,
+    delay: Duration,
 }
 
 pub fn start(casting: Casting, stage: &Stage) -> Result<AbortOnDropHandle<()>, Refusal> {
-    let Casting { name, domain, wish, listen } = casting;
+    let Casting { name, domain, wish, listen, delay } = casting;
     let network = Network::new(&name, Security::Loopback);
     let listener = network.listen(listen, Role::Host, |_| Ok(()))?;
     let (me, address) = (Incarnation(rand::random()), listener.local_address());
@@ -69,12 +75,14 @@ pub fn start(casting: Casting, stage: &Stage) -> Result<AbortOnDropHandle<()>, R
         answer: None,
         tally: stage.tally.clone(),
         me,
+        delay,
     };
     Ok(AbortOnDropHandle::new(tokio::spawn(puppet.run(listener, inbox))))
 }
 
 impl Puppet {
     async fn run(mut self, mut listener: Listener, mut inbox: mpsc::Receiver<wires::Input>) {
+        tokio::time::sleep(self.delay).await;
         let mut alarm = std::pin::pin!(sleep_until(self.started));
         loop {
             let event = tokio::select! {

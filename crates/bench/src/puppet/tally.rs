@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spareline_coordinator::admin::Span;
-use spareline_core::host::Record;
+use spareline_core::host::{Record, Route};
 use spareline_node::unix_seconds;
 use spareline_protocol::{Digest, Down, Incarnation, Notice, Request, Step, Up};
 
@@ -19,6 +19,8 @@ pub struct StepTimes {
     /// When the last host, spares included, read the commit from its socket.
     pub told_t: f64,
     pub told: u32,
+    /// When the last host with a connection of its own to the leader did.
+    pub captains_told_t: f64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,7 +53,7 @@ impl Tally {
         }
     }
 
-    pub(super) fn note_heard(&mut self, me: Incarnation, down: &Down) {
+    pub(super) fn note_heard(&mut self, me: Incarnation, route: Route, down: &Down) {
         match down {
             Down::To(host, _) if *host != me => {}
             Down::To(_, Notice::Welcome { .. }) => {
@@ -61,6 +63,9 @@ impl Tally {
                 for record in records {
                     let times = self.steps.entry(record.step).or_default();
                     (times.told, times.told_t) = (times.told + 1, unix_seconds());
+                    if matches!(route, Route::Coordinator(_)) {
+                        times.captains_told_t = times.told_t;
+                    }
                 }
             }
             _ => {}
@@ -78,6 +83,7 @@ impl Tally {
             let ours = self.steps.entry(step).or_default();
             ours.voted_t = ours.voted_t.max(theirs.voted_t);
             ours.told_t = ours.told_t.max(theirs.told_t);
+            ours.captains_told_t = ours.captains_told_t.max(theirs.captains_told_t);
             ours.told += theirs.told;
         }
         self.state = self.state.max(other.state);

@@ -7,6 +7,9 @@ use spareline_coordinator::admin::Span;
 use spareline_core::host::{Done, Layout, Snapshot, Task};
 use spareline_protocol::{Digest, Step};
 
+/// Each step takes longer by a uniform draw up to this fraction.
+pub const JITTER: f64 = 0.05;
+
 pub(super) struct Trainer {
     compute: Duration,
     state: Digest,
@@ -19,8 +22,10 @@ impl Trainer {
 
     /// Returns how long the task takes, and its answer.
     pub fn perform(&mut self, task: Task) -> (Duration, Done) {
-        let takes =
-            if matches!(task, Task::Compute { .. }) { self.compute } else { Duration::ZERO };
+        let takes = match task {
+            Task::Compute { .. } => self.compute.mul_f64(1.0 + rand::random_range(0.0..JITTER)),
+            _ => Duration::ZERO,
+        };
         let done = match task {
             Task::Prepare { .. } => {
                 Done::Prepared(Layout { own_exchange: true, ..Layout::default() })

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Instant};
 use bytes::Bytes;
 use spareline_core::host::{Event, MemberId, Route};
 use spareline_net::{Connection, Frame, Introduction, Network, Outbox, Purpose, Redial};
-use spareline_protocol::{Down, Incarnation, Peer, PeerMessage, RunId, Up};
+use spareline_protocol::{Down, Incarnation, Notice, Peer, PeerMessage, RunId, Up};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -176,7 +176,10 @@ impl Context {
         let Connection { mut reader, writer, .. } = connection;
         let _ = self.inputs.send(Input::Opened(route, writer.spawn(OUTBOX_BYTES_MAX))).await;
         while let Ok(down) = reader.recv().await {
-            self.stage.tally.lock().note_heard(self.me.incarnation, &down);
+            self.stage.tally.lock().note_heard(self.me.incarnation, route, &down);
+            if let (Route::Captain(_), Down::All(Notice::Advance { .. })) = (route, &down) {
+                tokio::time::sleep(self.stage.courtesy).await;
+            }
             self.tell(Event::Down(route, down)).await;
         }
         self.tell(Event::RouteClosed(route)).await;
