@@ -53,11 +53,13 @@ struct Rates {
 pub async fn run(site: &Site, args: Args) -> Result<()> {
     row("load before", usage::load());
     let bytes = args.slice_mb * 1_000_000;
-    let link = match args.link_mbit.map(|mbit| mbit as f64 * 125_000.0) {
+    // The cap is on what each host sends, and every survivor is a donor.
+    let cap = args.link_mbit.map(|mbit| mbit as f64 * 125_000.0 * f64::from(args.survivors));
+    let link = match cap {
         Some(cap) => Rates { cold: cap, warm: cap },
         None => copy_plainly(bytes)?,
     };
-    row(args.link_mbit.map_or("a plain TCP copy", |_| "the link"), link);
+    row(args.link_mbit.map_or("a plain TCP copy", |_| "the donors' links"), link);
 
     let spec = RunSpec {
         groups: args.survivors + 1,
