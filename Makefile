@@ -2,6 +2,7 @@
 
 PYTHON ?= python3
 VENV := .venv
+TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(CURDIR)/$(VENV)/bin:$(PATH)
 export VIRTUAL_ENV := $(CURDIR)/$(VENV)
 
@@ -11,15 +12,16 @@ test: test-rust test-python test-deploy
 
 # The environment comes first because the Rust tests start an S3 server from it.
 test-rust: $(VENV)/.ready
-	cargo test --workspace --locked
+	cargo test --workspace --locked --no-fail-fast
 
 test-python: $(VENV)/.ready
 	maturin develop --uv --locked
 	pytest
 
+# `cargo build` would choose other features than the tests do, and so compile everything again.
 test-deploy: $(VENV)/.ready
-	cargo build --locked --bin spareline
-	pytest deploy/tests
+	cargo test --workspace --locked --no-run --quiet
+	SPARELINE_PROGRAM=$(TARGET)/debug/spareline pytest deploy/tests
 
 check: lint test
 

@@ -1,7 +1,5 @@
 //! Benchmarks of one part at a time. Each starts the `spareline` that lies beside this program,
 //! checks the run's answers, and prints its headline figure last. They need Linux.
-//!
-//! `docs/BENCHMARKS.md` has the results.
 
 mod cluster;
 mod control_plane;

@@ -12,7 +12,7 @@ mod runtime;
 
 use std::{ffi::OsString, process::ExitCode};
 
-use clap::{Args, FromArgMatches, Parser};
+use clap::{Args, CommandFactory, FromArgMatches, Parser};
 
 /// Keep a synchronous training run going while its machines fail.
 #[derive(Parser)]
@@ -53,6 +53,11 @@ pub fn log_by_environment() -> anyhow::Result<()> {
     logging::Options::from_arg_matches(&arguments.try_get_matches_from(["spareline"])?)?.install()
 }
 
+/// The grammar of the command line.
+pub fn command() -> clap::Command {
+    Cli::command()
+}
+
 /// The executable that runs this command, for starting nodes.
 ///
 /// Under the Python package this process is the interpreter, so its launcher names itself.
@@ -63,23 +68,8 @@ pub fn program() -> anyhow::Result<std::path::PathBuf> {
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     #[test]
     fn the_arguments_are_consistent() {
-        super::Cli::command().debug_assert();
-    }
-
-    #[test]
-    fn the_commands_in_the_operator_s_docs_parse() {
-        let docs = [
-            include_str!("../../../docs/RUNBOOK.md"),
-            include_str!("../../../docs/CONFIGURATION.md"),
-        ];
-        let lines = docs.into_iter().flat_map(str::lines).map(str::trim);
-        for line in lines.filter(|line| line.starts_with("spareline ")) {
-            let words = line.split_whitespace().take_while(|&word| word != "#");
-            super::Cli::command().try_get_matches_from(words).expect(line);
-        }
+        super::command().debug_assert();
     }
 }

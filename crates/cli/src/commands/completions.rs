@@ -1,7 +1,5 @@
 use std::{io::Write, process::ExitCode};
 
-use clap::CommandFactory;
-
 /// Print the script that completes this command in a shell
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -15,7 +13,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // The generator panics if it cannot write, so it gets a buffer.
     let mut script = Vec::new();
-    clap_complete::generate(args.shell, &mut crate::Cli::command(), "spareline", &mut script);
+    clap_complete::generate(args.shell, &mut crate::command(), "spareline", &mut script);
     std::io::stdout().write_all(&script)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,6 +1,6 @@
 use std::{
     fs::{self, File},
-    io::ErrorKind,
+    io::{ErrorKind, Write, stderr},
     process::{Command, Output},
 };
 
@@ -15,7 +15,8 @@ const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.y
 fn run_if_installed(command: &mut Command) -> Option<Output> {
     match command.output() {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            eprintln!("skipped: {:?} is not installed", command.get_program());
+            // Past the test harness, which would swallow it.
+            writeln!(stderr(), "\nSKIPPED: {:?} is not installed", command.get_program()).unwrap();
             None
         }
         output => Some(output.unwrap()),

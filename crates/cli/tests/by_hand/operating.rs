@@ -46,6 +46,26 @@ fn an_operator_holds_drains_stops_and_starts_again() {
     cluster.audit();
 }
 
+/// All but those that start a node, or that are for a run in trouble: `recovery` has those.
+#[test]
+fn the_commands_of_the_runbook_work_as_written() {
+    let mut cluster = Cluster::new();
+    for name in COORDINATORS {
+        cluster.start_with(name, &format!("--set store={}", cluster.path("store").display()));
+    }
+    cluster.start(&["h0", "h1", "gpu-17"]);
+    cluster.until_whole();
+    cluster.start(&["h3"]);
+    cluster.until("h3 is a spare", |status| status.census.spare == 1);
+
+    let lines = include_str!("../../../../docs/RUNBOOK.md").lines();
+    let commands = lines.filter_map(|line| line.strip_prefix("spareline ")?.split('#').next());
+    for command in commands.filter(|it| !it.starts_with("accept-loss") && !it.contains("s3://")) {
+        cluster.run(command);
+    }
+    cluster.until("it has stopped", |status| status.state == State::Stopped);
+}
+
 #[test]
 fn a_leader_that_is_told_to_stop_hands_over_first() {
     let mut cluster = Cluster::training();

@@ -1,8 +1,11 @@
-//! The page in a real browser. These pass without looking if `chromium` is not installed.
+//! The page in a real browser. These are skipped if `chromium` is not installed.
 //!
 //! Set `SPARELINE_SCREENSHOTS` to a folder to get a picture of each.
 
-use std::{io::ErrorKind, path::Path};
+use std::{
+    io::{ErrorKind, Write, stderr},
+    path::Path,
+};
 
 use axum::{Json, Router, routing::get};
 use spareline_core::ledger::Cause;
@@ -37,7 +40,8 @@ async fn visit(name: &str, router: Router) -> Option<String> {
     }
     match chromium.arg(url).kill_on_drop(true).output().await {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            eprintln!("skipped: chromium is not installed");
+            // Past the test harness, which would swallow it.
+            writeln!(stderr(), "\nSKIPPED: the page is NOT tested. Put chromium on PATH.").unwrap();
             None
         }
         output => Some(String::from_utf8(output.unwrap().stdout).unwrap()),
