@@ -3,19 +3,18 @@
 use std::{
     collections::BTreeMap,
     env,
-    fs::{self, File},
+    fs::File,
     io,
-    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
     rc::Rc,
 };
 
-use anyhow::Context;
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
 use spareline_net::Credentials;
+use spareline_node::Port;
 use spareline_protocol::{Refusal, RunSpec};
 
 use crate::{
@@ -33,31 +32,6 @@ pub struct Launcher {
     hooks: PathBuf,
     /// For each coordinator, its main port and its page's. It keeps them across restarts.
     ports: Vec<[Port; 2]>,
-}
-
-/// A TCP port that stays free while its coordinator is dead.
-///
-/// It lies below the range from which the kernel deals out ports. Against other drills it is
-/// reserved by the UDP port of the same number, which they all try to take first.
-struct Port {
-    address: SocketAddr,
-    _reservation: UdpSocket,
-}
-
-impl Port {
-    fn reserve() -> anyhow::Result<Self> {
-        const LOWEST: u16 = 10_000;
-        let range =
-            fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
-        let ephemeral = range.split_whitespace().next().and_then(|low| low.parse().ok());
-        let end = ephemeral.filter(|&low| low > LOWEST + 1000).unwrap_or(32_768);
-        let attempt = |_| {
-            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(LOWEST..end)));
-            let _reservation = UdpSocket::bind(address).ok()?;
-            TcpListener::bind(address).ok().map(|_| Self { address, _reservation })
-        };
-        (0..1000).find_map(attempt).context("cannot find a free port on 127.0.0.1")
-    }
 }
 
 /// Refuses a cluster that would exhaust this machine, before anything is started.
@@ -122,7 +96,7 @@ impl Launcher {
     }
 
     pub fn addresses(&self) -> Vec<String> {
-        self.ports.iter().map(|[main, _]| main.address.to_string()).collect()
+        self.ports.iter().map(|[main, _]| main.address().to_string()).collect()
     }
 
     pub fn credentials(&self) -> Option<PathBuf> {
@@ -132,7 +106,7 @@ impl Launcher {
     /// A coordinator's status page.
     pub fn page(&self, node: NodeId) -> Option<String> {
         let scheme = if self.scenario.cluster.tls { "https" } else { "http" };
-        self.ports.get(node.0).map(|[_, page]| format!("{scheme}://{}", page.address))
+        self.ports.get(node.0).map(|[_, page]| format!("{scheme}://{}", page.address()))
     }
 
     pub fn command(&self, layout: &Layout, node: NodeId) -> io::Result<Command> {
@@ -151,7 +125,7 @@ impl Launcher {
             ]);
         } else {
             let [_, page] = &self.ports[node.0];
-            command.arg("coordinator").arg(format!("--http={}", page.address));
+            command.arg("coordinator").arg(format!("--http={}", page.address()));
         }
         command.args(["--name", &machine.name]);
         command.arg("--config").arg(self.record.path("config/run.toml"));

@@ -7,12 +7,14 @@
 mod folder;
 mod history;
 pub mod hooks;
+mod port;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use folder::{Folder, Owner, write_atomically};
 pub use history::{Event, History, ShardCopies, unix_seconds};
 pub use hooks::{Hooks, Moment, Switches};
+pub use port::Port;
 
 /// How many files and sockets this process may have open, if there is a limit.
 pub fn open_files_limit() -> Option<u64> {

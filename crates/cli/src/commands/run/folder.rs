@@ -3,15 +3,14 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom},
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    io::{Read, Seek, SeekFrom},
     path::{self, Path, PathBuf},
 };
 
 use anyhow::Context;
 use serde_json::{Value, json};
 use spareline_coordinator::admin::Span;
-use spareline_node::write_atomically;
+use spareline_node::{Port, write_atomically};
 use spareline_protocol::{Refusal, RunSpec, Step};
 
 use super::Args;
@@ -19,15 +18,13 @@ use crate::config::ConfigFile;
 
 const LOCK: &str = "run.lock";
 const CONFIG: &str = "run.toml";
-/// Below the ports that the system gives to outgoing connections, one of which could otherwise
-/// take a coordinator's while it restarts.
-const PORTS: std::ops::Range<u16> = 10_000..30_000;
 
 pub struct RunFolder {
     path: PathBuf,
     pub spec: RunSpec,
     /// Each coordinator's address, by name.
     pub coordinators: BTreeMap<String, String>,
+    _ports: Vec<Port>,
     _lock: File,
 }
 
@@ -49,13 +46,13 @@ impl RunFolder {
             coordinators =
                 (0..args.coordinators).map(|i| (format!("c{i}"), String::new())).collect();
         }
-        let mut held = Vec::new();
+        let mut ports = Vec::new();
         for address in coordinators.values_mut() {
-            let listener = TcpListener::bind(&*address).or_else(|_| free_port())?;
-            *address = listener.local_addr()?.to_string();
-            held.push(listener);
+            let port = address.parse().ok().and_then(Port::at).map_or_else(Port::reserve, Ok)?;
+            *address = port.address().to_string();
+            ports.push(port);
         }
-        let folder = Self { path, spec, coordinators, _lock: lock };
+        let folder = Self { path, spec, coordinators, _ports: ports, _lock: lock };
         folder.describe().with_context(|| format!("cannot write to {}", folder.path.display()))?;
         Ok(folder)
     }
@@ -124,15 +121,6 @@ pub fn tail(path: &Path, start: u64) -> String {
         file.read_to_end(&mut bytes).map(|_| bytes)
     };
     String::from_utf8_lossy(&read().unwrap_or_default()).into_owned()
-}
-
-pub fn free_address() -> io::Result<SocketAddr> {
-    free_port()?.local_addr()
-}
-
-fn free_port() -> io::Result<TcpListener> {
-    let draw = |_| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(PORTS)));
-    TcpListener::bind(&(0..100).map(draw).collect::<Vec<_>>()[..])
 }
 
 fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {

@@ -11,11 +11,12 @@ use std::{
 
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde_json::{Value, json};
+use spareline_node::Port;
 use spareline_protocol::{Refusal, Slot};
 
 use super::{
     Args,
-    folder::{RunFolder, free_address, tail},
+    folder::{RunFolder, tail},
 };
 
 pub struct Node {
@@ -28,6 +29,8 @@ pub struct Node {
     /// Where in the log the latest process began.
     log_start: u64,
     life: Life,
+    /// Where a coordinator serves its status page.
+    page: Option<Port>,
     /// How many processes it has had.
     pub starts: u32,
 }
@@ -40,14 +43,17 @@ enum Life {
 
 impl Node {
     pub fn coordinator(folder: &RunFolder, name: &str) -> anyhow::Result<Self> {
-        let (dir, http) = (folder.nodes().join(name), free_address()?);
+        let (dir, page) = (folder.nodes().join(name), Port::reserve()?);
+        let http = page.address();
         let mut command = Command::new(crate::program()?);
         command.args(["coordinator", "--name", name, "--http", &http.to_string()]);
         command.arg("--config").arg(folder.config()).arg("--dir").arg(&dir);
         command.env_remove("SPARELINE_COORDINATORS").stdout(Stdio::null());
         let http = format!("http://{http}");
         let entry = json!({ "name": name, "role": "coordinator", "dir": dir, "http": http });
-        Ok(Self::new(folder, name, command, entry))
+        let mut node = Self::new(folder, name, command, entry);
+        node.page = Some(page);
+        Ok(node)
     }
 
     /// Each host is a failure domain of its own: here it is processes that fail, one by one.
@@ -85,6 +91,7 @@ impl Node {
             log: folder.log(name),
             log_start: 0,
             starts: 0,
+            page: None,
             life: Life::Due(Instant::now()),
         }
     }
