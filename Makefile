@@ -36,8 +36,10 @@ format: $(VENV)/.ready
 	cargo fmt --all
 	ruff format
 
+# The tests start hundreds of interpreters, which must not each have to compile torch.
 $(VENV)/.ready: pyproject.toml
 	$(PYTHON) -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet uv
-	$(VENV)/bin/uv pip install --quiet --requirements pyproject.toml --extra torch --group dev --group deploy
+	$(VENV)/bin/uv pip install --quiet --compile-bytecode \
+		--requirements pyproject.toml --extra torch --group dev --group deploy
 	touch $@
