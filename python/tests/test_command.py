@@ -1,6 +1,7 @@
 """`spareline run` from start to end, and the ways in which it can end."""
 
 import os
+import shlex
 import subprocess
 import sys
 from pathlib import Path
@@ -12,7 +13,17 @@ from safetensors.torch import load_model
 from cluster import PATIENCE_S, SCRIPT, SPARELINE, Cluster
 from test_faults import check
 
-EXAMPLES = Path(__file__).parents[2] / "examples"
+ROOT = Path(__file__).parents[2]
+EXAMPLES = ROOT / "examples"
+
+
+def test_the_commands_of_the_guide_work_as_written(tmp_path):
+    (tmp_path / "examples").symlink_to(EXAMPLES)
+    for line in (ROOT / "docs/PYTORCH.md").read_text().splitlines():
+        if line.startswith("spareline "):
+            command = [SPARELINE, *shlex.split(line, comments=True)[1:]]
+            subprocess.run(command, cwd=tmp_path, check=True, timeout=PATIENCE_S)
+    assert (tmp_path / "gpt.safetensors").exists()
 
 
 def test_running_again_resumes(cluster: Cluster):

@@ -16,7 +16,7 @@ fn run_if_installed(command: &mut Command) -> Option<Output> {
     match command.output() {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             // Past the test harness, which would swallow it.
-            writeln!(stderr(), "\nSKIPPED: {:?} is not installed", command.get_program()).unwrap();
+            let _ = writeln!(stderr(), "\nSKIPPED: {:?} is not installed", command.get_program());
             None
         }
         output => Some(output.unwrap()),

@@ -41,7 +41,7 @@ async fn visit(name: &str, router: Router) -> Option<String> {
     match chromium.arg(url).kill_on_drop(true).output().await {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             // Past the test harness, which would swallow it.
-            writeln!(stderr(), "\nSKIPPED: the page is NOT tested. Put chromium on PATH.").unwrap();
+            let _ = writeln!(stderr(), "\nSKIPPED: the page is NOT tested. Put chromium on PATH.");
             None
         }
         output => Some(String::from_utf8(output.unwrap().stdout).unwrap()),
