@@ -14,6 +14,7 @@ mod lag;
 mod load;
 mod notices;
 mod peers;
+mod reports;
 mod resync;
 mod sums;
 mod task;
@@ -23,9 +24,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Computed, Digest, Ending, Epoch, GroupId, Hello, Holding, Incarnation, Inventory, Lane, Mark,
-    Now, Peer, PeerMessage, Rank, Report, Request, RestoreId, Round, RunId, RunSpec, Seat, Slot,
-    Source, StateId, Step, Testimony, Trouble, TroubleKind, Vote,
+    Digest, Ending, Epoch, GroupId, Incarnation, Inventory, Lane, Mark, Now, Peer, PeerMessage,
+    Rank, Report, Request, RestoreId, Round, RunId, RunSpec, Seat, Slot, Source, StateId, Step,
+    Trouble, TroubleKind, Vote,
 };
 
 pub use self::{blocks::Blocks, io::*, task::*};
@@ -283,94 +284,6 @@ impl Host {
         if self.is_leaving && is_alone {
             self.ending.get_or_insert(Ending::Relieved);
         }
-    }
-
-    /// Says hello, reports and flushes, as far as any of them is due.
-    fn speak(&mut self, now: Now, is_heartbeat: bool) {
-        if let Some((session, relayed)) = self.uplink.steer(now, &mut self.out) {
-            let hello = Hello {
-                identity: self.config.identity.clone(),
-                testimony: self.testimony(),
-                model: self.spec.is_none().then(|| self.config.model.clone()),
-                session,
-                relayed,
-                heard: (self.round.restore, self.round.step.previous()),
-                lane_version: self.lane.version,
-                report: self.report(now),
-            };
-            self.uplink.send(Request::Hello(Box::new(hello)), &mut self.out);
-        }
-        // The roster's votes say how far it is. The others must not miss their way back in.
-        let is_outside = self.working_slot().is_none();
-        if self.uplink.is_welcomed()
-            && (is_heartbeat || is_outside || self.trouble != self.reported.trouble)
-        {
-            let (new, old) = (self.report(now), &self.reported);
-            if is_heartbeat
-                || (new.holding, new.warm_for, &new.trouble)
-                    != (old.holding, old.warm_for, &old.trouble)
-            {
-                self.reported = new.clone();
-                self.uplink.send(Request::Report(new), &mut self.out);
-            }
-        }
-        if self.uplink.flush_at.is_some_and(|at| now >= at) {
-            self.uplink.flush(&mut self.out);
-        }
-    }
-
-    fn testimony(&self) -> Testimony {
-        Testimony { name: self.config.identity.name.clone(), run: self.run, mark: self.mark }
-    }
-
-    fn report(&self, now: Now) -> Report {
-        let holding = match (&self.state, &self.prepared) {
-            (&State::Whole { step, digest }, Some((slot, _))) => {
-                let reach = self.vote.map_or(self.sums.reach(step), |(_, vote)| vote.step);
-                Some(Holding { rank: slot.rank, step, digest, reach })
-            }
-            _ => None,
-        };
-        let (gathered_permille, donor) = match &self.state {
-            State::Joining(resync) => (resync.permille(), resync.donor),
-            State::Loading(load) => (load.permille(), None),
-            _ => (0, None),
-        };
-        let computed = self
-            .work
-            .as_ref()
-            .and_then(|work| Some(Computed { step: work.shift.step, took: work.took? }));
-        Report {
-            restore: self.round.restore,
-            holding,
-            warm_for: self.warm_crew.filter(|_| now >= self.warm_at),
-            computed,
-            gathered_permille,
-            donor,
-            progress: self.progress,
-            preparing: self.running.as_ref().is_some_and(|running| running.job.is_preparation()),
-            prepared_in: self.prepared_in,
-            stuck: self.is_stuck(now),
-            deaf: self.uplink.leaderless_for(now) > self.uplink.patience,
-            trouble: self.trouble.clone(),
-            unsaved: self.donor.unsaved,
-            leaving: self.is_leaving,
-        }
-    }
-
-    fn is_stuck(&self, now: Now) -> bool {
-        let Some(Running { job, cancelled_at, began: (step, began_at), is_void }) = &self.running
-        else {
-            return false;
-        };
-        // An update is never cancelled, and its host seems current by the sums that it collects.
-        // But one that outlasts a whole step of the others can never catch up with them.
-        // Nor is one of any use whose state has been dropped.
-        let is_lapped =
-            matches!(job, Job::Apply { .. }) && (*is_void || self.round.step > step.next());
-        cancelled_at
-            .or(is_lapped.then_some(*began_at))
-            .is_some_and(|at| now > at + self.uplink.patience)
     }
 
     fn layout(&self) -> Option<&Layout> {

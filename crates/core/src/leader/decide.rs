@@ -134,6 +134,28 @@ impl Leader {
             return None;
         }
 
+        self.get_past_blockers(now, ledger, &mut lineup);
+
+        // A lone group has no peer to be judged against, until it is given one.
+        let view = self.sessions.view(now, ledger);
+        let is_unfinished = || view.workers().any(|(_, host)| took(view, host).is_none());
+        if lineup.faults.is_empty()
+            && lineup.roster.len() == 1
+            && is_unfinished()
+            && self.lateness.is_long_overdue(view, &self.tempo)
+        {
+            lineup.roster.extend(view.reserve());
+        }
+
+        let has_change = !lineup.faults.is_empty() || lineup.roster != *ledger.roster();
+        lineup.redo =
+            !has_change && self.links.wants_redo(view, self.opened_at, self.tempo.step.get());
+        (has_change || lineup.redo).then(|| reshape(ledger, lineup))
+    }
+
+    /// Evicts or relieves the hosts that keep the round from finishing, as far as the quorum allows.
+    fn get_past_blockers(&mut self, now: Now, ledger: &Ledger, lineup: &mut Lineup) {
+        let view = self.sessions.view(now, ledger);
         let mut blockers = self.lateness.quiet(view, &self.tempo);
         if blockers.is_empty() || lineup.roster.len() == view.quorum() {
             blockers = self.lateness.late(view, &self.tempo);
@@ -148,7 +170,7 @@ impl Leader {
             if lineup.roster.len() == view.quorum() {
                 lineup.roster.extend(view.reserve().find(|&group| !lineup.roster.contains(group)));
             }
-            if !evict_by_choice(view, &mut lineup, crew) {
+            if !evict_by_choice(view, lineup, crew) {
                 self.unfit.extend(crew.iter().map(|fault| fault.host));
             }
         }
@@ -161,21 +183,6 @@ impl Leader {
         let unblamed = blockers.iter().filter(|fault| relieved.contains(&fault.host));
         let unblamed: Vec<_> = unblamed.filter(|fault| !lineup.faults.contains(fault)).collect();
         lineup.faults.extend(unblamed);
-
-        // A lone group has no peer to be judged against, until it is given one.
-        let is_unfinished = || view.workers().any(|(_, host)| took(view, host).is_none());
-        if lineup.faults.is_empty()
-            && lineup.roster.len() == 1
-            && is_unfinished()
-            && self.lateness.is_long_overdue(view, &self.tempo)
-        {
-            lineup.roster.extend(view.reserve());
-        }
-
-        let has_change = !lineup.faults.is_empty() || lineup.roster != *ledger.roster();
-        lineup.redo =
-            !has_change && self.links.wants_redo(view, self.opened_at, self.tempo.step.get());
-        (has_change || lineup.redo).then(|| reshape(ledger, lineup))
     }
 
     /// Brings a held run to rest and, if it is to stop, to its end.

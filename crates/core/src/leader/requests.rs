@@ -1,0 +1,118 @@
+//! What hosts and operators tell the leader. It takes note here, and decides on its next wake.
+
+use spareline_protocol::{
+    Command, Computed, HostId, Incarnation, Now, Refusal, Report, Request, Step, Vote,
+};
+
+use super::{Action, Leader};
+use crate::{
+    coordinator::{CommandId, LinkId},
+    ledger::{Entry, Ledger},
+};
+
+const COMMANDS_WAITING_MAX: usize = 4096;
+
+impl Leader {
+    pub(crate) fn on_request(
+        &mut self,
+        ledger: &Ledger,
+        link: LinkId,
+        from: Incarnation,
+        request: Request,
+    ) {
+        let now = self.now();
+        let host = ledger.seating().incarnated(from);
+        let was_silent = |host| self.sessions[host].silent_for(now) > self.sessions.patience;
+        if ledger.roster().is_empty() && host.is_some_and(was_silent) {
+            self.recovery.note_return(now);
+        }
+        match (request, host.filter(|&host| self.sessions[host].link == Some(link))) {
+            (Request::Hello(hello), _) => self.on_hello(now, ledger, link, hello),
+            (Request::Report(report), Some(host)) => self.on_report(now, ledger, host, report),
+            (Request::Vote(vote), Some(host)) => self.on_vote(ledger, host, vote),
+            (Request::Inventory(inventory), Some(host)) => {
+                self.archivist.on_inventory(now, host, *inventory);
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn on_report(&mut self, now: Now, ledger: &Ledger, host: HostId, report: Report) {
+        let session = &mut self.sessions[host];
+        if let Some(slot) = ledger.seating().host(host).slot() {
+            self.tempo.note_gap(slot.group, session.silent_for(now));
+        }
+        session.heard_at = now;
+        if !report.leaving {
+            session.staying_at = now;
+        }
+        if !report.deaf {
+            session.hearing_at = now;
+        }
+        if report.progress != session.report.progress {
+            session.progressed_at = now;
+        }
+        let is_urgent = report.trouble != session.report.trouble;
+        session.report = report;
+        if is_urgent {
+            self.hurry();
+        }
+    }
+
+    fn on_vote(&mut self, ledger: &Ledger, host: HostId, vote: Vote) {
+        let slot = ledger.seating().host(host).slot();
+        let Some(slot) = slot.filter(|slot| ledger.roster().contains(slot.group)) else {
+            let why = "its group is not in the roster";
+            return self.actions.push(Action::Rejected { from: host, step: vote.step, why });
+        };
+        #[cfg(feature = "sabotage")]
+        let vote = Vote { epoch: crate::sabotage::epoch_of(vote.epoch, ledger.epoch()), ..vote };
+        // A survivor's vote may cross the abort. It will vote again.
+        if (vote.epoch, vote.step) != (ledger.epoch(), ledger.position().next()) {
+            return;
+        }
+        // The vote says more than the last heartbeat did.
+        let report = &mut self.sessions[host].report;
+        report.computed = Some(Computed { step: vote.step, took: vote.took });
+        if let Some(holding) = &mut report.holding {
+            (holding.step, holding.digest, holding.reach) =
+                (ledger.position(), vote.digest, vote.step);
+        }
+        self.ballot.cast(slot, vote);
+        if self.ballot.is_complete() {
+            self.hurry();
+        }
+    }
+
+    pub(crate) fn on_command(&mut self, ledger: &Ledger, id: CommandId, command: Command) {
+        let in_flight = !ledger.roster().is_empty() && ledger.position() == ledger.committed();
+        let soon = Step(ledger.committed().0 + u64::from(in_flight));
+        let entry = match command {
+            _ if self.commands.len() >= COMMANDS_WAITING_MAX => {
+                Err(Refusal::new("too many commands are waiting", "try again in a moment"))
+            }
+            Command::Hold { after } => {
+                Ok(Entry::Hold { after: after.unwrap_or(soon), then_stop: false })
+            }
+            Command::Stop => Ok(Entry::Hold { after: soon, then_stop: true }),
+            Command::Resume => Ok(Entry::Resume),
+            Command::Save => {
+                self.archivist.request_save();
+                return self.actions.push(Action::Answer(id, Ok(())));
+            }
+            Command::Drain { host } => {
+                ledger.seating().named(&host).map(Entry::Drain).ok_or_else(|| {
+                    Refusal::new(
+                        format!("this run has no host `{host}`"),
+                        "`spareline status` lists the hosts",
+                    )
+                })
+            }
+        };
+        match entry {
+            Ok(entry) => self.commands.push_back((id, entry)),
+            Err(refusal) => self.actions.push(Action::Answer(id, Err(refusal))),
+        }
+        self.hurry();
+    }
+}
