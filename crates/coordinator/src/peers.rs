@@ -23,7 +23,7 @@ const REDIAL_MIN: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum PeerMessage {
+pub enum CoordinatorMessage {
     Replica(ReplicaMessage),
     /// A leader makes sure that it still is one, before it answers an operator.
     Probe(u64),
@@ -38,7 +38,7 @@ pub enum PeerMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub run: Option<RunId>,
-    pub message: PeerMessage,
+    pub message: CoordinatorMessage,
 }
 
 /// The first frame of a connection. The answer is a `Result<(), Refusal>`.

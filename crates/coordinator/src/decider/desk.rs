@@ -1,8 +1,8 @@
 //! Operators' requests.
 //!
 //! A leader that was paused or cut off may not know that it has been replaced. So questions are
-//! answered in *rounds*: the leader probes its peers after the questions have come, and calls its
-//! answer current only if a majority is still in its term. No clock is trusted for that.
+//! answered in *inquiries*: the leader probes its peers after the questions have come, and calls
+//! its answer current only if a majority is still in its term. No clock is trusted for that.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,13 +21,13 @@ use tokio::{sync::oneshot, time::Instant};
 use super::Decider;
 use crate::{
     admin::{Reply, Request, Span},
-    peers::PeerMessage,
+    peers::CoordinatorMessage,
     status::{Detail, Status, Survey},
 };
 
 const WAITING_MAX: usize = 1024;
 const PROBE_PATIENCE: Duration = Duration::from_millis(500);
-/// After a round the desk rests this many times as long as it worked, however eager operators are.
+/// After an inquiry the desk rests this many times as long as it worked, however many are asking.
 const REST_FACTOR: u32 = 20;
 
 type Query = (Question, oneshot::Sender<Reply>);
@@ -42,16 +42,16 @@ enum Question {
 #[derive(Default)]
 pub struct Desk {
     waiting: Vec<Query>,
-    round: Option<Round>,
+    inquiry: Option<Inquiry>,
     rest_until: Option<Instant>,
     commands: BTreeMap<CommandId, oneshot::Sender<Reply>>,
     commands_issued: u64,
 }
 
-struct Round {
+struct Inquiry {
     /// Random, so that an echo meant for an earlier process cannot count.
     probe: u64,
-    /// The term that this coordinator led in when the round began.
+    /// The term that this coordinator led in when the inquiry began.
     term: Option<u64>,
     until: Instant,
     vouchers: BTreeSet<usize>,
@@ -60,18 +60,18 @@ struct Round {
 
 impl Desk {
     pub fn wake_at(&self) -> Option<Instant> {
-        match &self.round {
-            Some(round) => Some(round.until),
+        match &self.inquiry {
+            Some(inquiry) => Some(inquiry.until),
             None if self.waiting.is_empty() => None,
             None => Some(self.rest_until.unwrap_or_else(Instant::now)),
         }
     }
 
     pub fn hear(&mut self, peer: usize, probe: u64, term: Option<u64>) {
-        if let Some(round) = &mut self.round
-            && (round.probe, round.term) == (probe, term)
+        if let Some(inquiry) = &mut self.inquiry
+            && (inquiry.probe, inquiry.term) == (probe, term)
         {
-            round.vouchers.insert(peer);
+            inquiry.vouchers.insert(peer);
         }
     }
 
@@ -132,7 +132,7 @@ impl Decider {
     pub(super) fn echo(&self, peer: usize, probe: u64) {
         let replica = self.life.as_ref().ok().map(|life| life.coordinator.replica().status());
         let term = replica.filter(|replica| replica.gated.is_none()).map(|replica| replica.term);
-        self.send_to_peer(peer, PeerMessage::Echo { probe, term });
+        self.send_to_peer(peer, CoordinatorMessage::Echo { probe, term });
     }
 
     fn term_led(&self) -> Option<u64> {
@@ -143,21 +143,21 @@ impl Decider {
     pub(super) fn serve_desk(&mut self) {
         let Some(due) = self.desk.wake_at() else { return };
         let (now, term) = (Instant::now(), self.term_led());
-        if self.desk.round.is_none() && now >= due {
+        if self.desk.inquiry.is_none() && now >= due {
             let (probe, queries) = (rand::random(), mem::take(&mut self.desk.waiting));
             let (until, vouchers) = (now + PROBE_PATIENCE, [self.peers.me].into());
-            self.desk.round = Some(Round { probe, term, until, vouchers, queries });
+            self.desk.inquiry = Some(Inquiry { probe, term, until, vouchers, queries });
             for peer in self.peers.others().filter(|_| term.is_some()) {
-                self.send_to_peer(peer, PeerMessage::Probe(probe));
+                self.send_to_peer(peer, CoordinatorMessage::Probe(probe));
             }
         }
-        let Some(round) = &self.desk.round else { return };
-        let leads = term.is_some() && term == round.term;
-        let current = leads && round.vouchers.len() >= self.peers.majority();
-        if let Some(round) =
-            self.desk.round.take_if(|round| current || !leads || now >= round.until)
+        let Some(inquiry) = &self.desk.inquiry else { return };
+        let leads = term.is_some() && term == inquiry.term;
+        let current = leads && inquiry.vouchers.len() >= self.peers.majority();
+        if let Some(inquiry) =
+            self.desk.inquiry.take_if(|inquiry| current || !leads || now >= inquiry.until)
         {
-            self.answer(round.queries, current);
+            self.answer(inquiry.queries, current);
             self.desk.rest_until = Some(Instant::now() + REST_FACTOR * now.elapsed());
         }
     }

@@ -12,7 +12,7 @@ use tokio::task::yield_now;
 use super::Decider;
 use crate::{
     disk::Label,
-    peers::{Envelope, PeerMessage},
+    peers::{CoordinatorMessage, Envelope},
 };
 
 impl Decider {
@@ -39,7 +39,7 @@ impl Decider {
                     life.disk.persist(&write)?;
                 }
                 (Effect::ToReplica(peer, message), _) => {
-                    self.send_to_peer(peer, PeerMessage::Replica(message));
+                    self.send_to_peer(peer, CoordinatorMessage::Replica(message));
                 }
                 (Effect::Down(link, down), _) => self.links.send(&[link], &Frame::new(&down)),
                 (Effect::Broadcast(down), _) => self.broadcast(&down, has_committed).await,
@@ -71,7 +71,7 @@ impl Decider {
         self.links.send(rest, &frame);
     }
 
-    pub(super) fn send_to_peer(&self, peer: usize, message: PeerMessage) {
+    pub(super) fn send_to_peer(&self, peer: usize, message: CoordinatorMessage) {
         if let Ok(outbox) = &self.peer_links[peer] {
             let _ =
                 outbox.send(Frame::new(&Envelope { run: self.peers.run.get().copied(), message }));

@@ -25,7 +25,7 @@ use crate::{
     chronicle::Chronicle,
     disk::{Contents, Disk, OpenError},
     links::{Link, Links},
-    peers::{PeerMessage, Peers},
+    peers::{CoordinatorMessage, Peers},
     timeline::Story,
 };
 
@@ -46,7 +46,7 @@ pub enum Input {
     /// The way to a peer, or that there is none, perhaps because the peer refuses us.
     PeerLink(usize, Result<Outbox, Option<Refusal>>),
     PeerMoved,
-    Peer(usize, PeerMessage),
+    Peer(usize, CoordinatorMessage),
     Admin(Request, oneshot::Sender<Reply>),
     Story(oneshot::Sender<Story>),
     Stop,
@@ -198,11 +198,11 @@ impl Decider {
                 }
             }
             Input::PeerMoved => self.feed(Event::Addresses(self.peers.addresses())).await,
-            Input::Peer(peer, PeerMessage::Replica(message)) => {
+            Input::Peer(peer, CoordinatorMessage::Replica(message)) => {
                 self.feed(Event::FromReplica(peer, message)).await;
             }
-            Input::Peer(peer, PeerMessage::Probe(probe)) => self.echo(peer, probe),
-            Input::Peer(peer, PeerMessage::Echo { probe, term }) => {
+            Input::Peer(peer, CoordinatorMessage::Probe(probe)) => self.echo(peer, probe),
+            Input::Peer(peer, CoordinatorMessage::Echo { probe, term }) => {
                 self.desk.hear(peer, probe, term)
             }
             Input::Admin(request, reply) => self.receive(request, reply).await,

@@ -27,7 +27,7 @@ const SCRUB_REST: Duration = Duration::from_millis(1500);
 const TEST_WRITE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Cause {
+pub(super) enum Arrival {
     Saved,
     Copied,
 }
@@ -57,15 +57,20 @@ impl Keeper {
         .await
     }
 
-    pub(super) async fn write(&self, shard: Shard, bytes: Bytes, cause: Cause) -> io::Result<()> {
-        self.write_with(shard, cause, move |keeper, path| keeper.write_file(path, &bytes)).await
+    pub(super) async fn write(
+        &self,
+        shard: Shard,
+        bytes: Bytes,
+        arrival: Arrival,
+    ) -> io::Result<()> {
+        self.write_with(shard, arrival, move |keeper, path| keeper.write_file(path, &bytes)).await
     }
 
     /// Lists a shard once `make_durable` has put its file at the given path.
     pub(super) async fn write_with(
         &self,
         shard: Shard,
-        cause: Cause,
+        arrival: Arrival,
         make_durable: impl FnOnce(&Self, &Path) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         self.in_turn(&self.0.writing, move |keeper| {
@@ -75,7 +80,7 @@ impl Keeper {
                 return Err(error);
             }
             keeper.record_stored(&shard);
-            if cause == Cause::Saved {
+            if arrival == Arrival::Saved {
                 keeper.0.config.hooks.reach(Moment::Checkpoint);
             }
             let replaced = keeper.change(|state| {

@@ -4,29 +4,24 @@ use std::sync::Arc;
 
 use futures_util::TryFutureExt;
 use spareline_protocol::{Job, Outcome, Shard, Source, Step, Ticket};
-use tokio::{task::AbortHandle, time::Instant};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     Keeper,
-    disk::{Cause, Haste},
+    disk::{Arrival, Haste},
 };
 use crate::{Pace, Store, StoreError, blocking};
 
 pub(super) struct Assigned {
     job: Job,
-    task: AbortHandle,
+    _task: AbortOnDropHandle<()>,
     outcome: Option<Outcome>,
 }
 
 impl Assigned {
     pub fn outcome(&self) -> Option<Outcome> {
         self.outcome.clone()
-    }
-}
-
-impl Drop for Assigned {
-    fn drop(&mut self) {
-        self.task.abort();
     }
 }
 
@@ -65,7 +60,7 @@ impl Keeper {
                 state.jobs.entry(ticket).and_modify(|job| job.outcome = Some(outcome));
             });
         });
-        Assigned { job, task: task.abort_handle(), outcome: None }
+        Assigned { job, _task: AbortOnDropHandle::new(task), outcome: None }
     }
 
     async fn run(&self, job: Job) -> Result<(), Outcome> {
@@ -77,7 +72,7 @@ impl Keeper {
             Job::Download { shard, bytes_per_s } => {
                 let pace = Pace::at(bytes_per_s);
                 let bytes = self.durable().await?.download(run, &shard, &pace).await?;
-                self.write(shard, bytes, Cause::Copied).await.map_err(failed)
+                self.write(shard, bytes, Arrival::Copied).await.map_err(failed)
             }
             Job::Publish(manifest) => Ok(self.durable().await?.publish(&manifest).await?),
             Job::Sweep { keep } => Ok(self.durable().await?.sweep(run, &keep).await?),

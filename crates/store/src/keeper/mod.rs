@@ -29,7 +29,7 @@ use spareline_node::{History, Hooks};
 use spareline_protocol::{Chore, Inventory, RunId, Shard, ShardId, Source, Ticket};
 use tokio::sync::{OnceCell, Semaphore};
 
-use self::{disk::Cause, jobs::Assigned};
+use self::{disk::Arrival, jobs::Assigned};
 use crate::{Store, blocking, fetch_remote};
 
 /// Shards that a host has on their way in at once.
@@ -121,7 +121,7 @@ impl Keeper {
             let hashed = bytes.clone();
             let checksum = blocking(move || blake3::hash(&hashed).into()).await;
             let shard = Shard { id, start, stop, size_bytes: bytes.len() as u64, digest, checksum };
-            let _ = keeper.write(shard, bytes, Cause::Saved).await;
+            let _ = keeper.write(shard, bytes, Arrival::Saved).await;
         });
     }
 

@@ -20,7 +20,7 @@ use tempfile::NamedTempFile;
 
 use super::{
     Keeper,
-    disk::{Cause, Haste},
+    disk::{Arrival, Haste},
 };
 use crate::{
     blocking,
@@ -43,7 +43,7 @@ impl Keeper {
         let attempt = |holder, silence_max| self.receive(source.shard, holder, silence_max);
         // Trouble with this disk is no reason to try the next holder.
         let partial = from_holders(&holders, attempt).await?;
-        self.write_with(source.shard, Cause::Copied, move |keeper, path| {
+        self.write_with(source.shard, Arrival::Copied, move |keeper, path| {
             let Partial { file, .. } = partial?;
             keeper.prepare_folder()?;
             file.as_file().sync_all()?;

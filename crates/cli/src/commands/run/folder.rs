@@ -99,7 +99,7 @@ impl RunFolder {
     pub fn write_steps(&self, log: &[Span]) -> anyhow::Result<()> {
         let lines = log.iter().flat_map(|span| {
             let line = |step| format!("{}\n", json!({ "step": step, "groups": span.groups }));
-            (span.first.0..=span.last.0).map(line)
+            span.steps().map(line)
         });
         Ok(write_atomically(&self.path.join("steps.jsonl"), lines.collect::<String>().as_bytes())?)
     }
