@@ -14,6 +14,7 @@ use spareline_protocol::{Ending, Model, Part, Refusal, RunSpec, Share, Slot, Ste
 use crate::{Slice, kernels::mix};
 
 const HANG_POLL: Duration = Duration::from_millis(10);
+const LEAD_IN_MAX: Duration = Duration::from_millis(250);
 
 /// What is simulated.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,12 +65,23 @@ struct Trainer {
     seated: Option<(Slot, Instant)>,
     /// The gradients that were handed out. Once the host lets go of one, its memory is used again.
     lent: Vec<Bytes>,
+    /// How long the real work of the last part took.
+    arithmetic: Option<Duration>,
 }
 
 impl Trainer {
     fn new(workload: Workload, state: Arc<State>, hooks: Hooks, cancel: Cancel) -> Self {
         let spec = RunSpec::default();
-        Self { workload, state, hooks, cancel, spec, seated: None, lent: Vec::new() }
+        Self {
+            workload,
+            state,
+            hooks,
+            cancel,
+            spec,
+            seated: None,
+            lent: Vec::new(),
+            arithmetic: None,
+        }
     }
 
     fn perform(&mut self, task: Task) -> anyhow::Result<Done> {
@@ -139,10 +151,16 @@ impl Trainer {
 
     fn compute(&mut self, step: Step, part: Part, slot: Slot) -> Done {
         let started = Instant::now();
+        let pace = self.pace(step, slot);
+        // Accelerators do not share cores, but simulated hosts do. If all began their arithmetic
+        // at once, they would hold up the ones that have yet to apply the last step.
+        let slack = self.arithmetic.map_or(Duration::ZERO, |last| pace.saturating_sub(last * 8));
+        self.cancel.sleep((slack / 8).min(LEAD_IN_MAX) * (1 + slot.group.0 % 4));
+        let began = Instant::now();
         let mut gradient = self.gradient_buffer();
         let mut found = self.state.slice.read().compute(part, &mut gradient);
-        let is_cancelled =
-            self.cancel.sleep(self.pace(step, slot).saturating_sub(started.elapsed()));
+        self.arithmetic = Some(began.elapsed());
+        let is_cancelled = self.cancel.sleep(pace.saturating_sub(started.elapsed()));
         if self.suffer_flips() {
             // Damage during the computation reaches the gradient, as it would on an accelerator.
             found = self.state.slice.read().compute(part, &mut gradient);
