@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use spareline_protocol::Rank;
 
 use super::Layout;
 
@@ -24,6 +25,8 @@ pub struct Blocks {
     carried_bytes: usize,
     carried_count: usize,
     reducers: usize,
+    first_reducer: usize,
+    hosts: usize,
 }
 
 impl Blocks {
@@ -44,7 +47,14 @@ impl Blocks {
             carried_bytes: layout.carried_bytes,
             carried_count: layout.carried_bytes.div_ceil(largest),
             reducers,
+            first_reducer: 0,
+            hosts,
         }
+    }
+
+    /// Gives each lane its reducers in other groups, since a group's hosts tend to share a link.
+    pub fn staggered(self, rank: Rank, ranks: u32) -> Self {
+        Self { first_reducer: rank.index() * self.hosts / ranks as usize, ..self }
     }
 
     pub fn count(&self) -> usize {
@@ -53,7 +63,7 @@ impl Blocks {
 
     /// The place in the roster of the host that puts this block together.
     pub fn reducer(&self, block: usize) -> usize {
-        block % self.reducers
+        (self.first_reducer + block % self.reducers) % self.hosts
     }
 
     /// Whether the block is taken from the lowest group instead of being added up.
@@ -108,6 +118,17 @@ mod tests {
     #[test]
     fn an_overflow_gives_no_sum() {
         assert_eq!(add_up(&[floats(&[f32::MAX]), floats(&[f32::MAX])]), None);
+    }
+
+    #[test]
+    fn no_group_reduces_for_two_lanes_while_others_are_idle() {
+        let layout = Layout { summed_bytes: 1_000_000, ..Layout::default() };
+        let mut lanes_served = [0; 48];
+        for rank in 0..4 {
+            let blocks = Blocks::new(&layout, 48, 0).staggered(Rank(rank), 4);
+            (0..blocks.reducers).for_each(|block| lanes_served[blocks.reducer(block)] += 1);
+        }
+        assert_eq!(lanes_served.iter().max(), Some(&1));
     }
 
     proptest! {

@@ -156,7 +156,8 @@ impl Host {
         if let (Some(slot), Some(layout), Some(spec)) =
             (self.working_slot(), self.layout(), &self.spec)
         {
-            let blocks = Blocks::new(layout, self.round.roster.len(), spec.link_mbit);
+            let blocks = Blocks::new(layout, self.round.roster.len(), spec.link_mbit)
+                .staggered(slot.rank, spec.hosts_per_group);
             self.exchange = Exchange::new(&self.round, &self.lane, slot.group, blocks);
         }
     }
