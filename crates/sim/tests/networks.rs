@@ -51,3 +51,14 @@ fn a_host_behind_a_slow_link_is_replaced() {
     world.inflict(Fault::Lag(slow, Duration::from_millis(120)), LIMIT);
     assert_eq!(world.run_until(LIMIT / 4, |world| world.holder(slot) != Some(slow)), Ok(true));
 }
+
+#[test]
+fn a_host_that_is_busy_with_its_first_connections_is_not_evicted() {
+    let mut world = World::new(Shape::plain(8, 2), 0, Detail::Log);
+    let has_begun = |world: &World| world.ledger().is_some_and(|it| !it.roster().is_empty());
+    assert_eq!(world.run_until(LIMIT, has_begun), Ok(true));
+    let busy = world.holder("g0r0".parse().unwrap()).unwrap();
+    world.inflict(Fault::Pause(busy), Duration::from_secs(2));
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(3)), Ok(true));
+    assert_eq!(world.take_trace().iter().find(|line| line.text.contains("blame")), None);
+}

@@ -4,7 +4,7 @@
 
 use std::{cmp::max_by_key, time::Duration};
 
-use spareline_protocol::{GroupId, GroupSet, HostId, Now, Slot};
+use spareline_protocol::{GroupId, GroupSet, HostId, Now, Slot, Step};
 
 use super::{
     View,
@@ -16,7 +16,7 @@ use crate::ledger::{Cause, Fault, Ledger};
 /// Keeps the wait for a hung host within the third promise, however long steps are.
 const ALLOWANCE_MAX: Duration = Duration::from_secs(20);
 /// The first step pays for lazy initialization, which differs from host to host.
-const FIRST_STEP_ALLOWANCE: Duration = Duration::from_secs(5);
+pub(super) const FIRST_STEP_ALLOWANCE: Duration = Duration::from_secs(5);
 /// If no group at all has finished, the script may just be evaluating on one rank.
 const LEADERLESS_ALLOWANCE: Duration = Duration::from_secs(60);
 /// A straggler is slow for this many steps in a row.
@@ -71,7 +71,8 @@ impl Lateness {
             return Vec::new();
         }
         let is_quiet = |host| view.session(host).silent_for(view.now) > tempo.haste();
-        let quiet = view.workers().filter(|&(_, host)| is_quiet(host));
+        let quiet =
+            view.workers().filter(|&(_, host)| is_quiet(host) && !is_settling_in(view, host));
         quiet.map(|(_, host)| Fault { host, cause: Cause::Silent }).collect()
     }
 
@@ -137,6 +138,12 @@ impl Lateness {
         }
         faults
     }
+}
+
+/// Whether a silence may be the host's first step, in which it also opens all of its connections.
+pub(super) fn is_settling_in(view: View, host: HostId) -> bool {
+    view.ledger.committed() == Step(0)
+        && view.session(host).silent_for(view.now) < FIRST_STEP_ALLOWANCE
 }
 
 /// Whether so many groups have fallen quiet at once that the network is the likelier cause. Their

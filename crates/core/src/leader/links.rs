@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{GroupSet, HostId, Now, TroubleKind};
+use spareline_protocol::{GroupSet, HostId, Now, Step, TroubleKind};
 
-use super::{View, lateness::took, trouble::fresh_trouble};
+use super::{
+    View,
+    lateness::{FIRST_STEP_ALLOWANCE, took},
+    trouble::fresh_trouble,
+};
 use crate::ledger::{Cause, Fault};
 
 /// A host that keeps turning up in broken links is to blame for them, even if one at a time.
@@ -35,8 +39,10 @@ impl Links {
             self.first_complaint_at = None;
             return Vec::new();
         }
-        // The other end's side of the story is on its way.
-        if view.now < *self.first_complaint_at.get_or_insert(view.now) + view.patience / 3 {
+        // The other end's side of the story is on its way. At first, so is the connection itself.
+        let is_first_step = view.ledger.committed() == Step(0);
+        let wait = if is_first_step { FIRST_STEP_ALLOWANCE } else { view.patience / 3 };
+        if view.now < *self.first_complaint_at.get_or_insert(view.now) + wait {
             return Vec::new();
         }
         self.broken.retain(|_, at| view.now < *at + MEMORY);

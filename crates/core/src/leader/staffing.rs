@@ -322,8 +322,9 @@ impl Staffing<'_> {
         let has_to_resync = view.seated_holding(host).is_none() && !view.ledger.is_loading();
         match view.presence(host) {
             _ if self.is_working(slot) => Health::Sound,
+            // A connection that an outage has worn out may deliver its backlog and then close.
+            Presence::Closed | Presence::Silent if self.expects_returns => Health::Doubtful,
             Presence::Closed => Health::Failed,
-            Presence::Silent if self.expects_returns => Health::Doubtful,
             Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
             Presence::Silent | Presence::Awaited => Health::Doubtful,
             // Without a spare, even an unfit host gets another chance once it is off the bench.

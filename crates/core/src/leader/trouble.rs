@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use spareline_protocol::{GroupSet, HostId, Refusal, Slot, TroubleKind};
 
-use super::{Presence, View, lateness::took};
+use super::{
+    Presence, View,
+    lateness::{is_settling_in, took},
+};
 use crate::ledger::{Cause, Fault};
 
 /// The host's trouble, unless the leader has dealt with it already.
@@ -30,6 +33,7 @@ pub(super) fn casualties(view: View, is_overdue: bool) -> Vec<Fault> {
         let is_all_there = || view.crew(group).all(|host| view.is_alive(host));
         let cause = |host| match (view.presence(host), fresh_trouble(view, host)) {
             (Presence::Closed, _) if is_working => Some(Cause::Closed),
+            (Presence::Silent, _) if is_settling_in(view, host) => None,
             (Presence::Silent, _) if is_working && (is_overdue || is_long_gone(host)) => {
                 Some(Cause::Silent)
             }
