@@ -110,7 +110,7 @@ impl Leader {
             is_crowded: false,
             tempo,
             archivist: Archivist::new(now),
-            recovery: Recovery::new(now),
+            recovery: Recovery::new(now, ledger),
             ballot: Ballot::new(ledger),
             opened_at: now,
             step_began: None,

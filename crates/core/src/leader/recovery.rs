@@ -6,6 +6,7 @@ use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank};
 
 use super::{Presence, View, ballot::majority};
 use crate::ledger::Cause;
+use crate::ledger::Ledger;
 
 /// How long hosts may be cut off before their state is given up. A restore costs minutes.
 pub(super) const OUTAGE_GRACE: Duration = Duration::from_secs(15);
@@ -37,8 +38,11 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(now: Now) -> Self {
-        Self { arrival_at: now, start_up: None, ready_count: 0, lost_since: None, wave: None }
+    pub fn new(now: Now, ledger: &Ledger) -> Self {
+        // The first hosts to come back from an outage may well have brought on this election.
+        let is_paused = ledger.roster().is_empty() && !ledger.is_gathering();
+        let wave = is_paused.then(|| now..now + RETURN_QUIET);
+        Self { arrival_at: now, start_up: None, ready_count: 0, lost_since: None, wave }
     }
 
     /// A silent host has spoken again, while the run is paused.
@@ -96,8 +100,8 @@ impl Recovery {
             self.lost_since = None;
             return false;
         }
-        let is_silent = |(host, _)| view.presence(host) == Presence::Silent;
-        if self.expects_returns(view.now) && view.ledger.seating().hosts().any(is_silent) {
+        let is_away = |(host, _)| !view.is_alive(host);
+        if self.expects_returns(view.now) && view.ledger.seating().hosts().any(is_away) {
             return false;
         }
         // A copy may have moved since the last reports, and keepers are checking their disks.
