@@ -7,9 +7,10 @@ A flag is 1 where the backward pass reached the parameter. One that no group rea
 `grad = None`, so that the optimizer skips it as it would in plain PyTorch.
 """
 
+import math
 import weakref
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import accumulate
 
@@ -19,10 +20,12 @@ from torch import Tensor
 
 from spareline import _native
 from spareline.state import State
-from spareline.tensors import Memory, Staging, is_sharded, local
+from spareline.tensors import Memory, Staging, is_sharded, local, memory
 
 # CUDA kernels add in another order when a tensor is not aligned as a fresh one would be.
 _ALIGNMENT_FLOATS = 64
+# A smaller gradient is copied sooner than it is handed to the native code.
+_GATHER_BYTES_MIN = 1 << 16
 
 
 class Pool:
@@ -84,11 +87,16 @@ class Gradients:
         """Takes what the backward passes left in the parameters and the buffers."""
         block = self._pool.take()
         flat = block if self._on_device is None else self._on_device
-        self._pack(flat, loss)
-        self.clear()
-        with nullcontext() if flat is block else self._staging.beside(block, flat):
+        if flat is block:
+            finite = _native.gather(block.numpy()[: self.summed_bytes], self._pack(flat, loss))
+            self.clear()
             digest = self._state.digest()
-            finite = _is_finite(self._floats(flat))
+        else:
+            self._pack(flat, loss)
+            self.clear()
+            with self._staging.beside(block, flat):
+                digest = self._state.digest()
+                finite = bool(torch.linalg.vector_norm(self._floats(flat), math.inf).isfinite())
         value = None if loss is None else float(self._floats(block)[-1])
         return Gradient(self._pool.lend(block, self.size_bytes), finite, value, digest)
 
@@ -110,21 +118,27 @@ class Gradients:
         self.clear()
         self._pool.give_back(block)
 
-    def _pack(self, flat: Tensor, loss: Tensor | float | None) -> None:
+    def _pack(self, flat: Tensor, loss: Tensor | float | None) -> list[tuple[int, Memory]]:
+        """Fills `flat`, but for the gradients that `gather` can copy: it gives those, by offset."""
         gradients = [parameter.grad for parameter in self.parameters]
-        targets, sources = [], []
+        targets, sources, plain = [], [], []
         for view, gradient in zip(self._views(flat), gradients, strict=True):
             if gradient is None:
                 view.zero_()
+                continue
+            source = local(gradient).to_dense()
+            if source.is_cpu and source.dtype == view.dtype and source.nbytes >= _GATHER_BYTES_MIN:
+                plain.append((view.data_ptr() - flat.data_ptr(), memory(source)))
             else:
                 targets.append(view)
-                sources.append(local(gradient).to_dense())
+                sources.append(source)
         if targets:
             torch._foreach_copy_(targets, sources)
         tail = self._floats(flat)[self._flags :]
         tail[:-1] = torch.tensor([gradient is not None for gradient in gradients])
         tail[-1] = local(loss).mean() if isinstance(loss, Tensor) else loss or 0.0
         self._state.buffers.pack(flat[self.summed_bytes :])
+        return plain
 
     def _floats(self, flat: Tensor) -> Tensor:
         return flat[: self.summed_bytes].view(torch.float32)
@@ -133,12 +147,6 @@ class Gradients:
         floats = self._floats(flat)
         pieces = zip(self._starts, map(local, self.parameters), strict=True)
         return [floats[start : start + piece.numel()].view(piece.shape) for start, piece in pieces]
-
-
-def _is_finite(floats: Tensor) -> bool:
-    if floats.is_cpu:
-        return _native.is_finite(floats.view(torch.uint8).numpy())
-    return bool(torch.linalg.vector_norm(floats, float("inf")).isfinite())
 
 
 def _as_gradient(parameter: Tensor, average: Tensor) -> Tensor:

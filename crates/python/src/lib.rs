@@ -6,3 +6,4 @@
 #[cfg(feature = "bindings")]
 mod bindings;
 pub mod passes;
+mod spread;

@@ -1,12 +1,31 @@
 //! Passes over a whole gradient or state, which run at the speed of memory.
 
 use bytes::Bytes;
+use spareline_host::all_finite;
+
+use crate::spread::{PIECE_BYTES, spread};
 
 /// Independent running sums, so that the compiler can use vector instructions.
 const LANES: usize = 8;
 
+/// The digests of these runs, added up. Each is a key, the size of a word, and the words.
+pub fn digest_all(runs: &[(u64, usize, &[u8])]) -> u64 {
+    let pieces = runs.iter().flat_map(|&(key, word_bytes, words)| {
+        let key_of = move |nth| key.wrapping_add(2 * (nth * PIECE_BYTES / word_bytes) as u64);
+        let pieces = words.chunks(PIECE_BYTES).enumerate();
+        pieces.map(move |(nth, piece)| (key_of(nth), word_bytes, piece))
+    });
+    let size_bytes = runs.iter().map(|(_, _, words)| words.len()).sum();
+    let digests = spread(size_bytes, pieces, |(key, word_bytes, words)| match word_bytes {
+        1 => digest::<1>(key, words),
+        2 => digest::<2>(key, words),
+        _ => digest::<4>(key, words),
+    });
+    digests.into_iter().fold(0, u64::wrapping_add)
+}
+
 /// The sum of `word[i] * (key + 2i)`, wrapping, over signed little-endian words of `WIDTH` bytes.
-pub fn digest<const WIDTH: usize>(key: u64, bytes: &[u8]) -> u64 {
+fn digest<const WIDTH: usize>(key: u64, bytes: &[u8]) -> u64 {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") {
         // SAFETY: the processor has AVX2.
@@ -55,18 +74,41 @@ fn extend<const WIDTH: usize>(word: [u8; WIDTH]) -> u64 {
     i64::from(i32::from_le_bytes(wide) >> (32 - 8 * WIDTH)) as u64
 }
 
+/// Copies each source to its offset in `floats`, and says whether all of `floats` is then finite.
+/// A piece is checked while it is still in the cache. `None` unless the sources fit, in order.
+pub fn gather(mut floats: &mut [u8], sources: &[(usize, &[u8])]) -> Option<bool> {
+    let size_bytes = floats.len();
+    let mut pieces = Vec::new();
+    for &(offset, source) in sources {
+        let gap_bytes = offset.checked_sub(size_bytes - floats.len())?;
+        let gap = floats.split_off_mut(..gap_bytes)?.chunks_mut(PIECE_BYTES);
+        pieces.extend(gap.map(|piece| (piece, None)));
+        let target = floats.split_off_mut(..source.len())?.chunks_mut(PIECE_BYTES);
+        pieces.extend(target.zip(source.chunks(PIECE_BYTES).map(Some)));
+    }
+    pieces.extend(floats.chunks_mut(PIECE_BYTES).map(|piece| (piece, None)));
+    let finite = spread(size_bytes, pieces.into_iter(), |(piece, source)| {
+        if let Some(source) = source {
+            piece.copy_from_slice(source);
+        }
+        all_finite(piece)
+    });
+    Some(!finite.contains(&false))
+}
+
 /// Joins the blocks of a sum into `target`, dividing the floats in its first `summed_bytes`.
-pub fn average_into(target: &mut [u8], blocks: &[Bytes], summed_bytes: usize, count: u32) {
-    let (mut start, count) = (0, count as f32);
-    for block in blocks {
-        let summed = summed_bytes.saturating_sub(start).min(block.len());
-        let (averages, carried) = target[start..start + block.len()].split_at_mut(summed);
-        for (average, sum) in averages.as_chunks_mut().0.iter_mut().zip(floats(block)) {
+pub fn average_into(mut target: &mut [u8], blocks: &[Bytes], summed_bytes: usize, count: u32) {
+    let (size_bytes, count) = (target.len(), count as f32);
+    let pieces = blocks.iter().flat_map(|block| block.chunks(PIECE_BYTES)).map_while(|sums| {
+        let summed = summed_bytes.saturating_sub(size_bytes - target.len()).min(sums.len());
+        Some((target.split_off_mut(..sums.len())?.split_at_mut(summed), sums))
+    });
+    spread(size_bytes, pieces, |((averages, carried), sums)| {
+        for (average, sum) in averages.as_chunks_mut().0.iter_mut().zip(floats(sums)) {
             *average = (sum / count).to_le_bytes();
         }
-        carried.copy_from_slice(&block[summed..]);
-        start += block.len();
-    }
+        carried.copy_from_slice(&sums[averages.len()..]);
+    });
 }
 
 /// The squared norm of the first `length` averaged floats. It does not depend on where the blocks
@@ -117,6 +159,30 @@ mod tests {
             let norm = |at| norm_squared(&cut(&sums, &[7; 5], at), sums.len() - 1, 3);
             prop_assert_eq!(norm(at), norm(0));
         }
+    }
+
+    #[test]
+    fn a_digest_in_pieces_is_that_of_the_whole() {
+        let bytes: Vec<_> = (0..(9 << 20) + 12usize).map(|i| (i % 251) as u8).collect();
+        assert_eq!(digest_all(&[(7, 1, &bytes)]), digest::<1>(7, &bytes));
+        assert_eq!(digest_all(&[(7, 2, &bytes)]), digest::<2>(7, &bytes));
+        assert_eq!(digest_all(&[(7, 4, &bytes)]), digest::<4>(7, &bytes));
+    }
+
+    #[test]
+    fn gathering_checks_what_it_copies_and_what_was_there() {
+        let bytes = |floats: &[f32]| cut(floats, &[], 0).concat();
+        for position in 0..5 {
+            let mut floats = [1.0, 2.0, 3.0, 4.0, 5.0];
+            floats[position] = f32::INFINITY;
+            let mut target = bytes(&[floats[0], 0.0, floats[2], 0.0, floats[4]]);
+            let (second, fourth) = (bytes(&floats[1..2]), bytes(&floats[3..4]));
+            assert_eq!(gather(&mut target, &[(4, &second), (12, &fourth)]), Some(false));
+            assert_eq!(target, bytes(&floats));
+        }
+        let mut target = bytes(&[f32::NAN]);
+        assert_eq!(gather(&mut target, &[(0, &[0; 4])]), Some(true));
+        assert_eq!(gather(&mut target, &[(4, &[0; 4])]), None);
     }
 
     #[test]

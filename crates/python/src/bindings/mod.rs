@@ -33,6 +33,6 @@ mod _native {
         main,
         memory::Bytes,
         task::{Done, Mates, Origin, Peer, Task},
-        tensors::{Sum, digest, is_finite, read_shard, write_shard},
+        tensors::{Sum, digest, gather, read_shard, write_shard},
     };
 }

@@ -16,17 +16,16 @@ type Metadata = HashMap<String, String>;
 /// Each run is a key, the size of a word, and the words.
 #[pyfunction]
 pub fn digest(py: Python<'_>, runs: Vec<(u64, usize, Memory)>) -> u64 {
-    let digests = runs.iter().map(|(key, word_bytes, words)| match word_bytes {
-        1 => passes::digest::<1>(*key, words.as_ref()),
-        2 => passes::digest::<2>(*key, words.as_ref()),
-        _ => passes::digest::<4>(*key, words.as_ref()),
-    });
-    py.detach(|| digests.fold(0, u64::wrapping_add))
+    let runs: Vec<_> = runs.iter().map(|(key, size, words)| (*key, *size, words.as_ref())).collect();
+    py.detach(|| passes::digest_all(&runs))
 }
 
+/// Copies each source to its offset in `floats`, and says whether all of them are then finite.
 #[pyfunction]
-pub fn is_finite(py: Python<'_>, floats: Memory) -> bool {
-    py.detach(|| spareline_host::all_finite(floats.as_ref()))
+pub fn gather(py: Python<'_>, mut floats: Memory, sources: Vec<(usize, Memory)>) -> PyResult<bool> {
+    let sources: Vec<_> = sources.iter().map(|(offset, data)| (*offset, data.as_ref())).collect();
+    let floats = floats.writable()?;
+    py.detach(|| passes::gather(floats, &sources)).ok_or_else(|| invalid("the sources do not fit"))
 }
 
 #[pyfunction]
