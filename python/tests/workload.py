@@ -38,10 +38,12 @@ class Awkward(nn.Module):
         self.unused = nn.Parameter(torch.ones(3))
         # With one row, a second rank holds nothing of it.
         self.rare = nn.Parameter(torch.zeros(1, 13))
+        # Large enough for the native copy, and for the threads that move large gradients.
+        self.wide = nn.Parameter(torch.zeros(21_001, 13))
         self.head = nn.Linear(13, 3, dtype=torch.float32 if sharded else torch.bfloat16)
 
     def forward(self, x: Tensor) -> Tensor:
-        x = self.right(self.left(self.first(x)).tanh()) + self.frozen
+        x = self.right(self.left(self.first(x)).tanh()) + self.frozen + self.wide.mean(0)
         if self.sharded or random.random() < 0.1:
             x = x + self.rare
         return self.head(x.to(self.head.weight.dtype)).float()

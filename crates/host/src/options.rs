@@ -44,6 +44,8 @@ pub struct Options {
     /// Have all threads of the process share one heap, so that what one frees another can use.
     /// It saves tens of megabytes, but suits only a trainer with few threads.
     pub one_heap: bool,
+    /// Threads that move large gradients through their sockets. With none, the network thread does.
+    pub lane_threads: usize,
 }
 
 impl Options {

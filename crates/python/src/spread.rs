@@ -11,7 +11,7 @@ const THREAD_BYTES_MIN: usize = 4 << 20;
 /// A machine has several hosts, and their loaders need cores too.
 const THREADS_MAX: usize = 4;
 
-static THREADS: LazyLock<usize> =
+pub static THREADS: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, |n| n.get().min(THREADS_MAX)));
 
 /// The results of `work` on all `pieces`, in no particular order. The threads end with the call,

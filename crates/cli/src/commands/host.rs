@@ -88,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         hooks,
         leave_on_sigterm: true,
         one_heap: true,
+        lane_threads: 0,
     };
     match spareline_workload::train(options, workload)? {
         Ending::Stopped(step) => tracing::info!(%step, "the run has stopped"),

@@ -13,7 +13,7 @@ use spareline_protocol::{Incarnation, Inspected, Peer, Refusal, RunId, Share};
 use tokio::{sync::oneshot, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input, trainer::Inspection};
+use super::{Context, Input, movers::Movers, trainer::Inspection};
 
 const MEMBER_OUTBOX_BYTES_MAX: usize = 16 << 20;
 const INSPECTOR_IDLE_MAX: Duration = Duration::from_secs(60);
@@ -52,10 +52,14 @@ impl Callers {
         Self { context, members: BTreeMap::new(), member_ids: 0, names: HashMap::new() }
     }
 
-    pub fn admit(&mut self, connection: Connection) {
+    pub fn admit(&mut self, connection: Connection, movers: &Movers) {
         let context = self.context.clone();
         match connection.purpose {
-            Purpose::Lane(call) | Purpose::Bulk(call) => {
+            Purpose::Lane(call) => {
+                let name = self.note_name(call.from.incarnation, &connection.peer_name);
+                movers.spawn(read_peer(context, call.from, name, connection));
+            }
+            Purpose::Bulk(call) => {
                 let name = self.note_name(call.from.incarnation, &connection.peer_name);
                 tokio::spawn(read_peer(context, call.from, name, connection));
             }

@@ -3,6 +3,7 @@
 mod callers;
 mod effects;
 mod memory;
+mod movers;
 mod peers;
 mod records;
 mod routes;
@@ -138,7 +139,7 @@ impl Runtime {
             started: Instant::now(),
             pending: VecDeque::new(),
             routes: Routes::new(context.clone(), coordinators),
-            peers: Peers::new(context.clone()),
+            peers: Peers::new(context.clone(), options.lane_threads),
             callers: Callers::new(context.clone()),
             trainer: Trainer::new(desk.clone(), snapshotter, local.clone()),
             context,
@@ -175,7 +176,7 @@ impl Runtime {
                     Local::Shutdown => break,
                 },
                 Some(input) = self.inbox.recv() => self.take(input),
-                connection = self.listener.accept() => self.callers.admit(connection),
+                connection = self.listener.accept() => self.callers.admit(connection, self.peers.movers()),
                 () = &mut alarm => {
                     self.peers.close_idle();
                     self.handle(Event::Wake);

@@ -12,7 +12,7 @@ use spareline_protocol::{Incarnation, Peer, PeerMessage};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input};
+use super::{Context, Input, movers::Movers};
 
 /// A peer that could not be reached is not dialled again sooner. Frames for it wait.
 const REDIAL: Duration = Duration::from_millis(50);
@@ -38,6 +38,7 @@ struct Link {
 
 pub(super) struct Peers {
     context: Context,
+    movers: Movers,
     links: HashMap<LinkKey, Link>,
     lost_at: HashMap<LinkKey, Instant>,
     serials: u64,
@@ -49,9 +50,10 @@ pub(super) struct Peers {
 }
 
 impl Peers {
-    pub fn new(context: Context) -> Self {
+    pub fn new(context: Context, lane_threads: usize) -> Self {
         Self {
             context,
+            movers: Movers::new(lane_threads),
             links: HashMap::new(),
             lost_at: HashMap::new(),
             serials: 0,
@@ -68,6 +70,11 @@ impl Peers {
 
     pub fn fit(&mut self, layout: &Layout) {
         self.layout = *layout;
+        self.movers.fit(layout);
+    }
+
+    pub fn movers(&self) -> &Movers {
+        &self.movers
     }
 
     /// Returns false if the peer's link had to be given up.
@@ -139,7 +146,7 @@ impl Peers {
         let not_before = self.lost_at.remove(&key).map(|lost_at| lost_at + REDIAL);
         self.serials += 1;
         let (context, serial) = (self.context.clone(), self.serials);
-        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+        let work = async move {
             if let Some(instant) = not_before {
                 sleep_until(instant).await;
             }
@@ -147,7 +154,9 @@ impl Peers {
                 tracing::debug!(address = %peer.address, %error, "lost a peer");
             }
             context.send(Input::LinkLost(key, serial)).await;
-        }));
+        };
+        let task = if key.bulk { tokio::spawn(work) } else { self.movers.spawn(work) };
+        let task = AbortOnDropHandle::new(task);
         self.links.insert(key, Link { serial, used_at: Instant::now(), outbox, _task: task });
     }
 }

@@ -55,6 +55,7 @@ impl Options {
             history,
             credentials,
             insecure_network,
+            lane_threads: *crate::spread::THREADS,
             ..host::Options::default()
         }))
     }

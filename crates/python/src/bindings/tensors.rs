@@ -16,7 +16,8 @@ type Metadata = HashMap<String, String>;
 /// Each run is a key, the size of a word, and the words.
 #[pyfunction]
 pub fn digest(py: Python<'_>, runs: Vec<(u64, usize, Memory)>) -> u64 {
-    let runs: Vec<_> = runs.iter().map(|(key, size, words)| (*key, *size, words.as_ref())).collect();
+    let runs: Vec<_> =
+        runs.iter().map(|(key, size, words)| (*key, *size, words.as_ref())).collect();
     py.detach(|| passes::digest_all(&runs))
 }
 
