@@ -95,6 +95,17 @@ impl Staffing<'_> {
         others.any(|host| view.is_alive(host) && view.has_copy(host))
     }
 
+    /// Only a host that has applied the step rules this out. The reach of one that has not may
+    /// rest on a vote in an epoch that it does not yet know to have ended.
+    fn may_have_last_copy(&self, spare: HostId) -> bool {
+        let (view, ledger) = (self.view, self.view.ledger);
+        let held = view.holding(spare).filter(|held| held.reach >= ledger.position());
+        held.filter(|_| !ledger.is_loading()).is_some_and(|held| {
+            let mut lane = ledger.seating().lane_hosts(held.rank);
+            !lane.any(|host| view.is_alive(host) && view.is_current(host))
+        })
+    }
+
     fn is_stalled(&self, host: HostId, rank: Rank) -> bool {
         let view = self.view;
         let strikes = view.ledger.seating().host(host).strikes;
@@ -275,6 +286,8 @@ impl Staffing<'_> {
                 && !(view.session(host).report.stuck || view.session(host).report.deaf)
                 // It is still at the task that it was given up for.
                 && !(view.session(host).report.preparing && record.blamed == Some(Cause::Hung))
+                // Placement might give it another rank. It is left for `rescue`.
+                && !self.may_have_last_copy(host)
         });
         let spares = idle.map(|(host, record)| Spare {
             host,
