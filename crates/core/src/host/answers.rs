@@ -74,6 +74,7 @@ impl Host {
     /// A state counts as whole only once its digest has been checked.
     fn on_digest(&mut self, now: Now, digest: Digest) {
         self.verified_at = now;
+        self.donor.on_checked();
         let Some((slot, _)) = self.prepared else { return };
         let head = self.round.step.previous();
         let (step, record) = match &self.state {
@@ -103,6 +104,7 @@ impl Host {
             return self.drop_corrupt_state("it changed between the vote and the update");
         }
         (self.state, self.verified_at) = (State::Whole { step, digest: after }, now);
+        self.donor.on_checked();
         let settled = self.sums.get(step);
         let own = settled.and_then(|settled| settled.voted_as);
         let is_listed =

@@ -3,10 +3,10 @@
 //! They are taken while the trainer computes, when the state stands still. The next update waits
 //! for those under way, so each is of exactly one step.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use spareline_protocol::{Digest, Peer, PeerMessage, ShardId, Share, StateId, Step};
+use spareline_protocol::{Digest, Incarnation, Peer, PeerMessage, ShardId, Share, StateId, Step};
 
 use super::{Effect, Snapshot, SnapshotId};
 
@@ -28,11 +28,20 @@ pub(super) struct Donor {
     pub unsaved: Option<Step>,
     taking: BTreeMap<SnapshotId, Use>,
     next_id: u64,
+    /// The shares given since the state was last checked, each with its joiner if it was for one.
+    given: BTreeSet<(Option<Incarnation>, Share)>,
+    /// A share was wanted a second time, as it is when the copies did not add up to the digest.
+    pub is_doubted: bool,
 }
 
 impl Donor {
     pub fn is_copying(&self) -> bool {
         !self.taking.is_empty()
+    }
+
+    pub fn on_checked(&mut self) {
+        self.given.clear();
+        self.is_doubted = false;
     }
 
     pub fn on_request(&mut self, peer: Peer, at: StateId, share: Share, out: &mut Vec<Effect>) {
@@ -82,6 +91,11 @@ impl Donor {
     }
 
     fn take(&mut self, share: Share, purpose: Use, out: &mut Vec<Effect>) {
+        let joiner = match purpose {
+            Use::Joiner { peer, .. } => Some(peer.incarnation),
+            Use::Checkpoint(_) => None,
+        };
+        self.is_doubted |= !self.given.insert((joiner, share));
         self.next_id += 1;
         self.taking.insert(SnapshotId(self.next_id), purpose);
         out.push(Effect::Snapshot(SnapshotId(self.next_id), share));

@@ -52,13 +52,17 @@ impl Host {
         if is_left_out && self.trouble.is_none() {
             self.complain(TroubleKind::Failed);
         }
+        // A pass may wait out a whole pause for a mate that never began it, and keep the check off.
+        let must_verify = self.donor.is_doubted && self.is_verify_due(now);
         let Some(running) = self.running.as_mut().filter(|running| running.cancelled_at.is_none())
         else {
             return;
         };
         let is_wanted = match running.job {
             Job::Compute(of, _) => {
-                !running.is_void && self.work.as_ref().is_some_and(|work| work.shift == of)
+                !running.is_void
+                    && !must_verify
+                    && self.work.as_ref().is_some_and(|work| work.shift == of)
             }
             Job::Exchange(epoch, step) | Job::Measure(epoch, step) => self
                 .exchange
@@ -210,11 +214,15 @@ impl Host {
         self.warm_task().or_else(|| self.round_task(now))
     }
 
+    fn is_verify_due(&self, now: Now) -> bool {
+        let is_idle = self.round.roster.is_empty() && now > self.verified_at + VERIFY_IDLE_AFTER;
+        is_idle && self.holds().is_some() && self.ending.is_none()
+    }
+
     fn state_task(&mut self, now: Now) -> Option<(Job, Task)> {
         let verify = Some((Job::Verify, Task::Digest));
         // This only reads. Joiners that fail on a corrupt state would else keep it from running.
-        let is_idle = self.round.roster.is_empty() && now > self.verified_at + VERIFY_IDLE_AFTER;
-        if is_idle && self.holds().is_some() && self.ending.is_none() {
+        if self.is_verify_due(now) {
             return verify;
         }
         if self.donor.is_copying() {
