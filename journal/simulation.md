@@ -77,6 +77,7 @@ Each seed is the one that showed the bug at the time. Any change to the code dea
 | 60888 | A restore never got its hosts | A drained spare could neither leave, as it had the last copy, nor be seated |
 | 65732 | A host in the roster did nothing | It had lost its state and resynced while there was no leader to notice |
 | 6520 | One trainer kept giving up its own exchange | That names no peer, so the round was only redone |
+| 3724 | A corrupt state was copied and saved again and again during a pause | Its host waited in a collective for a mate that had not begun, so its check never ran. A share that is wanted twice now calls off the pass |
 | | **Groups that came back late or never** | |
 | 1121 | A follower sat in a collective with a mate that was gone | It warmed up on its own judgement, by a round that had ended |
 | 7248 | A resync stopped one share short | The share came during an update, and was too old after it |
@@ -93,6 +94,8 @@ Each seed is the one that showed the bug at the time. Any change to the code dea
 | 6368 | A stop right after a restore waited two minutes | Uploads waited for a step that was not coming |
 | 14088 | A restore, though a spare had the state | Only seated hosts counted |
 | 40919 | A second restore, though every lane had loaded the first | While loading, hosts looked only to the shards |
+| 11822 | A restore, as a relieved host had the only copy of its rank and was seated in another | Placement took it for any spare. Its lane also seemed to have the step, by votes in epochs that had ended |
+| 10734 | A restore to step 0, with checkpoint 55 on the disks | The judge was wrong: see below |
 | | **Others** | |
 | 1031 | SIGTERM for the only seated host stopped a run that had spares | It looked like the end of the job |
 | 2617 | With 10 ms steps, a drain cost a group | The wait for an understudy was counted in steps |
@@ -118,6 +121,10 @@ exception in the code, and a limit of Spareline:
   vote, so the host records a wrong step 0. The simulator does not flip bits in that window.
 - **One broken link between the last two groups** does not show which end is at fault. If the wrong
   one is kept, it trains on alone, and no spare can copy its state until the link is back.
+- **A checkpoint that was lost stays lost** (10734). Once every holder of a shard has come back without
+  it, the log retires the checkpoint. If a disk is then rolled back to a backup that has the shard, no
+  restore uses it. The judge had demanded that; it now excuses only a retired checkpoint that a crash
+  had really left without any copy of a shard.
 - **A hang while the model is being built** is noticed only after a quarter of an hour.
 - **A trainer that makes its own connections** cannot say which is broken. If both ends still reach
   the leader, the run stalls until the link is back. Storms do this, but the 30 s are not demanded.

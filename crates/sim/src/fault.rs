@@ -123,6 +123,7 @@ impl World {
                 self.kill(node, loses_power);
                 if self.is_host(node) {
                     self.hosts[node.0].swap_disk(disk);
+                    self.note_lost_checkpoints();
                 } else {
                     self.coordinator_mut(node).swap_disk(disk);
                 }

@@ -26,6 +26,14 @@ impl World {
             self.breach(Rule::Checkpoint, format!("checkpoint {step} is not the replay's state"));
         }
         self.judge.checkpoints.insert(step, shards);
+        self.judge.lost_checkpoints.remove(&step);
+    }
+
+    pub(crate) fn note_lost_checkpoints(&mut self) {
+        let is_gone = |shard| !self.hosts.iter().any(|host| host.disk.keeper.has_sound(shard));
+        let newest = self.judge.checkpoints.iter().rev().take(2);
+        let lost = newest.filter(|(_, shards)| shards.iter().any(is_gone));
+        self.judge.lost_checkpoints.extend(lost.map(|(&step, _)| step));
     }
 
     pub(super) fn judge_durable(&mut self, step: Step) {
@@ -49,12 +57,15 @@ impl World {
         let is_fresh = self.coordinator_nodes().all(|node| self.is_calm(node))
             && self.now > self.judge.elected_at + CALM_MIN
             && !self.is_raft_noisy();
-        // A checkpoint may be retired once there are two newer ones.
+        // A checkpoint may be retired once there are two newer ones, or once it is lost. An old
+        // disk may bring a lost one back, but the log no longer vouches for it.
+        let is_due = |nth, step| nth < 2 && !self.judge.lost_checkpoints.contains(&step);
         let is_listed =
             |step| self.ledger().is_some_and(|ledger| ledger.catalog().get(step).is_some());
         let newer = self.judge.checkpoints.range(step.next()..).rev().enumerate();
-        let mut newer =
-            newer.filter(|&(nth, (&step, _))| nth < 2 || is_listed(step)).map(|(_, saved)| saved);
+        let mut newer = newer
+            .filter(|&(nth, (&step, _))| is_due(nth, step) || is_listed(step))
+            .map(|(_, saved)| saved);
         if let Some((newer, _)) = newer.find(|(_, shards)| is_fresh && self.is_at_hand(shards)) {
             self.breach(Rule::Checkpoint, format!("step {step} is restored, with {newer} at hand"));
         }

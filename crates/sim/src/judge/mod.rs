@@ -118,6 +118,8 @@ pub struct Judge {
     settled_by: Mark,
     votes: BTreeMap<(Epoch, Step, Slot), Digest>,
     checkpoints: BTreeMap<Step, Vec<Shard>>,
+    /// Checkpoints that a crash has at some time left without any copy of a shard on a disk.
+    lost_checkpoints: BTreeSet<Step>,
     /// Shards that a host has made durable, and has not been told to remove.
     pub copies: BTreeSet<(Shard, Node)>,
 
