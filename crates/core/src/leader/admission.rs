@@ -14,6 +14,8 @@ use crate::{
 
 /// A process that is still heard this long after another claimed its name is not its ghost.
 const NAME_CLASH_AFTER: Duration = Duration::from_secs(8);
+/// A host that has no captain after this long holds up no other.
+const MOVING_IN_MAX: Duration = Duration::from_secs(2);
 const JOINS_PER_ENTRY_MAX: usize = 2048;
 /// Far beyond any cluster, but a bound.
 const CALLERS_MAX: usize = 1 << 22;
@@ -100,13 +102,25 @@ impl Leader {
         ledger.is_gathering() && self.recovery.has_arrivals(self.now())
     }
 
+    /// How many to admit now. In a crowd, those who are in must be seated and move behind their
+    /// captains first, or their heartbeats leave the leader no time to seat anyone.
+    fn room(&self, now: Now, ledger: &Ledger) -> usize {
+        if self.lobby.is_empty() || !(ledger.is_gathering() && ledger.spec().uses_captains()) {
+            return JOINS_PER_ENTRY_MAX;
+        }
+        let is_in_the_door =
+            |session: &&Session| !session.relayed && now < session.since + MOVING_IN_MAX;
+        let in_the_door = self.sessions.all.iter().filter(is_in_the_door).count();
+        if in_the_door * 2 < JOINS_PER_ENTRY_MAX { JOINS_PER_ENTRY_MAX } else { 0 }
+    }
+
     /// The entry that lets the waiting hosts in, if there are any.
     pub(super) fn admit(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
         let mut model = ledger.model().cloned();
         let (mut hosts, mut refused, mut ghosts) = (Vec::new(), Vec::new(), Vec::new());
         let mut names = BTreeMap::new();
         let view = self.sessions.view(now, ledger);
-        for Applicant { hello, since, .. } in self.lobby.values().take(JOINS_PER_ENTRY_MAX) {
+        for Applicant { hello, since, .. } in self.lobby.values().take(self.room(now, ledger)) {
             let (identity, Some(own)) = (&hello.identity, &hello.model) else { continue };
             let namesake = ledger.seating().named(&identity.name);
             if let Some(difference) = own.difference(model.get_or_insert_with(|| own.clone())) {
@@ -129,7 +143,6 @@ impl Leader {
             self.turn_away(incarnation, Notice::Refused(refusal));
         }
         let model = model.filter(|_| ledger.model().is_none());
-        self.is_crowded = hosts.len() == JOINS_PER_ENTRY_MAX;
         (!hosts.is_empty()).then_some(Entry::Join { hosts, model })
     }
 

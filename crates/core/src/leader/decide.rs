@@ -33,10 +33,7 @@ impl Leader {
         if self.ballot.is_complete() {
             return Some(self.count(now, ledger));
         }
-        // In a crowd, seats go before more admissions: a seated host moves behind its captain.
-        let is_crowded = std::mem::take(&mut self.is_crowded);
         self.fence(now, ledger)
-            .or_else(|| is_crowded.then(|| self.staff(now, ledger)).flatten())
             .or_else(|| self.admit(now, ledger))
             .or_else(|| self.wind_down(now, ledger))
             .or_else(|| self.restore(now, ledger))

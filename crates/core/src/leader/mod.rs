@@ -61,8 +61,6 @@ pub struct Leader {
     lobby: BTreeMap<Incarnation, Applicant>,
     /// Who has said hello on each link, so that its closing costs no walk over all hosts.
     callers: BTreeSet<(LinkId, Incarnation)>,
-    /// The last admission was as large as one may be.
-    is_crowded: bool,
     tempo: Tempo,
     archivist: Archivist,
     recovery: Recovery,
@@ -107,7 +105,6 @@ impl Leader {
             sessions: Sessions { all, patience: tempo.patience() },
             lobby: BTreeMap::new(),
             callers: BTreeSet::new(),
-            is_crowded: false,
             tempo,
             archivist: Archivist::new(now),
             recovery: Recovery::new(now, ledger),

@@ -17,6 +17,7 @@ pub struct Session {
     pub(super) link: Option<LinkId>,
     pub(super) number: u64,
     pub(super) relayed: bool,
+    pub(super) since: Now,
     pub(super) heard_at: Now,
     /// Its own connection closed, which nearly always means that the process died.
     pub(super) closed: bool,
@@ -50,6 +51,7 @@ impl Session {
             link: None,
             number: 0,
             relayed: false,
+            since: heard_at,
             heard_at,
             closed: false,
             report: Report::default(),
