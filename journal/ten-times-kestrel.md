@@ -2,8 +2,7 @@
 
 **Problem.** `spareline-bench control-plane --groups 480` puts 34,560 hosts in front of three real
 coordinators. The first try never reached a step. At 4 groups it already showed that a failover made
-420 new connections, where the design promised none. (One 32-core virtual machine; the figures in
-this paragraph and the next section are from runs beside heavy load, so only counts are given.)
+420 new connections, where the design promised none. (One 32-core virtual machine, with other work on it.)
 
 **What stood in the way, in the order found.**
 
@@ -17,9 +16,11 @@ this paragraph and the next section are from runs beside heavy load, so only cou
    has come, the first of a crew to join stands in for it. A group then needs one connection, in
    whatever order hosts arrive.
 3. *The leader served the crowd instead of thinning it.* It admitted before it seated, and beat on
-   every link four times a second. Now seats come first after a full batch of admissions, and beats
-   slow down with the number of links. These went in together with the stand-in captain, so we do not
-   know each one's share. The run then started, even at a load of 160.
+   every link four times a second. Beats now slow down with the number of links. Our first cure for
+   the other half, seats first after a full batch of admissions, gave launches of 30 and 46 s, and
+   we took it for done. Once hosts started up to 250 ms apart, batches were seldom full and a launch took
+   104 s; a second try showed 18,164 hosts admitted without a seat, and the leader busy with their
+   sockets. It now admits nobody while 1,024 newcomers have yet to move behind a captain: 25 s.
 4. *Members dialled all coordinators at a failover*, because for a moment they had no session. They
    now wait behind their captain for as long as it is heard. New connections: 1,526 at 48 groups
    and 4,321 at 160 before; 0 at 480 after.
@@ -34,4 +35,5 @@ into the kernel's search for a free port. Each now dials from its group's addres
 latency came out at 253 ms in the median and 546 ms at worst, with the leader under half a core. A thread there
 carries 1,235 hosts, which all beat, voted and began their next step in the same instant. They now
 start up to 250 ms apart, compute with the 5% jitter of the scenarios, and wait 100 ms between reading
-a commit and acting on it. `docs/BENCHMARKS.md` has the figures after that.
+a commit and acting on it. That brought the median to 97 ms, and left the worst step where it was.
+`docs/BENCHMARKS.md` has all figures.
