@@ -1,0 +1,38 @@
+# Journal
+
+One file for each decision that shaped Spareline: the problem, the options with their numbers, the
+choice, and the guesses that turned out wrong. Figures here are as of the decision;
+[BENCHMARKS.md](../docs/BENCHMARKS.md) has the current ones.
+
+| | |
+|---|---|
+| **The step** | |
+| [Direct exchange, or a chain](direct-or-chain.md) | Four ways to add gradients, from 8 to 480 groups. |
+| [How long to wait for a host](how-long-to-wait.md) | Quick eviction against false eviction. |
+| [Hosts outside the roster pull committed sums](followers-pull-sums.md) | Why one fault moves one slice. |
+| [Sharing a link](sharing-a-link.md) | Gradients, followers and resyncs on one wire. |
+| [A host's memory](host-memory.md) | Where the budget of four gradients went. |
+| [Borrow spares by default](spare-policy.md) | What decides six weeks. |
+| **The log** | |
+| [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
+| [The rejoin gate](rejoin-gate.md) | Raft on disks that forget. |
+| [Hosts stay connected to every coordinator](standing-connections.md) | Failover without reconnects, and captains. |
+| [One thread reads the sockets and decides](one-thread-decides.md) | The coordinator's runtime. |
+| **Checkpoints** | |
+| [The checkpoint storm](checkpoint-storm.md) | Everyone flushing at once, against pacing the store. |
+| [Choosing a restore only when it is sure](choosing-a-restore.md) | Which checkpoint, and how long to wait for it. |
+| [A replayed step is an ordinary round](replay-is-a-round.md) | No second protocol. |
+| **PyTorch** | |
+| [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
+| [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | FSDP2 without restarting healthy processes. |
+| **Proof** | |
+| [The simulator, and what it found](simulation.md) | Some forty bugs, each with its seed. |
+| [A checker that shares nothing](independent-checker.md) | Judging a run's record. |
+| [Striking at a moment](striking-at-a-moment.md) | Faults that land mid-commit. |
+| [The independent audit](independent-audit.md) | A thousand drills from outside. |
+| [Separate machines](separate-machines.md) | What real networks and power cuts showed. |
+| **Speed** | |
+| [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
+| [Ten times Kestrel on the control plane](ten-times-kestrel.md) | 34,560 hosts at one door. |
+| [Resyncs and restores are bound by fresh memory](page-faults.md) | Page faults, not links. |
+| [Beside torchft](beside-torchft.md) | Where we win, and where we lose. |
