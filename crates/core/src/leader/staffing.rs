@@ -73,7 +73,9 @@ impl Staffing<'_> {
         if lineup.faults.is_empty() && !self.review_understudies(lineup) {
             let floor = self.floor();
             lineup.moves = if is_whole { Vec::new() } else { floor.fill() };
-            if self.loses_a_lane(&lineup.moves) {
+            if self.loses_a_lane(&lineup.moves)
+                || lineup.moves.iter().any(|&to| self.wastes_a_copy(to))
+            {
                 lineup.moves.clear();
             }
             // A run that stops needs every disk for its last save.
@@ -95,12 +97,17 @@ impl Staffing<'_> {
         others.any(|host| view.is_alive(host) && view.has_copy(host))
     }
 
-    /// Only a host that has applied the step rules this out. The reach of one that has not may
+    /// Whether this gives another rank to a spare that may have the last copy of its own.
+    ///
+    /// Only a host that has applied the step rules that out. The reach of one that has not may
     /// rest on a vote in an epoch that it does not yet know to have ended.
-    fn may_have_last_copy(&self, spare: HostId) -> bool {
+    fn wastes_a_copy(&self, Move { host, slot }: Move) -> bool {
         let (view, ledger) = (self.view, self.view.ledger);
-        let held = view.holding(spare).filter(|held| held.reach >= ledger.position());
-        held.filter(|_| !ledger.is_loading()).is_some_and(|held| {
+        if ledger.is_loading() || ledger.seating().host(host).role != Role::Spare {
+            return false;
+        }
+        let held = view.holding(host).filter(|held| held.reach >= ledger.position());
+        held.filter(|held| held.rank != slot.rank).is_some_and(|held| {
             let mut lane = ledger.seating().lane_hosts(held.rank);
             !lane.any(|host| view.is_alive(host) && view.is_current(host))
         })
@@ -211,6 +218,7 @@ impl Staffing<'_> {
             if let Some(slot) = slot
                 && !seating.understudies().contains_key(&slot)
                 && let Some(understudy) = floor.understudy(slot)
+                && !self.wastes_a_copy(Move { host: understudy, slot })
             {
                 lineup.understudies.push((slot, Some(understudy)));
                 return;
@@ -286,8 +294,6 @@ impl Staffing<'_> {
                 && !(view.session(host).report.stuck || view.session(host).report.deaf)
                 // It is still at the task that it was given up for.
                 && !(view.session(host).report.preparing && record.blamed == Some(Cause::Hung))
-                // Placement might give it another rank. It is left for `rescue`.
-                && !self.may_have_last_copy(host)
         });
         let spares = idle.map(|(host, record)| Spare {
             host,
