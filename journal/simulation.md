@@ -95,6 +95,7 @@ Each seed is the one that showed the bug at the time. Any change to the code dea
 | 14088 | A restore, though a spare had the state | Only seated hosts counted |
 | 40919 | A second restore, though every lane had loaded the first | While loading, hosts looked only to the shards |
 | 11822 | A restore, as a relieved host had the only copy of its rank and was seated in another | Placement took it for any spare. Its lane also seemed to have the step, by votes in epochs that had ended |
+| 99103 | A restore, though a follower was only one sum behind | The lone group's host found its state corrupt, and dropped the sum along with it |
 | 10734 | A restore to step 0, with checkpoint 55 on the disks | The judge was wrong: see below |
 | | **Others** | |
 | 1031 | SIGTERM for the only seated host stopped a run that had spares | It looked like the end of the job |
@@ -107,6 +108,10 @@ Each seed is the one that showed the bug at the time. Any change to the code dea
 
 One fix made a bug of its own (748): seating the spare with the last copy could mix two domains in a
 block, which strands the rest of both when spares may not be borrowed.
+
+**One is open (101880).** A spare has the last copy of its rank, spares may not be borrowed, and other
+domains hold every slot of that rank. It cannot be seated alone without mixing a block, so the run
+restores though it need not. That costs time, and no state. The cure is to move a whole block at once.
 
 ## Where the checks were wrong
 

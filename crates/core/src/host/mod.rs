@@ -330,7 +330,10 @@ impl Host {
     }
 
     fn drop_corrupt_state(&mut self, why: &'static str) {
+        // Settled sums are as sound as ever, and a follower may have nobody else to ask for them.
+        let sums = std::mem::take(&mut self.sums);
         self.drop_state(why);
+        self.sums = sums.without_gaps();
         self.complain(TroubleKind::Corrupt);
     }
 }

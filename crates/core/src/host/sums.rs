@@ -115,6 +115,13 @@ impl Sums {
         *self = Self { shunned: std::mem::take(&mut self.shunned), ..Self::default() };
     }
 
+    /// The sums up to the first that is incomplete.
+    pub fn without_gaps(mut self) -> Self {
+        let whole = self.steps.iter().take_while(|settled| settled.missing == 0).count();
+        self.steps.truncate(whole);
+        Self { has_gaps: false, ..self }
+    }
+
     pub fn push(&mut self, mut settled: Settled) {
         settled.tardy.extend(self.shunned.keys());
         self.has_gaps |= settled.missing > 0;
