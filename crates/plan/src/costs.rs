@@ -39,9 +39,9 @@ impl Default for Costs {
             failover_s: 0.4,
             // Measured: in `scenarios/one-group.toml` a killed host's group misses one step.
             rejoin_steps: 1.0,
-            // The design's target, not yet a measurement.
+            // Measured: 65 to 91% for a resync, and 49 to 80% for a restore.
             bulk_share: 0.7,
-            // Measured with a prototype: frames over one TLS stream on loopback.
+            // Measured: 1.3 to 2.4 GB/s for a slice of 8 GB on loopback, without TLS.
             bulk_gb_s: 1.9,
             step_overhead_s: None,
         }
@@ -50,7 +50,7 @@ impl Default for Costs {
 
 /// Slots, and the seconds that a step took beyond the ideal one. Measured with every host on one
 /// 32-core machine: `scenarios/one-group.toml`, `scenarios/steady.toml`, `scenarios/kestrel.toml`.
-const STEP_OVERHEADS_S: [(usize, f64); 3] = [(48, 0.005), (384, 0.035), (3072, 0.181)];
+const STEP_OVERHEADS_S: [(usize, f64); 3] = [(32, 0.009), (384, 0.03), (3072, 0.11)];
 
 /// The time from a blackout to the next new step.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
