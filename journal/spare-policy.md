@@ -9,12 +9,12 @@ throughput, in percent. No row is a measurement; `docs/PLANNING.md` has the assu
 
 | Arguments | Borrow | Own spares, repacked | Own spares only | Rollback, borrowing |
 |---|---|---|---|---|
-| none | 99.86 | 98.1 | 95.6 | 53.0 |
-| `--scale 10` | 99.10 | 98.5 | 95.1 | 1.6 |
-| `--repair-hours 168` | 99.86 | 85.0 | 9.8 | 53.0 |
-| `--spares-per-domain 0` | 97.77 | 88.7 | 1.6 | 51.9 |
-| `--trace` (InfiniteHBD, 14.6 faults a day) | 99.97 | 98.2 | 94.0 | 80.9 |
-| the same, `--faults-per-day 40` | 99.90 | 94.3 | 45.4 | 64.1 |
+| none | 99.92 | 98.1 | 95.7 | 53.0 |
+| `--scale 10` | 99.72 | 99.1 | 95.7 | 1.6 |
+| `--repair-hours 168` | 99.92 | 85.1 | 9.8 | 53.0 |
+| `--spares-per-domain 0` | 97.83 | 88.7 | 1.5 | 51.9 |
+| `--trace` (InfiniteHBD, 14.6 faults a day) | 99.98 | 98.2 | 94.0 | 80.9 |
+| the same, `--faults-per-day 40` | 99.94 | 94.3 | 45.4 | 64.1 |
 
 Borrowing won: it is the only policy that does not care how long repairs take, as long as the pool
 lasts (its low point was 311 of 384, and 48 with repairs of a week). Repacking loses about one
@@ -23,17 +23,19 @@ group, since Kestrel nearly always has a broken domain and seldom more than eigh
 
 **Against the aims.**
 
-- *99.9% for Kestrel: missed.* It says 99.86% (99.85 to 99.87). Stalls cost 0.085 points, most of
-  it the exchange that is redone, a second on the assumed 400 Gbit/s. Resyncs cost 0.052: 49 s for
-  94 GB at the 1.9 GB/s of one TLS stream. Links of 3,200 Gbit/s give 99.91%, and resyncs at
-  10 GB/s give 99.90%.
-- *99% at ten times the size: met*, at 99.10%. Nearly all the loss is stalls, as they stop every
-  group and grow with the number of faults.
-- *A restore in 5 minutes: met from the disks*, in 2.8 minutes at worst with a save every 10 steps.
-  With a run's default of 100 steps it is 10.5, nearly all replay. *Missed from the store alone*:
-  8.8 minutes at an assumed 50 GB/s.
-- None of this counts the overhead of a step without faults. The 181 ms of a prototype, with all
-  3,072 hosts on one machine, would cost 3.5 points: 25 times what the faults do.
+- *99.9% for Kestrel: met, narrowly*, at 99.92%. Resyncs cost 0.055 points (49 s for 94 GB at
+  1.9 GB/s), and stalls 0.023. The planner first said 99.86%. Two things changed since, and only
+  one of them is the product: the leader [waits less](how-long-to-wait.md). The other is the model,
+  which had charged every fault a whole exchange, a second on the assumed 400 Gbit/s. A fence
+  undoes only what has been exchanged so far, and most come while hosts compute. Drills agree: a
+  kill stalls the others by about nothing in the median.
+- *99% at ten times the size: met*, at 99.72% (99.10% before those changes). Most of the loss is
+  stalls, as they stop every group and grow with the number of faults.
+- *A restore in 5 minutes: met from the disks*, in 2.7 minutes at worst with a save every 10 steps.
+  With a run's default of 100 steps it is over 10, nearly all replay. *Missed from the store alone*:
+  8.7 minutes at an assumed 50 GB/s.
+- None of this counts the overhead of a step without faults. The 110 ms measured with all
+  3,072 hosts on one machine would cost 2.2 points: nearly 30 times what the faults do.
 
 **How placement decides.** It counts before it moves. With borrowing, the live hosts divided by a
 group's size say how many groups can be whole; without, the blocks that each domain can form do.
@@ -43,7 +45,7 @@ move only to make a group whole, and never out of a whole one, so placement cann
 
 **Surprises and mistakes.**
 
-- The paper model put own spares only at 92%. The planner says 95.6%, and so does the sum by hand
+- The paper model put own spares only at 92%. The planner says 95.7%, and so does the sum by hand
   (a domain is broken while two of its machines are under repair), which is now a test.
 - The real trace is kinder to borrowing than random faults at the same rate, and far harsher to
   own spares. Probably its bursts share one stall and its repeat offenders mostly fail as idle
