@@ -32,6 +32,8 @@ Seeds 0 to 99,999 pass at commit 119e37b. They took 27 minutes of processor time
 shared Xeon. They are also the seeds that the bugs below were found with, and the last round of them
 still found one, so expect fresh seeds to find more. `cargo test` runs the first 1,000.
 
+At commit ffc400b, seeds 0 to 159,999 were run. All pass but 101880, which is described below.
+
 | | | | |
 |---|--:|---|--:|
 | Simulated time | 23.7 days | Events | 1.66 billion |
