@@ -76,7 +76,7 @@ def checkpoints_are_whole(record: Record) -> Iterator[str]:
                 for node in shard["nodes"]
                 if stored_t.get((node, step, shard["start"], shard["stop"]), math.inf) <= event["t"]
             }
-            if len(holders) < min(2, len(record.hosts)):
+            if len(holders) < 2:
                 yield f"only {holders} had stored {shard} of step {step}"
             if len({record.nodes[node]["domain"] for node in holders}) < min(2, len(domains)):
                 yield f"{shard} of step {step} is in one domain"

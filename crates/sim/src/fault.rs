@@ -126,6 +126,7 @@ impl World {
                     self.note_lost_checkpoints();
                 } else {
                     self.coordinator_mut(node).swap_disk(disk);
+                    self.note_lost_entries(node, disk);
                 }
             }
             Fault::Pause(node) => self.review_pause(node),

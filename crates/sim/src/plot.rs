@@ -189,7 +189,7 @@ impl World {
             if let Some(ledger) = self.ledger() {
                 let is_over = self.shape.last_step.is_some_and(|last| last == ledger.committed());
                 // One host cannot make two copies, and the judge accepts no fewer.
-                let is_alone = ledger.seating().hosts().len() == 1;
+                let is_alone = self.hosts.len() == 1;
                 let is_saved = is_alone || ledger.catalog().newest_in(tier) > Some(healed_at);
                 let is_strong = self.judge.full_steps >= 2;
                 let has_failed = matches!(ledger.ending(), Some(Ending::Failed(_)));

@@ -30,7 +30,11 @@ impl World {
     }
 
     pub(crate) fn note_lost_checkpoints(&mut self) {
-        let is_gone = |shard| !self.hosts.iter().any(|host| host.disk.keeper.has_sound(shard));
+        let is_gone = |shard: &Shard| {
+            let is_in_store =
+                self.store.manifests.contains(&shard.id.step) && self.store.shards.contains(shard);
+            !is_in_store && !self.hosts.iter().any(|host| host.disk.keeper.has_sound(shard))
+        };
         let newest = self.judge.checkpoints.iter().rev().take(2);
         let lost = newest.filter(|(_, shards)| shards.iter().any(is_gone));
         self.judge.lost_checkpoints.extend(lost.map(|(&step, _)| step));

@@ -48,7 +48,7 @@ impl World {
                 ["has acted on log entry", "folder is from run", "no longer in the run"]
                     .iter()
                     .any(|why| refusal.cause.contains(why));
-            is_guarding && self.judge.has_lost_a_log
+            is_guarding && self.judge.lost_up_to > Mark::default()
         };
         if !is_excused {
             self.breach(Rule::NeedlessBlame, format!("a host is sent away: {}", refusal.cause));

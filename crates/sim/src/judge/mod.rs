@@ -70,7 +70,7 @@ pub struct Counts {
     pub restores: u64,
     pub checkpoints: u64,
     pub elections: u64,
-    /// Lost with a coordinator's disk while no host remembered them, which the gate cannot prevent.
+    /// Lost with an old disk or a majority of disks while no host remembered them.
     pub forgotten_commits: u64,
     /// Of the time of every event. Two runs that differ at all differ in this.
     pub fingerprint: u64,
@@ -118,7 +118,7 @@ pub struct Judge {
     settled_by: Mark,
     votes: BTreeMap<(Epoch, Step, Slot), Digest>,
     checkpoints: BTreeMap<Step, Vec<Shard>>,
-    /// Checkpoints that a crash has at some time left without any copy of a shard on a disk.
+    /// Checkpoints that a crash has at some time left without any copy of a shard.
     lost_checkpoints: BTreeSet<Step>,
     /// Shards that a host has made durable, and has not been told to remove.
     pub copies: BTreeSet<(Shard, Node)>,
@@ -130,7 +130,8 @@ pub struct Judge {
     /// How many steps have had every group since a host died or lost its state to a fault.
     pub steps_since_loss: u64,
     has_seen_nans: bool,
-    has_lost_a_log: bool,
+    /// The latest entry that was lost with an old disk, or with a majority of the disks.
+    lost_up_to: Mark,
 
     /// How many of the last steps have had every group.
     pub full_steps: u64,
@@ -176,9 +177,6 @@ impl World {
             Fault::StoreDown | Fault::DiskFull(_) => self.judge.store_troubled_at = self.now,
             Fault::Flip(_) | Fault::Flaky(_) => self.judge.steps_since_loss = 0,
             Fault::Nan(_) => self.judge.has_seen_nans = true,
-            Fault::Crash { node, disk: Disk::Empty | Disk::Old, .. } if !self.is_host(node) => {
-                self.judge.has_lost_a_log = true;
-            }
             Fault::Crash { node, disk, loses_power } if loses_power || disk != Disk::Kept => {
                 self.judge.heard.retain(|&(_, host), _| host != node);
             }

@@ -3,7 +3,7 @@
 use spareline_core::host::{Record, Task};
 use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Step, StepRecord, Vote};
 
-use crate::{Node, Rule, Shape, World, model::Slice};
+use crate::{Disk, Node, Rule, Shape, World, model::Slice};
 
 /// The state after every step, worked out from the step log alone.
 #[derive(Default)]
@@ -70,14 +70,28 @@ impl Replay {
 }
 
 impl World {
+    /// An old disk looks sound. An empty one does not, and excuses nothing short of a majority.
+    pub(crate) fn note_lost_entries(&mut self, node: Node, disk: Disk) {
+        let struck = self.coordinator_mut(node);
+        if disk == Disk::Old && struck.disk.last() != Mark::default() {
+            self.judge.lost_up_to = struck.persisted.max(self.judge.lost_up_to);
+        }
+        let unsound = self.coordinators.iter().filter(|coordinator| coordinator.has_amnesia);
+        if disk != Disk::Kept && unsound.clone().count() * 2 > self.coordinators.len() {
+            let held = unsound.map(|coordinator| coordinator.persisted);
+            self.judge.lost_up_to = held.fold(self.judge.lost_up_to, Mark::max);
+        }
+    }
+
     pub(super) fn judge_commit(&mut self, mark: Mark, step: Step, groups: &GroupSet) {
         let judge = &mut self.judge;
         match judge.replay.entry(step) {
             Some((first, listed)) if (*first, listed) == (mark, groups) => return,
             None if step == judge.replay.last().next() => {}
-            // The gate gives up an entry only if a disk was lost with it and no host remembers it.
-            Some(&(first, _)) if judge.has_lost_a_log && mark < first => return,
-            Some(&(first, _)) if judge.has_lost_a_log && !judge.is_remembered(first) => {
+            // A coordinator may still report an entry that the others have given up.
+            Some(&(first, _)) if mark <= judge.lost_up_to && mark < first => return,
+            // The gate gives up an entry only if it was lost unseen and no host remembers it.
+            Some(&(first, _)) if first <= judge.lost_up_to && !judge.is_remembered(first) => {
                 judge.replay.forget_from(step);
                 judge.counts.forgotten_commits += 1;
             }
