@@ -71,3 +71,41 @@ parameters, and the audit's own false alarms. It paired overlapping faults wrong
 checker did, since the record did not say that an undoing omits nodes that another fault still holds. It
 also expected a NaN from a rank with no parameters. It sees no packets: what hosts sent is known from
 their histories, their shards and their final state.
+
+## A second audit, at commit 2aafbb5
+
+By another auditor, who had written none of the code. The same machine, at a load of 15 to 69. Each
+drill was run once.
+
+    python tests/outside/audit.py '*' --random 700..760 --jobs 60
+    python tests/outside/audit.py --random 100700..100724 --jobs 24
+
+| Round | Drills | With a finding |
+|---|---|---|
+| All hand-written cases | 225 | 2 |
+| New storms on small clusters | 60 | 0 |
+| New storms on 6 to 9 groups of 4, eight of them with captains | 24 | 0 |
+
+No promise was breached, and Spareline itself was not changed.
+
+- **`quick-steps` ended three steps late**, by 0.7 s. Its 40 ms steps took 200 to 300 ms at the time, and the
+  drill's request to hold reached the leader that much later. This is the late ending above, and remains.
+- **`one-host` completed no checkpoint.** That is right, and the audit was wrong to expect one. Its
+  check of service now passes over a lone host. Its check of promise 2 had let a lone host get by with
+  one copy, and now demands two.
+
+**Coverage.** Each promise has checks in `promises.py`, but for the third. Its 30 s and "no rollback" are
+held by `service.py`, whose limit goes by the step's time and is usually far lower, and by the drill's own
+verdict. Nothing from outside reads a manifest, or uses `accept-loss` or PyTorch.
+
+### Three tests that the code's authors had changed
+
+| Change | Verdict | Now |
+|---|---|---|
+| A lone host completes no checkpoint (48acee4) | Right, and stricter: the judge had accepted one copy. But it asked the ledger under test whether the host was alone. | It counts the simulated hosts. |
+| A lost checkpoint need not be restored (ff2b649) | Right in kind. But it called a checkpoint lost even if the store had it. | A shard in the store, under a manifest, is not lost. |
+| A commit may be forgotten | Too loose. Any lost disk, even one empty one, excused every unremembered commit from then on. It also excused hosts that were sent away. | Only an old disk or the loss of most disks excuses, and only entries up to the last that those disks had held. |
+
+With the stricter judge, seeds 0 to 159,999 pass but for the known 101880, and each removed safeguard is
+still noticed. None of those seeds forgot a commit, so they do not exercise that exemption. It is still
+generous in one way: a host that loses power is taken to remember nothing, even what it had synced.

@@ -120,10 +120,11 @@ restores though it need not. That costs time, and no state. The cure is to move 
 Plain mistakes in the judge aside, these demands went beyond what the design can give. Each is now an
 exception in the code, and a limit of Spareline:
 
-- **A commit can be forgotten** when a coordinator's disk is lost, the other copies are out of reach,
+- **A commit can be forgotten** when a coordinator's disk goes back to an older log and the other
+  copies are out of reach, or when most disks are lost at once,
   and no host remembers it, because none had heard or all have lost power or disks. This is the first
-  case under "What is not covered" in [rejoin-gate.md](rejoin-gate.md). It does not take the loss of
-  a majority of disks. The simulator counts these, and allows no other second commit.
+  case under "What is not covered" in [rejoin-gate.md](rejoin-gate.md). One old disk is enough;
+  one empty disk is not. The simulator counts these, and allows no other second commit.
 - **A bit that flips between seeding and the first digest** has nothing to be checked against but the
   vote, so the host records a wrong step 0. The simulator does not flip bits in that window.
 - **One broken link between the last two groups** does not show which end is at fault. If the wrong

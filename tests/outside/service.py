@@ -154,6 +154,9 @@ def restores_are_needed(record: Record) -> Iterator[str]:
 
 
 def checkpoints_go_on(record: Record) -> Iterator[str]:
+    # A lone host cannot make two copies, so the second promise forbids it any checkpoint.
+    if len(record.hosts) == 1:
+        return
     every = record.scenario["checkpoint"]["every_steps"]
     troubled_t = max((f.stop for f in record.faults), default=0)
     calm = [s for s, t in record.commit_t.items() if t > troubled_t]
