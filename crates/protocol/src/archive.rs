@@ -69,7 +69,7 @@ pub enum Chore {
 /// Names one attempt at a [`Job`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket {
-    /// Tells one leader's tickets from another's.
+    /// The leader's term, which tells its tickets from another's.
     pub office: u64,
     pub serial: u64,
 }

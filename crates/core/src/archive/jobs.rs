@@ -38,8 +38,8 @@ pub struct Ended {
 }
 
 impl Jobs {
-    pub fn new(now: Now) -> Self {
-        let next = Ticket { office: now.as_nanos() as u64, serial: 0 };
+    pub fn new(term: u64) -> Self {
+        let next = Ticket { office: term, serial: 0 };
         Self { next, open: BTreeMap::new(), unsent: BTreeSet::new() }
     }
 

@@ -101,10 +101,10 @@ struct Unreported {
 }
 
 impl Archivist {
-    pub fn new(now: Now) -> Self {
+    pub fn new(now: Now, term: u64) -> Self {
         Self {
             stock: Stock::default(),
-            jobs: Jobs::new(now),
+            jobs: Jobs::new(term),
             proposals: Proposals::default(),
             rota: Rota::default(),
             restore: None,

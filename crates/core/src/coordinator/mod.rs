@@ -278,7 +278,8 @@ impl Coordinator {
     fn take_office(&mut self, now: Now) {
         if let (Some(office), Some(ledger)) = (&mut self.office, &self.state.ledger) {
             let inherited_ending = self.state.ended_unix_ms < self.config.started_unix_ms;
-            let leader = office.leader.insert(Leader::new(now, ledger, inherited_ending));
+            let leader =
+                office.leader.insert(Leader::new(now, office.term, ledger, inherited_ending));
             self.witnesses.hung_up().for_each(|name| leader.on_hung_up(ledger, name));
             self.effects.extend(self.lead().map(Effect::Broadcast));
         }

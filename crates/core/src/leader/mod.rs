@@ -96,7 +96,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(now: Now, ledger: &Ledger, inherited_ending: bool) -> Self {
+    pub(crate) fn new(now: Now, term: u64, ledger: &Ledger, inherited_ending: bool) -> Self {
         let hosts = ledger.seating().hosts().len();
         let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
         let tempo = Tempo::new(now, ledger.spec(), ledger.step_time());
@@ -106,7 +106,7 @@ impl Leader {
             lobby: BTreeMap::new(),
             callers: BTreeSet::new(),
             tempo,
-            archivist: Archivist::new(now),
+            archivist: Archivist::new(now, term),
             recovery: Recovery::new(now, ledger),
             ballot: Ballot::new(ledger),
             opened_at: now,

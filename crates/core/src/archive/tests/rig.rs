@@ -76,7 +76,7 @@ impl Rig {
             loading: None,
             store: ModelStore::default(),
             catalog: Catalog::default(),
-            archivist: Archivist::new(Now::ZERO),
+            archivist: Archivist::new(Now::ZERO, 0),
             stuck: Vec::new(),
             flipped: Vec::new(),
             loses_proposals: false,
@@ -245,7 +245,7 @@ impl Rig {
             self.commit(entry);
         }
         self.now += TICK;
-        self.archivist = Archivist::new(self.now);
+        self.archivist = Archivist::new(self.now, self.now.as_nanos() as u64);
     }
 
     pub fn kill(&mut self, hosts: impl IntoIterator<Item = usize>) {
