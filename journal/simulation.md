@@ -111,7 +111,19 @@ Each seed is the one that showed the bug at the time. Any change to the code dea
 One fix made a bug of its own (748): seating the spare with the last copy could mix two domains in a
 block, which strands the rest of both when spares may not be borrowed.
 
-**One is open (101880).** A spare has the last copy of its rank, spares may not be borrowed, and other
+Fresh seeds, 300,000 to 399,999, then found six more. In one (310521) a checkpoint counted as durable
+without its manifest: jobs were named by the uptime at which their leader took office, two leaders drew
+the same, and an old job's success passed for a new one's. They are now named by the term. The other
+five cost time and not state, and are **open**:
+
+| Seed | What happens |
+|---|---|
+| 376868 | Of two groups, the one with a deaf host is kept, and the run stalls for over 30 s |
+| 317874 | A joiner falls too far behind just after each resync, so its group stays out |
+| 322645 | A stop that follows damage to many shards does not get its last checkpoint in time |
+| 331351, 350550 | Healthy hosts are blamed for hanging, during a stop and during a replay |
+
+**So is 101880.** A spare has the last copy of its rank, spares may not be borrowed, and other
 domains hold every slot of that rank. It cannot be seated alone without mixing a block, so the run
 restores though it need not. That costs time, and no state. The cure is to move a whole block at once.
 
