@@ -109,3 +109,10 @@ verdict. Nothing from outside reads a manifest, or uses `accept-loss` or PyTorch
 With the stricter judge, seeds 0 to 159,999 pass but for the known 101880, and each removed safeguard is
 still noticed. None of those seeds forgot a commit, so they do not exercise that exemption. It is still
 generous in one way: a host that loses power is taken to remember nothing, even what it had synced.
+
+## Once more, after a fix to the archivist
+
+255 drills (`'*' --random 800..830`) had one finding, and no breach. In `random-820`, both hosts of a lane had
+been drained, and waited because the quorum could not spare them. When the run was held, each left on
+the strength of the other's copy, and the run had to restore. One holder of a lane now leaves at a time:
+see `the_hosts_of_a_lane_do_not_all_leave_on_each_others_word`.

@@ -224,6 +224,8 @@ impl Staffing<'_> {
                 return;
             }
         }
+        // One holder of a lane at a time, or each could leave on the strength of another's copy.
+        let mut thinned = BTreeSet::new();
         lineup.dismissed.extend(leavers.iter().copied().filter(|&host| {
             match (seating.host(host).slot(), view.holding(host)) {
                 (Some(slot), _) if self.is_working(slot) => false,
@@ -236,7 +238,9 @@ impl Staffing<'_> {
                         .roster()
                         .iter()
                         .filter_map(|group| seating.holder(Slot { group, rank: held.rank }));
-                    self.lane_has_copy(held.rank, host) && lane.all(|host| view.has_copy(host))
+                    self.lane_has_copy(held.rank, host)
+                        && lane.all(|host| view.has_copy(host))
+                        && thinned.insert(held.rank)
                 }
                 _ => true,
             }
