@@ -116,3 +116,7 @@ generous in one way: a host that loses power is taken to remember nothing, even 
 been drained, and waited because the quorum could not spare them. When the run was held, each left on
 the strength of the other's copy, and the run had to restore. One holder of a lane now leaves at a time:
 see `the_hosts_of_a_lane_do_not_all_leave_on_each_others_word`.
+
+After that fix, 265 drills (`--random 810..850`) had one finding, and no breach. In `random-836`, a host hung
+in a run that was at its quorum, had no spare, and whose hosts were being drained again and again. It
+stalled for 8 s, the last 6 of them after the last restart. We have not traced why.
