@@ -211,6 +211,8 @@ pub enum Notice {
     /// `None` makes the host a spare.
     Seat(Option<Seat>),
     Lane(Lane),
+    /// No seated host has this lane's state, but these do.
+    Lenders(Vec<Peer>),
     /// Whom to reach the leader through. `None`: directly.
     Captain(Option<Peer>),
     /// The steps settled since the last such notice, and the round now in flight. They travel

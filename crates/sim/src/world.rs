@@ -156,7 +156,7 @@ impl World {
         (0..self.processes.len()).map(Node)
     }
 
-    pub(crate) fn host_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+    pub fn host_nodes(&self) -> impl Iterator<Item = Node> + use<> {
         (0..self.hosts.len()).map(Node)
     }
 

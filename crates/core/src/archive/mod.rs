@@ -137,11 +137,14 @@ impl Archivist {
         self.unreported.remove(&host);
         if self.stock.update(host, &inventory) {
             self.report_of(now, Some(host), "found a damaged shard on its disk".into());
+            self.saves.iter_mut().for_each(|save| save.on_setback(host, "has a damaged disk"));
         }
         if inventory.disk_trouble.is_some() {
             // A disk that is nearly full passes the keeper's small test writes.
             self.stock.bench(now, host);
-            self.saves.iter_mut().for_each(|save| save.on_disk_trouble(host));
+            self.saves
+                .iter_mut()
+                .for_each(|save| save.on_setback(host, "cannot write to its disk"));
         }
         self.jobs.on_progress(host, inventory.jobs);
     }

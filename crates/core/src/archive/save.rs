@@ -38,8 +38,8 @@ struct Piece {
     writer: HostId,
     incarnation: Incarnation,
     shard: Option<Shard>,
-    /// The writer's disk has been in trouble since, if only between two looks.
-    was_refused: bool,
+    /// What has gone wrong with the writer's disk since, if only between two looks.
+    setback: Option<&'static str>,
 }
 
 enum Progress {
@@ -49,8 +49,9 @@ enum Progress {
 }
 
 impl Save {
-    pub fn on_disk_trouble(&mut self, host: HostId) {
-        self.pieces.iter_mut().for_each(|piece| piece.was_refused |= piece.writer == host);
+    pub fn on_setback(&mut self, host: HostId, what: &'static str) {
+        let own = self.pieces.iter_mut().filter(|piece| piece.writer == host);
+        own.for_each(|piece| piece.setback = Some(what));
     }
 
     /// The order that a host may have missed while it had no session.
@@ -163,7 +164,7 @@ impl Archivist {
             pieces.extend((0..of as u32).zip(lane).map(|(index, (writer, incarnation))| {
                 let share = Share { index, of: of as u32 };
                 let id = ShardId { step: scene.position, rank, share };
-                Piece { id, writer, incarnation, shard: None, was_refused: false }
+                Piece { id, writer, incarnation, shard: None, setback: None }
             }));
         }
         Ok(pieces)
@@ -238,8 +239,8 @@ impl Archivist {
             Some("went away")
         } else if view.is_some_and(|view| view.unsaved == Some(piece.id.step)) {
             Some("no longer had that state")
-        } else if piece.was_refused {
-            Some("cannot write to its disk")
+        } else if piece.setback.is_some() {
+            piece.setback
         } else if piece.shard.is_some() && self.stock.has_reported(piece.writer) {
             Some("lost its shard")
         } else {

@@ -109,8 +109,9 @@ pub struct Host {
     mark: Mark,
     seat: Option<Seat>,
     lane: Lane,
-    /// Hosts that have just left the lane. One that was relieved may be alone in having a sum.
-    former_peers: Vec<Peer>,
+    /// Hosts outside the lane that may have its state or its last sum: those that have just left
+    /// it, or those that the leader names.
+    lenders: Vec<Peer>,
     round: Round,
     directions: Option<(RestoreId, Vec<Source>)>,
     inventory: Option<Inventory>,
@@ -162,7 +163,7 @@ impl Host {
             mark,
             seat: None,
             lane: Lane::default(),
-            former_peers: Vec::new(),
+            lenders: Vec::new(),
             round: Round::default(),
             directions: None,
             inventory: None,

@@ -35,9 +35,9 @@ impl Host {
                 let has_left = |peer: &_| {
                     former.rank == self.lane.rank && !self.lane.peers.contains(&Some(*peer))
                 };
-                self.former_peers =
-                    former.peers.iter().flatten().copied().filter(has_left).collect();
+                self.lenders = former.peers.iter().flatten().copied().filter(has_left).collect();
             }
+            Notice::Lenders(lenders) => self.lenders = lenders,
             Notice::Advance { mark, records, round } => self.on_advance(now, mark, records, round),
             Notice::Warm { crew_version } => self.rallied = Some(crew_version),
             Notice::Discard { step, digest } => {
@@ -100,7 +100,7 @@ impl Host {
         self.trouble.take_if(|trouble| {
             matches!(trouble.kind, TroubleKind::Unreachable { .. } | TroubleKind::Overflow)
         });
-        self.review_state(heard == self.round.step.previous());
+        self.review_state(now, heard == self.round.step.previous());
 
         let fenced = old.roster.without(&self.round.roster);
         for peer in fenced
@@ -142,7 +142,7 @@ impl Host {
     }
 
     /// Drops a state that can no longer catch up.
-    fn review_state(&mut self, has_every_record: bool) {
+    fn review_state(&mut self, now: Now, has_every_record: bool) {
         let head = self.round.step.previous();
         let backlog_max = self.layout().map_or(0, Sums::backlog_max);
         let is_applying = self.running.as_ref().is_some_and(|it| matches!(it.job, Job::Apply(_)));
@@ -161,6 +161,7 @@ impl Host {
             }
         };
         if is_lost {
+            self.sums.shun_debtors(now);
             self.drop_state("it fell too far behind");
         }
     }

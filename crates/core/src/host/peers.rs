@@ -163,7 +163,7 @@ impl Host {
     }
 
     /// Whom to ask for sums and state, in order of preference: the roster, then the rest of the
-    /// lane, then those who have just left it.
+    /// lane, then its lenders.
     pub(super) fn donors(&self) -> [Vec<Peer>; 3] {
         let me = self.config.identity.peer;
         let lane = |in_roster: bool| {
@@ -171,10 +171,6 @@ impl Host {
             let peers = peers.filter(|&(_, group)| self.round.roster.contains(group) == in_roster);
             peers.filter_map(|(peer, _)| peer.filter(|&peer| peer != me)).collect()
         };
-        [
-            lane(true),
-            lane(false),
-            self.former_peers.iter().copied().filter(|&peer| peer != me).collect(),
-        ]
+        [lane(true), lane(false), self.lenders.iter().copied().filter(|&peer| peer != me).collect()]
     }
 }

@@ -110,6 +110,15 @@ impl Sums {
         (BACKLOG_BYTES / layout.gradient_bytes().max(1)).clamp(3, STEPS_MAX) as u64
     }
 
+    /// Steps can be so short that a host has fallen too far behind before any request times out.
+    /// The donors that have sent nothing of the oldest open sum are then taken for the cause.
+    pub fn shun_debtors(&mut self, now: Now) {
+        let Some(oldest) = self.steps.iter().find(|settled| settled.missing > 0) else { return };
+        let is_missing = |&block: &u32| oldest.blocks[block as usize].is_none();
+        let debtors = oldest.asked.iter().filter(|(_, (blocks, _))| blocks.iter().all(is_missing));
+        self.shunned.extend(debtors.map(|(&donor, _)| (donor, now)));
+    }
+
     /// Who was slow to answer is remembered: that may be why the sums were not to be had.
     pub fn clear(&mut self) {
         *self = Self { shunned: std::mem::take(&mut self.shunned), ..Self::default() };

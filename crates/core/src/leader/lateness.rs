@@ -60,7 +60,7 @@ impl Lateness {
 
     /// Whether every group has had the time for several steps.
     pub fn is_long_overdue(&self, view: View, tempo: &Tempo) -> bool {
-        let allowed = tempo.step.get() * 2 + view.patience * 4;
+        let allowed = tempo.step.get() * (1 + parts_max(view.ledger)) + view.patience * 4;
         let asked_at = view.ledger.roster().iter().map(|group| self.asked_at[group.index()]).max();
         asked_at.is_some_and(|at| view.now > at + allowed)
     }
@@ -160,6 +160,13 @@ pub(super) fn took(view: View, host: HostId) -> Option<Duration> {
     report.computed.filter(|done| (report.restore, done.step) == wanted).map(|done| done.took)
 }
 
+/// The most gradients that one group computes in this round. In a replay, those of absent groups
+/// are dealt out to the rest.
+fn parts_max(ledger: &Ledger) -> u32 {
+    let (roster, logged) = (ledger.roster(), ledger.steps().groups(ledger.position().next()));
+    1 + logged.map_or(0, |logged| logged.without(roster).len().div_ceil(roster.len().max(1))) as u32
+}
+
 /// How long after being asked a group must have finished.
 struct Due {
     strict: Duration,
@@ -196,10 +203,11 @@ fn due(view: View, tempo: &Tempo) -> Option<Due> {
     let strict = if is_clear { worth.max(spread).max(tempo.haste()).min(lenient) } else { lenient };
 
     let warm_up = if ledger.is_loading() { FIRST_STEP_ALLOWANCE } else { Duration::ZERO };
-    let base = match ledger.steps().groups(ledger.position().next()) {
-        Some(logged) => scale * (1 + logged.without(roster).len().div_ceil(roster.len()) as u32),
+    let base = if ledger.position() < ledger.committed() {
+        scale * parts_max(ledger)
+    } else {
         // Those that have finished are the quick ones, which says little if times vary widely.
-        None => usual.max(tempo.slowest.get()),
+        usual.max(tempo.slowest.get())
     };
     Some(Due { strict: base + warm_up + strict, lenient: base + warm_up + lenient })
 }

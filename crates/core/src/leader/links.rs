@@ -49,6 +49,7 @@ impl Links {
         self.broken.extend(links.iter().map(|&link| (link, view.now)));
 
         let group = |host| view.ledger.seating().host(host).slot().map(|slot| slot.group);
+        let is_deaf = |host| view.session(host).report.deaf;
         let ends = |(a, b): (HostId, HostId)| [a, b];
         let mut faults = Vec::new();
         while !links.is_empty() {
@@ -56,7 +57,8 @@ impl Links {
                 let now = links.iter().flat_map(|&link| ends(link));
                 let lately = self.broken.keys().flat_map(|&link| ends(link));
                 (
-                    view.session(host).report.deaf,
+                    // A deaf captain's crew is as deaf, but does not know yet.
+                    group(host).is_some_and(|group| view.crew(group).any(is_deaf)),
                     now.filter(|&end| group(end) == group(host)).count(),
                     lately.filter(|&end| end == host).count(),
                     std::cmp::Reverse(heard.get(&host).copied().unwrap_or(0)),
@@ -110,8 +112,8 @@ fn has_given_up(view: View, host: HostId) -> bool {
     matches!(fresh_trouble(view, host), Some(TroubleKind::Unreachable { peers, .. }) if peers.is_empty())
 }
 
-/// The hosts in the roster whose reports arrive, but who hear nothing. If most are like that, the
-/// fault is on this side, and their complaints to the followers will bring another leader.
+/// The hosts in the roster whose reports arrive, but who hear nothing. If most of all hosts are
+/// like that, the fault is on this side, and their complaints will bring another leader.
 pub(super) fn deaf(view: View) -> Vec<Fault> {
     let is_deaf = |host| {
         let session = view.session(host);
@@ -120,8 +122,8 @@ pub(super) fn deaf(view: View) -> Vec<Fault> {
     let deaf = view.workers().filter(|&(_, host)| is_deaf(host));
     let faults: Vec<_> = deaf.map(|(_, host)| Fault { host, cause: Cause::Deaf }).collect();
     let is_few = || {
-        view.workers().filter(|&(_, host)| view.session(host).report.deaf).count() * 2
-            <= view.workers().count()
+        let alive = || view.ledger.seating().hosts().filter(|&(host, _)| view.is_alive(host));
+        alive().filter(|&(host, _)| view.session(host).report.deaf).count() * 2 <= alive().count()
     };
     if !faults.is_empty() && is_few() { faults } else { Vec::new() }
 }

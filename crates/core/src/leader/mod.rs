@@ -8,6 +8,7 @@
 mod admission;
 mod ballot;
 mod briefing;
+mod copies;
 mod decide;
 mod lateness;
 mod links;
@@ -25,13 +26,10 @@ use std::{
 
 use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Step};
 
+pub use self::sessions::{Presence, Session, View};
 use self::{
     admission::Applicant, ballot::Ballot, lateness::Lateness, links::Links, recovery::Recovery,
     sessions::Sessions, tempo::Tempo, trouble::NonFinite,
-};
-pub use self::{
-    recovery::lost_lane,
-    sessions::{Presence, Session, View},
 };
 use crate::{
     archive::{Archivist, HostView, Order, Scene},
@@ -182,6 +180,7 @@ impl Leader {
             self.sessions.patience = self.tempo.patience();
             self.actions.push(Action::Broadcast(Down::Beat { patience: self.tempo.patience() }));
             self.call_out(now, ledger);
+            self.name_lenders(now, ledger);
         }
         if self.proposal.is_none() {
             let command = self.commands.pop_front().map(|(id, entry)| (Some(id), entry));
@@ -227,13 +226,6 @@ impl Leader {
                     self.step_began = self.step_began.filter(|_| !roster.is_empty());
                 }
                 Change::Joined(host) => self.on_joined(now, ledger, host),
-                Change::Seated { host, slot: Some(slot) }
-                    if ledger.roster().contains(slot.group) =>
-                {
-                    // After a handover, the crew begins the step again.
-                    self.lateness.admit(now, &[slot.group].into_iter().collect());
-                    self.sessions[host].progressed_at = now;
-                }
                 Change::Seated { host, .. } | Change::Understudy { host, .. } => {
                     self.sessions[host].progressed_at = now;
                 }
@@ -249,6 +241,10 @@ impl Leader {
         }
         // Seats go first, so that a replaced host never sees its old group's new round as its own.
         if !is_routine {
+            // A crew begins its step again after a handover, or when a replay is dealt anew.
+            let is_renewed =
+                |&group: &_| ledger.seating().crew_version(group) == ledger.mark().index;
+            self.lateness.admit(now, &ledger.roster().iter().filter(is_renewed).collect());
             ledger.seating().hosts().for_each(|(host, _)| self.brief(ledger, host));
             self.hurry();
         }

@@ -1,17 +1,16 @@
 //! Ending a pause: with the groups that are ready, or by falling back to a checkpoint.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank};
 
 use super::{Presence, View, ballot::majority};
-use crate::ledger::Cause;
-use crate::ledger::Ledger;
+use crate::ledger::{Cause, Ledger};
 
 /// How long hosts may be cut off before their state is given up. A restore costs minutes.
 pub(super) const OUTAGE_GRACE: Duration = Duration::from_secs(15);
 /// A host whose connection was merely reset is back within this.
-pub(super) const RECONNECT_GRACE: Duration = Duration::from_millis(700);
+const RECONNECT_GRACE: Duration = Duration::from_millis(700);
 /// Hosts that start together rarely arrive further apart.
 const GATHERING_QUIET_MIN: Duration = Duration::from_secs(3);
 /// Those that are slow to start, as when they import PyTorch, also arrive further apart.
@@ -120,24 +119,26 @@ fn is_blackout(view: View) -> bool {
 }
 
 /// A rank of which no host has the run's state, or can be hoped to come back with it.
-pub fn lost_lane(view: View) -> Option<Rank> {
+pub(super) fn lost_lane(view: View) -> Option<Rank> {
     let seating = view.ledger.seating();
     let may_have_copy = |host: HostId| {
         let silent_for = view.session(host).silent_for(view.now);
+        let has_copy = view.copy(host).is_some();
         match view.presence(host) {
-            Presence::Alive => view.has_copy(host),
-            Presence::Closed => silent_for < RECONNECT_GRACE && view.has_copy(host),
+            Presence::Alive => has_copy,
+            Presence::Closed => silent_for < RECONNECT_GRACE && has_copy,
             Presence::Awaited | Presence::Silent => {
                 let is_unknown = view.session(host).told_seat.is_none()
                     && seating.host(host).blamed != Some(Cause::Closed);
-                silent_for < OUTAGE_GRACE && (view.has_copy(host) || is_unknown)
+                silent_for < OUTAGE_GRACE && (has_copy || is_unknown)
             }
         }
     };
-    view.ledger.spec().ranks().find(|&rank| {
-        let understudies = seating.understudies().iter().filter(|(slot, _)| slot.rank == rank);
-        !seating.lane_hosts(rank).chain(understudies.map(|(_, &host)| host)).any(may_have_copy)
-    })
+    let hopes = seating.hosts().filter(|&(host, _)| may_have_copy(host));
+    let hopes: BTreeSet<_> = hopes
+        .filter_map(|(host, record)| record.role.place().map(|slot| slot.rank).or(view.copy(host)))
+        .collect();
+    view.ledger.spec().ranks().find(|rank| !hopes.contains(rank))
 }
 
 /// By rank, the digests of a held run's state, once its hosts have caught up and agree.

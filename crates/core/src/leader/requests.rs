@@ -72,6 +72,7 @@ impl Leader {
             return;
         }
         // The vote says more than the last heartbeat did.
+        self.sessions[host].progressed_at = self.now();
         let report = &mut self.sessions[host].report;
         report.computed = Some(Computed { step: vote.step, took: vote.took });
         if let Some(holding) = &mut report.holding {

@@ -1,17 +1,10 @@
 //! Which hosts to give up on, and who takes over from them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{HostId, Rank, Slot};
 
-use super::{
-    Presence, View,
-    recovery::{OUTAGE_GRACE, RECONNECT_GRACE},
-    tempo::median,
-};
+use super::{Presence, View, copies::Copies, recovery::OUTAGE_GRACE, tempo::median};
 use crate::{
     ledger::{Cause, Fault, Lineup, Phase, Role},
     placement::{Floor, Health, Move, Occupant, Spare},
@@ -65,22 +58,16 @@ impl Staffing<'_> {
         }
 
         // One kind of change an entry, so that none of them can undo another.
-        lineup.moves.extend(self.rescue());
-        if !lineup.moves.is_empty() {
-            return true;
-        }
-        lineup.faults = self.stalled();
-        if lineup.faults.is_empty() && !self.review_understudies(lineup) {
-            let floor = self.floor();
-            lineup.moves = if is_whole { Vec::new() } else { floor.fill() };
-            if self.loses_a_lane(&lineup.moves)
-                || lineup.moves.iter().any(|&to| self.wastes_a_copy(to))
-            {
-                lineup.moves.clear();
+        let mut copies = Copies::of(view);
+        lineup.faults = self.stalled(&copies);
+        if lineup.faults.is_empty() && !self.review_understudies(&copies, lineup) {
+            let floor = self.floor(&copies);
+            if !is_whole {
+                lineup.moves = self.sparing(&mut copies, floor.fill());
             }
             // A run that stops needs every disk for its last save.
             if lineup.moves.is_empty() && ledger.phase() != Phase::Stopping {
-                self.see_off(&floor, &leavers, lineup);
+                self.see_off(&floor, &leavers, &mut copies, lineup);
             }
         }
         let Lineup { faults, moves, understudies, dismissed, .. } = lineup;
@@ -91,29 +78,19 @@ impl Staffing<'_> {
         self.view.ledger.roster().contains(slot.group)
     }
 
-    fn lane_has_copy(&self, rank: Rank, but_for: HostId) -> bool {
-        let view = self.view;
-        let mut others = view.ledger.seating().lane_hosts(rank).filter(|&host| host != but_for);
-        others.any(|host| view.is_alive(host) && view.has_copy(host))
+    /// Holds back the moves that would cost a lane its last copy, until a joiner has taken it.
+    /// The rest of such a move's block waits too, or the block would be left with two domains.
+    fn sparing(&self, copies: &mut Copies, mut moves: Vec<Move>) -> Vec<Move> {
+        let spec = self.view.ledger.spec();
+        let size = if spec.borrow_spares { 1 } else { spec.hosts_per_domain };
+        let block = |to: &Move| (to.slot.group, to.slot.rank.0 / size);
+        let wasteful = moves.iter().filter(|to| !copies.release(to.host, Some(to.slot.rank)));
+        let held_back: BTreeSet<_> = wasteful.map(block).collect();
+        moves.retain(|to| !held_back.contains(&block(to)));
+        moves
     }
 
-    /// Whether this gives another rank to a spare that may have the last copy of its own.
-    ///
-    /// Only a host that has applied the step rules that out. The reach of one that has not may
-    /// rest on a vote in an epoch that it does not yet know to have ended.
-    fn wastes_a_copy(&self, Move { host, slot }: Move) -> bool {
-        let (view, ledger) = (self.view, self.view.ledger);
-        if ledger.is_loading() || ledger.seating().host(host).role != Role::Spare {
-            return false;
-        }
-        let held = view.holding(host).filter(|held| held.reach >= ledger.position());
-        held.filter(|held| held.rank != slot.rank).is_some_and(|held| {
-            let mut lane = ledger.seating().lane_hosts(held.rank);
-            !lane.any(|host| view.is_alive(host) && view.is_current(host))
-        })
-    }
-
-    fn is_stalled(&self, host: HostId, rank: Rank) -> bool {
+    fn is_stalled(&self, copies: &Copies, host: HostId, rank: Rank) -> bool {
         let view = self.view;
         let strikes = view.ledger.seating().host(host).strikes;
         let (session, least) = (view.session(host), STALL_MIN + self.step_time * 3);
@@ -128,7 +105,7 @@ impl Staffing<'_> {
         view.is_alive(host)
             && view.now > session.progressed_at + limit
             && !view.is_current(host)
-            && self.lane_has_copy(rank, host)
+            && copies.has_other(rank, host)
     }
 
     /// Building a model shows no progress, so only its lane's experience tells it from a hang.
@@ -139,70 +116,31 @@ impl Staffing<'_> {
         usual.map_or(PREPARING_MAX, |took| took.saturating_mul(PREPARING_FACTOR).min(PREPARING_MAX))
     }
 
-    /// A spare that was unseated a moment ago may have the only copy of a slice. Joiners look to
-    /// their lane, so it gets a seat there, whatever placement would prefer.
-    fn rescue(&self) -> Option<Move> {
-        let (view, ledger) = (self.view, self.view.ledger);
-        let (spec, seating) = (ledger.spec(), ledger.seating());
-        if !ledger.roster().is_empty() || ledger.is_loading() {
-            return None;
-        }
-        let mut spares = seating
-            .hosts()
-            .filter(|&(host, record)| record.role == Role::Spare && view.is_alive(host));
-        spares.find_map(|(host, record)| {
-            let held = view.holding(host).filter(|held| held.reach >= ledger.position())?;
-            let is_awaited = |host| match view.presence(host) {
-                Presence::Closed => view.session(host).silent_for(view.now) < RECONNECT_GRACE,
-                presence => presence == Presence::Awaited,
-            };
-            if self.lane_has_copy(held.rank, host) || seating.lane_hosts(held.rank).any(is_awaited)
-            {
-                return None;
-            }
-            let is_elsewhere = |slot| {
-                seating
-                    .holder(slot)
-                    .is_some_and(|holder| seating.host(holder).domain != record.domain)
-            };
-            // A block of two domains would stay that way, and strand the rest of both.
-            let may_mix = spec.borrow_spares || spec.hosts_per_domain == 1;
-            let slots = spec.lane(held.rank).filter(|&slot| may_mix || !is_elsewhere(slot));
-            let slot = slots.min_by_key(|&slot| {
-                (
-                    is_elsewhere(slot),
-                    seating.holder(slot).is_some_and(|holder| view.is_alive(holder)),
-                )
-            })?;
-            Some(Move { host, slot })
-        })
-    }
-
     /// Followers and joiners that answer heartbeats but get nowhere.
-    fn stalled(&self) -> Vec<Fault> {
+    fn stalled(&self, copies: &Copies) -> Vec<Fault> {
         let hosts = self.view.ledger.seating().hosts();
         let stalled = hosts.filter(|&(host, record)| {
             let slot = record.slot().filter(|&slot| !self.is_working(slot));
             record.blamed != Some(Cause::Hung)
-                && slot.is_some_and(|slot| self.is_stalled(host, slot.rank))
+                && slot.is_some_and(|slot| self.is_stalled(copies, host, slot.rank))
         });
         stalled.map(|(host, _)| Fault { host, cause: Cause::Hung }).collect()
     }
 
     /// Drops the understudies that have failed, and promotes those whose group is out anyway.
-    fn review_understudies(&self, lineup: &mut Lineup) -> bool {
+    fn review_understudies(&self, copies: &Copies, lineup: &mut Lineup) -> bool {
         let view = self.view;
         for (&slot, &host) in view.ledger.seating().understudies() {
             let is_gone = matches!(view.presence(host), Presence::Closed | Presence::Silent);
             let holder = view.ledger.seating().holder(slot);
             if is_gone || view.is_leaving(host) {
                 lineup.understudies.push((slot, None));
-            } else if self.is_stalled(host, slot.rank) {
+            } else if self.is_stalled(copies, host, slot.rank) {
                 lineup.understudies.push((slot, None));
                 lineup.faults.push(Fault { host, cause: Cause::Hung });
             } else if !self.is_working(slot)
                 && (view.has_copy(host)
-                    || holder.is_none_or(|holder| self.is_dispensable(holder, slot.rank)))
+                    || holder.is_none_or(|holder| self.is_dispensable(copies, holder, slot.rank)))
             {
                 lineup.moves.push(Move { host, slot });
             }
@@ -211,70 +149,42 @@ impl Staffing<'_> {
     }
 
     /// Finds understudies for hosts that must go, and lets go of those that are not needed.
-    fn see_off(&self, floor: &Floor, leavers: &[HostId], lineup: &mut Lineup) {
+    fn see_off(&self, floor: &Floor, leavers: &[HostId], copies: &mut Copies, lineup: &mut Lineup) {
         let (view, seating) = (self.view, self.view.ledger.seating());
         for &host in leavers.iter().chain(self.unfit) {
             let slot = seating.host(host).slot();
             if let Some(slot) = slot
                 && !seating.understudies().contains_key(&slot)
                 && let Some(understudy) = floor.understudy(slot)
-                && !self.wastes_a_copy(Move { host: understudy, slot })
+                && copies.release(understudy, Some(slot.rank))
             {
                 lineup.understudies.push((slot, Some(understudy)));
                 return;
             }
         }
-        // One holder of a lane at a time, or each could leave on the strength of another's copy.
-        let mut thinned = BTreeSet::new();
+        // A leaver's successor may still have to fetch the last sum from it.
+        let is_fed = |rank| {
+            let working = view.ledger.roster().iter();
+            let mut lane = working.filter_map(|group| seating.holder(Slot { group, rank }));
+            lane.all(|host| view.has_copy(host))
+        };
         lineup.dismissed.extend(leavers.iter().copied().filter(|&host| {
-            match (seating.host(host).slot(), view.holding(host)) {
-                (Some(slot), _) if self.is_working(slot) => false,
-                // Its successor may still have to fetch the last sum from it.
-                (_, Some(held))
-                    if held.reach >= view.ledger.position() && !view.ledger.is_loading() =>
-                {
-                    let mut lane = view
-                        .ledger
-                        .roster()
-                        .iter()
-                        .filter_map(|group| seating.holder(Slot { group, rank: held.rank }));
-                    self.lane_has_copy(held.rank, host)
-                        && lane.all(|host| view.has_copy(host))
-                        && thinned.insert(held.rank)
-                }
-                _ => true,
-            }
+            !seating.host(host).slot().is_some_and(|slot| self.is_working(slot))
+                && view.copy(host).is_none_or(is_fed)
+                && copies.release(host, None)
         }));
     }
 
-    /// Whether taking the seat from this host cannot cost the lane its last copy.
-    fn is_dispensable(&self, host: HostId, rank: Rank) -> bool {
+    /// Whether the lane can do without this host. If not, it keeps its seat, since a new leader
+    /// would know nothing of a silent spare's copy.
+    fn is_dispensable(&self, copies: &Copies, host: HostId, rank: Rank) -> bool {
         let view = self.view;
         view.ledger.is_loading()
-            || self.lane_has_copy(rank, host)
+            || copies.has_other(rank, host)
             || (view.is_alive(host) && !view.has_copy(host))
     }
 
-    /// Placement leaves every lane a host, but cannot know that the one it leaves is still
-    /// resyncing. Such moves wait until it has finished.
-    fn loses_a_lane(&self, moves: &[Move]) -> bool {
-        let (view, ledger) = (self.view, self.view.ledger);
-        if moves.is_empty() || !ledger.roster().is_empty() || ledger.is_loading() {
-            return false;
-        }
-        let unseated = moves.iter().filter_map(|to| ledger.seating().holder(to.slot));
-        let mut new_ranks: BTreeMap<_, _> = unseated.map(|host| (host, None)).collect();
-        new_ranks.extend(moves.iter().map(|to| (to.host, Some(to.slot.rank))));
-        ledger.spec().ranks().any(|rank| {
-            let lane = ledger.seating().lane_hosts(rank);
-            let mut copies =
-                lane.filter(|&host| view.is_alive(host) && view.has_copy(host)).peekable();
-            copies.peek().is_some()
-                && copies.all(|host| new_ranks.get(&host).is_some_and(|&new| new != Some(rank)))
-        })
-    }
-
-    fn floor(&self) -> Floor<'_> {
+    fn floor(&self, copies: &Copies) -> Floor<'_> {
         let (view, ledger) = (self.view, self.view.ledger);
         let (spec, seating) = (ledger.spec(), ledger.seating());
         let seated = || seating.hosts().filter(|(_, record)| record.slot().is_some());
@@ -286,7 +196,7 @@ impl Staffing<'_> {
         let occupant = |slot: Slot| {
             let host = seating.holder(slot)?;
             let health = match self.health(host, slot, grace) {
-                Health::Failed if !self.is_dispensable(host, slot.rank) => Health::Doubtful,
+                Health::Failed if !self.is_dispensable(copies, host, slot.rank) => Health::Doubtful,
                 health => health,
             };
             Some(Occupant { host, domain: seating.host(host).domain, health })

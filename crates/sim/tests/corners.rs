@@ -1,0 +1,138 @@
+//! Corners that random seeds reach about once in 100,000. A seed does not outlive a change to the
+//! code, so each is staged here by hand.
+
+use std::time::Duration;
+
+use spareline_protocol::Step;
+use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+
+const LIMIT: Duration = Duration::from_secs(30);
+const FOR_GOOD: Duration = Duration::from_secs(3600);
+
+fn at_step(shape: Shape, seed: u64, step: u64) -> World {
+    let mut world = World::new(shape, seed, Detail::Story);
+    assert_eq!(world.run_until(FOR_GOOD, |world| world.committed() >= Step(step)), Ok(true));
+    world.take_trace();
+    world
+}
+
+fn holder(world: &World, slot: &str) -> Node {
+    world.holder(slot.parse().unwrap()).unwrap()
+}
+
+fn kill(world: &mut World, node: Node, lasting: Duration) {
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, lasting);
+}
+
+#[track_caller]
+fn assert_reaches(world: &mut World, step: u64, limit: Duration) {
+    let verdict = world.run_until(limit, |world| world.committed() >= Step(step));
+    assert_eq!(verdict, Ok(true), "{:#?}", story(world));
+}
+
+#[track_caller]
+fn assert_never(world: &mut World, what: &str) {
+    let story = story(world);
+    assert!(!story.iter().any(|line| line.contains(what)), "{story:#?}");
+}
+
+fn story(world: &mut World) -> Vec<String> {
+    world.take_trace().iter().map(ToString::to_string).collect()
+}
+
+#[test]
+fn of_two_groups_the_one_that_hears_is_kept() {
+    for (seed, deaf) in (0..20).zip([["g0r0", "g0r1"], ["g1r0", "g1r1"]].into_iter().cycle()) {
+        let mut shape = Shape::plain(2, 2);
+        (shape.spec.min_groups, shape.spec.captains, shape.coordinators) = (1, Some(true), 1);
+        (shape.compute_time, shape.floats) = (Duration::from_millis(500), 1);
+        let mut world = at_step(shape, seed, 2);
+        assert_eq!(world.run_for(Duration::from_millis(25 * seed)), Ok(()));
+        let to = deaf.map(|slot| holder(&world, slot)).to_vec();
+        let nodes = world.coordinator_nodes().chain(world.host_nodes());
+        let from = nodes.filter(|node| !to.contains(node)).collect();
+        world.inflict(Fault::Cut { from, to, is_one_way: true, severs: false }, FOR_GOOD);
+        assert_reaches(&mut world, 6, LIMIT);
+    }
+}
+
+#[test]
+fn a_spare_that_cannot_be_seated_lends_the_last_copy() {
+    let mut shape = Shape::plain(3, 4);
+    (shape.spec.min_groups, shape.spec.hosts_per_domain) = (3, 2);
+    (shape.spec.borrow_spares, shape.spares_per_domain) = (false, 0);
+    let mut world = at_step(shape, 0, 2);
+    let [first, second, third, lender] =
+        ["g2r3", "g1r2", "g0r3", "g1r3"].map(|slot| holder(&world, slot));
+    assert_eq!(world.run_for(Duration::from_millis(300)), Ok(()));
+    // Repacking moves a whole block to g1, which leaves that group's r3 without a seat.
+    kill(&mut world, first, Duration::from_secs(3));
+    kill(&mut world, second, Duration::from_secs(3));
+    let is_unseated = |world: &World| holder(world, "g1r3") != lender;
+    assert_eq!(world.run_until(LIMIT, is_unseated), Ok(true));
+    let seated = [third, holder(&world, "g0r3"), holder(&world, "g1r3")];
+    seated.into_iter().for_each(|node| kill(&mut world, node, Duration::from_secs(3)));
+    assert_reaches(&mut world, 5, LIMIT);
+    assert_never(&mut world, "restore");
+}
+
+#[test]
+fn a_crew_that_must_begin_a_replayed_step_again_gets_the_time_again() {
+    let step = Duration::from_secs(10);
+    for seed in 0..10 {
+        let mut shape = Shape::plain(2, 1);
+        (shape.spec.min_groups, shape.spares_per_domain) = (1, 0);
+        (shape.compute_time, shape.jitter) = (step, 0.15);
+        let mut world = at_step(shape, seed, 3);
+        let hosts = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+        // One comes back late. The other begins the replay alone, so slowly that it is given a peer.
+        kill(&mut world, hosts[0], Duration::from_secs(1));
+        kill(&mut world, hosts[1], step);
+        world.inflict(Fault::Slow(hosts[0], 3), step);
+        assert_reaches(&mut world, 4, step * 20);
+        assert_never(&mut world, "did not finish");
+    }
+}
+
+#[test]
+fn a_long_first_step_is_not_taken_for_a_hang_when_the_run_stops_after_it() {
+    let mut shape = Shape::plain(3, 2);
+    (shape.compute_time, shape.last_step) = (Duration::from_secs(9), Some(Step(1)));
+    for seed in 0..50 {
+        let mut world = at_step(shape.clone(), seed, 1);
+        assert_eq!(world.run_for(Duration::from_secs(1)), Ok(()));
+        assert_never(&mut world, "blame");
+    }
+}
+
+#[test]
+fn a_shard_that_rots_before_the_leader_has_looked_holds_up_no_later_save() {
+    let mut shape = Shape::plain(3, 1);
+    (shape.coordinators, shape.spec.checkpoint_every_steps) = (1, 1);
+    (shape.share_time, shape.parameters) = (Duration::from_millis(100), 1 << 30);
+    let mut world = at_step(shape, 0, 1);
+    world.inflict(Fault::Pause(world.leader().unwrap()), LIMIT);
+    assert_eq!(world.run_for(Duration::from_secs(1)), Ok(()));
+    for slot in ["g0r0", "g1r0", "g2r0"] {
+        world.inflict(Fault::Rot(holder(&world, slot)), Duration::ZERO);
+    }
+    let is_saved = |world: &World| world.ledger().is_some_and(|it| it.catalog().iter().count() > 0);
+    assert_eq!(world.run_until(LIMIT + Duration::from_secs(10), is_saved), Ok(true));
+}
+
+#[test]
+fn a_joiner_that_cannot_reach_one_donor_keeps_up_with_short_steps() {
+    for seed in 0..10 {
+        let mut shape = Shape::plain(3, 1);
+        (shape.compute_time, shape.ballast_bytes) = (Duration::from_millis(130), 3_200_000);
+        (shape.shares_max, shape.share_time) = (5, Duration::from_millis(190));
+        let mut world = at_step(shape, seed, 3);
+        let [donor, dead] = ["g1r0", "g2r0"].map(|slot| holder(&world, slot));
+        kill(&mut world, dead, FOR_GOOD);
+        assert_eq!(world.run_until(LIMIT, |world| holder(world, "g2r0") != dead), Ok(true));
+        let (from, to) = (vec![holder(&world, "g2r0")], vec![donor]);
+        world.inflict(Fault::Cut { from, to, is_one_way: true, severs: false }, FOR_GOOD);
+        let is_back = |world: &World| world.ledger().is_some_and(|it| it.roster().len() == 3);
+        assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
+    }
+}
