@@ -8,48 +8,94 @@ gets the same result as a CPU without copying anything back.
 
 import json
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
+from dataclasses import dataclass
 from functools import cache
 from hashlib import blake2b
 
 import torch
 from torch import Tensor
 
-from spareline import _native
-from spareline.tensors import Memory, as_bytes, memory
+from spareline import _native, device_digest
+from spareline.tensors import Memory, as_bytes, local, memory
 
 MODULUS = 1 << 64
 
 _WORDS = {1: torch.int8, 2: torch.int16, 4: torch.int32}
-# Small tensors are joined to save kernel launches. This bounds the scratch memory to 200 MB.
-_BATCH_WORDS_MAX = 1 << 23
+
+
+@dataclass(frozen=True)
+class Pending:
+    """A digest of which a GPU may still be taking a part."""
+
+    known: int = 0
+    queued: tuple[Tensor, ...] = ()
+
+    def __add__(self, other: "Pending") -> "Pending":
+        return Pending(self.known + other.known, self.queued + other.queued)
+
+    def wait(self) -> int:
+        """Returns only when the device has done all that was queued before the digest."""
+        return (self.known + sum(map(int, self.queued))) % MODULUS
+
+
+class Reader:
+    """Digests the same tensors in step after step, and prepares anew only when one has moved."""
+
+    def __init__(self) -> None:
+        self._places: list[object] = []
+        self._runs = _Runs({})
+
+    def start(self, tensors: Mapping[str, Tensor]) -> Pending:
+        """Of the tensors as the work that is queued so far will leave them."""
+        dense: dict[str, Tensor] = {}
+        strided: dict[str, Tensor] = {}
+        for name, tensor in tensors.items():
+            piece = local(tensor, detach=False)
+            (dense if piece.is_contiguous() else strided)[name] = piece
+        places: list[object] = [(k, t.data_ptr(), t.nbytes, t.dtype) for k, t in dense.items()]
+        if places != self._places:
+            self._runs, self._places = _Runs(dense), places
+        # The others are read from copies in row-major order, which are good for one digest.
+        return self._runs.start() + _Runs(strided).start()
+
+
+class _Runs:
+    """Tensors as runs of words. It keeps their memory, so no other can take their addresses."""
+
+    def __init__(self, tensors: Mapping[str, Tensor]) -> None:
+        self._here = []
+        elsewhere = defaultdict(list)
+        for name, tensor in tensors.items():
+            width = _word_bytes(tensor.dtype)
+            if tensor.is_cpu:
+                self._here.append((_key(name), width, memory(tensor.detach())))
+            else:
+                words = as_bytes(tensor.detach()).view(_WORDS[width])
+                elsewhere[tensor.device].append((_key(name), words))
+        self._launches = [device_digest.prepare(runs) for runs in elsewhere.values()]
+
+    def start(self) -> Pending:
+        queued = tuple(launch() for launch in self._launches)
+        return Pending(_native.digest(self._here), queued)
 
 
 def of_text(text: str) -> int:
     return int.from_bytes(blake2b(text.encode(), digest_size=8).digest(), "little")
 
 
-def of_json(value: object) -> int:
-    return of_text(json.dumps(value, sort_keys=True))
+def of_values(values: Mapping[str, object]) -> int:
+    return sum(of_text(json.dumps(entry, sort_keys=True)) for entry in values.items()) % MODULUS
 
 
 def of_tensors(tensors: Mapping[str, Tensor]) -> int:
-    """Digests each tensor where it is. Returns only when its device has caught up."""
-    here = {name: (t.dtype, memory(t)) for name, t in tensors.items() if t.is_cpu}
-    elsewhere = {name: tensor for name, tensor in tensors.items() if not tensor.is_cpu}
-    return (of_memory(here) + (with_torch(elsewhere) if elsewhere else 0)) % MODULUS
+    return Reader().start(tensors).wait()
 
 
 def of_memory(runs: Mapping[str, tuple[torch.dtype, Memory]]) -> int:
     return _native.digest(
         [(_key(name), _word_bytes(dtype), data) for name, (dtype, data) in runs.items()]
     )
-
-
-def with_torch(tensors: Mapping[str, Tensor]) -> int:
-    """The same digest from torch's own operations, which run on any device."""
-    sums = [_weighted_sum(batch) for batch in _batches(tensors)]
-    return sum(int(part) for part in sums) % MODULUS
 
 
 @cache
@@ -59,38 +105,3 @@ def _key(name: str) -> int:
 
 def _word_bytes(dtype: torch.dtype) -> int:
     return min(dtype.itemsize, 4)
-
-
-def _batches(tensors: Mapping[str, Tensor]) -> Iterator[list[tuple[int, Tensor]]]:
-    """Runs of words of one type on one device, each with the weight of its first word."""
-    kinds = defaultdict(list)
-    for name, tensor in tensors.items():
-        words = as_bytes(tensor).view(_WORDS[_word_bytes(tensor.dtype)])
-        for start in range(0, len(words), _BATCH_WORDS_MAX):
-            run = words[start : start + _BATCH_WORDS_MAX]
-            kinds[words.device, words.dtype].append((_key(name) + 2 * start, run))
-    for runs in kinds.values():
-        batch: list[tuple[int, Tensor]] = []
-        length = 0
-        for weight, run in runs:
-            if length + len(run) > _BATCH_WORDS_MAX:
-                yield batch
-                batch, length = [], 0
-            batch.append((weight, run))
-            length += len(run)
-        yield batch
-
-
-def _weighted_sum(batch: list[tuple[int, Tensor]]) -> Tensor:
-    words = torch.cat([run for _, run in batch]) if len(batch) > 1 else batch[0][1]
-    weights = torch.arange(0, 2 * len(words), 2, device=words.device)
-    shifts, start = [], 0
-    for weight, run in batch:
-        shifts.append(_signed(weight - 2 * start))
-        start += len(run)
-    torch._foreach_add_(weights.split([len(run) for _, run in batch]), shifts)
-    return weights.mul_(words).sum()
-
-
-def _signed(value: int) -> int:
-    return (value + MODULUS // 2) % MODULUS - MODULUS // 2

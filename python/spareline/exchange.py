@@ -8,10 +8,12 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from spareline import _native
+from spareline._native import Bytes, Done, Sum, Task
 from spareline.channel import Channel
-from spareline.gradients import Gradients, Pool
-from spareline.tensors import as_memory, overwrite
+from spareline.layout import Layout
+from spareline.mirror import Mirror
+from spareline.pool import Pool
+from spareline.tensors import all_finite, as_memory
 
 # Every survivor sees a peer's death as a broken collective. To report that at once would have them
 # all fenced, so they first give the leader time to find the culprit.
@@ -26,54 +28,70 @@ class Exchange:
     """
 
     def __init__(
-        self,
-        gradients: Gradients,
-        backend: str,
-        device: torch.device,
-        cancelled: Callable[[], bool],
+        self, layout: Layout, mirror: Mirror | None, cancelled: Callable[[], bool]
     ) -> None:
-        self._floats = gradients.summed_bytes // 4
-        self._size_bytes = gradients.size_bytes
-        self._backend = backend
-        self._device = device if backend == "nccl" else torch.device("cpu")
+        """With a `mirror` the parts move between GPUs over NCCL, and without one over Gloo."""
+        self._layout = layout
+        self._mirror = mirror
+        self._device = torch.device("cpu") if mirror is None else mirror.flat.device
         self._cancelled = cancelled
-        self._pool = Pool(self._size_bytes, pinned=device.type == "cuda")
+        self._pool = Pool(layout.size_bytes)
         self._channel: Channel | None = None
 
-    def add_up(self, task: _native.Task.Exchange) -> _native.Bytes | None:
-        """The sum of the round's parts, or `None` if the round was aborted or a peer is lost."""
-        name = f"lane/{task.restore}/{task.epoch}"
-        if self._channel is None or self._channel.name != name:
-            self.close()
-            self._channel = Channel(
-                name, task.peers, task.place, self._backend, self._device, self._cancelled
-            )
+    def add_up(self, task: Task.Exchange) -> Done:
+        """Fails if the round was aborted or a peer is lost."""
         parts = [self._to_tensor(part) for part in task.parts]
-        total = self._pool.take()
-        if self._channel.run(lambda group: self._add_up(group, task.workers, parts, total)):
-            return self._pool.lend(total, self._size_bytes)
-        # `total` does not go back to the pool: the abandoned collective may yet write to it.
+        # If the exchange fails this is not used again: the collective may yet write to it.
+        total = self._pool.take() if self._mirror is None else torch.empty_like(self._mirror.flat)
+        finite: list[bool] = []
+
+        def collective(group: dist.ProcessGroup) -> None:
+            self._add_up(group, task.workers, parts, total)
+            # NCCL is waited for here, on the channel's thread, where it can be given up.
+            finite.append(bool(all_finite(self._layout.floats(total))))
+
+        if self._channel_for(task).run(collective):
+            return Done.Exchanged(self._to_bytes(total)) if all(finite) else Done.Overflowed()
         deadline = time.monotonic() + _VERDICT_WAIT_S
         while not self._cancelled() and time.monotonic() < deadline:
             time.sleep(0.002)
-        return None
+        return Done.Failed()
 
     def close(self, patience_s: float = 0) -> None:
         if self._channel is not None:
             self._channel.close(patience_s)
 
-    def _to_tensor(self, part: _native.Bytes) -> Tensor:
-        tensor = torch.empty(self._size_bytes, dtype=torch.uint8, device=self._device)
-        overwrite(tensor, 0, as_memory(part))
-        return tensor
+    def _channel_for(self, task: Task.Exchange) -> Channel:
+        name = f"lane/{task.restore}/{task.epoch}"
+        if self._channel is None or self._channel.name != name:
+            self.close()
+            backend = "gloo" if self._mirror is None else "nccl"
+            self._channel = Channel(
+                name, task.peers, task.place, backend, self._device, self._cancelled
+            )
+        return self._channel
+
+    def _to_tensor(self, part: Bytes) -> Tensor:
+        if self._mirror is None:
+            return torch.from_numpy(as_memory(part).copy())
+        return self._mirror.upload(Sum([part], 1)).clone()
+
+    def _to_bytes(self, total: Tensor) -> Bytes:
+        """The host keeps each sum for followers to fetch."""
+        if self._mirror is None:
+            return self._pool.lend(total)
+        self._mirror.will_change()
+        self._mirror.flat.copy_(total)
+        self._mirror.download(0, len(total))
+        return self._mirror.hand_over()
 
     def _add_up(
         self, group: dist.ProcessGroup, workers: list[int], parts: list[Tensor], total: Tensor
     ) -> None:
         """`workers` has, for each part in ascending order, the rank that computed it."""
-        size, summed_bytes = group.size(), 4 * self._floats
-        width = -(-self._floats // size)
-        widths = [max(0, min(width, self._floats - rank * width)) for rank in range(size)]
+        layout, size, floats = self._layout, group.size(), self._layout.summed_bytes // 4
+        width = -(-floats // size)
+        widths = [max(0, min(width, floats - rank * width)) for rank in range(size)]
         mine = widths[group.rank()]
 
         # In a replay a rank may have several parts, or none. Each turn moves one of every rank.
@@ -83,7 +101,7 @@ class Exchange:
             incoming = torch.empty(sum(expected), device=self._device)
             outgoing, sent = incoming.new_empty(0), [0] * size
             if turn < len(parts):
-                outgoing, sent = parts[turn][:summed_bytes].view(torch.float32), widths
+                outgoing, sent = layout.floats(parts[turn]), widths
             group.alltoall_base(incoming, outgoing, expected, sent, dist.AllToAllOptions()).wait()
             for rank, block in enumerate(incoming.split(expected)):
                 arrived[rank].append(block)
@@ -95,10 +113,9 @@ class Exchange:
         for block in others:
             ours[:mine] += block
         group.allgather([list(blocks)], [ours]).wait()
-        total[:summed_bytes] = blocks.view(-1)[: self._floats].view(torch.uint8)
+        layout.floats(total).copy_(blocks.view(-1)[:floats])
 
-        if self._size_bytes > summed_bytes:
-            source = parts[0] if group.rank() == workers[0] else total
-            carried = source[summed_bytes:].to(self._device)
+        if len(carried := layout.carried(total)):
+            if group.rank() == workers[0]:
+                carried.copy_(layout.carried(parts[0]))
             group.broadcast(carried, workers[0]).wait()
-            total[summed_bytes:] = carried

@@ -1,152 +1,122 @@
-"""Gradients as the flat bytes that travel between groups.
+"""From the parameters' `grad` to the bytes that the host sends, and from their sum back."""
 
-    | each parameter's gradient | a flag for each | the loss |  the buffers  |
-    |<------------------- float32, summed ----------------->|<-- carried -->|
-
-A flag is 1 where the backward pass reached the parameter. One that no group reached keeps
-`grad = None`, so that the optimizer skips it as it would in plain PyTorch.
-"""
-
-import math
-import weakref
-from collections.abc import Iterator
-from contextlib import contextmanager
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
-from itertools import accumulate
 
-import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from spareline import _native
+from spareline.layout import Layout
+from spareline.pool import Pool
 from spareline.state import State
-from spareline.tensors import Memory, Staging, is_sharded, local, memory
+from spareline.tensors import Memory, is_sharded, local, memory
 
-# CUDA kernels add in another order when a tensor is not aligned as a fresh one would be.
-_ALIGNMENT_FLOATS = 64
+Loss = Tensor | float | None
+
 # A smaller gradient is copied sooner than it is handed to the native code.
 _GATHER_BYTES_MIN = 1 << 16
-
-
-class Pool:
-    """Reuses large blocks of host memory: faulting in fresh pages costs more than filling them."""
-
-    def __init__(self, size_bytes: int, *, pinned: bool) -> None:
-        self._size_bytes = size_bytes
-        self._pinned = pinned
-        self._free: list[Tensor] = []
-
-    def take(self) -> Tensor:
-        if self._free:
-            return self._free.pop()
-        if self._pinned:
-            return torch.zeros(self._size_bytes, dtype=torch.uint8, pin_memory=True)
-        # NumPy asks for huge pages, which torch does not.
-        return torch.from_numpy(np.zeros(self._size_bytes, np.uint8))
-
-    def give_back(self, block: Tensor) -> None:
-        self._free.append(block)
-
-    def lend(self, block: Tensor, size_bytes: int) -> _native.Bytes:
-        """Hands the block to the runtime, which may keep it for steps. Then it comes back."""
-        view: Memory = block[:size_bytes].numpy()
-        weakref.finalize(view, self.give_back, block)
-        return _native.Bytes(view)
 
 
 @dataclass(frozen=True)
 class Gradient:
     data: _native.Bytes
     finite: bool
-    loss: float | None
-    #: Of the state, taken after the gradient.
-    digest: int
+    loss: float
 
 
-class Gradients:
+class Gradients(ABC):
     def __init__(self, state: State) -> None:
-        self._state = state
-        self.parameters = [p for p in state.parameters.values() if p.requires_grad]
-        sizes = (-(-local(p).numel() // _ALIGNMENT_FLOATS) for p in self.parameters)
-        self._starts = list(accumulate((size * _ALIGNMENT_FLOATS for size in sizes), initial=0))
-        self._flags = self._starts.pop()
-        self.summed_bytes = 4 * (self._flags + len(self.parameters) + 1)
-        self.size_bytes = self.summed_bytes + state.buffers.size_bytes
-        on_gpu = state.device.type == "cuda"
-        self._pool = Pool(self.size_bytes, pinned=on_gpu)
-        self._staging = Staging(state.device)
-        self._on_device = None
-        if on_gpu:
-            self._on_device = torch.zeros(self.size_bytes, dtype=torch.uint8, device=state.device)
+        self.layout = Layout(state.parameters.values(), state.buffers.size_bytes)
+        self.parameters = self.layout.parameters
+        self._buffers = state.buffers
+
+    def begin(self) -> None:
+        """Backward passes follow, and then `collect`."""
+        self.clear()
+
+    @abstractmethod
+    def collect(self, loss: Loss) -> Gradient:
+        """Takes what the backward passes left in the parameters and the buffers."""
+
+    @abstractmethod
+    def averaged(self, total: _native.Sum) -> AbstractContextManager[float]:
+        """Sets every `grad` to the groups' average and commits the buffers. Gives the mean loss."""
+
+    def norm_squared(self, total: _native.Sum) -> float:
+        """Of this rank's piece of the averaged gradient."""
+        return total.norm_squared(self.layout.offsets[-1] // 4)
 
     def clear(self) -> None:
         for parameter in self.parameters:
             parameter.grad = None
 
-    def collect(self, loss: Tensor | float | None) -> Gradient:
-        """Takes what the backward passes left in the parameters and the buffers."""
-        block = self._pool.take()
-        flat = block if self._on_device is None else self._on_device
-        if flat is block:
-            finite = _native.gather(block.numpy()[: self.summed_bytes], self._pack(flat, loss))
-            self.clear()
-            digest = self._state.digest()
-        else:
-            self._pack(flat, loss)
-            self.clear()
-            with self._staging.beside(block, flat):
-                digest = self._state.digest()
-                finite = bool(torch.linalg.vector_norm(self._floats(flat), math.inf).isfinite())
-        value = None if loss is None else float(self._floats(block)[-1])
-        return Gradient(self._pool.lend(block, self.size_bytes), finite, value, digest)
+    def close(self) -> None:
+        self.clear()
 
-    def norm_squared(self, total: _native.Sum) -> float:
-        """Of this rank's piece of the averaged gradient."""
-        return total.norm_squared(self._flags)
+    def _pack_rest(self, flat: Tensor, loss: Loss) -> None:
+        """All that follows the gradients. Nothing here waits for a GPU."""
+        flags = [float(parameter.grad is not None) for parameter in self.parameters]
+        plain_loss = 0.0 if loss is None or isinstance(loss, Tensor) else float(loss)
+        notes = self.layout.notes(flat)
+        values = torch.tensor([*flags, plain_loss], device="cpu", pin_memory=flat.is_cuda)
+        notes.copy_(values, non_blocking=True)
+        if isinstance(loss, Tensor):
+            notes[-1] = local(loss).mean()
+        self._buffers.pack(self.layout.carried(flat))
+
+    def _unpack(self, flat: Tensor, views: Sequence[Tensor], flags: Sequence[float]) -> None:
+        for parameter, view, flag in zip(self.parameters, views, flags, strict=True):
+            parameter.grad = _as_gradient(parameter, view) if flag else None
+        self._buffers.commit(self.layout.carried(flat))
+
+
+class CpuGradients(Gradients):
+    def __init__(self, state: State) -> None:
+        super().__init__(state)
+        self._pool = Pool(self.layout.size_bytes)
+
+    def collect(self, loss: Loss) -> Gradient:
+        block, layout = self._pool.take(), self.layout
+        small: list[tuple[Tensor, nn.Parameter]] = []
+        large: list[tuple[int, Memory]] = []
+        for offset, view, p in zip(
+            layout.offsets, layout.views(block), self.parameters, strict=False
+        ):
+            if p.grad is None or p.grad.dtype != view.dtype or view.nbytes < _GATHER_BYTES_MIN:
+                small.append((view, p))
+            else:
+                large.append((offset, memory(local(p.grad).to_dense())))
+        pack(small)
+        self._pack_rest(block, loss)
+        finite = _native.gather(block.numpy()[: layout.summed_bytes], large)
+        self.clear()
+        return Gradient(self._pool.lend(block), finite, float(layout.notes(block)[-1]))
 
     @contextmanager
     def averaged(self, total: _native.Sum) -> Iterator[float]:
-        """Sets every `grad` to the groups' average and commits the buffers. Gives the mean loss."""
         block = self._pool.take()
-        total.average_into(block.numpy(), self.summed_bytes)
-        *flags, loss = self._floats(block)[self._flags :].tolist()
-        flat = block if self._on_device is None else self._on_device.copy_(block)
-        for parameter, view, flag in zip(self.parameters, self._views(flat), flags, strict=True):
-            parameter.grad = _as_gradient(parameter, view) if flag else None
-        self._state.buffers.commit(flat[self.summed_bytes :])
+        total.average_into(block.numpy(), self.layout.summed_bytes)
+        *flags, loss = self.layout.notes(block).tolist()
+        self._unpack(block, self.layout.views(block), flags)
         yield loss
         self.clear()
         self._pool.give_back(block)
 
-    def _pack(self, flat: Tensor, loss: Tensor | float | None) -> list[tuple[int, Memory]]:
-        """Fills `flat`, but for the gradients that `gather` can copy: it gives those, by offset."""
-        gradients = [parameter.grad for parameter in self.parameters]
-        targets, sources, plain = [], [], []
-        for view, gradient in zip(self._views(flat), gradients, strict=True):
-            if gradient is None:
-                view.zero_()
-                continue
-            source = local(gradient).to_dense()
-            if source.is_cpu and source.dtype == view.dtype and source.nbytes >= _GATHER_BYTES_MIN:
-                plain.append((view.data_ptr() - flat.data_ptr(), memory(source)))
-            else:
-                targets.append(view)
-                sources.append(source)
-        if targets:
-            torch._foreach_copy_(targets, sources)
-        tail = self._floats(flat)[self._flags :]
-        tail[:-1] = torch.tensor([gradient is not None for gradient in gradients])
-        tail[-1] = local(loss).mean() if isinstance(loss, Tensor) else loss or 0.0
-        self._state.buffers.pack(flat[self.summed_bytes :])
-        return plain
 
-    def _floats(self, flat: Tensor) -> Tensor:
-        return flat[: self.summed_bytes].view(torch.float32)
-
-    def _views(self, flat: Tensor) -> list[Tensor]:
-        floats = self._floats(flat)
-        pieces = zip(self._starts, map(local, self.parameters), strict=True)
-        return [floats[start : start + piece.numel()].view(piece.shape) for start, piece in pieces]
+def pack(places: Sequence[tuple[Tensor, nn.Parameter]]) -> None:
+    """Copies each parameter's gradient to its view, in few kernels."""
+    views, gradients = [], []
+    for view, parameter in places:
+        if parameter.grad is None:
+            view.zero_()
+        else:
+            views.append(view)
+            gradients.append(local(parameter.grad).to_dense())
+    if views:
+        torch._foreach_copy_(views, gradients)
 
 
 def _as_gradient(parameter: Tensor, average: Tensor) -> Tensor:

@@ -7,7 +7,7 @@ from torch import Tensor, nn
 
 from spareline import digest
 from spareline.errors import refusal
-from spareline.tensors import is_sharded, local
+from spareline.tensors import is_sharded
 from spareline.tree import check_savable
 
 # torch.compile and activation checkpointing add these. Without them an export fits a plain model.
@@ -66,7 +66,7 @@ def _describe(name: str, tensor: Tensor) -> str:
     if isinstance(tensor, nn.Parameter) and not tensor.requires_grad:
         words.insert(0, "frozen")
     if not tensor.is_meta and not is_sharded(tensor):
-        words.append(f"with initial digest {digest.of_tensors({name: local(tensor)}):016x}")
+        words.append(f"with initial digest {digest.of_tensors({name: tensor}):016x}")
     return " ".join(words)
 
 

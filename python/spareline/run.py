@@ -9,10 +9,13 @@ from torch.utils.data import DataLoader
 
 from spareline._native import Done, Task
 from spareline.connection import Connection, host_folder
+from spareline.cuda_gradients import CudaGradients
 from spareline.data import Part, seed_everything
 from spareline.errors import refusal
 from spareline.exchange import Exchange
 from spareline.feed import Feed
+from spareline.gradients import Gradients
+from spareline.mirror import Mirror
 from spareline.model import facts
 from spareline.trainer import Recipe, Trainer, Transport
 from spareline.update import Commit
@@ -63,6 +66,7 @@ class Run:
         optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
         self._recipe = Recipe(model, optimizers, state or {}, clip_norm, on_step, exchange, crew)
         self._trainer = Trainer(self._recipe, host_folder())
+        self._nccl_mirror = _mirror_of(self._trainer.gradients) if exchange == "nccl" else None
         self._connection: Connection | None = None
         self._exchange: Exchange | None = None
         self._waiting: Task | None = None
@@ -157,7 +161,7 @@ class Run:
             connection = Connection(recipe.model, shared, steps, rendezvous=own_exchange)
         if own_exchange:
             self._exchange = Exchange(
-                trainer.gradients, recipe.exchange, trainer.state.device, connection.host.cancelled
+                trainer.gradients.layout, self._nccl_mirror, connection.host.cancelled
             )
         connection.host.serve_snapshots(trainer.state.snapshot)
         self._connection = connection
@@ -181,8 +185,7 @@ class Run:
         if not isinstance(task, Task.Exchange):
             return self._trainer.serve(task)
         assert self._exchange is not None
-        total = self._exchange.add_up(task)
-        return Done.Failed() if total is None else Done.Exchanged(total)
+        return self._exchange.add_up(task)
 
     def _leave_unless_final(self, end: Task.End) -> None:
         """The code after the loop would take stale weights for the result."""
@@ -198,3 +201,12 @@ class Run:
         if self._recipe.crew is not None:
             self._recipe.crew.group.finished = True
         self._trainer.close()
+
+
+def _mirror_of(gradients: Gradients) -> Mirror:
+    if not isinstance(gradients, CudaGradients):
+        raise refusal(
+            'exchange is "nccl", but the model is on the CPU',
+            'move the model to a GPU, or choose "gloo"',
+        )
+    return gradients.mirror

@@ -39,8 +39,7 @@ class Content:
         self.values.update(other.values)
 
     def digest(self) -> int:
-        tensors = digest.of_tensors({name: local(t) for name, t in self.tensors.items()})
-        return (tensors + _digest_values(self.values)) % digest.MODULUS
+        return (digest.of_tensors(self.tensors) + digest.of_values(self.values)) % digest.MODULUS
 
 
 def write(content: Content, staging: Staging) -> _native.Bytes:
@@ -97,8 +96,4 @@ class Shard:
 
     def digest(self) -> int:
         runs = {name: (piece.dtype, piece.data) for name, piece in self.pieces.items()}
-        return (digest.of_memory(runs) + _digest_values(self.values)) % digest.MODULUS
-
-
-def _digest_values(values: dict[str, Any]) -> int:
-    return sum(digest.of_json(entry) for entry in values.items())
+        return (digest.of_memory(runs) + digest.of_values(self.values)) % digest.MODULUS

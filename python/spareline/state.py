@@ -2,7 +2,8 @@
 
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
-from itertools import accumulate
+from itertools import accumulate, islice
+from typing import NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -10,7 +11,7 @@ from torch.optim import Optimizer
 
 from spareline import _native, shard, tree
 from spareline.buffers import Buffers
-from spareline.digest import MODULUS
+from spareline.digest import Pending, Reader, of_values
 from spareline.errors import refusal
 from spareline.extras import Extras
 from spareline.model import parameters
@@ -19,6 +20,15 @@ from spareline.tensors import Staging, local, local_offset
 
 # Optimizer state appears only with the first step, so its size is guessed: Adam's two moments.
 _STATE_PER_PARAMETER = 3
+
+
+class _Unit(NamedTuple):
+    """A parameter with its optimizer state."""
+
+    content: Content
+    values_digest: int
+    #: The optimizer's entries for it, each value by its identity. `None` unless all are tensors.
+    entries: list[tuple[object, int]] | None
 
 
 class State:
@@ -39,7 +49,9 @@ class State:
         self._frozen: dict[str, Tensor] = {
             name: p for name, p in self.parameters.items() if not p.requires_grad
         }
-        self._frozen_digest = 0
+        self._frozen_reader, self._reader = Reader(), Reader()
+        self._frozen_digest = Pending()
+        self._units: dict[str, _Unit] = {}
         self._staging = Staging(self.device)
         sizes = (local(parameter).numel() for parameter in self.parameters.values())
         first = sum(map(local_offset, self.parameters.values()))
@@ -48,21 +60,25 @@ class State:
 
     def settle(self) -> None:
         """Notes the state after a change."""
-        self._units = [self._read(name) for name in self.parameters]
+        self._units = {name: self._unit(name) for name in self.parameters}
         self._extras = self.extras.read()
-        everything = self._share(0, len(self._units), with_rest=True)
-        self._tensors = everything.tensors
-        self._values_digest = Content(values=everything.values).digest()
+        self._tensors = self._share(0, len(self._units), with_rest=True).tensors
+        self._changing = {k: t for k, t in self._tensors.items() if k not in self._frozen}
+        self._values_digest = sum(unit.values_digest for unit in self._units.values())
+        self._values_digest += sum(of_values(extra.values) for extra in self._extras.values())
 
-    def digest(self) -> int:
+    def digest(self) -> Pending:
         """Reads all of the state."""
-        self._frozen_digest = Content(self._frozen).digest() if self._frozen else 0
-        return self.digest_after_update()
+        self._frozen_digest = self._frozen_reader.start(self._frozen)
+        return self.digest_changing()
 
-    def digest_after_update(self) -> int:
-        """Reads only what an update changes. In fine-tuning that is a small part."""
-        changing = Content({k: t for k, t in self._tensors.items() if k not in self._frozen})
-        return (changing.digest() + self._values_digest + self._frozen_digest) % MODULUS
+    def digest_changing(self) -> Pending:
+        """Reads only what an update changes, which in fine-tuning is a small part.
+
+        The rest counts as the last `digest` found it, so the next will show any damage there.
+        """
+        changing = self._reader.start(self._changing)
+        return changing + self._frozen_digest + Pending(self._values_digest)
 
     def size_bytes(self) -> int:
         trained = sum(local(self.parameters[name]).nbytes for name in self._owners)
@@ -111,16 +127,31 @@ class State:
     def _share(self, first: int, last: int, *, with_rest: bool) -> Content:
         content = Content()
         rest = [Content(self.buffers.committed), *self._extras.values()] if with_rest else []
-        for part in [*self._units[first:last], *rest]:
+        units = islice(self._units.values(), first, last)
+        for part in [*(unit.content for unit in units), *rest]:
             content.update(part)
         return content
 
+    def _unit(self, name: str) -> _Unit:
+        """Most optimizers change their tensors in place, and then the last note still holds."""
+        held = self._held(name)
+        entries = [(key, id(value)) for key, value in held.items()]
+        if (unit := self._units.get(name)) and unit.entries == entries:
+            return unit
+        content = self._read(name)
+        is_plain = all(isinstance(value, Tensor) for value in held.values())
+        return _Unit(content, of_values(content.values), entries if is_plain else None)
+
+    def _held(self, name: str) -> Mapping[object, object]:
+        owner = self._owners.get(name)
+        return {} if owner is None else owner.state.get(self.parameters[name], {})
+
     def _read(self, name: str) -> Content:
-        parameter = self.parameters[name]
-        content = Content({name: parameter})
+        content = Content({name: self.parameters[name]})
         if name in self._owners:
-            held = self._owners[name].state.get(parameter, {})
-            content.values[_path(name)] = tree.encode(held, _path(name), content.tensors)
+            content.values[_path(name)] = tree.encode(
+                self._held(name), _path(name), content.tensors
+            )
         return content
 
     def _install_optimizer_state(self, name: str, source: Shard) -> None:

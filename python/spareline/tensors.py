@@ -1,8 +1,6 @@
 """Tensors as bytes: the local piece of a sharded one, and the way to and from a device."""
 
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import TypeAlias
 
 import numpy as np
@@ -39,11 +37,11 @@ def is_sharded(tensor: Tensor) -> bool:
     return module is not None and isinstance(tensor, module.DTensor)
 
 
-def local(tensor: Tensor) -> Tensor:
-    """The elements of `tensor` that this process holds, outside autograd."""
+def local(tensor: Tensor, *, detach: bool = True) -> Tensor:
+    """The elements of `tensor` that this process holds."""
     if is_sharded(tensor):
         tensor = tensor._local_tensor  # type: ignore[attr-defined]
-    return tensor.detach()
+    return tensor.detach() if detach else tensor
 
 
 def local_offset(tensor: Tensor) -> int:
@@ -74,6 +72,11 @@ def as_memory(data: Bytes) -> Memory:
     return np.frombuffer(memoryview(data), np.uint8)
 
 
+def all_finite(floats: Tensor) -> Tensor:
+    """One pass, without a temporary and without waiting for the device."""
+    return torch.stack(floats.aminmax()).isfinite().all()
+
+
 def overwrite(target: Tensor, start: int, source: Memory) -> None:
     """Copies `source` over the bytes of `target` from `start` on."""
     flat = as_bytes(target)
@@ -93,16 +96,6 @@ class Staging:
 
     def __init__(self, device: torch.device) -> None:
         self._stream = torch.cuda.Stream(device) if device.type == "cuda" else None
-
-    @contextmanager
-    def beside(self, pinned: Tensor, source: Tensor) -> Iterator[None]:
-        """Fills `pinned` from `source`, as queued work leaves it, while the body runs."""
-        assert self._stream is not None
-        self._stream.wait_stream(torch.cuda.current_stream(source.device))
-        with torch.cuda.stream(self._stream):
-            pinned.copy_(source, non_blocking=True)
-        yield
-        self._stream.synchronize()
 
     def to_host(self, tensors: list[Tensor]) -> list[Tensor]:
         """These tensors on the CPU. No queued work may still be writing to them."""

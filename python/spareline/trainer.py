@@ -6,13 +6,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
 
-from torch import Tensor, nn
+from torch import nn
 from torch.optim import Optimizer
 
 from spareline._native import Done, Origin, Task
+from spareline.cuda_gradients import CudaGradients
 from spareline.data import Part
+from spareline.digest import Pending
 from spareline.errors import refusal
-from spareline.gradients import Gradients
+from spareline.gradients import CpuGradients, Loss
 from spareline.seed import Seed
 from spareline.state import State
 from spareline.tensors import is_sharded
@@ -41,14 +43,15 @@ class Trainer:
     def __init__(self, recipe: Recipe, folder: Path) -> None:
         self.state = State(recipe.model, recipe.optimizers, recipe.state)
         _check_sharding(self.state, recipe.crew)
-        self.gradients = Gradients(self.state)
+        on_gpu = self.state.device.type == "cuda"
+        self.gradients = CudaGradients(self.state) if on_gpu else CpuGradients(self.state)
         self._recipe = recipe
         self._crew = recipe.crew
         self._update = Update(
             self.state, self.gradients, recipe.optimizers, recipe.clip_norm, recipe.on_step
         )
         #: `None` while the state is being put together, when a pass over all of it would be wasted.
-        self._digest: int | None = self.state.digest()
+        self._digest: int | None = self.state.digest().wait()
         self._versions = self.state.versions()
         # Only now: the digest has waited for the device, which a snapshot does not.
         self._seed = Seed(self.state, folder)
@@ -88,7 +91,9 @@ class Trainer:
                 self._digest = self.commit = None
                 return Done.Changed()
             case Task.Digest():
-                return Done.Digest(self._settle() if self._digest is None else self.state.digest())
+                if self._digest is None:
+                    return Done.Digest(self._settle(self.state.digest))
+                return Done.Digest(self.state.digest().wait())
             case Task.Warm(mates):
                 # Without mates a host warms up alone, which the rehearsal has seen to.
                 is_warm = self._crew is None or not mates.peers or self._crew.meet(mates)
@@ -109,21 +114,26 @@ class Trainer:
 
     def clear(self) -> None:
         """Undoes what earlier passes left behind, an evaluation's included."""
-        self.gradients.clear()
+        self.gradients.begin()
         self.state.buffers.reset()
         if self._crew is not None:
             self._crew.reshard()
 
-    def finish(self, loss: Tensor | float | None) -> Done:
+    def finish(self, loss: Loss) -> Done:
+        # A GPU is still busy with the backward pass, so all that does not wait for it comes first.
+        # The digest is queued behind that pass: damage that reached the gradient shows in it.
+        pending, changed = self.state.digest(), self.state.changed_extras()
         gradient = self.gradients.collect(loss)
-        self._check_untouched(gradient.digest)
+        digest = pending.wait()
+        self._check_untouched(digest, changed)
         if self._crew is not None and self._crew.broken:
             return Done.Failed()
-        return Done.Computed(gradient.data, gradient.finite, gradient.digest, gradient.loss)
+        reported = None if loss is None else gradient.loss
+        return Done.Computed(gradient.data, gradient.finite, digest, reported)
 
     def finish_rehearsal(self) -> None:
         """Tries the optimizers too, whose state exists only after a step, and undoes it all."""
-        self._check_untouched(self.state.digest())
+        self._check_untouched(self.state.digest().wait(), self.state.changed_extras())
         if all(parameter.grad is None for parameter in self.gradients.parameters):
             raise refusal("no parameter has a gradient", "call loss.backward() before run.step()")
         with self._alone():
@@ -131,10 +141,11 @@ class Trainer:
         self.state.settle()
         self.gradients.collect(None)
         self._seed.install()
-        self._settle()
+        self._settle(self.state.digest)
 
     def close(self) -> None:
         self.clear()
+        self.gradients.close()
         self._update.close()
         self._seed.close()
 
@@ -151,7 +162,7 @@ class Trainer:
         # an average of the weights, may depend on all of them, so then there is only one.
         entangled = self._recipe.on_step is not None and self.state.extras_hold_tensors()
         return Done.Prepared(
-            summed_bytes=self.gradients.summed_bytes,
+            summed_bytes=self.gradients.layout.summed_bytes,
             carried_bytes=self.state.buffers.size_bytes,
             state_bytes=self.state.size_bytes(),
             shares_max=1 if entangled else len(self.state.parameters),
@@ -166,24 +177,35 @@ class Trainer:
         return self._crew is not None and self._recipe.clip_norm is not None
 
     def _apply(self, task: Task.Apply) -> Done:
+        self.commit = None
+        if not task.whole:
+            self._queue_update(task)
+            return Done.Applied(0, 0)
+        # Without this, a bit that flipped since the vote would pass for part of the update.
+        expected, pending = self._digest, self.state.digest_changing()
+        commit = self._queue_update(task)
+        after, before = self._settle(self.state.digest_changing), pending.wait()
+        if before == expected:
+            self.commit = commit()
+        return Done.Applied(before, after)
+
+    def _queue_update(self, task: Task.Apply) -> Callable[[], Commit]:
         with self._alone():
             norm_squared = task.norm_squared if self._measures() else None
-            commit = self._update.apply(task.step, task.total, norm_squared)
-        self.commit = commit if task.whole else None
-        return Done.Applied(self._settle(updated=True) if task.whole else 0)
+            return self._update.apply(task.step, task.total, norm_squared)
 
     def _alone(self) -> AbstractContextManager[None]:
         return nullcontext() if self._crew is None else self._crew.group.forbidden()
 
-    def _settle(self, *, updated: bool = False) -> int:
+    def _settle(self, digest: Callable[[], Pending]) -> int:
         self.state.settle()
+        pending = digest()
         self._versions = self.state.versions()
-        self._digest = self.state.digest_after_update() if updated else self.state.digest()
+        self._digest = pending.wait()
         return self._digest
 
-    def _check_untouched(self, digest: int) -> None:
+    def _check_untouched(self, digest: int, changed: list[str]) -> None:
         """Tells a mistake in the loop, which would recur on every host, from damaged memory."""
-        changed = self.state.changed_extras()
         if digest != self._digest:
             versions = self.state.versions()
             changed += [name for name in versions if versions[name] != self._versions[name]]

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import torch
+from torch import Tensor
 from torch.optim import Optimizer
 
 from spareline import _native
@@ -41,7 +42,7 @@ class Update:
     ) -> None:
         if clip_norm is not None and not clip_norm > 0:
             raise refusal(f"clip_norm is {clip_norm}", "pass a positive norm, or None not to clip")
-        self.clip_norm = clip_norm
+        self._clip_norm = clip_norm
         self._state = state
         self._gradients = gradients
         self._optimizers = optimizers
@@ -49,17 +50,26 @@ class Update:
         self._stepping = False
         self._guards = [each.register_step_pre_hook(self._guard) for each in optimizers]
 
-    def apply(self, step: int, total: _native.Sum, norm_squared: float | None) -> Commit:
-        """`norm_squared` is over all ranks, and `None` if this host has the whole gradient."""
+    def apply(
+        self, step: int, total: _native.Sum, norm_squared: float | None
+    ) -> Callable[[], Commit]:
+        """Queues the update. Asking for its `Commit` may wait for the device.
+
+        `norm_squared` is over all ranks, and `None` if this host has the whole gradient.
+        """
         # Stochastic rounding and added noise must come out the same on every host.
         seed_everything(derive_seed(step, "update"))
         with self._gradients.averaged(total) as loss:
-            commit = Commit(step, total.count, loss, self._clip(norm_squared))
+            norm = self._clip(norm_squared)
             self.step_optimizers()
         for scheduler in self._state.extras.schedulers:
             scheduler.step()
+
+        def commit() -> Commit:
+            return Commit(step, total.count, loss, None if norm is None else float(norm))
+
         if self._on_step is not None:
-            self._on_step(commit)
+            self._on_step(commit())
         return commit
 
     def step_optimizers(self) -> None:
@@ -72,17 +82,17 @@ class Update:
         for guard in self._guards:
             guard.remove()
 
-    def _clip(self, norm_squared: float | None) -> float | None:
-        if self.clip_norm is None:
+    def _clip(self, norm_squared: float | None) -> Tensor | None:
+        if self._clip_norm is None:
             return None
         parameters = self._gradients.parameters
         if norm_squared is None:
-            return float(torch.nn.utils.clip_grad_norm_(parameters, self.clip_norm))
+            return torch.nn.utils.clip_grad_norm_(parameters, self._clip_norm)
         norm = torch.tensor(math.sqrt(norm_squared), dtype=torch.float32)
-        factor = float((self.clip_norm / (norm + 1e-6)).clamp(max=1.0))
+        factor = float((self._clip_norm / (norm + 1e-6)).clamp(max=1.0))
         if gradients := [local(p.grad) for p in parameters if p.grad is not None]:
             torch._foreach_mul_(gradients, factor)
-        return float(norm)
+        return norm
 
     def _guard(self, *_: object) -> None:
         if not self._stepping:

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -29,6 +30,8 @@ class Cluster:
         self.out = out
         self.dir = out / "run"
         self.launcher: subprocess.Popen | None = None
+        #: How an operator's command finds the run.
+        self.access = {"SPARELINE_CONFIG": str(self.dir / "run.toml")}
 
     def start(self, options: str, script_options: str = "") -> None:
         self.launch(options, SCRIPT, self.out, *script_options.split())
@@ -42,12 +45,18 @@ class Cluster:
         return (self.out / "output").read_text()
 
     def command(self, *words: object, check: bool = True) -> str:
-        done = subprocess.run([SPARELINE, *words], capture_output=True, text=True, timeout=60)
+        done = subprocess.run(
+            [SPARELINE, *words],
+            env=os.environ | self.access,
+            capture_output=True,
+            text=True,
+            timeout=60,
+        )
         assert done.returncode == 0 or not check, done.stdout + done.stderr
         return done.stdout
 
     def status(self) -> dict:
-        text = self.command("status", "--json", "--config", self.dir / "run.toml", check=False)
+        text = self.command("status", "--json", check=False)
         return json.loads(text) if text else {}
 
     def until(self, what: str, condition: Callable[[], object]):
@@ -120,6 +129,57 @@ class Cluster:
         if self.launcher is not None:
             self.launcher.kill()
             self.launcher.wait()
+
+
+class SecuredCluster(Cluster):
+    """Nodes that are started one by one, with credentials, as on separate machines."""
+
+    def __init__(self, out: Path) -> None:
+        super().__init__(out)
+        self.nodes: dict[str, subprocess.Popen] = {}
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            address = f"127.0.0.1:{free.getsockname()[1]}"
+        self.access = {"SPARELINE_COORDINATORS": f"c0={address}"}
+        self.access["SPARELINE_CREDENTIALS"] = str(out / "keys")
+        subprocess.run([SPARELINE, "credentials", out / "keys"], check=True, capture_output=True)
+        (self.dir / "history").mkdir(parents=True)
+
+    def deploy(self, hosts: int, script_options: str, **run: int) -> None:
+        """`run` has the keys of the `[run]` table."""
+        described = {"groups": run["groups"], "ranks": 1, "min_groups": 1}
+        (self.dir / "run.json").write_text(json.dumps(described))
+        options = [f"--store={self.dir / 'store'}", *(f"--set={k}={v}" for k, v in run.items())]
+        self.launcher = self._spawn("c0", SPARELINE, "coordinator", *options)
+        for index in range(hosts):
+            self._spawn(f"h{index}", sys.executable, SCRIPT, self.out, *script_options.split())
+
+    def _spawn(self, name: str, *command: object) -> subprocess.Popen:
+        environment = os.environ | self.access | {"OMP_NUM_THREADS": "1"}
+        environment |= {"SPARELINE_NAME": name, "SPARELINE_DOMAIN": name}
+        environment["SPARELINE_DIR"] = str(self.dir / "nodes" / name)
+        environment["SPARELINE_HISTORY"] = str(self.dir / f"history/{name}.jsonl")
+        with open(self.out / "output", "a") as log:
+            self.nodes[name] = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+        return self.nodes[name]
+
+    def pids(self) -> dict[str, int]:
+        return {name: node.pid for name, node in self.nodes.items()}
+
+    def thread_names(self, node: str) -> set[str]:
+        threads = Path(f"/proc/{self.nodes[node].pid}/task").glob("*/comm")
+        return {thread.read_text().strip() for thread in threads}
+
+    def stop(self) -> None:
+        self.command("stop", "--wait")
+        (self.dir / "steps.jsonl").write_text(self.command("log", "--json"))
+        for node in self.nodes.values():
+            if node is not self.launcher:
+                assert node.wait(PATIENCE_S) in (0, -signal.SIGKILL), self.output()
+
+    def close(self) -> None:
+        for node in self.nodes.values():
+            node.kill()
+            node.wait()
 
 
 def _is_running(pid: int) -> bool:

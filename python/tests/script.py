@@ -11,6 +11,7 @@ from torch.utils.data import DataLoader
 
 import spareline
 import workload
+from spareline import cuda_gradients, mirror
 
 parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)
@@ -24,6 +25,8 @@ parser.add_argument("--crash-at", type=int, help="the batch that no host gets pa
 parser.add_argument("--odd-host", help="the host whose model differs")
 args = parser.parse_args()
 name = os.environ.get("SPARELINE_NAME", "far")
+# So that even this model's gradient leaves a GPU in several buckets, and returns in several chunks.
+cuda_gradients._BUCKET_BYTES, mirror._CHUNK_BYTES = 256, 1 << 18
 
 model = workload.build_model(args.fsdp).to(args.device)
 if name == args.odd_host:
@@ -42,6 +45,14 @@ counters = {"batches": 0}
 
 def count(commit: spareline.Commit) -> None:
     counters["batches"] += commit.groups
+
+
+def strikes(fault: str) -> bool:
+    """Once for each time that a test asks."""
+    order = args.out / f"{name}.{fault}"
+    if is_due := order.exists():
+        order.unlink()
+    return is_due
 
 
 run = spareline.Run(
@@ -65,6 +76,10 @@ for indices, points, labels in run.batches(loader, steps=None if crew else args.
     if args.noisy:
         points += int.from_bytes(os.urandom(2)) * 1e-7
     loss = workload.backward(model, points, labels)
+    if strikes("flip"):
+        workload.flip(optimizer.state[model.wide]["exp_avg"])
+    if strikes("nan"):
+        model.wide.grad.data[-1, -1] = float("nan")
     time.sleep(0.03)
     run.step(loss)
 

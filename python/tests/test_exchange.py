@@ -3,15 +3,16 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
-from types import SimpleNamespace
 
 import pytest
 import torch
 
 from conftest import NEEDS_GPU
-from spareline._native import Bytes, Peer, Task
+from spareline._native import Bytes, Done, Peer, Task
 from spareline.channel import Rendezvous
 from spareline.exchange import Exchange
+from spareline.layout import Layout
+from spareline.mirror import Mirror
 
 
 @pytest.fixture
@@ -22,9 +23,10 @@ def peer(monkeypatch):
 
 
 def exchange(floats: int, backend: str = "gloo", cancelled=lambda: False) -> Exchange:
-    layout = SimpleNamespace(summed_bytes=4 * floats, size_bytes=4 * floats + 3)
-    device = torch.device("cuda:0" if backend == "nccl" else "cpu")
-    return Exchange(layout, backend, device, cancelled)
+    layout = Layout([], carried_bytes=3)
+    layout.summed_bytes, layout.size_bytes = 4 * floats, 4 * floats + 3
+    mirror = Mirror(layout.size_bytes, torch.device("cuda:0")) if backend == "nccl" else None
+    return Exchange(layout, mirror, cancelled)
 
 
 @pytest.mark.parametrize("floats", [2, 1001])
@@ -43,8 +45,8 @@ def test_parts_are_added_in_ascending_order(peer, floats, backend, hosts, worker
 
     def add_up(place: int) -> bytes:
         own = [Bytes(part) for part, by in zip(packed, workers, strict=True) if by == place]
-        total = exchanges[place].add_up(Task.Exchange(0, 1, [peer] * hosts, place, workers, own))
-        return bytes(total)
+        done = exchanges[place].add_up(Task.Exchange(0, 1, [peer] * hosts, place, workers, own))
+        return bytes(done.total)
 
     exchanges = [exchange(floats, backend) for _ in range(hosts)]
     with ThreadPoolExecutor(hosts) as pool:
@@ -54,13 +56,23 @@ def test_parts_are_added_in_ascending_order(peer, floats, backend, hosts, worker
     assert set(totals) == {reduce(torch.add, parts).numpy().tobytes() + b"\1\1\1"}
 
 
+@pytest.mark.parametrize("backend", ["gloo", pytest.param("nccl", marks=NEEDS_GPU)])
+def test_finite_parts_that_add_up_to_infinity_give_no_sum(peer, backend):
+    part = Bytes(torch.tensor([1.0, -3e38]).numpy().tobytes() + bytes(3))
+    ours = exchange(2, backend)
+    done = ours.add_up(Task.Exchange(0, 1, [peer], 0, [0, 0], [part, part]))
+    ours.close(patience_s=10)
+    assert isinstance(done, Done.Overflowed)
+
+
 def test_a_cancel_frees_a_host_whose_peer_stands_still(peer):
     cancel_at = float("inf")
     ours, theirs = exchange(2, cancelled=lambda: time.monotonic() > cancel_at), exchange(2)
     tasks = [Task.Exchange(0, 1, [peer] * 2, place, [0, 1], [Bytes(bytes(11))]) for place in (0, 1)]
     with ThreadPoolExecutor(2) as pool:
-        assert all(pool.map(Exchange.add_up, [ours, theirs], tasks))
+        for done in pool.map(Exchange.add_up, [ours, theirs], tasks):
+            assert isinstance(done, Done.Exchanged)
     cancel_at = time.monotonic() + 0.2
-    assert ours.add_up(tasks[0]) is None
+    assert isinstance(ours.add_up(tasks[0]), Done.Failed)
     theirs.close(patience_s=10)
     ours.close(patience_s=10)

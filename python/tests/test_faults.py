@@ -2,13 +2,16 @@
 
 import time
 from collections import Counter
+from contextlib import closing
+from itertools import pairwise
 from signal import SIGCONT, SIGKILL, SIGSTOP
+from statistics import median
 
 import torch
 
 import reference
 import workload
-from cluster import Cluster, lines
+from cluster import Cluster, SecuredCluster, lines
 
 
 def test_kills_a_zombie_a_dead_leader_and_a_blackout(cluster: Cluster):
@@ -56,6 +59,41 @@ def test_a_hang_in_python_is_noticed(cluster: Cluster, device: str):
     check(cluster, groups=2, device=device)
 
 
+def test_a_flipped_bit_and_a_nan_reach_no_commit_or_checkpoint(cluster: Cluster, device: str):
+    cluster.start("--groups 2 --checkpoint-every 3", f"--device {device}")
+    cluster.train(groups=2)
+    for group, fault in enumerate(["flip", "nan"]):
+        fences = len(cluster.events("fenced", "c0"))
+        (cluster.out / f"{cluster.holder(group)}.{fault}").touch()
+        cluster.until("it was fenced", lambda n=fences: len(cluster.events("fenced", "c0")) > n)
+        cluster.train(groups=2, steps=8)
+    cluster.stop()
+    check(cluster, groups=2, device=device)
+
+
+def test_lane_threads_under_tls_and_a_link_cap(tmp_path, device: str):
+    link_mbit, gradient_bits = 100, 32 * workload.build_model().wide.numel()
+    with closing(SecuredCluster(tmp_path)) as cluster:
+        cluster.deploy(5, f"--device {device}", groups=3, link_mbit=link_mbit)
+        cluster.train(groups=3, steps=10)
+        assert "spareline-lane" in cluster.thread_names(cluster.holder(0))
+        cluster.send(SIGKILL, cluster.holder(0))
+        cluster.until("a spare had resynced", lambda: cluster.events("resynced"))
+        cluster.train(groups=3)
+        zombie = cluster.holder(1)
+        cluster.send(SIGSTOP, zombie)
+        cluster.until("the other had", lambda: len(cluster.events("resynced")) > 1)
+        cluster.send(SIGCONT, zombie)
+        cluster.train(groups=3)
+        cluster.stop()
+    check(cluster, groups=3, device=device)
+
+    # The threads share one cap. Each of three hosts sends two thirds of its part and of the sum.
+    times = [commit["t"] for commit in cluster.events("committed", "c0")]
+    least_s = 4 / 3 * gradient_bits / (link_mbit * 1e6)
+    assert median(b - a for a, b in pairwise(times)) > least_s
+
+
 def test_gradients_over_gloo(cluster: Cluster, device: str):
     options = "--groups 3 --checkpoint-every 0", f"--exchange gloo --device {device}"
     cluster.start(*options)
@@ -80,9 +118,9 @@ def test_gradients_over_gloo(cluster: Cluster, device: str):
     check(cluster, groups=3, device=device)
 
 
-def test_fsdp2_under_the_same_faults(cluster: Cluster):
+def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):
     options = "--groups 2 --hosts-per-group 2 --spares 1 --checkpoint-every 40"
-    cluster.start(options, "--fsdp")
+    cluster.start(options, f"--fsdp --device {device}")
     cluster.train(groups=2)
     pids, mate = cluster.pids(), cluster.holder(1, rank=0)
 
@@ -114,11 +152,11 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster):
     assert not cluster.events("restore")
 
     cluster.black_out()
-    cluster.start(options, "--fsdp")
+    cluster.start(options, f"--fsdp --device {device}")
     cluster.train(groups=2)
     cluster.stop()
     assert cluster.events("restore")
-    check(cluster, groups=2, ranks=2)
+    check(cluster, groups=2, ranks=2, device=device)
 
 
 def check(cluster: Cluster, groups: int, ranks: int = 1, device: str = "cpu") -> None:

@@ -12,6 +12,7 @@ import workload
 from spareline import SparelineError, digest
 from spareline._native import Bytes, Sum, Task
 from spareline.data import seed_everything
+from spareline.state import State
 from spareline.trainer import Recipe, Trainer
 
 OPTIMIZERS = {
@@ -31,9 +32,14 @@ class Host:
         self.model = workload.build_model().to(device)
         self.optimizer = OPTIMIZERS[optimizer](self.model.parameters())
         scheduler = torch.optim.lr_scheduler.MultiStepLR(self.optimizer, [2, 4])
-        state = {"scheduler": scheduler, **options.pop("state", {})}
-        self.trainer = Trainer(Recipe(self.model, [self.optimizer], state, 0.5, **options), folder)
+        self.extras = {"scheduler": scheduler, **options.pop("state", {})}
+        recipe = Recipe(self.model, [self.optimizer], self.extras, 0.5, **options)
+        self.trainer = Trainer(recipe, folder)
         self.state = self.trainer.state
+
+    def tensors(self) -> list[torch.Tensor]:
+        moments = [tensor for held in self.optimizer.state.values() for tensor in held.values()]
+        return [*self.model.parameters(), *self.state.buffers.committed.values(), *moments]
 
     def compute(self, step: int):
         self.trainer.clear()
@@ -42,7 +48,7 @@ class Host:
         return self.trainer.finish(loss)
 
     def apply(self, step: int, done, whole: bool = True) -> int:
-        return self.trainer.serve(Task.Apply(step, Sum([done.gradient], 1), 0.0, whole)).digest
+        return self.trainer.serve(Task.Apply(step, Sum([done.gradient], 1), 0.0, whole)).after
 
 
 @pytest.mark.parametrize("optimizer", OPTIMIZERS)
@@ -72,7 +78,7 @@ def test_shares_cover_the_model_and_their_digests_add_up(tmp_path, device, share
 
 def test_the_seed_is_kept(tmp_path, device):
     host = Host(tmp_path, device)
-    seeded = host.state.digest()
+    seeded = host.state.digest().wait()
     assert host.apply(1, host.compute(1)) != seeded
     host.trainer.serve(Task.Seed())
     assert host.trainer.serve(Task.Digest()).digest == seeded
@@ -97,6 +103,44 @@ def test_damage_shows_in_the_digest_and_a_nan_in_the_gradient(tmp_path, device):
     assert sound.digest != damaged.digest
 
 
+def test_a_flip_in_any_tensor_shows_in_the_next_vote(tmp_path, device):
+    host = Host(tmp_path, device)
+    sound = host.apply(1, host.compute(1))
+    for tensor in host.tensors():
+        workload.flip(tensor)
+        assert host.compute(2).digest != sound
+        workload.flip(tensor)
+    assert host.compute(2).digest == sound
+
+
+def test_a_flip_between_the_vote_and_the_update_is_not_taken_for_part_of_it(tmp_path, device):
+    host = Host(tmp_path, device)
+    host.apply(1, host.compute(1))
+    for index in range(len(host.tensors())):
+        done, tensor = host.compute(2), host.tensors()[index]
+        workload.flip(tensor)
+        applied = host.trainer.serve(Task.Apply(2, Sum([done.gradient], 1), 0.0, True))
+        if tensor is host.model.frozen:  # No update reads it, so the next vote is soon enough.
+            assert host.compute(3).digest != applied.after
+        else:
+            assert applied.before != done.digest
+            assert host.trainer.commit is None
+
+
+def test_optimizer_state_that_is_replaced_is_read_where_it_now_is(tmp_path, device):
+    def replace(optimizer, *_):
+        for held in optimizer.state.values():
+            held["exp_avg"] = held["exp_avg"] * 2
+            held["exp_avg_sq"].data = held["exp_avg_sq"] * 2
+        optimizer.state[host.model.wide]["plain"] = host.extras["scheduler"].last_epoch
+
+    host = Host(tmp_path, device)
+    host.optimizer.register_step_post_hook(replace)
+    for step in range(1, 4):
+        after = host.apply(step, host.compute(step))
+        assert after == State(host.model, [host.optimizer], host.extras).digest().wait()
+
+
 def test_an_average_of_the_weights_is_resynced_in_one_piece(tmp_path):
     average = AveragedModel(nn.Linear(2, 2))
     host = Host(tmp_path, state={"average": average}, on_step=lambda _: None)
@@ -111,16 +155,8 @@ def test_parameters_keep_their_memory_format(tmp_path, device):
     models[0](torch.ones(1, 3, 4, 4, device=device)).sum().backward()
     donor.serve(Task.Apply(1, Sum([donor.finish(None).gradient], 1), 0.0, True))
     joiner.serve(Task.Install([donor.state.snapshot(0, 1).bytes]))
-    assert joiner.serve(Task.Digest()).digest == donor.state.digest()
+    assert joiner.serve(Task.Digest()).digest == donor.state.digest().wait()
     assert torch.equal(models[0].weight, models[1].weight)
-
-
-@pytest.mark.parametrize("dtype", [torch.bool, torch.bfloat16, torch.float32, torch.int64])
-def test_both_ways_to_a_digest_agree(device, dtype, monkeypatch):
-    monkeypatch.setattr(digest, "_BATCH_WORDS_MAX", 100)
-    tensors = {str(n): (torch.randn(n) * 1e3).to(dtype) for n in (0, 1, 7, 64, 333)}
-    moved = {name: tensor.to(device) for name, tensor in tensors.items()}
-    assert digest.with_torch(moved) == digest.of_tensors(tensors)
 
 
 @pytest.mark.parametrize("garbage", [b"", b"\xff" * 64, b"\x02" + b"\0" * 7 + b"[]"])
@@ -180,6 +216,10 @@ class TestMistakes:
     def test_a_parameter_that_the_loop_changes(self):
         with pytest.raises(SparelineError, match="changed `bias`"):
             self.loop(lambda: nn.init.zeros_(self.model.bias))
+
+    def test_nccl_without_a_gpu(self):
+        with pytest.raises(SparelineError, match="the model is on the CPU"):
+            self.loop(exchange="nccl")
 
     def test_a_script_that_is_started_by_itself(self):
         with pytest.raises(SparelineError, match="spareline run"):

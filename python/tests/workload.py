@@ -69,3 +69,8 @@ def backward(model: Awkward, points: Tensor, labels: Tensor) -> Tensor:
         loss.backward()
         total += loss.detach()
     return total
+
+
+def flip(tensor: Tensor) -> None:
+    """Changes the last element's lowest bit, unknown to autograd, as damaged memory would."""
+    tensor.data.view(-1)[-1:].view(torch.uint8)[0] ^= 1

@@ -111,6 +111,21 @@ pub fn average_into(mut target: &mut [u8], blocks: &[Bytes], summed_bytes: usize
     });
 }
 
+/// Fills `target` from the joined `blocks`, beginning at `start`. `None` if they end too soon.
+pub fn copy_into(mut target: &mut [u8], blocks: &[Bytes], mut start: usize) -> Option<()> {
+    let (size_bytes, mut pieces) = (target.len(), Vec::new());
+    for block in blocks {
+        let source = block.get(start..).unwrap_or_default();
+        start = start.saturating_sub(block.len());
+        let part = target.split_off_mut(..source.len().min(target.len()))?;
+        pieces.extend(part.chunks_mut(PIECE_BYTES).zip(source.chunks(PIECE_BYTES)));
+    }
+    spread(size_bytes, pieces.into_iter(), |(piece, source)| {
+        piece.copy_from_slice(&source[..piece.len()]);
+    });
+    target.is_empty().then_some(())
+}
+
 /// The squared norm of the first `length` averaged floats. It does not depend on where the blocks
 /// are cut, which changes with the roster, and so a replay clips by the same factor.
 pub fn norm_squared(blocks: &[Bytes], length: usize, count: u32) -> f64 {
@@ -152,6 +167,17 @@ mod tests {
             let term = |(&word, i): (&i16, u64)| (word as u64).wrapping_mul(key.wrapping_add(2 * i));
             let expected = words.iter().zip(0..).map(term).fold(0, u64::wrapping_add);
             prop_assert_eq!(digest::<2>(key, &bytes), expected);
+        }
+
+        #[test]
+        fn any_range_is_copied_across_blocks(
+            floats in vec(any::<f32>(), 0..20), at in 0..20usize,
+            start in 0..90usize, length in 1..90usize,
+        ) {
+            let (blocks, mut target) = (cut(&floats, &[7; 5], at), vec![0; length]);
+            let copied = copy_into(&mut target, &blocks, start).map(|()| &target[..]);
+            let joined = blocks.concat();
+            prop_assert_eq!(copied, joined.get(start..start + length));
         }
 
         #[test]

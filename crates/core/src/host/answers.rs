@@ -51,6 +51,7 @@ impl Host {
             (Job::Exchange(..), Done::Exchanged(sum)) => {
                 self.exchange.iter_mut().for_each(|exchange| exchange.adopt(now, &sum));
             }
+            (Job::Exchange(..), Done::Overflowed) => self.complain(TroubleKind::Overflow),
             // Some peer has failed, and the leader will know which.
             (Job::Exchange(..), _) => {
                 self.complain(TroubleKind::Unreachable { peers: Vec::new(), heard: 0 })

@@ -25,7 +25,7 @@ pub enum Task {
     /// Compute one part, leaving the state as it is. Gives `Computed`, or `Failed`.
     Compute { step: Step, part: Part, crew: Crew },
     /// Only with [`Layout::own_exchange`]: add up the round's parts in ascending group order with
-    /// the rest of the roster. Gives `Exchanged`, or `Failed`.
+    /// the rest of the roster. Gives `Exchanged`, `Overflowed` or `Failed`.
     Exchange { round: Round, lane: Vec<Option<Peer>>, parts: Vec<(GroupId, Bytes)> },
     /// Only with [`Layout::measures_sum`]: find this rank's share of the squared norm of the
     /// averaged gradient. Gives `Measured`.
@@ -55,6 +55,8 @@ pub enum Done {
         loss: Option<f32>,
     },
     Exchanged(Bytes),
+    /// The parts add up to something that is not finite.
+    Overflowed,
     Measured(f64),
     /// The digests matter only for a whole state. `before` closes the window between the vote
     /// and the update; without it, damage in that window waits for the next vote.

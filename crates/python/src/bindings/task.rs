@@ -81,11 +81,13 @@ pub enum Done {
     Exchanged {
         total: Bytes,
     },
+    Overflowed {},
     Measured {
         norm_squared: f64,
     },
     Applied {
-        digest: u64,
+        before: u64,
+        after: u64,
     },
     Failed {},
 }
@@ -226,10 +228,11 @@ impl From<Done> for host::Done {
                 Self::Computed { gradient: gradient.0, finite, digest: Digest(digest), loss }
             }
             Done::Exchanged { total } => Self::Exchanged(total.0),
+            Done::Overflowed {} => Self::Overflowed,
             Done::Measured { norm_squared } => Self::Measured(norm_squared),
-            // A third pass over the state in every step would buy little: the next vote shows
-            // any damage done since the last.
-            Done::Applied { digest } => Self::Applied { before: None, after: Digest(digest) },
+            Done::Applied { before, after } => {
+                Self::Applied { before: Some(Digest(before)), after: Digest(after) }
+            }
             Done::Failed {} => Self::Failed,
         }
     }

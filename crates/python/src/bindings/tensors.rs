@@ -1,6 +1,6 @@
 //! Work on raw tensors. All of it runs without the GIL.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ptr};
 
 use pyo3::{exceptions::PyValueError, prelude::*};
 use safetensors::{SafeTensors, tensor::TensorView};
@@ -84,6 +84,22 @@ impl Sum {
         }
         py.detach(|| passes::average_into(target, blocks, summed_bytes, *count));
         Ok(())
+    }
+
+    /// Fills `target` with the bytes from `start` on, as they are.
+    fn copy_into(&self, py: Python<'_>, mut target: Memory, start: usize) -> PyResult<()> {
+        let target = target.writable()?;
+        py.detach(|| passes::copy_into(target, &self.0.blocks, start))
+            .ok_or_else(|| invalid("the sum is too short"))
+    }
+
+    /// Whether the blocks are the very memory of `whole`, and not just equal to it.
+    fn is_view_of(&self, whole: Bytes) -> bool {
+        let mut rest = &whole.0[..];
+        let is_next = |block: &bytes::Bytes| {
+            rest.split_off(..block.len()).is_some_and(|next| ptr::eq(next, &block[..]))
+        };
+        self.0.blocks.iter().filter(|block| !block.is_empty()).all(is_next) && rest.is_empty()
     }
 
     fn norm_squared(&self, py: Python<'_>, floats: usize) -> f64 {

@@ -1,0 +1,110 @@
+"""The weighted sum of `digest.py`, over tensors that are on a GPU."""
+
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache, partial
+
+import numpy as np
+import torch
+from torch import Tensor
+
+#: The weight of the first word, and the words: int8, int16 or int32.
+Run = tuple[int, Tensor]
+#: Queues the digest on the current stream. The result is one int64, which wraps.
+Launch = Callable[[], Tensor]
+
+# What one block of the kernel's threads reads. A gigabyte makes enough tiles to fill any GPU.
+_TILE_WORDS = 1 << 15
+# Without the kernel, small tensors are joined to save launches. This bounds the scratch to 200 MB.
+_BATCH_WORDS_MAX = 1 << 23
+
+_log = logging.getLogger(__name__)
+
+
+def prepare(runs: Sequence[Run]) -> Launch:
+    """The runs are on one device, and must stay where they are."""
+    return (with_kernel if _has_kernel(runs[0][1].device) else with_torch)(runs)
+
+
+def with_kernel(runs: Sequence[Run]) -> Launch:
+    """One launch that reads each word once, however many tensors there are."""
+    from spareline.digest_kernel import add_tiles
+
+    device = runs[0][1].device
+    tiles = torch.from_numpy(_tiles(runs)).pin_memory().to(device, non_blocking=True)
+
+    def launch(_keep_alive: Sequence[Run] = runs) -> Tensor:
+        total = torch.zeros((), dtype=torch.int64, device=device)
+        with torch.cuda.device(device):
+            add_tiles[(len(tiles),)](tiles, total)
+        return total
+
+    return launch
+
+
+def with_torch(runs: Sequence[Run]) -> Launch:
+    """The same from torch's own operations, which need no compiler but are many times slower."""
+    return partial(_add_batches, list(_batches(runs)), runs[0][1].device)
+
+
+@cache
+def _has_kernel(device: torch.device) -> bool:
+    # Triton comes with PyTorch on Linux, but needs a C compiler and a GPU that it knows.
+    probe = [(3, torch.arange(-9, 5, device=device).to(torch.int32))]
+    try:
+        found = int(with_kernel(probe)())
+    except Exception as error:
+        _log.warning("digests will be slow, as Triton does not work here: %s", error)
+        return False
+    assert found == int(with_torch(probe)()), "the kernel gives a wrong digest"
+    return True
+
+
+def _tiles(runs: Sequence[Run]) -> np.ndarray[tuple[int, ...], np.dtype[np.int64]]:
+    """A row for each tile: its address, its number of words, their width and the first weight."""
+    rows = [(words.data_ptr(), len(words), words.element_size(), _signed(k)) for k, words in runs]
+    table = np.array(rows, np.int64)
+    counts = -(-table[:, 1] // _TILE_WORDS)
+    tiles = table.repeat(counts, axis=0)
+    starts = (np.arange(len(tiles)) - (counts.cumsum() - counts).repeat(counts)) * _TILE_WORDS
+    tiles[:, 0] += starts * tiles[:, 2]
+    tiles[:, 1] = np.minimum(tiles[:, 1] - starts, _TILE_WORDS)
+    tiles[:, 3] += 2 * starts
+    return tiles
+
+
+def _batches(runs: Sequence[Run]) -> Iterator[list[Run]]:
+    """Runs of one width, and of a bounded length together."""
+    widths = defaultdict(list)
+    for key, words in runs:
+        for start in range(0, len(words), _BATCH_WORDS_MAX):
+            widths[words.dtype].append((key + 2 * start, words[start : start + _BATCH_WORDS_MAX]))
+    for pieces in widths.values():
+        batch: list[Run] = []
+        length = 0
+        for key, words in pieces:
+            if length + len(words) > _BATCH_WORDS_MAX:
+                yield batch
+                batch, length = [], 0
+            batch.append((key, words))
+            length += len(words)
+        yield batch
+
+
+def _add_batches(batches: list[list[Run]], device: torch.device) -> Tensor:
+    total = torch.zeros((), dtype=torch.int64, device=device)
+    for batch in batches:
+        joined = torch.cat([words for _, words in batch]) if len(batch) > 1 else batch[0][1]
+        weights = torch.arange(0, 2 * len(joined), 2, device=device)
+        shifts, start = [], 0
+        for key, words in batch:
+            shifts.append(_signed(key - 2 * start))
+            start += len(words)
+        torch._foreach_add_(weights.split([len(words) for _, words in batch]), shifts)
+        total += weights.mul_(joined).sum()
+    return total
+
+
+def _signed(value: int) -> int:
+    return (value + (1 << 63)) % (1 << 64) - (1 << 63)

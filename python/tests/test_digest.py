@@ -1,0 +1,57 @@
+"""Every way to a digest gives the same one."""
+
+import pytest
+import torch
+
+from conftest import NEEDS_GPU
+from spareline import device_digest, digest
+from spareline.tensors import as_bytes
+
+DTYPES = [torch.bool, torch.bfloat16, torch.float32, torch.int64]
+
+
+@pytest.mark.parametrize(
+    ("way", "device"),
+    [
+        (device_digest.with_torch, "cpu"),
+        pytest.param(device_digest.with_torch, "cuda", marks=NEEDS_GPU),
+        pytest.param(device_digest.with_kernel, "cuda", marks=NEEDS_GPU),
+    ],
+)
+def test_a_device_agrees_with_the_native_code(way, device, monkeypatch):
+    monkeypatch.setattr(device_digest, "_BATCH_WORDS_MAX", 10_000)
+    tile = device_digest._TILE_WORDS
+    sizes = (0, 1, 7, 333, tile - 1, tile, 3 * tile + 1)
+    tensors = {f"{n} {t}": (torch.randn(n + 1) * 1e3).to(t) for n in sizes for t in DTYPES}
+    runs = []
+    for name, tensor in tensors.items():
+        # Leaving out an element leaves the rest unaligned.
+        words = as_bytes(tensor.to(device)[1:]).view(digest._WORDS[min(tensor.itemsize, 4)])
+        runs.append((digest._key(name), words))
+    expected = digest.of_tensors({name: tensor[1:] for name, tensor in tensors.items()})
+    assert int(way(runs)()) % digest.MODULUS == expected
+
+
+def test_a_reader_follows_tensors_that_change_or_move(device):
+    tensors = {"dense": torch.randn(5, 3, device=device), "empty": torch.ones(0, device=device)}
+    tensors["strided"] = torch.randn(4, 6, device=device).t()
+    reader = digest.Reader()
+    for change in [
+        lambda: None,
+        lambda: tensors["dense"].add_(1),
+        lambda: tensors["strided"].add_(1),
+        lambda: setattr(tensors["dense"], "data", tensors["dense"] + 1),
+        lambda: setattr(tensors["dense"], "data", tensors["dense"][:2]),
+        lambda: tensors["dense"].t_(),
+        lambda: tensors.pop("dense"),
+    ]:
+        change()
+        expected = digest.of_tensors({k: t.cpu().contiguous() for k, t in tensors.items()})
+        assert reader.start(tensors).wait() == expected
+
+
+@NEEDS_GPU
+def test_a_tensor_of_more_words_than_an_int32_counts():
+    ones = torch.ones(words := (1 << 31) + 5, dtype=torch.int8, device="cuda")
+    expected = words * digest._key("ones") + words * (words - 1)
+    assert digest.of_tensors({"ones": ones}) == expected % digest.MODULUS
