@@ -37,7 +37,8 @@ def with_kernel(runs: Sequence[Run]) -> Launch:
     def launch(_keep_alive: Sequence[Run] = runs) -> Tensor:
         total = torch.zeros((), dtype=torch.int64, device=device)
         with torch.cuda.device(device):
-            add_tiles[(len(tiles),)](tiles, total)
+            # There are no floats, but Triton 3.9 warns unless it is told.
+            add_tiles[(len(tiles),)](tiles, total, enable_fp_fusion=False)
         return total
 
     return launch

@@ -46,7 +46,7 @@ class State:
         self.buffers = Buffers(model)
         self.extras = Extras(model, optimizers, extras)
         self._owners = _owners(self.parameters, optimizers)
-        self._frozen: dict[str, Tensor] = {
+        self.frozen: dict[str, Tensor] = {
             name: p for name, p in self.parameters.items() if not p.requires_grad
         }
         self._frozen_reader, self._reader = Reader(), Reader()
@@ -63,13 +63,13 @@ class State:
         self._units = {name: self._unit(name) for name in self.parameters}
         self._extras = self.extras.read()
         self._tensors = self._share(0, len(self._units), with_rest=True).tensors
-        self._changing = {k: t for k, t in self._tensors.items() if k not in self._frozen}
+        self._changing = {k: t for k, t in self._tensors.items() if k not in self.frozen}
         self._values_digest = sum(unit.values_digest for unit in self._units.values())
         self._values_digest += sum(of_values(extra.values) for extra in self._extras.values())
 
     def digest(self) -> Pending:
         """Reads all of the state."""
-        self._frozen_digest = self._frozen_reader.start(self._frozen)
+        self._frozen_digest = self._frozen_reader.start(self.frozen)
         return self.digest_changing()
 
     def digest_changing(self) -> Pending:

@@ -69,7 +69,7 @@ class Update:
             return Commit(step, total.count, loss, None if norm is None else float(norm))
 
         if self._on_step is not None:
-            self._on_step(commit())
+            self._call(self._on_step, commit())
         return commit
 
     def step_optimizers(self) -> None:
@@ -81,6 +81,18 @@ class Update:
     def close(self) -> None:
         for guard in self._guards:
             guard.remove()
+
+    def _call(self, on_step: Callable[[Commit], object], commit: Commit) -> None:
+        """The digest after an update skips frozen tensors: the next would see damage in them."""
+        frozen = self._state.frozen
+        versions = [tensor._version for tensor in frozen.values()]
+        on_step(commit)
+        for (name, tensor), version in zip(frozen.items(), versions, strict=True):
+            if tensor._version != version:
+                raise refusal(
+                    f"on_step changed `{name}`, a frozen parameter of the model",
+                    "keep an average of the weights outside the model, and pass it in `state`",
+                )
 
     def _clip(self, norm_squared: float | None) -> Tensor | None:
         if self._clip_norm is None:

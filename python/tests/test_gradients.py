@@ -1,6 +1,8 @@
 """What is sent is what the loop left in `grad`, and what is applied is the sum over its count."""
 
+from contextlib import nullcontext
 from itertools import pairwise
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -11,14 +13,18 @@ from conftest import NEEDS_GPU
 from spareline import cuda_gradients, mirror
 from spareline._native import Bytes, Sum
 from spareline.gradients import CpuGradients
+from spareline.pool import Pool
 from spareline.state import State
+
+GPU_PATHS = ["cuda without a GPU", pytest.param("cuda", marks=NEEDS_GPU)]
 
 
 class Loop:
-    def __init__(self, device: str) -> None:
+    def __init__(self, path: str) -> None:
+        device = "cuda" if path == "cuda" else "cpu"
         self.model = nn.Sequential(*(nn.Linear(200, 200) for _ in range(4))).to(device)
         self.last = self.model[-1].weight
-        kind = CpuGradients if device == "cpu" else cuda_gradients.CudaGradients
+        kind = CpuGradients if path == "cpu" else cuda_gradients.CudaGradients
         self.gradients = kind(State(self.model, [], {}))
 
     def backward(self, layers: int = 4) -> None:
@@ -49,6 +55,17 @@ def several_buckets_and_chunks(monkeypatch):
     monkeypatch.setattr(mirror, "_CHUNK_BYTES", 50_000)
 
 
+@pytest.fixture(params=["cpu", *GPU_PATHS])
+def path(request, monkeypatch) -> str:
+    """Without a GPU the logic is the same, on a device that does all at once."""
+    if request.param == "cuda without a GPU":
+        for name in ("Stream", "Event", "current_stream"):
+            monkeypatch.setattr(torch.cuda, name, Mock())
+        monkeypatch.setattr(torch.cuda, "stream", nullcontext)
+        monkeypatch.setattr(mirror, "Pool", lambda size_bytes, pinned: Pool(size_bytes))
+    return request.param
+
+
 SURPRISES = {
     "none": lambda loop: None,
     "another pass": Loop.backward,
@@ -63,18 +80,18 @@ SURPRISES = {
 
 
 @pytest.mark.parametrize("surprise", SURPRISES)
-def test_whatever_follows_a_backward_pass_is_sent(device, surprise):
-    loop = Loop(device)
+def test_whatever_follows_a_backward_pass_is_sent(path, surprise):
+    loop = Loop(path)
     for _ in range(2):
         loop.collect(Loop.backward)
         loop.collect(lambda loop: (loop.backward(), SURPRISES[surprise](loop)))
     loop.collect(lambda loop: loop.backward(2))
 
 
-@NEEDS_GPU
+@pytest.mark.parametrize("path", GPU_PATHS, indirect=True)
 @pytest.mark.parametrize("passes", [1, 3])
-def test_a_steady_loop_copies_each_bucket_once_and_all_but_one_early(passes, monkeypatch):
-    loop, copies, download = Loop("cuda"), [], mirror.Mirror.download
+def test_a_steady_loop_copies_each_bucket_once_and_all_but_one_early(path, passes, monkeypatch):
+    loop, copies, download = Loop(path), [], mirror.Mirror.download
 
     def body(loop: Loop) -> None:
         for _ in range(passes):
@@ -98,8 +115,8 @@ def test_an_early_copy_waits_for_a_device_that_lags():
 
 
 @pytest.mark.parametrize("count", [1, 3, 7])
-def test_the_average_is_exact_wherever_the_sum_comes_from(device, count):
-    loop = Loop(device)
+def test_the_average_is_exact_wherever_the_sum_comes_from(path, count):
+    loop = Loop(path)
     layout = loop.gradients.layout
 
     def check(total: Sum, data: Bytes) -> None:

@@ -147,6 +147,12 @@ def test_an_average_of_the_weights_is_resynced_in_one_piece(tmp_path):
     assert host.trainer.serve(Task.Prepare(0, 1, 1, 0, None)).shares_max == 1
 
 
+def test_on_step_may_not_change_a_frozen_parameter(tmp_path):
+    host = Host(tmp_path, on_step=lambda _: host.model.frozen.mul_(0.9))
+    with pytest.raises(SparelineError, match="on_step changed `frozen`"):
+        host.apply(1, host.compute(1))
+
+
 def test_parameters_keep_their_memory_format(tmp_path, device):
     models = [nn.Conv2d(3, 4, 2).to(device, memory_format=torch.channels_last) for _ in range(2)]
     donor, joiner = (
