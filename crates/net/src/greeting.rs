@@ -81,7 +81,8 @@ impl Purpose {
         match self {
             Self::Control | Self::Raft | Self::Admin | Self::Relay(_) => Priority::Control,
             Self::Lane(_) => Priority::Lane,
-            Self::Bulk(_) | Self::Shards | Self::Inspect => Priority::Bulk,
+            Self::Bulk(_) => Priority::Resync,
+            Self::Shards | Self::Inspect => Priority::Bulk,
         }
     }
 

@@ -132,9 +132,9 @@ impl Network {
         self.0.pacer.set_mbit(mbit);
     }
 
-    /// While held, bulk traffic is cut to a trickle.
-    pub fn hold_bulk(&self, held: bool) {
-        self.0.pacer.hold_bulk(held);
+    /// During an exchange of gradients, bulk traffic is cut to a trickle.
+    pub fn set_exchanging(&self, is_exchanging: bool) {
+        self.0.pacer.set_exchanging(is_exchanging);
     }
 
     /// Waits until the link has had room for bulk bytes that leave by another way, as to a store.

@@ -2,6 +2,10 @@
 //!
 //! The link is modelled by the instant at which it will have sent all that was admitted. Senders
 //! are admitted a millisecond's worth at a time, so a gradient never waits long behind bulk.
+//!
+//! Bulk is free in the time between two exchanges, so it waits for that. But where exchanges leave
+//! little such time, a joiner's shares travel as gradients do: their bytes will cost the survivors
+//! the same whenever they go, and until they have gone a group is out.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -29,6 +33,8 @@ pub(crate) enum Priority {
     /// Counts against the cap, but never waits.
     Control,
     Lane,
+    /// As [`Self::Lane`] on a crowded link, and else as [`Self::Bulk`].
+    Resync,
     Bulk,
 }
 
@@ -46,7 +52,33 @@ struct Link {
     mbit: u64,
     free_at: Instant,
     used_at: Instant,
-    bulk_held: bool,
+    rhythm: Rhythm,
+}
+
+/// How the node's time divides between exchanges and the gaps between them.
+struct Rhythm {
+    is_exchanging: bool,
+    since: Instant,
+    /// Sums in which each step counts half as much as the next.
+    exchanges: Duration,
+    gaps: Duration,
+}
+
+impl Rhythm {
+    fn new(now: Instant) -> Self {
+        Self { is_exchanging: false, since: now, exchanges: Duration::ZERO, gaps: Duration::ZERO }
+    }
+
+    fn note(&mut self, now: Instant, is_exchanging: bool) {
+        if std::mem::replace(&mut self.is_exchanging, is_exchanging) != is_exchanging {
+            let ended = if is_exchanging { &mut self.gaps } else { &mut self.exchanges };
+            *ended = *ended / 2 + (now - std::mem::replace(&mut self.since, now));
+        }
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.exchanges > self.gaps
+    }
 }
 
 impl Link {
@@ -93,8 +125,9 @@ impl Drop for Counted<'_> {
 impl Pacer {
     pub fn new() -> Self {
         let now = Instant::now();
+        let link = Link { mbit: 0, free_at: now, used_at: now, rhythm: Rhythm::new(now) };
         Self {
-            link: Mutex::new(Link { mbit: 0, free_at: now, used_at: now, bulk_held: false }),
+            link: Mutex::new(link),
             lane_turn: Default::default(),
             bulk_turn: Default::default(),
             lane_senders: AtomicUsize::new(0),
@@ -106,9 +139,9 @@ impl Pacer {
         self.link.lock().mbit = mbit;
     }
 
-    pub fn hold_bulk(&self, held: bool) {
-        self.link.lock().bulk_held = held;
-        if !held {
+    pub fn set_exchanging(&self, is_exchanging: bool) {
+        self.link.lock().rhythm.note(Instant::now(), is_exchanging);
+        if !is_exchanging {
             self.bulk_released.notify_waiters();
         }
     }
@@ -120,13 +153,18 @@ impl Pacer {
                 self.link.lock().charge(wanted);
                 wanted
             }
-            Priority::Lane if self.link.lock().mbit == 0 => wanted,
             Priority::Lane => self.admit_lane(wanted).await,
-            Priority::Bulk => self.admit_bulk(wanted).await,
+            Priority::Resync if self.link.lock().rhythm.is_crowded() => {
+                self.admit_lane(wanted).await
+            }
+            Priority::Resync | Priority::Bulk => self.admit_bulk(wanted).await,
         }
     }
 
     async fn admit_lane(&self, wanted: usize) -> usize {
+        if self.link.lock().mbit == 0 {
+            return wanted;
+        }
         let alone = self.lane_senders.fetch_add(1, Relaxed) == 0;
         let _counted = Counted(&self.lane_senders);
         if alone {
@@ -151,9 +189,13 @@ impl Pacer {
                 if yielded && !contended {
                     link.forget_idle_time(now);
                 }
-                yielded = (contended || link.bulk_held) && now < trickle_at;
+                yielded = (contended || link.rhythm.is_exchanging) && now < trickle_at;
                 if yielded {
-                    if link.bulk_held { trickle_at } else { link.free_at.max(now + IDLE) }
+                    if link.rhythm.is_exchanging {
+                        trickle_at
+                    } else {
+                        link.free_at.max(now + IDLE)
+                    }
                 } else if contended || link.free_at <= now {
                     // A trickle goes ahead of the lane, whose senders then wait that much longer.
                     return link.grant(now, wanted);
@@ -227,12 +269,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn held_bulk_trickles() {
         let pacer = Pacer::new();
-        pacer.hold_bulk(true);
+        pacer.set_exchanging(true);
         assert!(
             send(&pacer, Priority::Bulk, 4 * QUANTUM_BYTES_MAX).await
                 >= 4.0 * TRICKLE.as_secs_f64()
         );
-        pacer.hold_bulk(false);
+        pacer.set_exchanging(false);
         assert_eq!(send(&pacer, Priority::Bulk, 4 * QUANTUM_BYTES_MAX).await, 0.0);
     }
 }

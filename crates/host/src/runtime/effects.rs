@@ -49,7 +49,7 @@ impl Runtime {
                 }
             }
             Effect::Abandon => self.peers.abandon(),
-            Effect::Exchanging(exchanging) => self.context.network.hold_bulk(exchanging),
+            Effect::Exchanging(exchanging) => self.context.network.set_exchanging(exchanging),
             Effect::Task(task) => {
                 if matches!(task, Task::Exchange { .. }) {
                     self.context.hooks.reach(Moment::Exchange);
