@@ -45,18 +45,22 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     let shards = HOSTS.map(|name| files_under(&cluster.folder(name).join("shards")));
     HOSTS.into_iter().for_each(|name| cluster.kill(name));
 
-    evict(&shards)?;
-    let (bytes, read_s) = read_plainly(&shards)?;
+    let (bytes, before_s) = read_plainly(&shards)?;
     ensure!(bytes >= 2 * args.slice_mb * 1_000_000, "the disks hold only {bytes} bytes");
     evict(&shards)?;
     let (whole_s, loading_s) = restore(&mut cluster).await?;
     check_agreement(HOSTS.map(|name| cluster.history(name)))?;
+    // A virtual disk may have a cache of its own, which would favour whoever reads last.
+    HOSTS.into_iter().for_each(|name| cluster.kill(name));
+    let (_, after_s) = read_plainly(&shards)?;
+    let read_s = before_s.min(after_s);
 
     let timed = |seconds| format!("{}, {seconds:.2} s", format_rate(bytes as f64 / seconds));
-    row("a plain read, by one thread a host", timed(read_s));
+    row("a plain read, by one thread a host", timed(before_s));
+    row("  again, after the restore", timed(after_s));
     row("the restore, from the hosts' start", timed(whole_s));
     row("  from its entry in the log", format!("{loading_s:.2} s"));
-    row("the restore, as a share of the disk", format!("{:.0}%", read_s / whole_s * 100.0));
+    row("the restore, as a share of the faster", format!("{:.0}%", read_s / whole_s * 100.0));
     Ok(())
 }
 
@@ -96,6 +100,7 @@ fn read_plainly(shards: &[Vec<PathBuf>; 2]) -> Result<(u64, f64)> {
         }
         io::Result::Ok(bytes)
     };
+    evict(shards)?;
     let began = Instant::now();
     let bytes = std::thread::scope(|scope| {
         let readers = shards.each_ref().map(|files| scope.spawn(|| read(files)));

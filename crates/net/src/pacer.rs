@@ -267,6 +267,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_resync_waits_for_the_gaps_only_if_they_outlast_the_exchanges() {
+        for (gap_ms, lane_s) in [(600, 1.04), (400, 2.0)] {
+            let pacer = capped(80);
+            for (is_exchanging, ms) in [(true, 500), (false, gap_ms)].repeat(4) {
+                pacer.set_exchanging(is_exchanging);
+                tokio::time::sleep(Duration::from_millis(ms)).await;
+            }
+            pacer.set_exchanging(true);
+            let took = tokio::select! {
+                took = send(&pacer, Priority::Lane, 10_000_000) => took,
+                _ = send(&pacer, Priority::Resync, usize::MAX) => unreachable!(),
+            };
+            assert!((took - lane_s).abs() < 0.02, "{gap_ms}: {took}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn held_bulk_trickles() {
         let pacer = Pacer::new();
         pacer.set_exchanging(true);

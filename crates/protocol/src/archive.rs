@@ -48,7 +48,8 @@ pub struct Source {
 pub enum Duty {
     /// Snapshot this share once the state is at its step, and store it.
     Save(ShardId),
-    /// Where the shards of the host's slice are. Sent again when that changes.
+    /// Where the shards of the host's slice are. Sent again when that changes. For a restore that
+    /// the log does not have yet, they are those that the leader expects it to need.
     Load { restore: RestoreId, sources: Vec<Source> },
     /// Work on files alone, which the host passes on to its keeper.
     Chore(Chore),

@@ -1,26 +1,57 @@
-//! Telling each host where the shards of its slice are, while a checkpoint is loading.
+//! Telling each host where the shards of its slice are, while a checkpoint is chosen or loading.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use spareline_protocol::{Duty, HostId, Job, Now, Peer, Rank, Shard, Source};
+use spareline_protocol::{Duty, HostId, Job, Now, Peer, Rank, RestoreId, Shard, Source, Step};
 
-use super::{Archivist, HostView, Order, Placed, Scene};
+use super::{Archivist, Checkpoint, HostView, Order, Placed, Scene};
 
 /// What has been said in the present restore.
 #[derive(Default)]
 pub struct Directions {
+    /// The restore and the checkpoint that they are for.
+    target: Option<(RestoreId, Step)>,
     lanes: BTreeMap<Rank, Lane>,
 }
 
+/// Each shard of a slice, with the hosts to ask for it.
+type Holders = Vec<(Shard, Vec<(HostId, Peer)>)>;
+
 #[derive(Default)]
 struct Lane {
-    holders: Vec<(Shard, Vec<(HostId, Peer)>)>,
+    holders: Holders,
     told: BTreeSet<HostId>,
 }
 
 impl Directions {
     pub fn forget(&mut self, host: HostId) {
         self.lanes.values_mut().for_each(|lane| _ = lane.told.remove(&host));
+    }
+
+    fn aim(&mut self, restore: RestoreId, step: Step) {
+        if self.target.replace((restore, step)) != Some((restore, step)) {
+            self.lanes.clear();
+        }
+    }
+
+    /// Tells the hosts that need a state what they have not been told.
+    fn give(&mut self, restore: RestoreId, scene: &Scene, orders: &mut Vec<Order>) {
+        for (host, view) in scene.living() {
+            let rank = view.slot.filter(|_| view.needs_state).map(|slot| slot.rank);
+            let Some(lane) = rank.and_then(|rank| self.lanes.get_mut(&rank)) else {
+                continue;
+            };
+            if lane.told.insert(host) {
+                let sources = lane.holders.iter().map(|(shard, holders)| Source {
+                    shard: *shard,
+                    holders: nearest_first(scene, host, view, holders),
+                });
+                orders.push(Order::Tell(host, Duty::Load { restore, sources: sources.collect() }));
+                // A host remembers only its last directions, and may yet return to a former rank.
+                let others = self.lanes.iter_mut().filter(|(other, _)| Some(**other) != rank);
+                others.for_each(|(_, lane)| _ = lane.told.remove(&host));
+            }
+        }
     }
 }
 
@@ -32,35 +63,41 @@ impl Archivist {
         if checkpoint.in_store {
             self.download(now, scene, &self.missing_for_restore(scene, checkpoint));
         }
-        for shards in checkpoint.shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank) {
-            let holders_of = |shard| {
-                let hosts = self.stock.holders(scene, &shard);
-                (shard, hosts.iter().copied().zip(scene.peers(&hosts)).collect())
-            };
-            let holders: Vec<_> = shards.iter().map(|placed| holders_of(placed.shard)).collect();
-            let lane = self.directions.lanes.entry(shards[0].shard.id.rank).or_default();
+        self.directions.aim(scene.restore, checkpoint.step);
+        for (rank, shards) in by_rank(checkpoint) {
+            let holders = find(scene, shards, |placed| self.stock.holders(scene, &placed.shard));
+            let lane = self.directions.lanes.entry(rank).or_default();
             if lane.holders != holders {
                 *lane = Lane { holders, told: BTreeSet::new() };
             }
         }
-        for (host, view) in scene.living() {
-            let rank = view.slot.filter(|_| view.needs_state).map(|slot| slot.rank);
-            let Some(lane) = rank.and_then(|rank| self.directions.lanes.get_mut(&rank)) else {
-                continue;
-            };
-            if lane.told.insert(host) {
-                let sources = lane.holders.iter().map(|(shard, holders)| Source {
-                    shard: *shard,
-                    holders: nearest_first(scene, host, view, holders),
-                });
-                let duty = Duty::Load { restore: scene.restore, sources: sources.collect() };
-                orders.push(Order::Tell(host, duty));
-                // A host remembers only its last directions, and may yet return to a former rank.
-                let others =
-                    self.directions.lanes.iter_mut().filter(|(other, _)| Some(**other) != rank);
-                others.for_each(|(_, lane)| _ = lane.told.remove(&host));
+        self.directions.give(scene.restore, scene, orders);
+    }
+
+    /// Lets hosts begin on the checkpoint that is likely to be chosen, while its holders check it.
+    pub(super) fn give_head_start(&mut self, scene: &Scene, orders: &mut Vec<Order>) {
+        let expected = self.inquiry.as_ref().filter(|_| scene.loading.is_none());
+        let Some(checkpoint) = expected.and_then(|inquiry| scene.catalog.get(inquiry.expected?))
+        else {
+            return;
+        };
+        let restore = RestoreId(scene.restore.0 + 1);
+        self.directions.aim(restore, checkpoint.step);
+        let likely = |placed: &Placed| {
+            let checking = self.stock.silent(scene, placed).filter(|&host| scene.is_alive(host));
+            self.stock.holders(scene, &placed.shard).into_iter().chain(checking).collect()
+        };
+        // After a blackout holders change by the moment. A lane is told once, when all of its shards
+        // have one; the restore itself then corrects that.
+        for (rank, shards) in by_rank(checkpoint) {
+            if let Entry::Vacant(lane) = self.directions.lanes.entry(rank) {
+                let holders = find(scene, shards, likely);
+                if holders.iter().all(|(_, hosts)| !hosts.is_empty()) {
+                    lane.insert(Lane { holders, told: BTreeSet::new() });
+                }
             }
         }
+        self.directions.give(restore, scene, orders);
     }
 
     /// One host reads each missing shard from the store, and then serves it like any holder.
@@ -96,6 +133,19 @@ impl Archivist {
             }
         }
     }
+}
+
+fn by_rank(checkpoint: &Checkpoint) -> impl Iterator<Item = (Rank, &[Placed])> {
+    let lanes = checkpoint.shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank);
+    lanes.map(|shards| (shards[0].shard.id.rank, shards))
+}
+
+fn find(scene: &Scene, shards: &[Placed], hosts_of: impl Fn(&Placed) -> Vec<HostId>) -> Holders {
+    let holders_of = |placed: &Placed| {
+        let hosts = hosts_of(placed);
+        (placed.shard, hosts.iter().copied().zip(scene.peers(&hosts)).collect())
+    };
+    shards.iter().map(holders_of).collect()
 }
 
 /// The host itself, then its domain. Equally near holders take turns, to share the load.

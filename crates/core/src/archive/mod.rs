@@ -241,6 +241,7 @@ impl Archivist {
         }
         self.catch_up_sessions(now, scene, orders);
         self.tend_saves(now, scene);
+        self.give_head_start(scene, orders);
         self.tend_load(now, scene, orders);
         self.retire_damaged(scene);
         self.survey(now, scene, orders);

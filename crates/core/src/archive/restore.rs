@@ -21,6 +21,8 @@ pub struct Inquiry {
     last_asked: Now,
     /// Checkpoints whose holders have been told to read them back.
     verified: BTreeSet<Step>,
+    /// The checkpoint that the choice is waiting to be sure of.
+    pub expected: Option<Step>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -39,7 +41,8 @@ impl Archivist {
         self.follow(now, scene);
         // A save that completed after the choice would make it the wrong one.
         self.saves.clear();
-        let inquiry = Inquiry { began: now, last_asked: now, verified: BTreeSet::new() };
+        let inquiry =
+            Inquiry { began: now, last_asked: now, verified: BTreeSet::new(), expected: None };
         self.inquiry.get_or_insert(inquiry).last_asked = now;
         if self.proposals.is_unsettled() {
             return None;
@@ -48,7 +51,10 @@ impl Archivist {
         for checkpoint in scene.catalog.iter().rev().filter(|c| c.step <= ceiling) {
             match self.prospect(now, scene, checkpoint) {
                 Prospect::Usable => return Some(checkpoint.step),
-                Prospect::Undecided => return None,
+                Prospect::Undecided => {
+                    self.inquiry.iter_mut().for_each(|it| it.expected = Some(checkpoint.step));
+                    return None;
+                }
                 Prospect::Lost => {
                     let step = checkpoint.step;
                     self.report(now, format!("checkpoint {step} could not be had for a restore"));

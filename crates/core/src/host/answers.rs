@@ -84,7 +84,7 @@ impl Host {
                 return self.drop_corrupt_state("it changed while the run was paused");
             }
             State::Seeded => (head, Record::Restored { step: head, slot, digest }),
-            State::Loading(load) if load.expected(self.sources()) == Some(digest) => {
+            State::Loading(load) if load.expected(self.sources(load.of)) == Some(digest) => {
                 (head, Record::Restored { step: head, slot, digest })
             }
             State::Joining(resync) if resync.expected == digest => (

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Now, Part, Source, Step, TroubleKind};
+use spareline_protocol::{Now, Part, Step, TroubleKind};
 
 use super::{Crew, Effect, Host, Job, Running, State, Task, Work, load::Load, resync::Resync};
 
@@ -15,6 +15,7 @@ impl Host {
             return;
         }
         self.review_work(now);
+        self.fetch_shards(now);
         self.gather(now);
         self.exchange_gradients(now);
         if let Some((at, _)) = self.holds() {
@@ -80,19 +81,7 @@ impl Host {
         }
     }
 
-    /// The shards of this host's slice of the checkpoint that the run is loading.
-    pub(super) fn sources(&self) -> &[Source] {
-        let at = self.state_id(self.round.step.previous());
-        let directions = self.directions.as_ref().filter(|(restore, sources)| {
-            let id = sources.first().map(|source| source.shard.id);
-            id.zip(at).is_some_and(|(id, at)| {
-                (*restore, id.rank, id.step) == (at.restore, at.rank, at.step)
-            })
-        });
-        directions.map_or(&[], |(_, sources)| sources)
-    }
-
-    /// Asks for whatever the state lacks: shards, shares or sums.
+    /// Asks for whatever the state lacks: shares or sums.
     fn gather(&mut self, now: Now) {
         let head = self.round.step.previous();
         let (Some((slot, layout)), Some(spec), Some(at)) =
@@ -107,20 +96,15 @@ impl Host {
             if !self.round.loading {
                 self.state = State::Joining(Box::new(Resync::new(now, head, &layout, spec, turn)));
             } else if head > Step(0) {
-                self.state = State::Loading(Load::default());
+                self.state =
+                    State::Loading(self.head_start.take().unwrap_or_else(|| Load::new(at)));
             }
         }
         let is_due = |resync: &Resync| resync.due_at().is_some_and(|at| now >= at);
         let needs_donors =
             self.sums.has_gaps() || matches!(&self.state, State::Joining(resync) if is_due(resync));
         let donors = if needs_donors { self.donors() } else { Default::default() };
-        let sources = if matches!(self.state, State::Loading(_)) {
-            self.sources().to_vec()
-        } else {
-            Vec::new()
-        };
         match &mut self.state {
-            State::Loading(load) => load.fetch(now, &sources, turn, &mut self.out),
             State::Joining(resync) => {
                 if resync.is_blank() {
                     resync.skip_to(head);
@@ -131,7 +115,7 @@ impl Host {
                 self.sums.trim(resync.step, &layout);
             }
             State::Whole { step, .. } => self.sums.trim(*step, &layout),
-            State::Nothing | State::Seeded => {}
+            State::Nothing | State::Seeded | State::Loading(_) => {}
         }
         if self.sums.has_gaps() && !self.sums.ask(now, &donors, turn, &mut self.out) {
             // It has put nothing into the round yet, and may resync before it is fenced.
@@ -228,8 +212,7 @@ impl Host {
         if self.donor.is_copying() {
             return None;
         }
-        let is_loaded =
-            matches!(&self.state, State::Loading(load) if load.expected(self.sources()).is_some());
+        let is_loaded = matches!(&self.state, State::Loading(load) if load.expected(self.sources(load.of)).is_some());
         let install =
             |shares: Vec<_>| (!shares.is_empty()).then_some((Job::Install, Task::Install(shares)));
         match &mut self.state {
@@ -245,7 +228,11 @@ impl Host {
             State::Joining(resync) => {
                 let next =
                     (resync.may_advance() && !resync.is_blank()).then_some(resync.step.next());
-                install(resync.take_installable()).or_else(|| self.apply_task(next?, false))
+                let mut shares = resync.take_installable();
+                // The first share of a live copy ends a head start.
+                self.head_start.take_if(|_| !resync.is_blank());
+                shares.extend(self.head_start.iter_mut().flat_map(Load::take_installable));
+                install(shares).or_else(|| self.apply_task(next?, false))
             }
             &mut State::Whole { step, digest } => {
                 let rank = self.prepared?.0.rank;

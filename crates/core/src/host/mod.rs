@@ -120,6 +120,8 @@ pub struct Host {
     prepared: Option<(Slot, Layout)>,
     prepared_in: Duration,
     state: State,
+    /// Shards on their way into a memory that holds nothing, before the state is `Loading`.
+    head_start: Option<Load>,
     verified_at: Now,
     sums: Sums,
     donor: Donor,
@@ -170,6 +172,7 @@ impl Host {
             prepared: None,
             prepared_in: Duration::ZERO,
             state: State::Nothing,
+            head_start: None,
             verified_at: Now::ZERO,
             sums: Sums::default(),
             donor: Donor::default(),
@@ -238,11 +241,7 @@ impl Host {
             Event::PeerLost(peer) => self.on_peer_lost(peer),
             Event::Done(done) => self.on_done(now, done),
             Event::Snapshot(id, snapshot) => self.donor.on_snapshot(id, snapshot, &mut self.out),
-            Event::Fetched(id, bytes) => {
-                if let State::Loading(load) = &mut self.state {
-                    load.on_fetched(now, id, bytes);
-                }
-            }
+            Event::Fetched(id, bytes) => self.on_fetched(now, id, bytes),
             Event::Inventory(inventory) => {
                 self.uplink.send(Request::Inventory(Box::new(inventory.clone())), &mut self.out);
                 self.inventory = Some(inventory);

@@ -80,6 +80,9 @@ impl Host {
         if round.restore != self.round.restore {
             self.drop_state("the run fell back to a checkpoint");
         }
+        // A live copy has turned up, and the restore that the leader expected is off.
+        self.directions
+            .take_if(|(restore, _)| *restore > round.restore && !round.roster.is_empty());
         let old = std::mem::replace(&mut self.round, round);
         if (old.epoch, old.step) == (self.round.epoch, self.round.step) {
             return;

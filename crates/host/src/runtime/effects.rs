@@ -60,7 +60,9 @@ impl Runtime {
             Effect::Snapshot(id, share) => self.trainer.snapshot(id, share),
             Effect::Store(id, snapshot) => self.keeper().store(id, snapshot),
             Effect::Fetch(source) => {
-                self.context.hooks.reach(Moment::Restore);
+                if self.machine.is_loading() {
+                    self.context.hooks.reach(Moment::Restore);
+                }
                 self.keeper().fetch(source);
             }
             Effect::Chore(chore) => self.keeper().chore(chore),

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -16,12 +16,10 @@ use spareline_protocol::{Shard, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::{Keeper, name};
-use crate::{blocking, buffer_for};
+use crate::blocking;
 
 /// The most that one reader takes before others get a turn.
 pub(super) const READ_BYTES_MAX: u64 = 4 << 20;
-/// This much is hashed while the processor's cache still has it, and the disk reads ahead.
-const CACHED_BYTES: u64 = 512 << 10;
 const SCRUB_BYTES_PER_S: f64 = 32e6;
 const SCRUB_REST: Duration = Duration::from_millis(1500);
 const TEST_WRITE_BYTES: usize = 64 << 10;
@@ -39,7 +37,7 @@ pub(super) enum Haste {
 }
 
 impl Keeper {
-    fn path_of(&self, shard: &Shard) -> PathBuf {
+    pub(super) fn path_of(&self, shard: &Shard) -> PathBuf {
         self.0.folder.join(name::file_name(shard))
     }
 
@@ -132,26 +130,6 @@ impl Keeper {
         {
             tracing::warn!(id = ?shard.id, %error, "cannot remove a checkpoint shard");
         }
-    }
-
-    /// The verified bytes, if this disk has them.
-    pub(super) async fn read(&self, shard: Shard) -> Option<Bytes> {
-        if !self.has(&shard) {
-            return None;
-        }
-        let read = move |keeper: &Self| {
-            let (mut bytes, mut hasher) = (buffer_for(&shard).ok()?, blake3::Hasher::new());
-            let mut file = File::open(keeper.path_of(&shard)).ok()?.take(shard.size_bytes);
-            while (&mut file).take(CACHED_BYTES).read_to_end(&mut bytes).ok()? > 0 {
-                hasher.update(&bytes[hasher.count() as usize..]);
-            }
-            (hasher.finalize() == shard.checksum).then(|| Bytes::from(bytes))
-        };
-        let bytes = self.in_turn(&self.0.reading, read).await;
-        if bytes.is_none() {
-            self.check(shard, Haste::Now).await;
-        }
-        bytes
     }
 
     /// Up to [`READ_BYTES_MAX`] from `offset` on, given to `then` on the reading thread.

@@ -8,6 +8,7 @@
 
 mod disk;
 mod jobs;
+mod load;
 mod name;
 mod serve;
 mod stream;
@@ -26,11 +27,11 @@ use parking_lot::Mutex;
 use spareline_core::host::Snapshot;
 use spareline_net::Network;
 use spareline_node::{History, Hooks};
-use spareline_protocol::{Chore, Inventory, RunId, Shard, ShardId, Source, Ticket};
+use spareline_protocol::{Chore, Inventory, RunId, Shard, ShardId, Ticket};
 use tokio::sync::{OnceCell, Semaphore};
 
 use self::{disk::Arrival, jobs::Assigned};
-use crate::{Store, blocking, fetch_remote};
+use crate::{Store, blocking};
 
 /// Shards that a host has on their way in at once.
 const FETCHES_MAX: usize = 4;
@@ -125,32 +126,12 @@ impl Keeper {
         });
     }
 
-    /// Gets a shard's bytes, from this disk if it can. Answers with [`KeeperEvent::Fetched`].
-    pub fn fetch(&self, source: Source) {
-        let keeper = self.clone();
-        tokio::spawn(async move {
-            let _turn = keeper.0.fetches.acquire().await;
-            let fetched = match keeper.read(source.shard).await {
-                Some(bytes) => Ok(bytes),
-                None => keeper.fetch_from_holders(&source).await,
-            };
-            let id = source.shard.id;
-            let bytes = fetched.inspect_err(|error| tracing::warn!(?id, %error, "no shard")).ok();
-            (keeper.0.on_event)(KeeperEvent::Fetched(id, bytes));
-        });
-    }
-
     pub fn chore(&self, chore: Chore) {
         match chore {
             Chore::Jobs(jobs) => self.replace_jobs(jobs),
             Chore::Remove(ids) => self.remove(&ids),
             Chore::TakeStock => self.change(|_| {}),
         }
-    }
-
-    async fn fetch_from_holders(&self, source: &Source) -> std::io::Result<Bytes> {
-        let holders: Vec<_> = source.holders.iter().map(|peer| peer.address).collect();
-        fetch_remote(&self.0.config.network, &source.shard, &holders).await
     }
 
     fn find(&self, id: ShardId) -> Option<Shard> {

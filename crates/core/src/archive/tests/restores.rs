@@ -86,6 +86,19 @@ fn damage_that_nobody_has_noticed_does_not_mislead_the_choice() {
 }
 
 #[test]
+fn hosts_get_a_head_start_while_the_holders_are_still_reading() {
+    let mut rig = rig();
+    rig.restart(0..12, true);
+    rig.hosts.iter_mut().for_each(|view| view.needs_state = true);
+    rig.stuck = (0..12).collect();
+    assert_eq!(rig.choose(5), None);
+    assert_eq!(rig.sources.len(), 12);
+    for source in rig.sources.values().flatten() {
+        assert!(source.shard.id.step == Step(20) && rig.can_fetch(source));
+    }
+}
+
+#[test]
 fn a_store_that_stays_down_or_lacks_a_shard_leaves_the_seed() {
     for (is_down, waited_s) in [(true, 10), (false, 0)] {
         let mut rig = rig();
