@@ -112,6 +112,8 @@ impl Keeper {
 
     /// Makes a snapshot durable. Success and failure both show in the inventory.
     pub fn store(&self, id: ShardId, snapshot: Snapshot) {
+        let fields = serde_json::json!({"step": id.step});
+        self.0.config.history.note(self.0.log_index.load(Relaxed), "snapshot", fields);
         let keeper = self.clone();
         tokio::spawn(async move {
             let Snapshot { bytes, start, stop, digest } = snapshot;
