@@ -17,7 +17,7 @@ import torch
 from torch import Tensor
 
 from spareline import _native, device_digest
-from spareline.tensors import Memory, as_bytes, local, memory
+from spareline.tensors import as_bytes, local, memory
 
 MODULUS = 1 << 64
 
@@ -92,10 +92,9 @@ def of_tensors(tensors: Mapping[str, Tensor]) -> int:
     return Reader().start(tensors).wait()
 
 
-def of_memory(runs: Mapping[str, tuple[torch.dtype, Memory]]) -> int:
-    return _native.digest(
-        [(_key(name), _word_bytes(dtype), data) for name, (dtype, data) in runs.items()]
-    )
+def key_and_word_bytes(name: str, dtype: torch.dtype) -> tuple[int, int]:
+    """What the native code must know of a tensor to digest it."""
+    return _key(name), _word_bytes(dtype)
 
 
 @cache

@@ -163,7 +163,7 @@ class Run:
             self._exchange = Exchange(
                 trainer.gradients.layout, self._nccl_mirror, connection.host.cancelled
             )
-        connection.host.serve_snapshots(trainer.state.snapshot)
+        connection.host.serve_snapshots(trainer.state.view)
         self._connection = connection
         return connection
 

@@ -42,20 +42,23 @@ class Content:
         return (digest.of_tensors(self.tensors) + digest.of_values(self.values)) % digest.MODULUS
 
 
-def write(content: Content, staging: Staging) -> _native.Bytes:
+def view(content: Content, staging: Staging, start: int, stop: int) -> _native.View:
+    """What the host needs to write the file, which has the parameters `start` to `stop`."""
     copies = staging.to_host([local(tensor) for tensor in content.tensors.values()])
     pieces = {
         name: {"shape": list(tensor.shape), "offset": local_offset(tensor)}
         for name, tensor in content.tensors.items()
         if is_sharded(tensor)
     }
-    return _native.write_shard(
-        [
-            (name, DTYPE_NAMES[copy.dtype], list(copy.shape), memory(copy))
-            for name, copy in zip(content.tensors, copies, strict=True)
-        ],
-        {_PIECES: json.dumps(pieces), _VALUES: json.dumps(content.values)},
-    )
+    tensors = [
+        (
+            (name, DTYPE_NAMES[copy.dtype], list(copy.shape), memory(copy)),
+            digest.key_and_word_bytes(name, copy.dtype),
+        )
+        for name, copy in zip(content.tensors, copies, strict=True)
+    ]
+    metadata = {_PIECES: json.dumps(pieces), _VALUES: json.dumps(content.values)}
+    return _native.View(tensors, metadata, digest.of_values(content.values), start, stop)
 
 
 class Piece(NamedTuple):
@@ -81,7 +84,7 @@ class Piece(NamedTuple):
 
 
 class Shard:
-    """A file that `write` made, read in place."""
+    """A file that was written from a `view`, read in place."""
 
     def __init__(self, file: _native.Bytes) -> None:
         tensors, metadata = _native.read_shard(file)
@@ -93,7 +96,3 @@ class Shard:
             self.pieces[name] = Piece(
                 DTYPES[dtype], tuple(place["shape"]), place["offset"], as_memory(data)
             )
-
-    def digest(self) -> int:
-        runs = {name: (piece.dtype, piece.data) for name, piece in self.pieces.items()}
-        return (digest.of_memory(runs) + digest.of_values(self.values)) % digest.MODULUS

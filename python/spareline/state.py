@@ -98,10 +98,13 @@ class State:
         """Autograd's count of the writes to each tensor."""
         return {name: tensor._version for name, tensor in self._tensors.items()}
 
-    def snapshot(self, index: int, of: int) -> _native.Snapshot:
+    def view(self, index: int, of: int) -> _native.View:
         first, last = self._cut(index, of), self._cut(index + 1, of)
-        file = shard.write(self._share(first, last, with_rest=index == 0), self._staging)
-        return _native.Snapshot(file, self._starts[first], self._starts[last], Shard(file).digest())
+        content = self._share(first, last, with_rest=index == 0)
+        return shard.view(content, self._staging, self._starts[first], self._starts[last])
+
+    def snapshot(self, index: int, of: int) -> _native.Snapshot:
+        return self.view(index, of).snapshot()
 
     def install(self, file: _native.Bytes) -> None:
         """Overwrites what the shard holds of this host's slice. `settle` must follow."""

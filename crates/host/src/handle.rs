@@ -6,9 +6,10 @@ use std::{
     time::Duration,
 };
 
-use spareline_core::host::{Done, Event, Snapshot};
+use spareline_core::host::{Done, Event};
 use spareline_node::Hooks;
 use spareline_protocol::{Ending, Model, Peer, Refusal, Share};
+use spareline_store::snapshot::{Label, Sink};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::{
@@ -22,9 +23,11 @@ const DISK_THREADS_MAX: usize = 3;
 
 /// Copies shares of the trainer's state.
 pub trait Snapshotter: Send + Sync + 'static {
+    /// Writes a share with [`spareline_store::snapshot::write_tensors`].
+    ///
     /// Called on another thread than the trainer's, one call at a time, and never during a task
     /// that changes the state. Those tasks wait for it.
-    fn snapshot(&self, share: Share) -> anyhow::Result<Snapshot>;
+    fn snapshot(&self, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label>;
 }
 
 /// A running host. Dropping it closes its connections, which its peers take for its death.

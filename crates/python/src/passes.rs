@@ -11,17 +11,24 @@ const LANES: usize = 8;
 /// The digests of these runs, added up. Each is a key, the size of a word, and the words.
 pub fn digest_all(runs: &[(u64, usize, &[u8])]) -> u64 {
     let pieces = runs.iter().flat_map(|&(key, word_bytes, words)| {
-        let key_of = move |nth| key.wrapping_add(2 * (nth * PIECE_BYTES / word_bytes) as u64);
-        let pieces = words.chunks(PIECE_BYTES).enumerate();
-        pieces.map(move |(nth, piece)| (key_of(nth), word_bytes, piece))
+        let pieces = words.chunks(PIECE_BYTES).zip((0..).step_by(PIECE_BYTES));
+        pieces.map(move |(piece, offset)| (key, word_bytes, offset, piece))
     });
     let size_bytes = runs.iter().map(|(_, _, words)| words.len()).sum();
-    let digests = spread(size_bytes, pieces, |(key, word_bytes, words)| match word_bytes {
+    let digests = spread(size_bytes, pieces, |(key, word_bytes, offset, piece)| {
+        digest_piece(key, word_bytes, offset, piece)
+    });
+    digests.into_iter().fold(0, u64::wrapping_add)
+}
+
+/// What the words from the byte `offset` on add to the digest of their run.
+pub fn digest_piece(key: u64, word_bytes: usize, offset: usize, words: &[u8]) -> u64 {
+    let key = key.wrapping_add(2 * (offset / word_bytes) as u64);
+    match word_bytes {
         1 => digest::<1>(key, words),
         2 => digest::<2>(key, words),
         _ => digest::<4>(key, words),
-    });
-    digests.into_iter().fold(0, u64::wrapping_add)
+    }
 }
 
 /// The sum of `word[i] * (key + 2i)`, wrapping, over signed little-endian words of `WIDTH` bytes.

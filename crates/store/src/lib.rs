@@ -2,6 +2,7 @@
 //!
 //! - The [`Keeper`] is part of every host. It does what the leader's archivist tells it.
 //! - A [`Store`] is the durable tier: a shared folder or an S3 bucket.
+//! - A trainer writes a shard with [`snapshot`].
 //! - [`pieces`] reads a shard, and an [`Export`] joins shards into one plain file.
 //! - [`read_origin`] gives a trainer the checkpoint that its run starts from.
 //!
@@ -12,6 +13,7 @@ mod export;
 pub mod keeper;
 mod origin;
 mod piece;
+pub mod snapshot;
 mod transfer;
 
 use bytes::Bytes;

@@ -116,6 +116,16 @@ pub fn digest(p: &[Word], m: &[Word], v: &[Word], first: u64) -> Digest {
     tally.digest(first)
 }
 
+/// What the `nth` of p, m and v adds to [`digest`].
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub fn digest_of_tensor(nth: usize, words: &[Word], first: u64) -> Digest {
+    let mut tally = Tally::default();
+    for (word, &weight) in words.iter().zip(&WEIGHTS) {
+        tally.add([u32::from_le_bytes(*word), 0, 0], weight.wrapping_add(2 * nth as u32));
+    }
+    tally.digest(first)
+}
+
 /// 6j + 1 for each place j in a run. Read from a table, the weights are known to have 32 bits,
 /// and processors multiply those much faster than 64.
 static WEIGHTS: [u32; RUN] = {

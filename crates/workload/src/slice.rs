@@ -33,7 +33,7 @@ pub(crate) fn piece(size: u64, index: u32, count: u32) -> Range<u64> {
 }
 
 /// The digest of equally long stretches of p, m and v that begin at the parameter `first`.
-pub(crate) fn digest_of([p, m, v]: [&[Word]; 3], first: u64) -> Digest {
+fn digest_of([p, m, v]: [&[Word]; 3], first: u64) -> Digest {
     let runs = p.chunks(RUN).zip(m.chunks(RUN)).zip(v.chunks(RUN)).zip((first..).step_by(RUN));
     runs.map(|(((p, m), v), first)| kernels::digest(p, m, v, first)).sum()
 }

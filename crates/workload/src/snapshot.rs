@@ -8,15 +8,26 @@ use safetensors::{Dtype, tensor::TensorView};
 use serde_json::{Value, json};
 use spareline_host::Snapshot;
 use spareline_protocol::{Origin, Refusal, Shard, Share};
-use spareline_store::{PIECES_KEY, pieces, read_origin};
+use spareline_store::{
+    PIECES_KEY, pieces, read_origin,
+    snapshot::{Label, Sink, in_memory, write_tensors},
+};
 
-use crate::slice::{Slice, digest_of, piece};
+use crate::{
+    kernels::{RUN, digest_of_tensor},
+    slice::{Slice, piece},
+};
 
 const TENSOR_NAMES: [&str; 3] = ["parameters", "optimizer.m", "optimizer.v"];
 
 impl Slice {
-    /// Copies a share. It is empty if the slice has fewer parameters than there are shares.
+    /// Copies a share into memory.
     pub fn snapshot(&self, share: Share) -> anyhow::Result<Snapshot> {
+        in_memory(|sink| self.write(share, sink))
+    }
+
+    /// Copies a share. It is empty if the slice has fewer parameters than there are shares.
+    pub(crate) fn write(&self, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
         ensure!(share.index < share.of, "there is no share {} of {}", share.index, share.of);
         let range = piece(self.len() as u64, share.index, share.of);
         let (start, stop) = (self.start + range.start, self.start + range.end);
@@ -29,11 +40,12 @@ impl Slice {
         let place = json!({ "shape": [self.parameters], "offset": start });
         let places = Value::from_iter(TENSOR_NAMES.map(|name| (name, place.clone())));
         let metadata = HashMap::from([(PIECES_KEY.to_owned(), places.to_string())]);
-        let bytes = safetensors::serialize(views, Some(metadata))?;
-
-        let copies = self.tensors_in(&bytes)?;
-        let digest = digest_of([0, 1, 2].map(|nth| copies[nth].1.as_chunks().0), start);
-        Ok(Snapshot { bytes: bytes.into(), start, stop, digest })
+        let digest = write_tensors(&views, metadata, sink, |nth, offset, block| {
+            let firsts = (start + offset as u64 / 4..).step_by(RUN);
+            let runs = block.as_chunks().0.chunks(RUN).zip(firsts);
+            runs.map(|(words, first)| digest_of_tensor(nth, words, first)).sum()
+        })?;
+        Ok(Label { start, stop, digest })
     }
 
     /// Takes whatever overlaps this slice from a snapshot, which may be another rank's or another

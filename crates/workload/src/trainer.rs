@@ -7,9 +7,10 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::RwLock;
-use spareline_host::{Cancel, Done, Host, Layout, Next, Options, Snapshot, Snapshotter, Task};
+use spareline_host::{Cancel, Done, Host, Layout, Next, Options, Snapshotter, Task};
 use spareline_node::Hooks;
 use spareline_protocol::{Ending, Model, Part, Refusal, RunSpec, Share, Slot, Step};
+use spareline_store::snapshot::{Label, Sink};
 
 use crate::{Slice, kernels::mix};
 
@@ -50,8 +51,8 @@ struct State {
 }
 
 impl Snapshotter for State {
-    fn snapshot(&self, share: Share) -> anyhow::Result<Snapshot> {
-        self.slice.read().snapshot(share)
+    fn snapshot(&self, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
+        self.slice.read().write(share, sink)
     }
 }
 

@@ -137,6 +137,7 @@ impl Puppet {
             Effect::Snapshot(id, _) => {
                 self.pending.push_back(Event::Snapshot(id, Some(self.trainer.snapshot())));
             }
+            Effect::Save(id, ..) => self.pending.push_back(Event::Saved(id, true)),
             Effect::Record(_, record) => self.tally.lock().note_record(&record),
             // A puppet has no disk and no gradients, and lives until it is dropped.
             _ => {}

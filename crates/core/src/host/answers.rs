@@ -39,6 +39,8 @@ impl Host {
             (Job::Compute(_, group), Done::Computed { gradient, finite, digest, loss }) => {
                 let size = self.layout().map(|layout| layout.gradient_bytes());
                 assert_eq!(Some(gradient.len()), size, "a gradient is as large as its layout says");
+                let took = now.saturating_sub(began.1);
+                self.quickest_compute = Some(self.quickest_compute.unwrap_or(took).min(took));
                 if !self.is_intact(digest) {
                     self.drop_corrupt_state("it changed between two updates");
                 } else if !finite {

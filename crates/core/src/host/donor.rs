@@ -3,7 +3,10 @@
 //! They are taken while the trainer computes, when the state stands still. The next update waits
 //! for those under way, so each is of exactly one step.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use spareline_protocol::{Digest, Incarnation, Peer, PeerMessage, ShardId, Share, StateId, Step};
@@ -13,6 +16,15 @@ use super::{Effect, Snapshot, SnapshotId};
 const WAITING_MAX: usize = 256;
 /// More would only lengthen the wait of the next update.
 const FOR_JOINERS_MAX: usize = 4;
+
+/// What a save may use without harm to training.
+#[derive(Clone, Copy, Debug)]
+pub struct Leeway {
+    /// This much of the copy may wait in memory for the disk.
+    pub room_bytes: usize,
+    /// For this long the copy may wait for room. Then it goes on regardless.
+    pub time: Duration,
+}
 
 #[derive(Debug)]
 enum Use {
@@ -66,10 +78,10 @@ impl Donor {
     }
 
     /// Starts the saves that are due for the state `at`.
-    pub fn save(&mut self, at: StateId, out: &mut Vec<Effect>) {
+    pub fn save(&mut self, at: StateId, leeway: Leeway, out: &mut Vec<Effect>) {
         for id in self.saves.extract_if(.., |id| id.step <= at.step).collect::<Vec<_>>() {
             if (id.step, id.rank) == (at.step, at.rank) {
-                self.take(id.share, Use::Checkpoint(id), out);
+                out.push(Effect::Save(self.take(id.share, Use::Checkpoint(id)), id, leeway));
             } else {
                 self.unsaved = Some(id.step);
             }
@@ -83,14 +95,15 @@ impl Donor {
             if (wanted.restore, wanted.rank) != (at.restore, at.rank) {
                 refuse(peer, share, out);
             } else if wanted.step <= at.step && self.taking.len() < FOR_JOINERS_MAX {
-                self.take(share, Use::Joiner { peer, at, share, digest }, out);
+                let id = self.take(share, Use::Joiner { peer, at, share, digest });
+                out.push(Effect::Snapshot(id, share));
             } else {
                 self.waiting.push_back((peer, wanted, share));
             }
         }
     }
 
-    fn take(&mut self, share: Share, purpose: Use, out: &mut Vec<Effect>) {
+    fn take(&mut self, share: Share, purpose: Use) -> SnapshotId {
         let joiner = match purpose {
             Use::Joiner { peer, .. } => Some(peer.incarnation),
             Use::Checkpoint(_) => None,
@@ -98,7 +111,13 @@ impl Donor {
         self.is_doubted |= !self.given.insert((joiner, share));
         self.next_id += 1;
         self.taking.insert(SnapshotId(self.next_id), purpose);
-        out.push(Effect::Snapshot(SnapshotId(self.next_id), share));
+        SnapshotId(self.next_id)
+    }
+
+    pub fn on_saved(&mut self, id: SnapshotId, is_copied: bool) {
+        if let (Some(Use::Checkpoint(shard)), false) = (self.taking.remove(&id), is_copied) {
+            self.unsaved = Some(shard.step);
+        }
     }
 
     pub fn on_snapshot(
@@ -113,9 +132,7 @@ impl Donor {
                 out.push(Effect::ToPeer { peer, message, payload: snapshot.bytes });
             }
             (Some(Use::Joiner { peer, share, .. }), None) => refuse(peer, share, out),
-            (Some(Use::Checkpoint(id)), Some(snapshot)) => out.push(Effect::Store(id, snapshot)),
-            (Some(Use::Checkpoint(id)), None) => self.unsaved = Some(id.step),
-            (None, _) => {}
+            (Some(Use::Checkpoint(_)) | None, _) => {}
         }
     }
 }

@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use spareline_protocol::{Now, Part, Step, TroubleKind};
 
-use super::{Crew, Effect, Host, Job, Running, State, Task, Work, load::Load, resync::Resync};
+use super::{
+    Crew, Effect, Host, Job, Leeway, Running, State, Task, Work, load::Load, resync::Resync,
+};
 
 /// While no step checks the state, it is checked this often: joiners and checkpoints copy it.
 const VERIFY_IDLE_AFTER: Duration = Duration::from_secs(3);
+/// However small the gradient, a save may keep this much in memory.
+const SAVE_ROOM_BYTES_MIN: usize = 16 << 20;
 
 impl Host {
     pub(super) fn drive(&mut self, now: Now) {
@@ -19,7 +23,7 @@ impl Host {
         self.gather(now);
         self.exchange_gradients(now);
         if let Some((at, _)) = self.holds() {
-            self.donor.save(at, &mut self.out);
+            self.donor.save(at, self.leeway(now), &mut self.out);
         }
         if self.running.is_none()
             && let Some((job, task)) = self.next_task(now)
@@ -37,6 +41,18 @@ impl Host {
             _ => self.donor.refuse_all(&mut self.out),
         }
         self.end(now);
+    }
+
+    /// Of the four gradients that a host has memory for, the exchange needs three. A save may use
+    /// the first half of the computation to keep to the fourth, and needs the rest to finish.
+    fn leeway(&self, now: Now) -> Leeway {
+        let gradient_bytes = self.layout().map_or(0, |layout| layout.gradient_bytes());
+        let spent = self.work.as_ref().map(|work| now.saturating_sub(work.asked_at));
+        let half = self.quickest_compute.unwrap_or_default() / 2;
+        Leeway {
+            room_bytes: gradient_bytes.max(SAVE_ROOM_BYTES_MIN),
+            time: half.saturating_sub(spent.unwrap_or_default()),
+        }
     }
 
     /// Keeps the gradients that are still of use, and calls off a task that is not.

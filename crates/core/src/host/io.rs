@@ -6,7 +6,7 @@ use spareline_protocol::{
     RunId, RunSpec, ShardId, Share, Slot, Source, Step, Up,
 };
 
-use super::{Done, Snapshot, Task};
+use super::{Done, Leeway, Snapshot, Task};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -28,7 +28,7 @@ pub enum Route {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MemberId(pub u64);
 
-/// Pairs an [`Effect::Snapshot`] with its answer.
+/// Pairs an [`Effect::Snapshot`] or an [`Effect::Save`] with its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SnapshotId(pub u64);
 
@@ -51,6 +51,8 @@ pub enum Event {
     Done(Done),
     /// `None` if the trainer could not take it.
     Snapshot(SnapshotId, Option<Snapshot>),
+    /// The state has been copied for this [`Effect::Save`], or (`false`) the trainer could not.
+    Saved(SnapshotId, bool),
     /// The verified bytes of a shard, or `None` if no holder gave them.
     Fetched(ShardId, Option<Bytes>),
     Inventory(Inventory),
@@ -86,8 +88,8 @@ pub enum Effect {
     Cancel,
     /// Copy a share of the state on another thread.
     Snapshot(SnapshotId, Share),
-    /// Have the keeper make this shard durable.
-    Store(ShardId, Snapshot),
+    /// Copy a share likewise, but straight to the keeper, which makes it durable.
+    Save(SnapshotId, ShardId, Leeway),
     /// Have the keeper get this shard, from its own disk or from a holder.
     Fetch(Source),
     Chore(Chore),

@@ -29,7 +29,7 @@ use spareline_protocol::{
     Trouble, TroubleKind, Vote,
 };
 
-pub use self::{blocks::Blocks, io::*, task::*};
+pub use self::{blocks::Blocks, donor::Leeway, io::*, task::*};
 use self::{
     donor::Donor, exchange::Exchange, lag::Lag, load::Load, resync::Resync, sums::Sums,
     uplink::Uplink,
@@ -119,6 +119,7 @@ pub struct Host {
     /// The slot that the trainer's memory is laid out for.
     prepared: Option<(Slot, Layout)>,
     prepared_in: Duration,
+    quickest_compute: Option<Duration>,
     state: State,
     /// Shards on their way into a memory that holds nothing, before the state is `Loading`.
     head_start: Option<Load>,
@@ -171,6 +172,7 @@ impl Host {
             inventory: None,
             prepared: None,
             prepared_in: Duration::ZERO,
+            quickest_compute: None,
             state: State::Nothing,
             head_start: None,
             verified_at: Now::ZERO,
@@ -240,6 +242,7 @@ impl Host {
             Event::FromPeer { peer, message, payload } => self.on_peer(now, peer, message, payload),
             Event::PeerLost(peer) => self.on_peer_lost(peer),
             Event::Done(done) => self.on_done(now, done),
+            Event::Saved(id, is_copied) => self.donor.on_saved(id, is_copied),
             Event::Snapshot(id, snapshot) => self.donor.on_snapshot(id, snapshot, &mut self.out),
             Event::Fetched(id, bytes) => self.on_fetched(now, id, bytes),
             Event::Inventory(inventory) => {

@@ -58,7 +58,10 @@ impl Runtime {
             }
             Effect::Cancel => self.trainer.cancel(),
             Effect::Snapshot(id, share) => self.trainer.snapshot(id, share),
-            Effect::Store(id, snapshot) => self.keeper().store(id, snapshot),
+            Effect::Save(id, shard, leeway) => {
+                let draft = self.keeper().draft(shard, leeway);
+                self.trainer.save(id, shard.share, draft);
+            }
             Effect::Fetch(source) => {
                 if self.machine.is_loading() {
                     self.context.hooks.reach(Moment::Restore);

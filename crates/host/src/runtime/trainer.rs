@@ -9,9 +9,14 @@ use std::{
     sync::{Arc, mpsc},
 };
 
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use spareline_core::host::{Event, Snapshot, SnapshotId, Task};
 use spareline_protocol::{Ending, Inspected, Share, StateId};
+use spareline_store::{
+    keeper::Draft,
+    snapshot::{Label, Sink, in_memory},
+};
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
 
 use super::Local;
@@ -25,8 +30,8 @@ pub(super) struct Inspection {
     pub reply: oneshot::Sender<(Inspected, Bytes)>,
 }
 
-/// A share to copy, and what to do with the copy.
-type Order = (Share, Box<dyn FnOnce(Option<Snapshot>) -> Local + Send>);
+/// Work for the snapshots' thread, which gives the news that it is done.
+type Order = Box<dyn FnOnce(&dyn Snapshotter) -> Local + Send>;
 
 pub(super) struct Trainer {
     desk: Arc<Desk>,
@@ -84,7 +89,14 @@ impl Trainer {
     }
 
     pub fn snapshot(&mut self, id: SnapshotId, share: Share) {
-        self.order((share, Box::new(move |copy| Local::Event(Event::Snapshot(id, copy)))));
+        self.order(Box::new(move |state| Local::Event(Event::Snapshot(id, whole(state, share)))));
+    }
+
+    pub fn save(&mut self, id: SnapshotId, share: Share, mut draft: Draft) {
+        self.order(Box::new(move |state| {
+            let is_copied = copy(state, share, &mut draft).map(|label| draft.finish(label)).is_ok();
+            Local::Event(Event::Saved(id, is_copied))
+        }));
     }
 
     pub fn inspect(&mut self, inspection: Inspection) {
@@ -108,14 +120,14 @@ impl Trainer {
         {
             let Some(StateId { rank, step, .. }) = holds else { continue };
             self.is_inspected = true;
-            let answer = move |copy: Option<Snapshot>| {
-                if let Some(Snapshot { bytes, start, stop, digest }) = copy {
+            let answer = move |state: &dyn Snapshotter| {
+                if let Some(Snapshot { bytes, start, stop, digest }) = whole(state, share) {
                     // The operator may have hung up.
                     let _ = reply.send((Inspected { rank, step, start, stop, digest }, bytes));
                 }
                 Local::Inspected
             };
-            self.order((share, Box::new(answer)));
+            self.order(Box::new(answer));
         }
     }
 
@@ -124,9 +136,7 @@ impl Trainer {
             let (orders, queue) = mpsc::channel::<Order>();
             let (snapshotter, local) = (self.snapshotter.clone(), self.local.clone());
             let work = move || {
-                queue
-                    .into_iter()
-                    .try_for_each(|(share, then)| local.send(then(copy(&*snapshotter, share))).ok())
+                queue.into_iter().try_for_each(|order| local.send(order(&*snapshotter)).ok())
             };
             if let Err(error) =
                 std::thread::Builder::new().name("spareline-copy".into()).spawn(work)
@@ -140,12 +150,15 @@ impl Trainer {
     }
 }
 
-fn copy(snapshotter: &dyn Snapshotter, share: Share) -> Option<Snapshot> {
+fn whole(state: &dyn Snapshotter, share: Share) -> Option<Snapshot> {
+    in_memory(|sink| copy(state, share, sink)).ok()
+}
+
+fn copy(state: &dyn Snapshotter, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
     // The share was named by a peer or an operator.
-    if share.index >= share.of {
-        return None;
-    }
+    ensure!(share.index < share.of, "there is no such share");
     // An unanswered order would hold up the next update for good.
-    let copied = catch_unwind(AssertUnwindSafe(|| snapshotter.snapshot(share))).ok()?;
-    copied.inspect_err(|error| tracing::warn!(?share, "cannot copy the state: {error:#}")).ok()
+    let copied = catch_unwind(AssertUnwindSafe(|| state.snapshot(share, sink)));
+    let copied = copied.unwrap_or_else(|_| bail!("the trainer panicked"));
+    copied.inspect_err(|error| tracing::warn!(?share, "cannot copy the state: {error:#}"))
 }

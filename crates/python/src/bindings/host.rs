@@ -6,11 +6,12 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use spareline_host::{self as host, Cancel, Next, Snapshotter};
-use spareline_protocol::{Digest, Ending, GroupId, Model, Refusal, Share, Step, Wish};
+use spareline_protocol::{Ending, GroupId, Model, Refusal, Share, Step, Wish};
+use spareline_store::snapshot::{Label, Sink};
 
 use super::{
     failure,
-    memory::Bytes,
+    snapshot::View,
     task::{Done, Task},
 };
 
@@ -76,36 +77,22 @@ where
     })
 }
 
-#[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
-#[derive(Clone)]
-pub struct Snapshot {
-    bytes: Bytes,
-    start: u64,
-    stop: u64,
-    digest: u64,
-}
-
-#[pymethods]
-impl Snapshot {
-    #[new]
-    fn new(bytes: Bytes, start: u64, stop: u64, digest: u64) -> Self {
-        Self { bytes, start, stop, digest }
-    }
-}
-
-/// The Python function that takes snapshots. It is locked before the GIL, never while holding it.
+/// The Python function that gives a share's [`View`]. It is locked before the GIL, never while holding it.
 #[derive(Default)]
 struct Snapshots(Mutex<Option<Py<PyAny>>>);
 
 impl Snapshotter for Snapshots {
-    fn snapshot(&self, share: Share) -> anyhow::Result<host::Snapshot> {
-        let take = self.0.lock();
-        let take = take.as_ref().context("the trainer has no state")?;
-        let Snapshot { bytes, start, stop, digest } = Python::attach(|py| {
-            let copy = take.call1(py, (share.index, share.of)).and_then(|c| Ok(c.extract(py)?));
-            copy.inspect_err(|error| error.display(py)).ok().context("the trainer failed")
+    fn snapshot(&self, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
+        let look = self.0.lock();
+        let look = look.as_ref().context("the trainer has no state")?;
+        let view: Py<View> = Python::attach(|py| {
+            let view = look.call1(py, (share.index, share.of)).and_then(|it| Ok(it.extract(py)?));
+            view.inspect_err(|error| error.display(py)).ok().context("the trainer failed")
         })?;
-        Ok(host::Snapshot { bytes: bytes.0, start, stop, digest: Digest(digest) })
+        let label = view.get().write(sink);
+        // From a GPU it holds a copy, which should not wait for Python's next call into this crate.
+        Python::attach(|_| drop(view));
+        label
     }
 }
 
@@ -172,9 +159,9 @@ impl Host {
         self.cancel.is_cancelled()
     }
 
-    /// `take` is called on another thread, with a share's index and the number of shares.
-    fn serve_snapshots(&self, py: Python<'_>, take: Py<PyAny>) {
-        py.detach(|| *self.snapshots.0.lock() = Some(take));
+    /// `look` is called on another thread, with a share's index and the number of shares.
+    fn serve_snapshots(&self, py: Python<'_>, look: Py<PyAny>) {
+        py.detach(|| *self.snapshots.0.lock() = Some(look));
     }
 
     fn leave(&self) -> PyResult<()> {

@@ -1,5 +1,6 @@
 mod host;
 mod memory;
+mod snapshot;
 mod task;
 mod tensors;
 
@@ -29,10 +30,11 @@ mod _native {
     #[pymodule_export]
     use super::{
         SparelineError,
-        host::{Host, Options, Snapshot},
+        host::{Host, Options},
         main,
         memory::Bytes,
+        snapshot::{Snapshot, View},
         task::{Done, Mates, Origin, Peer, Task},
-        tensors::{Sum, digest, gather, read_shard, write_shard},
+        tensors::{Sum, digest, gather, read_shard},
     };
 }

@@ -3,15 +3,15 @@
 use std::{collections::HashMap, ptr};
 
 use pyo3::{exceptions::PyValueError, prelude::*};
-use safetensors::{SafeTensors, tensor::TensorView};
+use safetensors::SafeTensors;
 use spareline_host as host;
 
 use super::memory::{Bytes, Memory};
 use crate::passes;
 
 /// A tensor's name, safetensors type, shape and bytes.
-type Tensor<Data> = (String, String, Vec<usize>, Data);
-type Metadata = HashMap<String, String>;
+pub type Tensor<Data> = (String, String, Vec<usize>, Data);
+pub type Metadata = HashMap<String, String>;
 
 /// Each run is a key, the size of a word, and the words.
 #[pyfunction]
@@ -27,21 +27,6 @@ pub fn gather(py: Python<'_>, mut floats: Memory, sources: Vec<(usize, Memory)>)
     let sources: Vec<_> = sources.iter().map(|(offset, data)| (*offset, data.as_ref())).collect();
     let floats = floats.writable()?;
     py.detach(|| passes::gather(floats, &sources)).ok_or_else(|| invalid("the sources do not fit"))
-}
-
-#[pyfunction]
-pub fn write_shard(
-    py: Python<'_>,
-    tensors: Vec<Tensor<Memory>>,
-    metadata: Metadata,
-) -> PyResult<Bytes> {
-    let mut views = Vec::new();
-    for (name, dtype, shape, data) in &tensors {
-        let dtype = serde_json::from_value(dtype.as_str().into()).map_err(invalid)?;
-        views.push((name, TensorView::new(dtype, shape.clone(), data.as_ref()).map_err(invalid)?));
-    }
-    let file = py.detach(|| safetensors::serialize(views, Some(metadata))).map_err(invalid)?;
-    Ok(Bytes(file.into()))
 }
 
 #[pyfunction]

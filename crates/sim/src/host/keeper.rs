@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_core::host::{Event, Snapshot};
+use spareline_core::host::{Event, Snapshot, SnapshotId};
 use spareline_protocol::{Chore, Job, Shard, ShardId, Source, Ticket};
 
 use super::Errand;
@@ -34,7 +34,13 @@ impl World {
         self.keep_after(Duration::ZERO, node, KeeperWork::TakeStock);
     }
 
-    pub(super) fn begin_store(&mut self, node: Node, id: ShardId, snapshot: Snapshot) {
+    pub(super) fn save(&mut self, node: Node, id: SnapshotId, shard: ShardId) {
+        let snapshot = self.take_snapshot(node, shard.share);
+        let is_copied = snapshot.map(|snapshot| self.begin_store(node, shard, snapshot)).is_some();
+        self.tell_host(node, Event::Saved(id, is_copied));
+    }
+
+    fn begin_store(&mut self, node: Node, id: ShardId, snapshot: Snapshot) {
         let Snapshot { bytes, start, stop, digest } = snapshot;
         let mut checksum = [0; 32];
         checksum[..8].copy_from_slice(&digest.0.to_le_bytes());

@@ -11,7 +11,7 @@ use spareline_core::{
     host::{Config, Effect, Event, Host, MemberId, Route, SnapshotId},
 };
 use spareline_protocol::{
-    Identity, Incarnation, Mark, Model, Now, Peer, Request, RunId, Share, Up, Wish,
+    Identity, Incarnation, Mark, Model, Now, Peer, Request, RunId, ShardId, Share, Up, Wish,
 };
 
 pub use self::{keeper::KeeperWork, trainer::Trainer};
@@ -29,6 +29,7 @@ pub enum Errand {
     /// The task with this number.
     Task(u64),
     Snapshot(SnapshotId, Share),
+    Save(SnapshotId, ShardId),
     Keeper(Box<KeeperWork>),
     Event(Box<Event>),
 }
@@ -133,7 +134,11 @@ impl World {
     pub(crate) fn run_errand(&mut self, node: Node, errand: Errand) {
         match errand {
             Errand::Task(number) => self.go_on_with_task(node, number),
-            Errand::Snapshot(id, share) => self.take_snapshot(node, id, share),
+            Errand::Snapshot(id, share) => {
+                let snapshot = self.take_snapshot(node, share);
+                self.tell_host(node, Event::Snapshot(id, snapshot));
+            }
+            Errand::Save(id, shard) => self.save(node, id, shard),
             Errand::Keeper(work) => self.keep(node, *work),
             Errand::Event(event) => self.tell_host(node, *event),
         }
@@ -207,8 +212,8 @@ impl World {
             }
             Effect::Task(task) => self.begin_task(node, task),
             Effect::Cancel => self.cancel_task(node),
-            Effect::Snapshot(id, share) => self.begin_snapshot(node, id, share),
-            Effect::Store(id, snapshot) => self.begin_store(node, id, snapshot),
+            Effect::Snapshot(id, share) => self.begin_snapshot(node, Errand::Snapshot(id, share)),
+            Effect::Save(id, shard, _) => self.begin_snapshot(node, Errand::Save(id, shard)),
             Effect::Fetch(source) => self.begin_fetch(node, source),
             Effect::Chore(chore) => self.do_chore(node, chore),
             Effect::Joined(run, _) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_core::host::{Done, Event, SnapshotId, Task};
+use spareline_core::host::{Done, Event, Snapshot, Task};
 use spareline_protocol::{Peer, Share, Slot};
 
 use super::{Errand, buffer::pack};
@@ -228,21 +228,20 @@ impl World {
         slice.add_up(all.into_iter().map(|(_, gradient)| slice.unpack(&[gradient])))
     }
 
-    pub(super) fn begin_snapshot(&mut self, node: Node, id: SnapshotId, share: Share) {
+    pub(super) fn begin_snapshot(&mut self, node: Node, errand: Errand) {
         let trainer = &mut self.hosts[node.0].trainer;
         trainer.snapshots_open += 1;
         if trainer.running.as_ref().is_some_and(|running| changes_state(&running.task)) {
             self.breach(Rule::Trainer, format!("{} copies a changing state", self.name(node)));
         }
         let delay = self.dice.up_to(self.shape.share_time.min(self.shape.compute_time / 2));
-        self.after(delay, node, Local::Host(Errand::Snapshot(id, share)));
+        self.after(delay, node, Local::Host(errand));
     }
 
-    pub(super) fn take_snapshot(&mut self, node: Node, id: SnapshotId, share: Share) {
+    pub(super) fn take_snapshot(&mut self, node: Node, share: Share) -> Option<Snapshot> {
         let trainer = &mut self.hosts[node.0].trainer;
         trainer.snapshots_open -= 1;
         let snapshot = trainer.slice.snapshot(share);
-        let snapshot = (!self.gives_up(node)).then_some(snapshot);
-        self.tell_host(node, Event::Snapshot(id, snapshot));
+        (!self.gives_up(node)).then_some(snapshot)
     }
 }

@@ -4,7 +4,6 @@ use std::{
     fs::{self, File},
     io,
     ops::Range,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -15,11 +14,12 @@ use spareline_node::{Event, Moment, write_atomically};
 use spareline_protocol::{Shard, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::{Keeper, name};
+use super::{Keeper, direct, name, partial::Partial};
 use crate::blocking;
 
-/// The most that one reader takes before others get a turn.
-pub(super) const READ_BYTES_MAX: u64 = 4 << 20;
+/// The most that one reader takes before others get a turn. The allocator would map a larger
+/// buffer afresh each time.
+pub(super) const READ_BYTES_MAX: u64 = 1 << 20;
 const SCRUB_BYTES_PER_S: f64 = 32e6;
 const SCRUB_REST: Duration = Duration::from_millis(1500);
 const TEST_WRITE_BYTES: usize = 64 << 10;
@@ -55,28 +55,20 @@ impl Keeper {
         .await
     }
 
-    pub(super) async fn write(
+    /// Makes a file durable as this shard, and then lists it. An error is this disk's.
+    pub(super) async fn keep(
         &self,
         shard: Shard,
-        bytes: Bytes,
+        partial: io::Result<Partial>,
         arrival: Arrival,
-    ) -> io::Result<()> {
-        self.write_with(shard, arrival, move |keeper, path| keeper.write_file(path, &bytes)).await
-    }
-
-    /// Lists a shard once `make_durable` has put its file at the given path.
-    pub(super) async fn write_with(
-        &self,
-        shard: Shard,
-        arrival: Arrival,
-        make_durable: impl FnOnce(&Self, &Path) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         self.in_turn(&self.0.writing, move |keeper| {
-            if let Err(error) = make_durable(keeper, &keeper.path_of(&shard)) {
-                tracing::warn!(id = ?shard.id, %error, "cannot write a checkpoint shard");
-                keeper.change(|state| state.disk_trouble = Some(error.to_string()));
-                return Err(error);
-            }
+            let persist = || {
+                let partial = partial?;
+                keeper.0.config.hooks.check_disk()?;
+                partial.persist(&keeper.path_of(&shard))
+            };
+            persist().inspect_err(|error| keeper.report_trouble(shard.id, error))?;
             keeper.record_stored(&shard);
             if arrival == Arrival::Saved {
                 keeper.0.config.hooks.reach(Moment::Checkpoint);
@@ -91,21 +83,9 @@ impl Keeper {
         .await
     }
 
-    fn write_file(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        self.prepare_folder()?;
-        write_atomically(path, bytes)
-    }
-
-    pub(super) fn prepare_folder(&self) -> io::Result<()> {
-        self.0.config.hooks.check_disk()?;
-        if !self.0.folder.exists() {
-            fs::create_dir_all(&self.0.folder)?;
-            // A power cut can take a new folder, and with it every synced file inside.
-            for parent in self.0.folder.ancestors().skip(1).take(2) {
-                File::open(parent)?.sync_all()?;
-            }
-        }
-        Ok(())
+    pub(super) fn report_trouble(&self, id: ShardId, error: &io::Error) {
+        tracing::warn!(?id, %error, "cannot write a checkpoint shard");
+        self.change(|state| state.disk_trouble = Some(error.to_string()));
     }
 
     fn record_stored(&self, shard: &Shard) {
@@ -137,7 +117,7 @@ impl Keeper {
         &self,
         shard: Shard,
         offset: u64,
-        then: impl FnOnce(Vec<u8>) -> T + Send + 'static,
+        then: impl FnOnce(Bytes) -> T + Send + 'static,
     ) -> io::Result<T> {
         self.read_range(shard, offset..shard.size_bytes.min(offset + READ_BYTES_MAX), then).await
     }
@@ -146,16 +126,14 @@ impl Keeper {
         &self,
         shard: Shard,
         range: Range<u64>,
-        then: impl FnOnce(Vec<u8>) -> T + Send + 'static,
+        then: impl FnOnce(Bytes) -> T + Send + 'static,
     ) -> io::Result<T> {
         self.in_turn(&self.0.reading, move |keeper| {
             let file = File::open(keeper.path_of(&shard))?;
             if file.metadata()?.len() != shard.size_bytes {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "its size has changed"));
             }
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            file.read_exact_at(&mut bytes, range.start)?;
-            Ok(then(bytes))
+            direct::read(&file, shard.size_bytes, range).map(then)
         })
         .await
     }
@@ -164,7 +142,7 @@ impl Keeper {
         let mut hasher = Box::new(blake3::Hasher::new());
         while hasher.count() < shard.size_bytes {
             let offset = hasher.count();
-            let hash = move |bytes: Vec<u8>| {
+            let hash = move |bytes: Bytes| {
                 hasher.update(&bytes);
                 hasher
             };
@@ -221,7 +199,8 @@ impl Keeper {
     /// Nobody gives work to a host with a full disk, so it has to find out for itself.
     fn try_writing(&self) {
         let path = self.0.folder.join("test.partial");
-        if self.write_file(&path, &vec![0; TEST_WRITE_BYTES]).is_ok() {
+        let write = |()| write_atomically(&path, &vec![0; TEST_WRITE_BYTES]);
+        if self.prepare_folder().and_then(write).is_ok() {
             let _ = fs::remove_file(path);
             self.change(|state| state.disk_trouble = None);
         }
@@ -230,6 +209,7 @@ impl Keeper {
     async fn take_stock(&self) {
         let began = Instant::now();
         let found = self.in_turn(&self.0.writing, |keeper| {
+            drop(keeper.sweep_once());
             let found = scan(&keeper.0.folder).unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot list the checkpoint shards on this disk");
                 Vec::new()
@@ -251,18 +231,14 @@ impl Keeper {
     }
 }
 
-/// Lists the shards in a folder, and clears it of half-written ones. Other files are left alone.
+/// Lists the shards in a folder. Other files are left alone.
 fn scan(folder: &Path) -> io::Result<Vec<Shard>> {
     let mut shards = Vec::new();
     if !folder.exists() {
         return Ok(shards);
     }
     for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|extension| extension == "partial") {
-            let _ = fs::remove_file(&path);
-        }
-        shards.extend(path.file_name().and_then(|name| name::parse(name.to_str()?)));
+        shards.extend(entry?.file_name().to_str().and_then(name::parse));
     }
     // The last life may also have ended between a rename and the sync of its folder.
     File::open(folder)?.sync_all()?;

@@ -72,7 +72,9 @@ impl Keeper {
             Job::Download { shard, bytes_per_s } => {
                 let pace = Pace::at(bytes_per_s);
                 let bytes = self.durable().await?.download(run, &shard, &pace).await?;
-                self.write(shard, bytes, Arrival::Copied).await.map_err(failed)
+                let keeper = self.clone();
+                let write = move || keeper.create_partial(shard.size_bytes)?.append(&[bytes]);
+                self.keep(shard, blocking(write).await, Arrival::Copied).await.map_err(failed)
             }
             Job::Publish(manifest) => Ok(self.durable().await?.publish(&manifest).await?),
             Job::Sweep { keep } => Ok(self.durable().await?.sweep(run, &keep).await?),

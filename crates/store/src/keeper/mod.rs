@@ -6,10 +6,13 @@
 //!
 //! It runs as tasks on the host's runtime. Files and hashing go to the blocking pool.
 
+mod direct;
 mod disk;
+mod draft;
 mod jobs;
 mod load;
 mod name;
+mod partial;
 mod serve;
 mod stream;
 
@@ -24,14 +27,14 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use spareline_core::host::Snapshot;
 use spareline_net::Network;
 use spareline_node::{History, Hooks};
 use spareline_protocol::{Chore, Inventory, RunId, Shard, ShardId, Ticket};
 use tokio::sync::{OnceCell, Semaphore};
 
-use self::{disk::Arrival, jobs::Assigned};
-use crate::{Store, blocking};
+pub use self::draft::Draft;
+use self::{draft::Spool, jobs::Assigned};
+use crate::Store;
 
 /// Shards that a host has on their way in at once.
 const FETCHES_MAX: usize = 4;
@@ -69,7 +72,10 @@ struct Shared {
     /// One thread changes files and one reads them, which bounds the threads that are used.
     writing: Arc<tokio::sync::Mutex<()>>,
     reading: Arc<tokio::sync::Mutex<()>>,
+    /// Whether the folder has been cleared of what the last life left half written.
+    is_swept: Mutex<bool>,
     fetches: Semaphore,
+    spool: Arc<Spool>,
 }
 
 #[derive(Default)]
@@ -99,7 +105,9 @@ impl Keeper {
             store: OnceCell::new(),
             writing: Arc::default(),
             reading: Arc::default(),
+            is_swept: Mutex::new(false),
             fetches: Semaphore::new(FETCHES_MAX),
+            spool: Arc::default(),
         }));
         tokio::spawn(keeper.clone().watch_disk());
         keeper
@@ -108,24 +116,6 @@ impl Keeper {
     /// Sets the log entry that later lines of the history follow from.
     pub fn note_log_index(&self, index: u64) {
         self.0.log_index.fetch_max(index, Relaxed);
-    }
-
-    /// Makes a snapshot durable. Success and failure both show in the inventory.
-    pub fn store(&self, id: ShardId, snapshot: Snapshot) {
-        let fields = serde_json::json!({"step": id.step});
-        self.0.config.history.note(self.0.log_index.load(Relaxed), "snapshot", fields);
-        let keeper = self.clone();
-        tokio::spawn(async move {
-            let Snapshot { bytes, start, stop, digest } = snapshot;
-            // A replay passes a step again whose save was torn. Its copies may be counted on.
-            if keeper.find(id).is_some_and(|known| known.digest == digest) {
-                return;
-            }
-            let hashed = bytes.clone();
-            let checksum = blocking(move || blake3::hash(&hashed).into()).await;
-            let shard = Shard { id, start, stop, size_bytes: bytes.len() as u64, digest, checksum };
-            let _ = keeper.write(shard, bytes, Arrival::Saved).await;
-        });
     }
 
     pub fn chore(&self, chore: Chore) {

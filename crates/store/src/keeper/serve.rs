@@ -2,7 +2,6 @@
 
 use std::io;
 
-use bytes::Bytes;
 use spareline_net::{Connection, FrameWriter};
 use spareline_protocol::Shard;
 use tokio::time::timeout;
@@ -36,7 +35,7 @@ impl Keeper {
     async fn send(&self, shard: Shard, writer: &mut FrameWriter) -> io::Result<()> {
         let mut offset = 0;
         while offset < shard.size_bytes {
-            let Ok(mut part) = self.read_part(shard, offset, Bytes::from).await else {
+            let Ok(mut part) = self.read_part(shard, offset, |part| part).await else {
                 self.check(shard, Haste::Now).await;
                 return writer.send(&Answer::Missing).await;
             };

@@ -5,12 +5,17 @@ use std::{
 };
 
 use bytes::Bytes;
+use spareline_core::host::Leeway;
 use spareline_net::{Network, Role, Security};
 use spareline_node::{History, Hooks};
 use spareline_protocol::{
     Chore, Incarnation, Inventory, Job, Outcome, Peer, Shard, Source, Step, Ticket,
 };
-use spareline_store::{Keeper, KeeperEvent, Store, keeper::Config};
+use spareline_store::{
+    Keeper, KeeperEvent, Store,
+    keeper::{Config, Draft},
+    snapshot::{BLOCK_BYTES, Label, Sink},
+};
 use tempfile::tempdir;
 use tokio::{sync::mpsc, time::timeout};
 
@@ -65,9 +70,16 @@ impl Host {
         }
     }
 
+    fn store(&self, Shard { id, start, stop, digest, .. }: Shard, bytes: &[u8]) {
+        let mut draft =
+            self.keeper.draft(id, Leeway { room_bytes: usize::MAX, time: Duration::ZERO });
+        fill(&mut draft, bytes);
+        draft.finish(Label { start, stop, digest });
+    }
+
     pub async fn save(&mut self, step: u64, size_bytes: usize) -> (Shard, Bytes) {
         let (shard, snapshot) = shard(step, size_bytes);
-        self.keeper.store(shard.id, snapshot.clone());
+        self.store(shard, &snapshot.bytes);
         self.until(|inventory| inventory.shards.contains(&shard)).await;
         (shard, snapshot.bytes)
     }
@@ -100,6 +112,61 @@ impl Host {
         bytes[17] ^= 1;
         fs::write(path, bytes).unwrap();
     }
+}
+
+fn fill(draft: &mut Draft, bytes: &[u8]) {
+    draft.begin(bytes.len()).unwrap();
+    bytes.chunks(BLOCK_BYTES).for_each(|block| assert!(draft.append(block).unwrap() == block));
+}
+
+/// On this runtime the disk gets nothing until the test awaits, as if it were stuck.
+#[tokio::test]
+async fn a_stuck_disk_holds_up_no_snapshot_and_a_newer_one_takes_the_memory_of_the_last() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let leeway = Leeway { room_bytes: 2 * BLOCK_BYTES, time: Duration::from_millis(10) };
+    let [_, newer] = [5, 6].map(|step| {
+        let (shard @ Shard { id, start, stop, digest, .. }, snapshot) = shard(step, 9_000_001);
+        let mut draft = host.keeper.draft(id, leeway);
+        fill(&mut draft, &snapshot.bytes);
+        draft.finish(Label { start, stop, digest });
+        shard
+    });
+    assert_eq!(host.until(|inventory| !inventory.shards.is_empty()).await.shards, [newer]);
+    assert_eq!(host.files().len(), 1);
+}
+
+#[tokio::test]
+async fn a_snapshot_with_time_to_spare_keeps_pace_with_the_disk() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let [mut a, mut b] = dirs.each_ref().map(|dir| Host::start(dir.path(), None));
+    let (shard @ Shard { id, start, stop, digest, .. }, snapshot) = shard(5, 40_000_001);
+    let mut draft =
+        a.keeper.draft(id, Leeway { room_bytes: 1 << 20, time: Duration::from_secs(600) });
+    let bytes = snapshot.bytes.clone();
+    let filled = tokio::task::spawn_blocking(move || {
+        fill(&mut draft, &bytes);
+        draft
+    });
+    let draft = filled.await.unwrap();
+    assert!(fs::metadata(&a.files()[0]).unwrap().len() > 36_000_000);
+    draft.finish(Label { start, stop, digest });
+    a.until(|inventory| inventory.shards == [shard]).await;
+
+    assert_eq!(b.run(Job::Copy(Source { shard, holders: vec![a.peer] })).await, Outcome::Done);
+    assert!(b.fetch(shard, &[]).await == Some(snapshot.bytes));
+}
+
+#[tokio::test]
+async fn a_draft_that_is_dropped_is_not_listed() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let (torn, snapshot) = shard(5, 1000);
+    let leeway = Leeway { room_bytes: usize::MAX, time: Duration::ZERO };
+    fill(&mut host.keeper.draft(torn.id, leeway), &snapshot.bytes);
+    let (whole, _) = host.save(6, 1000).await;
+    host.keeper.chore(Chore::TakeStock);
+    assert_eq!(host.until(|_| true).await.shards, [whole]);
 }
 
 #[tokio::test]
@@ -141,7 +208,7 @@ async fn a_disk_that_takes_no_writes_is_reported_until_it_does() {
     fs::write(dir.path().join("shards"), "in the way").unwrap();
     let mut host = Host::start(dir.path(), None);
     let (shard, snapshot) = shard(5, 1000);
-    host.keeper.store(shard.id, snapshot);
+    host.store(shard, &snapshot.bytes);
     assert_eq!(host.until(|inventory| inventory.disk_trouble.is_some()).await.shards, []);
     fs::remove_file(dir.path().join("shards")).unwrap();
     host.until(|inventory| inventory.disk_trouble.is_none()).await;

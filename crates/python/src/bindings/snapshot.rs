@@ -1,0 +1,71 @@
+//! Snapshots of PyTorch's state. Python only points at the tensors; they are copied without the GIL.
+
+use pyo3::prelude::*;
+use safetensors::tensor::TensorView;
+use spareline_host as host;
+use spareline_protocol::Digest;
+use spareline_store::snapshot::{Label, Sink, in_memory, write_tensors};
+
+use super::{
+    failure,
+    memory::{Bytes, Memory},
+    tensors::{Metadata, Tensor},
+};
+use crate::passes;
+
+/// One share of the live state. It is good only until the state next changes.
+#[pyclass(frozen, module = "spareline._native")]
+pub struct View {
+    tensors: Vec<Tensor<Memory>>,
+    /// For the digest of each tensor: its key, and the size of its words.
+    keys: Vec<(u64, usize)>,
+    metadata: Metadata,
+    /// With the digest of the metadata alone.
+    label: Label,
+}
+
+impl View {
+    pub fn write(&self, sink: &mut dyn Sink) -> anyhow::Result<Label> {
+        let mut views = Vec::new();
+        for (name, dtype, shape, data) in &self.tensors {
+            let dtype = serde_json::from_value(dtype.as_str().into())?;
+            views.push((name.as_str(), TensorView::new(dtype, shape.clone(), data.as_ref())?));
+        }
+        let of_tensors =
+            write_tensors(&views, self.metadata.clone(), sink, |nth, offset, block| {
+                let (key, word_bytes) = self.keys[nth];
+                Digest(passes::digest_piece(key, word_bytes, offset, block))
+            })?;
+        Ok(Label { digest: [self.label.digest, of_tensors].into_iter().sum(), ..self.label })
+    }
+}
+
+#[pymethods]
+impl View {
+    #[new]
+    fn new(
+        tensors: Vec<(Tensor<Memory>, (u64, usize))>,
+        metadata: Metadata,
+        metadata_digest: u64,
+        start: u64,
+        stop: u64,
+    ) -> Self {
+        let (tensors, keys) = tensors.into_iter().unzip();
+        let label = Label { start, stop, digest: Digest(metadata_digest) };
+        Self { tensors, keys, metadata, label }
+    }
+
+    fn snapshot(&self, py: Python<'_>) -> PyResult<Snapshot> {
+        let copy = py.detach(|| in_memory(|sink| self.write(sink))).map_err(failure)?;
+        let host::Snapshot { bytes, start, stop, digest } = copy;
+        Ok(Snapshot { bytes: Bytes(bytes), start, stop, digest: digest.0 })
+    }
+}
+
+#[pyclass(frozen, get_all, module = "spareline._native")]
+pub struct Snapshot {
+    bytes: Bytes,
+    start: u64,
+    stop: u64,
+    digest: u64,
+}
