@@ -1,32 +1,20 @@
-//! The file that describes a run: `run.toml`.
+//! Reads the file that describes a run: `run.toml`.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{fs, path::Path};
 
-use serde::{Deserialize, Serialize};
-use spareline_protocol::{Refusal, RunSpec};
+use spareline_protocol::{ConfigFile, Refusal};
 
-/// What all the nodes and operators of one run have in common.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ConfigFile {
-    pub run: Option<RunSpec>,
-    /// Each coordinator's `host:port`, by name.
-    pub coordinators: BTreeMap<String, String>,
-}
-
-impl ConfigFile {
-    pub fn read(path: &Path) -> Result<Self, Refusal> {
-        let text = fs::read_to_string(path).map_err(|error| {
-            let cause = format!("cannot read {}: {error}", path.display());
-            Refusal::new(cause, "check the path given to --config")
-        })?;
-        let file: Self = toml::from_str(&text).map_err(|error| {
-            let cause = format!("in {}: {}", path.display(), error.to_string().trim_end());
-            Refusal::new(cause, "docs/CONFIGURATION.md lists every key")
-        })?;
-        file.coordinators.values().try_for_each(|address| check_address(address))?;
-        Ok(file)
-    }
+pub fn read(path: &Path) -> Result<ConfigFile, Refusal> {
+    let text = fs::read_to_string(path).map_err(|error| {
+        let cause = format!("cannot read {}: {error}", path.display());
+        Refusal::new(cause, "check the path given to --config")
+    })?;
+    let file: ConfigFile = toml::from_str(&text).map_err(|error| {
+        let cause = format!("in {}: {}", path.display(), error.to_string().trim_end());
+        Refusal::new(cause, "docs/CONFIGURATION.md lists every key")
+    })?;
+    file.coordinators.values().try_for_each(|address| check_address(address))?;
+    Ok(file)
 }
 
 /// Refuses what is not `host:port`. The name is looked up at each dial, as it may appear later.

@@ -5,18 +5,17 @@ use std::io;
 use console::style;
 use spareline_protocol::Refusal;
 
-pub const FAILURE: u8 = 1;
-pub const BAD_INPUT: u8 = 2;
+use crate::exit::Exit;
 
 /// Prints the error, and returns the exit code that it calls for.
-pub fn report(error: &anyhow::Error) -> u8 {
+pub fn report(error: &anyhow::Error) -> Exit {
     // As in `spareline log | head`: the reader has all that it wants.
     let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     if error.chain().count() == 1 && error.downcast_ref().is_some_and(closed) {
-        return 0;
+        return Exit::Success;
     }
     eprintln!("{}", render(error));
-    if refusal(error).is_some() { BAD_INPUT } else { FAILURE }
+    if refusal(error).is_some() { Exit::BadInput } else { Exit::Failure }
 }
 
 fn refusal(error: &anyhow::Error) -> Option<&Refusal> {

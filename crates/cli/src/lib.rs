@@ -6,13 +6,16 @@
 mod commands;
 mod config;
 mod error;
+mod exit;
 mod logging;
 mod options;
 mod runtime;
 
-use std::{ffi::OsString, process::ExitCode};
+use std::ffi::OsString;
 
 use clap::{Args, CommandFactory, FromArgMatches, Parser};
+
+use crate::exit::Exit;
 
 /// Keep a synchronous training run going while its machines fail.
 #[derive(Parser)]
@@ -32,19 +35,18 @@ Examples:
 
 /// Runs a command line, whose first element is the program's name, and returns the exit code.
 pub fn main(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
-    let cli = match Cli::try_parse_from(args) {
-        Ok(cli) => cli,
+    let exit = match Cli::try_parse_from(args) {
+        Ok(Cli { command, logging }) => {
+            let outcome = logging.install().and_then(|()| command.run());
+            outcome.unwrap_or_else(|error| error::report(&error))
+        }
         Err(usage) => {
             // If the terminal is gone, there is nowhere to say so.
             let _ = usage.print();
-            return if usage.use_stderr() { error::BAD_INPUT } else { 0 };
+            if usage.use_stderr() { Exit::BadInput } else { Exit::Success }
         }
     };
-    match cli.logging.install().and_then(|()| cli.command.run()) {
-        // `ExitCode` does not give its number back, but it can be compared.
-        Ok(code) => (0..=u8::MAX).find(|&n| ExitCode::from(n) == code).unwrap_or(error::FAILURE),
-        Err(error) => error::report(&error),
-    }
+    exit as u8
 }
 
 /// Sets up the log as a command would, by `SPARELINE_LOG` and `SPARELINE_LOG_FORMAT`.

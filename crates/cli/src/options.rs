@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
+use clap::builder::BoolishValueParser;
 use spareline_coordinator::admin::Client;
 use spareline_net::{Network, Role, Security};
-use spareline_protocol::Refusal;
+use spareline_protocol::{ConfigFile, Refusal};
 
-use crate::config::{ConfigFile, check_address};
+use crate::config::{self, check_address};
 
 /// Which run a command is about, and how to get in.
 #[derive(Clone, Debug, clap::Args)]
@@ -35,7 +36,7 @@ pub struct Node {
     #[arg(long, env = "SPARELINE_HISTORY", value_name = "FILE")]
     pub history: Option<PathBuf>,
     /// Listen beyond loopback without credentials: whoever reaches the port controls the run
-    #[arg(long, env = "SPARELINE_INSECURE_NETWORK")]
+    #[arg(long, env = "SPARELINE_INSECURE_NETWORK", value_parser = BoolishValueParser::new())]
     pub insecure_network: bool,
     /// Take faults from the drill behind this socket
     #[arg(long, hide = true, value_name = "SOCKET")]
@@ -45,8 +46,7 @@ pub struct Node {
 impl Cluster {
     /// The file's contents with the flags laid over them. It names at least one coordinator.
     pub fn resolve(&self) -> Result<ConfigFile, Refusal> {
-        let mut file =
-            self.config.as_deref().map(ConfigFile::read).transpose()?.unwrap_or_default();
+        let mut file = self.config.as_deref().map(config::read).transpose()?.unwrap_or_default();
         if !self.coordinators.is_empty() {
             file.coordinators = named(&self.coordinators)?;
         }
@@ -61,18 +61,13 @@ impl Cluster {
 
     /// An operator's way to the coordinators.
     pub fn client(&self) -> Result<Client, Refusal> {
-        Ok(Client::new(self.addresses()?, self.network()?))
+        Ok(Client::new(self.resolve()?.coordinators.into_values().collect(), self.network()?))
     }
 
     /// An operator's way to any node.
     pub fn network(&self) -> Result<Network, Refusal> {
         let security = Security::from_flags(self.credentials.as_deref(), Role::Operator, false)?;
         Ok(Network::new("operator", security))
-    }
-
-    /// Each coordinator's `host:port`.
-    pub fn addresses(&self) -> Result<Vec<String>, Refusal> {
-        Ok(self.resolve()?.coordinators.into_values().collect())
     }
 }
 

@@ -45,11 +45,11 @@ pub struct PeerStatus {
 pub enum Gated {
     #[error("it has just started, and is asking the others what its disk may have missed")]
     Asking,
-    #[error("no majority of the coordinators answers; missing: {}", list(.absent))]
+    #[error("no majority of the coordinators answers")]
     NoMajority { absent: Vec<ReplicaId> },
-    #[error("its log is empty, and a run begins only with every coordinator; missing: {}", list(.absent))]
+    #[error("its log is empty, and a run begins only with every coordinator")]
     FirstStart { absent: Vec<ReplicaId> },
-    #[error("only a minority of the coordinators that answer has a log; missing: {}", list(.absent))]
+    #[error("only a minority of the coordinators that answer has a log")]
     TooFewLogs { absent: Vec<ReplicaId> },
     #[error("too few hosts have answered to show that the coordinators' disks are up to date")]
     TooFewWitnesses,
@@ -88,6 +88,16 @@ impl Gated {
         }
     }
 
+    /// The replicas that it waits for. Only the driver knows what operators call them.
+    pub fn absent(&self) -> &[ReplicaId] {
+        match self {
+            Self::NoMajority { absent }
+            | Self::FirstStart { absent }
+            | Self::TooFewLogs { absent } => absent,
+            _ => &[],
+        }
+    }
+
     /// Whether [`crate::Replica::accept_loss`] would end this wait.
     pub fn can_be_overridden(&self) -> bool {
         matches!(
@@ -95,8 +105,4 @@ impl Gated {
             Self::TooFewLogs { .. } | Self::TooFewWitnesses | Self::EntriesMissing { .. }
         )
     }
-}
-
-fn list(replicas: &[ReplicaId]) -> String {
-    replicas.iter().map(ReplicaId::to_string).collect::<Vec<_>>().join(", ")
 }

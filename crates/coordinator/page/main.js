@@ -9,18 +9,18 @@ const POLL_MS = 1000;
 const TIMEOUT_MS = 5000;
 const RESYNCS_SHOWN_MAX = 6;
 
-function drawBanner(state, title, summary, advice) {
+function drawBanner(state, title, summary, hint) {
   byId("banner").className = state;
   byId("state").textContent = title;
   byId("summary").textContent = summary;
-  byId("advice").textContent = advice;
+  byId("hint").textContent = hint;
   document.title = `${title} · Spareline`;
 }
 
 function drawState(status) {
   const quiet = ["training", "reduced"].includes(status.state) && !status.warnings.length;
-  const advice = status.advice ?? (quiet ? "No action is needed." : "");
-  drawBanner(status.state, capitalized(status.state), status.summary, capitalized(advice));
+  const hint = status.hint ?? (quiet ? "No action is needed." : "");
+  drawBanner(status.state, capitalized(status.state), status.summary, capitalized(hint));
   const { restore } = status;
   byId("progress").hidden = !restore;
   if (restore) {
@@ -110,16 +110,19 @@ function draw(status, timeline) {
 // Old figures must never pass for live ones.
 function drawSilence(error) {
   document.body.classList.add("stale");
-  const advice = "The run may be fine: open another coordinator's page, or run `spareline status`.";
-  drawBanner("unreachable", "No answer", `This coordinator does not answer (${error.message})`, advice);
+  const hint = "The run may be fine: open another coordinator's page, or run `spareline status`.";
+  drawBanner("unreachable", "No answer", `This coordinator does not answer (${error.message})`, hint);
 }
+
+const refresh = () => Promise.all([get("status"), get("timeline")]).then((both) => draw(...both), drawSilence);
 
 async function poll() {
   try {
-    await Promise.all([get("status"), get("timeline")]).then((both) => draw(...both), drawSilence);
+    await refresh();
   } finally {
     setTimeout(poll, POLL_MS);
   }
 }
 
+byId("range").addEventListener("change", refresh);
 poll();

@@ -5,7 +5,7 @@ import { byId, count, html, slotName } from "./dom.js";
 const CHIPS_MAX = 24;
 const CONDITIONS = ["training", "following", "resyncing", "loading", "spare", "benched", "down", "left"];
 
-const describe = (host) => `${host.name} in ${host.domain}: ${host.condition}`;
+const describe = (host) => `${host.name} in ${host.domain}: ${host.condition}${host.fault ? `, as ${host.fault}` : ""}`;
 
 // A group with many hosts is drawn densely, with one column of cells for each domain.
 function scale(status) {

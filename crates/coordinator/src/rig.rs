@@ -83,6 +83,11 @@ impl Rig {
         self.reshape(Lineup { roster, faults, ..Lineup::default() });
     }
 
+    /// Pauses the run without blaming anyone.
+    pub fn outage(&mut self) {
+        self.reshape(Lineup::default());
+    }
+
     pub fn seat_spare(&mut self, slot: &str, domain: u32) {
         let host = HostId(self.ledger.spec().slot_count() as u32 + domain);
         let moves = vec![Move { host, slot: slot.parse().unwrap() }];

@@ -112,6 +112,7 @@ async fn serve(
     let network = Network::new(&config.name, config.security.clone());
     let listen = config.listen.map_or_else(|| resolve(&config.coordinators[&config.name]), Ok)?;
     let folder = Folder::open(&config.dir, spareline_node::Owner::Coordinator(&config.name))?;
+    spareline_node::raise_open_files_limit();
     let doorkeeper = Doorkeeper::new(spareline_node::open_files_limit());
     let at_the_door = doorkeeper.clone();
     let listener = network.listen(listen, Role::Coordinator, move |it| at_the_door.vet(it))?;

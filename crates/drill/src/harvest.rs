@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
-use serde::Serialize;
-use spareline_coordinator::admin::Span;
+use spareline_coordinator::admin::{self, Span};
 use spareline_net::{Network, Purpose};
-use spareline_protocol::{GroupId, Inspected, Peer, Rank, Share, Step};
+use spareline_protocol::{Inspected, Peer, Rank, Share, Step};
 use tokio::time::timeout;
 
 use crate::record::Record;
@@ -17,14 +16,9 @@ const SHARE_PARAMETERS_MAX: u64 = 1 << 20;
 const SHARE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn write_steps(record: &Record, log: &[Span]) -> anyhow::Result<()> {
-    #[derive(Serialize)]
-    struct Line<'a> {
-        step: Step,
-        groups: &'a [GroupId],
-    }
-    let lines =
-        log.iter().flat_map(|span| span.steps().map(|step| Line { step, groups: &span.groups }));
-    record.append("steps.jsonl", lines)
+    let mut lines = Vec::new();
+    admin::write_steps(log, &mut lines)?;
+    record.replace("steps.jsonl", &lines)
 }
 
 /// The model's parameters after one step, gathered rank by rank.

@@ -3,7 +3,7 @@
 //! The coordinators' give the exact time of each commit, which the drill's clock starts and ends
 //! by. And unlike a status they can be read while the leader is dead or paused.
 
-use std::{collections::HashMap, fs::File, io::Read, path::PathBuf};
+use std::{collections::BTreeSet, fs::File, io::Read, path::PathBuf};
 
 use serde::Deserialize;
 use spareline_protocol::{GroupId, Step};
@@ -29,8 +29,8 @@ pub struct Histories {
     pub latest: Option<Commit>,
     /// The id of the latest restore.
     pub restore: Option<u64>,
-    /// The latest step that each node was refused for.
-    zombies: HashMap<String, Step>,
+    /// The steps that zombies were refused for. The first refusal tells of all.
+    haunted: BTreeSet<Step>,
 }
 
 struct Tail {
@@ -48,7 +48,7 @@ impl Histories {
             first_t: None,
             latest: None,
             restore: None,
-            zombies: HashMap::new(),
+            haunted: BTreeSet::new(),
         }
     }
 
@@ -76,9 +76,7 @@ impl Histories {
                 true
             }
             // Frames of an aborted round are refused after every fence. A zombie's are older.
-            Entry::Rejected { from, step } if step.next() < self.step() => {
-                self.zombies.insert(from.clone(), *step) != Some(*step)
-            }
+            Entry::Rejected { step, .. } if step.next() < self.step() => self.haunted.insert(*step),
             _ => false,
         });
         entries

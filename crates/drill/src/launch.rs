@@ -1,21 +1,16 @@
 //! What it takes to start the nodes: room on this machine, ports, a config file, command lines.
 
 use std::{
-    collections::BTreeMap,
-    env,
     fs::File,
     io,
-    os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process::{Command, Stdio},
+    process::Command,
     rc::Rc,
 };
 
-use rustix::process::{Resource, getrlimit};
-use serde::Serialize;
 use spareline_net::Credentials;
-use spareline_node::Port;
-use spareline_protocol::{Refusal, RunSpec};
+use spareline_node::local::{Port, node_command};
+use spareline_protocol::{ConfigFile, Refusal};
 
 use crate::{
     layout::{Layout, NodeId},
@@ -42,7 +37,7 @@ pub fn check_room(scenario: &Scenario) -> Result<(), Refusal> {
 
     spareline_node::raise_open_files_limit();
     let files = scenario.cluster.hosts() + OTHER_FILES;
-    if let Some(limit) = getrlimit(Resource::Nofile).current.filter(|&limit| limit < files) {
+    if let Some(limit) = spareline_node::open_files_limit().filter(|&limit| limit < files) {
         return Err(Refusal::new(
             format!("this drill needs {files} open files, and a process may have {limit}"),
             "raise the limit with `ulimit -n`, or use fewer hosts",
@@ -68,12 +63,6 @@ impl Launcher {
         record: Record,
         hooks: &Path,
     ) -> anyhow::Result<Self> {
-        #[derive(Serialize)]
-        struct Config {
-            run: RunSpec,
-            coordinators: BTreeMap<String, String>,
-        }
-
         let ports = (0..scenario.cluster.coordinators)
             .map(|_| Ok([Port::reserve()?, Port::reserve()?]))
             .collect::<anyhow::Result<_>>()?;
@@ -84,10 +73,8 @@ impl Launcher {
         let mut run = scenario.spec();
         run.store.get_or_insert_with(|| record.path("store").display().to_string());
         let coordinators = (0..).map(|nth| format!("c{nth}")).zip(launcher.addresses()).collect();
-        record.replace(
-            "config/run.toml",
-            toml::to_string(&Config { run, coordinators })?.as_bytes(),
-        )?;
+        let config = toml::to_string(&ConfigFile { run: Some(run), coordinators })?;
+        record.replace("config/run.toml", config.as_bytes())?;
         record.replace("config/scenario.toml", scenario.text.as_bytes())?;
         if let Some(dir) = launcher.credentials() {
             Credentials::create(&dir, &[])?;
@@ -111,7 +98,7 @@ impl Launcher {
 
     pub fn command(&self, layout: &Layout, node: NodeId) -> io::Result<Command> {
         let machine = layout.machine(node);
-        let mut command = Command::new(&self.program);
+        let mut command = node_command(&self.program);
         if let Some(domain) = machine.domain {
             let Scenario { cluster, model, step, .. } = &*self.scenario;
             command.args([
@@ -136,17 +123,8 @@ impl Launcher {
             command.arg("--credentials").arg(dir);
         }
 
-        // The user's shell may point at a real run, which a drill's nodes must never join.
-        for (name, _) in env::vars_os() {
-            let text = name.to_string_lossy();
-            if text.starts_with("SPARELINE_") && !text.starts_with("SPARELINE_LOG") {
-                command.env_remove(&name);
-            }
-        }
         let log = File::options().create(true).append(true).open(self.record.log(&machine.name))?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        // Ctrl-C then reaches only the drill, which ends the nodes in order.
-        command.process_group(0);
+        command.stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }
 }

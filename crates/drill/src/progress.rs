@@ -125,6 +125,7 @@ impl Progress {
             && !std::mem::replace(&mut self.is_pause_told, true)
         {
             self.say(Tone::Setback, &status.summary);
+            self.printed = Instant::now();
         }
     }
 

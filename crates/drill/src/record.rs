@@ -30,19 +30,6 @@ pub struct Record {
     dir: PathBuf,
 }
 
-/// An element of `nodes.json`.
-#[derive(Serialize)]
-pub struct NodeLine<'a> {
-    pub name: &'a str,
-    pub role: &'static str,
-    /// Of its latest life.
-    pub pid: u32,
-    pub alive: bool,
-    pub domain: Option<String>,
-    pub dir: PathBuf,
-    pub http: Option<String>,
-}
-
 /// A line of `faults.jsonl`.
 #[derive(Clone, Serialize)]
 pub struct FaultLine {

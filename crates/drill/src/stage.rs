@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Context;
-use spareline_node::{Moment, Switches, hooks::Cut};
+use spareline_node::{Moment, Switches, hooks::Cut, local::Listing};
 use spareline_protocol::{Incarnation, Peer};
 
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
     disk::{self, Replacement},
     fleet::Fleet,
     layout::{Layout, NodeId},
-    record::{NodeLine, Record},
+    record::Record,
     scenario::Action,
     switchboard::Switchboard,
 };
@@ -237,15 +237,13 @@ impl Stage {
     pub fn publish(&mut self) -> anyhow::Result<()> {
         let line = |node| {
             let machine = self.layout.machine(node);
-            Some(NodeLine {
-                name: &machine.name,
-                role: if self.layout.is_host(node) { "host" } else { "coordinator" },
-                pid: self.fleet.pid(node)?,
-                alive: self.fleet.is_alive(node),
-                domain: machine.domain.map(|domain| format!("d{domain}")),
-                dir: self.record.data(&machine.name),
-                http: self.fleet.launcher.page(node),
-            })
+            let (name, dir) = (&machine.name, self.record.data(&machine.name));
+            let mut listing = match machine.domain {
+                Some(domain) => Listing::host(name, dir, format!("d{domain}")),
+                None => Listing::coordinator(name, dir, self.fleet.launcher.page(node)?),
+            };
+            (listing.pid, listing.alive) = (self.fleet.pid(node)?, self.fleet.is_alive(node));
+            Some(listing)
         };
         if !self.is_published
             && !self.is_starting_nodes()

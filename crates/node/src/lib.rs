@@ -3,18 +3,21 @@
 //! - A [`Folder`] that it alone may write to.
 //! - A [`History`] of what it did, for the audit.
 //! - [`Hooks`], through which a drill inflicts faults. They are off outside drills.
+//!
+//! [`local`] is for the commands that start such processes on their own machine.
 
 mod folder;
 mod history;
 pub mod hooks;
-mod port;
+pub mod local;
+mod signals;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use folder::{Folder, Owner, write_atomically};
 pub use history::{Event, History, ShardCopies, unix_seconds};
 pub use hooks::{Hooks, Moment, Switches};
-pub use port::Port;
+pub use signals::StopSignals;
 
 /// How many files and sockets this process may have open, if there is a limit.
 pub fn open_files_limit() -> Option<u64> {

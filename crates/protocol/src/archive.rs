@@ -71,7 +71,7 @@ pub enum Chore {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket {
     /// The leader's term, which tells its tickets from another's.
-    pub office: u64,
+    pub term: u64,
     pub serial: u64,
 }
 

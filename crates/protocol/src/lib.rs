@@ -6,7 +6,9 @@ mod archive;
 mod control;
 mod group_set;
 mod ids;
+mod model;
 mod peer;
+mod refusal;
 mod round;
 mod spec;
 
@@ -14,12 +16,14 @@ pub use archive::*;
 pub use control::*;
 pub use group_set::*;
 pub use ids::*;
+pub use model::*;
 pub use peer::*;
+pub use refusal::*;
 pub use round::*;
 pub use spec::*;
 
 /// Nodes that differ in this number refuse each other.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

@@ -1,8 +1,19 @@
-//! What a run is: its shape, its policies and its model.
+//! What a run is: its shape, its policies and its coordinators.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Rank, RunId, Slot, Step, is_valid_name};
+use crate::{GroupId, Rank, Refusal, RunId, Slot, Step, is_valid_name};
+
+/// `run.toml`: what all the nodes and operators of one run have in common.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConfigFile {
+    pub run: Option<RunSpec>,
+    /// Each coordinator's `host:port`, by name.
+    pub coordinators: BTreeMap<String, String>,
+}
 
 /// The shape and the policies of a run. The log's first entry holds it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,20 +77,6 @@ impl Default for RunSpec {
             captains: None,
             origin: None,
         }
-    }
-}
-
-/// Why something was turned down, and what to do about it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{cause}\n\nhint: {hint}")]
-pub struct Refusal {
-    pub cause: String,
-    pub hint: String,
-}
-
-impl Refusal {
-    pub fn new(cause: impl Into<String>, hint: impl Into<String>) -> Self {
-        Self { cause: cause.into(), hint: hint.into() }
     }
 }
 
@@ -175,36 +172,5 @@ impl RunSpec {
     pub fn uses_captains(&self) -> bool {
         self.hosts_per_group > 1
             && self.captains.unwrap_or(self.slot_count() > Self::SLOTS_WITHOUT_CAPTAINS_MAX)
-    }
-}
-
-/// What a host trains, described so that a difference between hosts can be named.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Model {
-    pub parameters: u64,
-    /// Named facts that all hosts must share, such as a tensor's name with its shape.
-    pub facts: Vec<(String, String)>,
-}
-
-impl Model {
-    /// The first way in which this model differs from the run's.
-    pub fn difference(&self, run: &Self) -> Option<String> {
-        let facts = |model: &Self| -> std::collections::BTreeMap<_, _> {
-            model.facts.iter().cloned().collect()
-        };
-        let (ours, theirs) = (facts(self), facts(run));
-        let differs = |name: &&String| ours.get(*name) != theirs.get(*name);
-        if let Some(name) = self.facts.iter().chain(&run.facts).map(|(name, _)| name).find(differs)
-        {
-            let show = |fact: Option<&String>| fact.cloned().unwrap_or_else(|| "missing".into());
-            let (here, there) = (show(ours.get(name)), show(theirs.get(name)));
-            return Some(format!("`{name}` is {here} on this host, but {there} in the run"));
-        }
-        (self.parameters != run.parameters).then(|| {
-            format!(
-                "this host has {} parameters, but the run has {}",
-                self.parameters, run.parameters
-            )
-        })
     }
 }

@@ -1,14 +1,15 @@
 //! The checks can fail: each safeguard is removed in turn, and the simulator must notice.
 
+use rayon::prelude::*;
 use spareline_core::sabotage::Safeguard;
 use spareline_sim::{Detail, Rule, simulate};
 
-const SEEDS_MAX: u64 = 5000;
+const SEEDS_MAX: u32 = 5000;
 
 fn assert_caught(safeguard: Safeguard, rule: Rule) {
-    let sabotaged = |seed| safeguard.without(|| simulate(seed, Detail::Nothing)).0.err();
-    let failure = (0..SEEDS_MAX).filter_map(sabotaged).find(|failure| failure.breach.rule == rule);
-    let failure = failure.expect("no seed noticed");
+    let sabotaged = |seed| safeguard.without(|| simulate(u64::from(seed), Detail::Nothing)).0.err();
+    let failures = (0..SEEDS_MAX).into_par_iter().by_uniform_blocks(32).filter_map(sabotaged);
+    let failure = failures.find_first(|it| it.breach.rule == rule).expect("no seed noticed");
     println!("without {safeguard:?}, {failure}");
     assert!(simulate(failure.seed, Detail::Nothing).0.is_ok(), "the seed fails anyway");
 }

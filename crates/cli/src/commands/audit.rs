@@ -4,11 +4,12 @@ use std::{
     error::Error as _,
     io::{self, Write},
     path::PathBuf,
-    process::ExitCode,
 };
 
 use spareline_audit::{Pace, Run, Workload};
 use spareline_protocol::Refusal;
+
+use crate::exit::Exit;
 
 /// Check the record of a run against the five promises.
 ///
@@ -65,7 +66,7 @@ struct Description {
     partial: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     let saved = Run::load(&args.dir).map_err(refusal)?;
     let run = args.description.over(saved).ok_or_else(|| {
         Refusal::new(
@@ -77,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     report.save(&args.dir).map_err(refusal)?;
     let text = if args.json { report.to_json() } else { report.to_string() };
     io::stdout().write_all(text.as_bytes())?;
-    Ok(if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(Exit::judged(report.passed))
 }
 
 impl Description {

@@ -1,6 +1,7 @@
-use std::{path::PathBuf, process::ExitCode};
+use std::path::PathBuf;
 
 use super::drill::{self, ScenarioArgs};
+use crate::exit::Exit;
 
 /// Run a scenario, and print what each kind of fault cost, the goodput and the longest stall
 #[derive(clap::Args)]
@@ -20,7 +21,7 @@ Examples:
   spareline bench scenarios/steady.toml
   for seed in 1 2 3; do spareline bench scenarios/main.toml --seed $seed | tail -n 2; done";
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     let report = drill::perform(args.scenario.read()?, args.dir.as_deref())?;
     let (goodput, stall_s) =
         (report.figures.goodput.unwrap_or(0.0), report.figures.longest_stall_s);

@@ -1,4 +1,6 @@
-use std::{io::Write, process::ExitCode};
+use std::io::Write;
+
+use crate::exit::Exit;
 
 /// Print the script that completes this command in a shell
 #[derive(clap::Args)]
@@ -10,10 +12,10 @@ pub struct Args {
     shell: clap_complete::Shell,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     // The generator panics if it cannot write, so it gets a buffer.
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut crate::command(), "spareline", &mut script);
     std::io::stdout().write_all(&script)?;
-    Ok(ExitCode::SUCCESS)
+    Ok(Exit::Success)
 }

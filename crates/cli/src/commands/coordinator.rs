@@ -1,12 +1,12 @@
-use std::{net::SocketAddr, process::ExitCode};
+use std::net::SocketAddr;
 
 use spareline_coordinator::{Config, Server};
 use spareline_net::{Role, Security};
+use spareline_node::StopSignals;
 use spareline_protocol::{Refusal, RunSpec};
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::checkpoint::FromStore;
-use crate::{options, runtime};
+use crate::{exit::Exit, options, runtime};
 
 /// Run one of a run's coordinators
 ///
@@ -57,7 +57,7 @@ struct SpecFlags {
     set: Vec<String>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     let Args { cluster, node, listen, http, spec, from_store } = args;
     let file = cluster.resolve()?;
     let credentials = cluster.credentials.as_deref();
@@ -74,19 +74,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     runtime::block_on(async {
         from_store.apply(&mut config.spec, &config.dir).await?;
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let told_to_stop = async {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
-        };
+        let mut signals = StopSignals::listen()?;
         let (origin, dir) = (config.spec.origin.clone(), config.dir.clone());
         let server = Server::start(config).await?;
         FromStore::remember(origin.as_ref(), &dir)?;
-        server.run(told_to_stop).await?;
-        Ok(ExitCode::SUCCESS)
+        server.run(signals.next()).await?;
+        Ok(Exit::Success)
     })
 }
 

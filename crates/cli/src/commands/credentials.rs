@@ -1,6 +1,8 @@
-use std::{path::PathBuf, process::ExitCode};
+use std::path::PathBuf;
 
 use spareline_net::Credentials;
+
+use crate::exit::Exit;
 
 /// Make a run's credentials, with which every connection is authenticated and encrypted
 #[derive(clap::Args)]
@@ -18,7 +20,7 @@ Examples:
   spareline credentials keys
   spareline credentials keys --page-name c0.example.org,c1.example.org,c2.example.org";
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     Credentials::create(&args.dir, &args.page_name)?;
     println!(
         "Made credentials in {}. Give each machine ca.pem and only its own role's file:
@@ -30,5 +32,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 Then pass the folder to every command as --credentials.",
         args.dir.display()
     );
-    Ok(ExitCode::SUCCESS)
+    Ok(Exit::Success)
 }

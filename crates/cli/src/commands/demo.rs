@@ -1,8 +1,9 @@
-use std::{path::PathBuf, process::ExitCode};
+use std::path::PathBuf;
 
 use spareline_drill::Scenario;
 
 use super::drill;
+use crate::exit::Exit;
 
 /// Watch a small cluster train through a dead host, a zombie, a dead leader and a blackout
 #[derive(clap::Args)]
@@ -22,7 +23,7 @@ Examples:
 
 const SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     let report = drill::perform(Scenario::parse(SCENARIO, "demo.toml")?, args.dir.as_deref())?;
     Ok(drill::conclude(&report, ""))
 }

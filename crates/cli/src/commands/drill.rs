@@ -1,14 +1,13 @@
 use std::{
     io::{Write, stderr, stdout},
     path::{Path, PathBuf},
-    process::ExitCode,
 };
 
 use spareline_audit::Report;
 use spareline_drill::{Interrupted, Scenario};
 use spareline_protocol::Refusal;
 
-use crate::{error, runtime};
+use crate::{exit::Exit, runtime};
 
 /// Run a scenario on this machine: real processes, real faults, and a check of every promise
 #[derive(clap::Args)]
@@ -37,7 +36,7 @@ Examples:
   spareline drill scenarios/one-group.toml --dir record
   spareline drill scenarios/cascade.toml --dir record-8 --seed 8";
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     let report = perform(args.scenario.read()?, Some(&args.dir))?;
     Ok(conclude(&report, ""))
 }
@@ -75,7 +74,7 @@ fn point_to(dir: &Path) {
 }
 
 /// Prints the report. The exit code is the verdict, whether or not anyone still reads.
-pub fn conclude(report: &Report, last_lines: &str) -> ExitCode {
+pub fn conclude(report: &Report, last_lines: &str) -> Exit {
     let _ = write!(stdout(), "\n{report}{last_lines}");
-    if report.passed { ExitCode::SUCCESS } else { ExitCode::from(error::FAILURE) }
+    Exit::judged(report.passed)
 }

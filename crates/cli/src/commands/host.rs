@@ -1,6 +1,5 @@
 use std::{
     net::{IpAddr, SocketAddr},
-    process::ExitCode,
     time::Duration,
 };
 
@@ -8,7 +7,10 @@ use spareline_host::Options;
 use spareline_protocol::{Ending, Refusal, Slot, Step, Wish};
 use spareline_workload::Workload;
 
-use crate::options::{Cluster, Node};
+use crate::{
+    exit::Exit,
+    options::{Cluster, Node},
+};
 
 /// Run a simulated host: it trains a fake model whose every step can be checked
 #[derive(clap::Args)]
@@ -58,7 +60,7 @@ Examples:
   spareline host --coordinators a:7000,b:7000,c:7000 --credentials keys \\
       --name h9 --domain rack1 --dir data/h9 --parameters 1000000 --spare";
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     let file = args.cluster.resolve()?;
     let parameters = args.parameters.or(file.run.as_ref().and_then(|run| run.parameters));
     let workload = Workload {
@@ -95,7 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Ending::Relieved => tracing::info!("this host has left the run"),
         Ending::Failed(refusal) => return Err(refusal.into()),
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(Exit::Success)
 }
 
 fn amount(text: &str) -> Result<f64, String> {

@@ -1,12 +1,9 @@
-use std::{
-    io::{self, BufWriter, Write},
-    process::ExitCode,
-};
+use std::io::{self, BufWriter, Write};
 
-use serde_json::json;
+use spareline_coordinator::admin::{Span, write_steps};
 use spareline_protocol::GroupId;
 
-use crate::{options, runtime};
+use crate::{exit::Exit, options, runtime};
 
 /// Print which groups took part in each committed step
 #[derive(clap::Args)]
@@ -22,26 +19,19 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     let spans = runtime::block_on(async { Ok(args.cluster.client()?.log().await?) })?;
     let mut out = BufWriter::new(io::stdout().lock());
-    for span in spans {
-        if args.json {
-            let groups = json!(span.groups).to_string();
-            span.steps()
-                .try_for_each(|step| writeln!(out, r#"{{"step":{step},"groups":{groups}}}"#))?;
-        } else {
-            let steps = format!("{}-{}", span.first, span.last);
-            writeln!(
-                out,
-                "steps {steps:15} {:3} groups: {}",
-                span.groups.len(),
-                ranges(&span.groups)
-            )?;
+    if args.json {
+        write_steps(&spans, &mut out)?;
+    } else {
+        for Span { first, last, groups } in spans {
+            let steps = format!("{first}-{last}");
+            writeln!(out, "steps {steps:15} {:3} groups: {}", groups.len(), ranges(&groups))?;
         }
     }
     out.flush()?;
-    Ok(ExitCode::SUCCESS)
+    Ok(Exit::Success)
 }
 
 fn ranges(groups: &[GroupId]) -> String {

@@ -15,7 +15,7 @@ mod run;
 mod status;
 mod steer;
 
-use std::process::ExitCode;
+use crate::exit::Exit;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,7 +37,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
+    pub fn run(self) -> anyhow::Result<Exit> {
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Coordinator(args) => coordinator::run(args),

@@ -2,13 +2,14 @@ use std::{
     fs,
     io::{self, Write},
     path::{Path, PathBuf},
-    process::ExitCode,
 };
 
 use anyhow::Context;
 use spareline_drill::Scenario;
 use spareline_plan::{Fault, Plan, Projection, Trace};
 use spareline_protocol::Refusal;
+
+use crate::exit::Exit;
 
 /// Project the goodput of a long run under each spare policy, and against rollback
 #[derive(clap::Args)]
@@ -66,14 +67,14 @@ pub struct Args {
     print_plan: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     let (mut plan, faults) = args.question()?;
     let measured_s = args.step_overhead_ms.map(|ms| ms / 1000.0);
     plan.costs.step_overhead_s = measured_s.or(plan.costs.step_overhead_s);
     let mut out = io::stdout().lock();
     if args.print_plan {
         write!(out, "{}", plan.to_toml())?;
-        return Ok(ExitCode::SUCCESS);
+        return Ok(Exit::Success);
     }
     let projection = Projection::new(plan, &faults)?;
     if let Some(path) = &args.html {
@@ -84,7 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         write!(out, "{projection}")?;
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(Exit::Success)
 }
 
 impl Args {

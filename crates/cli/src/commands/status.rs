@@ -1,6 +1,5 @@
 use std::{
     io::{self, Write},
-    process::ExitCode,
     time::Duration,
 };
 
@@ -10,7 +9,7 @@ use spareline_coordinator::{
     status::{Condition, Detail, HostStatus, State, Status, Tier},
 };
 
-use crate::{options, runtime};
+use crate::{exit::Exit, options, runtime};
 
 const WATCH_GAP: Duration = Duration::from_secs(1);
 /// Without `--hosts`, no list is longer than this.
@@ -36,12 +35,12 @@ pub struct Args {
     hosts: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     runtime::block_on(async {
         let client = args.cluster.client()?;
         if !args.watch {
             writeln!(io::stdout(), "{}", args.fetch(&client).await?)?;
-            return Ok(ExitCode::SUCCESS);
+            return Ok(Exit::Success);
         }
         let terminal = Term::stdout();
         loop {
@@ -72,7 +71,7 @@ impl Args {
 }
 
 fn render(status: &Status, all_hosts: bool) -> String {
-    let state = style(status.state.name()).bold();
+    let state = style(status.state).bold();
     let state = match status.state {
         State::Training => state.green(),
         State::Reduced | State::Held => state.yellow(),
@@ -80,7 +79,7 @@ fn render(status: &Status, all_hosts: bool) -> String {
         State::Starting | State::Restoring | State::Stopped => state.blue(),
     };
     let mut lines = vec![format!("{state}: {}", status.summary)];
-    lines.extend(status.advice.iter().map(|advice| format!("{} {advice}", style("hint:").cyan())));
+    lines.extend(status.hint.iter().map(|hint| format!("{} {hint}", style("hint:").cyan())));
     lines.extend(
         status.warnings.iter().map(|text| format!("{} {text}", style("warning:").yellow())),
     );
@@ -111,11 +110,9 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 7
         status.step_s.map(|seconds| format!("{seconds:.3} s a step")),
         status.loss.map(|loss| format!("loss {loss:.5}")),
     ];
-    let coordinators = status
-        .coordinators
-        .iter()
-        .map(|c| format!("{} {} ({})", c.name, c.standing.name(), c.address));
-    let census = status.census.by_condition().into_iter().filter(|&(_, count)| count > 0);
+    let coordinators =
+        status.coordinators.iter().map(|c| format!("{} {} ({})", c.name, c.standing, c.address));
+    let census = status.census.by_condition().filter(|&(_, count)| count > 0);
     let census =
         census.map(|(condition, count)| format!("{count} {condition}")).collect::<Vec<_>>();
     let resyncs = status.resyncs.iter().map(|resync| {
@@ -127,7 +124,8 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 7
     };
     let hosts = status.hosts.iter().filter(is_listed).map(|host| {
         let slot = host.slot.map(|slot| format!(", {slot}")).unwrap_or_default();
-        format!("{} ({}{slot}): {}", host.name, host.domain, host.condition.name())
+        let fault = host.fault.as_ref().map(|fault| format!(", as {fault}")).unwrap_or_default();
+        format!("{} ({}{slot}): {}{fault}", host.name, host.domain, host.condition)
     });
     let tiers = [("disks", Some(status.checkpoints.disks)), ("store", status.checkpoints.store)];
     [
@@ -193,6 +191,16 @@ mod tests {
                 down: 1,
                 ..Census::default()
             },
+            hosts: vec![HostStatus {
+                name: "h5".into(),
+                domain: "d2".into(),
+                slot: None,
+                condition: Condition::Down,
+                fault: Some("it went silent".into()),
+                address: None,
+                incarnation: None,
+                step: None,
+            }],
             resyncs: vec![Resync {
                 host: "h6".into(),
                 slot,
@@ -212,6 +220,7 @@ mod tests {
         checkpoints  disks: step 100, 20 behind
         resyncs      g2r1 on h6: 40% from h1
         hosts        4 training, 1 following, 1 resyncing, 1 down
+                     h5 (d2): down, as it went silent
         ");
     }
 }

@@ -1,6 +1,6 @@
 //! The commands by which an operator steers a run that is under way.
 
-use std::{process::ExitCode, time::Duration};
+use std::time::{Duration, Instant};
 
 use spareline_coordinator::{
     admin::{Client, Error},
@@ -8,9 +8,11 @@ use spareline_coordinator::{
 };
 use spareline_protocol::{Refusal, Step};
 
-use crate::{options::Cluster, runtime};
+use crate::{exit::Exit, options::Cluster, runtime};
 
 const POLL_GAP: Duration = Duration::from_millis(200);
+/// `--wait` outlasts a restart of the coordinators, but not a job that has ended with them.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -61,7 +63,7 @@ pub struct Options {
     cluster: Cluster,
 }
 
-pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+pub fn run(command: Command) -> anyhow::Result<Exit> {
     use spareline_protocol::Command::{Drain, Hold, Resume, Stop};
 
     runtime::block_on(async {
@@ -94,7 +96,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::AcceptLoss { yes, cluster } => accept_loss(&cluster.client()?, yes).await,
         }
     })?;
-    Ok(ExitCode::SUCCESS)
+    Ok(Exit::Success)
 }
 
 impl Options {
@@ -110,18 +112,21 @@ impl Options {
         if !self.wait {
             return Ok(());
         }
+        let mut answered_at = Instant::now();
         loop {
             match client.status(Detail::Hosts).await {
                 Ok(status) if status.current && has_taken_effect(&status) => {
-                    eprintln!("{}: {}", status.state.name(), status.summary);
+                    eprintln!("{}: {}", status.state, status.summary);
                     return Ok(());
                 }
                 Ok(status) if status.state == State::Halted => {
                     anyhow::bail!("the run has halted: {}", status.summary)
                 }
-                Ok(_) | Err(Error::Unavailable(_)) => tokio::time::sleep(POLL_GAP).await,
+                Ok(_) => answered_at = Instant::now(),
+                Err(Error::Unavailable(_)) if answered_at.elapsed() < SILENCE_MAX => {}
                 Err(error) => return Err(error.into()),
             }
+            tokio::time::sleep(POLL_GAP).await;
         }
     }
 }

@@ -2,13 +2,14 @@ use std::{
     fs,
     io::Write,
     net::{TcpListener, TcpStream},
+    process::{Command, Stdio},
 };
 
 use insta::assert_snapshot;
 use spareline_net::Frame;
 use spareline_protocol::PROTOCOL_VERSION;
 
-use crate::cluster::{Cluster, eventually};
+use crate::{cluster::Cluster, command::eventually};
 
 #[test]
 fn a_coordinator_refuses_what_could_never_work() {
@@ -72,6 +73,25 @@ fn a_host_of_another_run_or_model_is_refused() {
     fs::write(cluster.path("other.toml"), config.replace("'test'", "'other'")).unwrap();
     assert!(cluster.refusal("host --name h9 --dir h9 --config other.toml").contains("other"));
     assert_eq!(cluster.until_whole().hosts.len(), 3);
+}
+
+/// Most shells allow 1,024, which is too few for the hosts of a large run.
+#[test]
+fn a_coordinator_raises_a_low_limit_on_open_files() {
+    let cluster = Cluster::new();
+    let program = env!("CARGO_BIN_EXE_spareline");
+    let line =
+        format!("ulimit -Sn 64; exec {program} coordinator --config run.toml --name c0 --dir c0");
+    let mut shell = Command::new("sh");
+    shell.current_dir(cluster.dir.path()).args(["-c", &line]).stderr(Stdio::null());
+    let mut coordinator = shell.spawn().unwrap();
+    cluster.until("it answers", |_| true);
+    let limits = fs::read_to_string(format!("/proc/{}/limits", coordinator.id())).unwrap();
+    coordinator.kill().unwrap();
+    coordinator.wait().unwrap();
+    let files = limits.lines().find_map(|line| line.strip_prefix("Max open files")).unwrap();
+    let soft_and_hard: Vec<_> = files.split_whitespace().collect();
+    assert_eq!(soft_and_hard[0], soft_and_hard[1]);
 }
 
 #[test]

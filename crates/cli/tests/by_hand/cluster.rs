@@ -7,16 +7,15 @@ use std::{
     net::{Ipv4Addr, TcpStream},
     path::PathBuf,
     process::{Child, Command, Output},
-    thread::sleep,
-    time::{Duration, Instant},
 };
 
 use rustix::process::{Pid, Signal, kill_process};
 use spareline_coordinator::status::{Standing, State, Status};
 use tempfile::TempDir;
 
+use crate::command::{eventually, spareline};
+
 pub const COORDINATORS: [&str; 3] = ["c0", "c1", "c2"];
-const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Cluster {
     /// A loopback address of its own, so that fixed ports cannot clash with other tests'.
@@ -54,10 +53,9 @@ impl Cluster {
         self.dir.path().join(name)
     }
 
-    fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_spareline"));
-        command.current_dir(self.dir.path()).env_clear().env("SPARELINE_CONFIG", "run.toml");
-        command.args(line.split_whitespace()).args(self.flags.split_whitespace());
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = spareline(self.dir.path(), &format!("{line} {}", self.flags));
+        command.env("SPARELINE_CONFIG", "run.toml");
         command
     }
 
@@ -168,16 +166,5 @@ impl Drop for Cluster {
             self.dir.disable_cleanup(true);
             eprintln!("the nodes' logs are in {}", self.dir.path().display());
         }
-    }
-}
-
-pub fn eventually<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        if let Some(outcome) = poll() {
-            return outcome;
-        }
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        sleep(Duration::from_millis(50));
     }
 }

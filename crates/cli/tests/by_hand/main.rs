@@ -1,8 +1,12 @@
-//! Clusters that are started and operated by hand, as docs/RUNBOOK.md describes.
+//! What an operator does by hand: starting nodes, and all the commands of docs/RUNBOOK.md.
 
+mod audit;
 mod bad_input;
+mod checkpoints;
 mod cluster;
+mod command;
 mod hosts;
 mod monitoring;
 mod operating;
+mod plan;
 mod recovery;

@@ -1,15 +1,19 @@
 use std::{
     fs::{self, File},
-    io::{ErrorKind, Write, stderr},
-    process::{Command, Output},
+    io::{BufRead, BufReader, ErrorKind, Write, stderr},
+    process::{Command, Output, Stdio},
 };
 
 use serde_json::Value;
 use spareline_coordinator::status::{State, Status};
 
-use crate::cluster::{COORDINATORS, Cluster, eventually};
+use crate::{
+    cluster::{COORDINATORS, Cluster},
+    command::eventually,
+};
 
 const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+const ALERT_TESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tests/alerts.yml");
 
 /// `None` if the tool is not installed.
 fn run_if_installed(command: &mut Command) -> Option<Output> {
@@ -28,7 +32,7 @@ fn every_coordinator_s_page_tells_of_a_fault() {
     let mut cluster = Cluster::training();
     cluster.kill(&["h1"]);
     let reduced = cluster.until("it is reduced", |status| status.state == State::Reduced);
-    assert!(reduced.advice.unwrap().contains("start or repair hosts"));
+    assert!(reduced.hint.unwrap().contains("start or repair hosts"));
     for name in COORDINATORS {
         eventually("the page has the leader's status", || {
             let status: Status = serde_json::from_str(&cluster.get(name, "/status")?.1).ok()?;
@@ -61,6 +65,7 @@ fn the_metrics_are_well_formed_and_are_the_ones_that_the_alerts_use() {
     let checks = [
         run_if_installed(Command::new("promtool").args(["check", "metrics"]).stdin(scrape)),
         run_if_installed(Command::new("promtool").args(["check", "rules", ALERTS])),
+        run_if_installed(Command::new("promtool").args(["test", "rules", ALERT_TESTS])),
     ];
     for output in checks.into_iter().flatten() {
         assert!(output.status.success(), "{output:?}");
@@ -91,6 +96,25 @@ fn with_credentials_only_operators_see_the_page() {
         let Some(output) = run_if_installed(&mut curl) else { return };
         assert_eq!(output.status.success(), is_let_in, "{flags}: {output:?}");
     }
+}
+
+#[test]
+fn a_watcher_outlasts_a_blackout_and_ends_with_its_reader() {
+    let mut cluster = Cluster::training();
+    let mut command = cluster.command("status --watch");
+    let mut watcher = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut shown = BufReader::new(watcher.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut errors = BufReader::new(watcher.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(shown.any(|line| line.starts_with("training: ")));
+
+    cluster.kill(&COORDINATORS);
+    assert!(errors.any(|line| line.contains("no coordinator answered")));
+    cluster.start(&COORDINATORS);
+    cluster.until_whole();
+    cluster.run("hold");
+    assert!(shown.any(|line| line.starts_with("held: ")));
+    drop(shown);
+    assert!(watcher.wait().unwrap().success());
 }
 
 #[test]

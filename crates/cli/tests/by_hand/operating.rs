@@ -1,3 +1,5 @@
+use std::fs;
+
 use rustix::process::Signal;
 use spareline_coordinator::status::State;
 
@@ -14,6 +16,15 @@ fn nodes_start_in_any_order_and_the_status_says_who_is_missing() {
     cluster.start(&["h2", "h1"]);
     cluster.until_whole();
     cluster.audit();
+}
+
+#[test]
+fn missing_coordinators_go_by_their_own_names() {
+    let mut cluster = Cluster::new();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("run.toml"), config.replace("c0 =", "c3 =")).unwrap();
+    cluster.start(&["c1"]);
+    cluster.until("c1 misses the others", |status| status.summary.ends_with("missing: c2, c3"));
 }
 
 #[test]

@@ -83,7 +83,7 @@ fn with_old_disks() -> (Cluster, u64) {
     let gated =
         cluster.until("the loss is seen", |status| status.summary.contains("was committed"));
     assert_eq!((gated.state, gated.current), (State::Paused, false));
-    assert!(gated.advice.unwrap().contains("spareline accept-loss"));
+    assert!(gated.hint.unwrap().contains("spareline accept-loss"));
     assert_eq!(cluster.get("c0", "/readyz").unwrap().0, 503);
     assert_eq!(cluster.get("c0", "/healthz").unwrap().0, 200);
     (cluster, step)

@@ -3,7 +3,7 @@
 mod client;
 mod serve;
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 pub use client::{Client, Error};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,16 @@ impl Span {
     pub fn steps(&self) -> impl Iterator<Item = Step> + use<> {
         (self.first.0..=self.last.0).map(Step)
     }
+}
+
+/// Writes a log as `steps.jsonl` has it: a line for each step, with `step` and `groups`.
+pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
+    for span in log {
+        let groups = serde_json::to_string(&span.groups)?;
+        span.steps()
+            .try_for_each(|step| writeln!(out, r#"{{"step":{step},"groups":{groups}}}"#))?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

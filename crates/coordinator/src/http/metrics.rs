@@ -11,10 +11,11 @@ use prometheus_client::{
     },
     registry::Registry,
 };
+use strum::VariantArray;
 
 use crate::{
     status::{Standing, State, Status},
-    timeline::Story,
+    timeline::{Story, Totals},
 };
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -29,7 +30,7 @@ pub fn render(status: &Status, story: &Story) -> String {
     if status.current {
         metrics.of_run(status);
         metrics.of_hosts(status);
-        metrics.of_story(story);
+        metrics.of_totals(&story.settled);
     }
     let mut text = String::new();
     encode(&mut text, &metrics.0).expect("writing to a string cannot fail");
@@ -46,7 +47,7 @@ impl Metrics {
     }
 
     fn of_run(&mut self, status: &Status) {
-        let states = State::ALL.map(|state| (state.name(), (state == status.state).into()));
+        let states = State::VARIANTS.iter().map(|&state| (state, (state == status.state).into()));
         self.gauges("state", "1 for the state that the run is in", "state", states);
         self.gauge("committed_step", "The last committed step", status.step.0 as f64);
         self.gauge("epoch", "The version of the roster", status.epoch.0 as f64);
@@ -79,16 +80,17 @@ impl Metrics {
     }
 
     fn of_hosts(&mut self, status: &Status) {
-        let hosts = status.census.by_condition().map(|(name, count)| (name, count.into()));
+        let hosts =
+            status.census.by_condition().map(|(condition, count)| (condition, count.into()));
         self.gauges("hosts", "Hosts by condition", "condition", hosts);
         self.gauge("vacant_slots", "Slots without a live host", status.census.vacant_slots);
         let count =
             |standing| status.coordinators.iter().filter(|c| c.standing == standing).count();
-        let coordinators = Standing::ALL.map(|standing| (standing.name(), count(standing) as f64));
+        let coordinators = Standing::VARIANTS.iter().map(|&it| (it, count(it) as f64));
         self.gauges("coordinators", "Coordinators by standing", "standing", coordinators);
     }
 
-    fn of_story(&mut self, Story { totals, .. }: &Story) {
+    fn of_totals(&mut self, totals: &Totals) {
         self.counter(
             "batches",
             "Committed batches: one for each group and step",
@@ -116,11 +118,11 @@ impl Metrics {
         name: &str,
         help: &str,
         label: &'static str,
-        values: impl IntoIterator<Item = (&'static str, f64)>,
+        values: impl IntoIterator<Item = (impl Into<&'static str>, f64)>,
     ) {
         let family = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
         for (labelled, value) in values {
-            family.get_or_create(&[(label, labelled)]).set(value);
+            family.get_or_create(&[(label, labelled.into())]).set(value);
         }
         self.0.register(name, help, family);
     }

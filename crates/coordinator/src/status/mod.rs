@@ -5,6 +5,7 @@ mod survey;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Epoch, GroupId, Slot, Step};
+use strum::{Display, IntoStaticStr, VariantArray};
 pub(crate) use survey::Survey;
 #[cfg(test)]
 pub(crate) use {hosts::take_census, survey::read_ledger};
@@ -23,7 +24,7 @@ pub struct Status {
     /// The reason for the state, or its progress, in one line.
     pub summary: String,
     /// What an operator should do, if anything.
-    pub advice: Option<String>,
+    pub hint: Option<String>,
     /// The last committed step.
     pub step: Step,
     pub epoch: Epoch,
@@ -69,8 +70,21 @@ pub enum Detail {
     Hosts,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    Display,
+    IntoStaticStr,
+    VariantArray,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum State {
     /// No step has committed yet.
     #[default]
@@ -91,32 +105,6 @@ pub enum State {
     Halted,
 }
 
-impl State {
-    pub const ALL: [Self; 8] = [
-        Self::Starting,
-        Self::Training,
-        Self::Reduced,
-        Self::Paused,
-        Self::Restoring,
-        Self::Held,
-        Self::Stopped,
-        Self::Halted,
-    ];
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Starting => "starting",
-            Self::Training => "training",
-            Self::Reduced => "reduced",
-            Self::Paused => "paused",
-            Self::Restoring => "restoring",
-            Self::Held => "held",
-            Self::Stopped => "stopped",
-            Self::Halted => "halted",
-        }
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestoreProgress {
     /// The step of the checkpoint, or 0 for the seed.
@@ -134,27 +122,17 @@ pub struct CoordinatorStatus {
     pub standing: Standing,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, IntoStaticStr, VariantArray,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Standing {
     Leader,
     Follower,
     /// It has restarted, and may not vote until it is sure that it has forgotten nothing.
     Gated,
     Unreachable,
-}
-
-impl Standing {
-    pub const ALL: [Self; 4] = [Self::Leader, Self::Follower, Self::Gated, Self::Unreachable];
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Leader => "leader",
-            Self::Follower => "follower",
-            Self::Gated => "gated",
-            Self::Unreachable => "unreachable",
-        }
-    }
 }
 
 /// How many hosts there are of each kind.
@@ -175,8 +153,8 @@ pub struct Census {
 }
 
 impl Census {
-    pub fn by_condition(mut self) -> [(&'static str, u32); 8] {
-        Condition::ALL.map(|condition| (condition.name(), *self.count_of(condition)))
+    pub fn by_condition(mut self) -> impl Iterator<Item = (Condition, u32)> {
+        Condition::VARIANTS.iter().map(move |&condition| (condition, *self.count_of(condition)))
     }
 
     fn count_of(&mut self, condition: Condition) -> &mut u32 {
@@ -200,6 +178,8 @@ pub struct HostStatus {
     /// The slot that it holds. An understudy holds none yet.
     pub slot: Option<Slot>,
     pub condition: Condition,
+    /// What it was last blamed for, until it is back at work.
+    pub fault: Option<String>,
     /// Where its peers reach it.
     pub address: Option<std::net::SocketAddr>,
     /// Its process's [`spareline_protocol::Incarnation`], as 16 hex digits.
@@ -208,8 +188,11 @@ pub struct HostStatus {
     pub step: Option<Step>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, IntoStaticStr, VariantArray,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Condition {
     /// Its group is in the roster.
     Training,
@@ -227,32 +210,6 @@ pub enum Condition {
     Down,
     /// It was drained, or sent home at the end of the run.
     Left,
-}
-
-impl Condition {
-    pub const ALL: [Self; 8] = [
-        Self::Training,
-        Self::Following,
-        Self::Resyncing,
-        Self::Loading,
-        Self::Spare,
-        Self::Benched,
-        Self::Down,
-        Self::Left,
-    ];
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Training => "training",
-            Self::Following => "following",
-            Self::Resyncing => "resyncing",
-            Self::Loading => "loading",
-            Self::Spare => "spare",
-            Self::Benched => "benched",
-            Self::Down => "down",
-            Self::Left => "left",
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -64,7 +64,7 @@ impl Survey<'_> {
             status.restore = restore_progress(ledger, self.view(ledger));
             status.warnings = self.warnings(&status, ledger);
         }
-        (status.state, status.summary, status.advice) = match ledger {
+        (status.state, status.summary, status.hint) = match ledger {
             Some(ledger) if self.current => of_run(&status, ledger),
             _ => self.of_coordinators(&status, replica.as_ref()),
         };
@@ -122,14 +122,17 @@ impl Survey<'_> {
         let me = &status.coordinator;
         let is_new = replica.is_some_and(|replica| replica.last.index == 0);
         let gated = replica.and_then(|replica| replica.gated.as_ref());
-        let (summary, advice) = match (self.coordinator, gated, &status.leader) {
+        let cut_off = self.peers.others().filter(|&peer| !self.connected[peer]);
+        let (summary, hint) = match (self.coordinator, gated, &status.leader) {
             (Err(why), ..) => {
                 (format!("{me} {why}"), "free some space; it then rejoins by itself".into())
             }
             (_, Some(gated), _) => {
                 let how =
                     if gated.can_be_overridden() { " with `spareline accept-loss`" } else { "" };
-                (format!("{me} cannot serve yet: {gated}"), format!("{}{how}", gated.hint()))
+                let absent = gated.absent().iter().map(|replica| replica.0 as usize);
+                let summary = format!("{me} cannot serve yet: {gated}{}", self.missing(absent));
+                (summary, format!("{}{how}", gated.hint()))
             }
             _ if self.current => return (State::Starting, "the log is beginning".into(), None),
             (_, _, Some(leader)) if leader != me => (
@@ -137,13 +140,19 @@ impl Survey<'_> {
                 format!("check the way to {leader}"),
             ),
             _ => (
-                "no coordinator has a majority behind it".into(),
+                format!("no coordinator has a majority behind it{}", self.missing(cut_off)),
                 "start or reconnect the missing coordinators; training then resumes by itself"
                     .into(),
             ),
         };
         let is_starting = is_new && matches!(gated, Some(Gated::Asking | Gated::FirstStart { .. }));
-        (if is_starting { State::Starting } else { State::Paused }, summary, Some(advice))
+        (if is_starting { State::Starting } else { State::Paused }, summary, Some(hint))
+    }
+
+    /// The end of a sentence that names these coordinators, if there are any.
+    fn missing(&self, peers: impl Iterator<Item = usize>) -> String {
+        let names: Vec<_> = peers.map(|peer| self.peers.names[peer].as_str()).collect();
+        if names.is_empty() { String::new() } else { format!("; missing: {}", names.join(", ")) }
     }
 
     fn warnings(&self, status: &Status, ledger: &Ledger) -> Vec<String> {
@@ -153,7 +162,7 @@ impl Survey<'_> {
             leader.map(|leader| leader.archivist().warnings(name)).unwrap_or_default();
         for CoordinatorStatus { name, address, standing } in &status.coordinators {
             if matches!(standing, Standing::Gated | Standing::Unreachable) && self.current {
-                warnings.push(format!("coordinator {name} at {address} is {}", standing.name()));
+                warnings.push(format!("coordinator {name} at {address} is {standing}"));
             }
         }
         warnings.extend(self.view(ledger).and_then(|view| overdue_step(status, view)));
@@ -245,12 +254,8 @@ fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
             None,
         ),
         Phase::Held => {
-            let advice = "`spareline resume` lets it go on";
-            (
-                State::Held,
-                format!("an operator holds the run after step {step}"),
-                Some(advice.into()),
-            )
+            let hint = "`spareline resume` lets it go on";
+            (State::Held, format!("an operator holds the run after step {step}"), Some(hint.into()))
         }
         Phase::Stopping => (State::Held, format!("saving step {step} in order to stop"), None),
         Phase::Ended(Ending::Failed(why)) => (State::Halted, why.cause, Some(why.hint)),

@@ -13,13 +13,15 @@ pub use incident::{Incident, Phase, PhaseKind};
 use serde::Serialize;
 pub use series::{Point, Series};
 use spareline_core::ledger::{Change, Ledger};
-use spareline_protocol::{GroupSet, HostId, Slot, Step};
+use spareline_protocol::{GroupId, GroupSet, HostId, Slot, Step};
 
 /// Of those that have ended. Each open one waits for a group, so the groups bound those.
 const INCIDENTS_MAX: usize = 200;
 const GAPS_MAX: usize = 31;
 /// With no known cause, a step is an incident if it takes this much longer than twice the usual.
 const UNEXPLAINED_STALL_S: f64 = 1.0;
+
+const OUTAGE: &str = "Too many hosts fell silent at once for a quorum";
 
 #[derive(Clone, Debug, Default)]
 pub struct Timeline {
@@ -58,6 +60,10 @@ pub struct Story {
     pub goodput: Option<f64>,
     #[serde(flatten)]
     pub totals: Totals,
+    /// As of the last commit. Unlike `totals` these never go down, which Prometheus would take
+    /// for a restart.
+    #[serde(skip)]
+    pub settled: Totals,
     #[serde(flatten)]
     pub series: Series,
     pub incidents: Vec<Incident>,
@@ -102,7 +108,7 @@ impl Timeline {
                 }
                 self.is_idle |= ledger.is_held();
                 if roster.is_empty() && !ledger.is_loading() {
-                    self.enter(PhaseKind::Paused);
+                    self.pause();
                 }
             }
             Change::Restore { step, .. } => {
@@ -143,7 +149,8 @@ impl Timeline {
         }
         let mut incidents: Vec<_> = self.ended.iter().cloned().chain(open).collect();
         incidents.sort_by_key(|incident| incident.id);
-        Story { now_t, goodput: totals.goodput(), totals, series: self.series.clone(), incidents }
+        let (settled, series) = (self.totals, self.series.clone());
+        Story { now_t, goodput: totals.goodput(), totals, settled, series, incidents }
     }
 
     /// How much of a gap between commits is lost. The jitter of an undisturbed step is not.
@@ -168,6 +175,7 @@ impl Timeline {
                     self.series.push(last, true);
                     self.disturb(|incident| incident.cost_s += stall_s);
                 }
+                self.adopt_absent(groups, group_count);
                 self.account(gap_s, stall_s, groups, group_count);
             }
             _ => {}
@@ -186,6 +194,17 @@ impl Timeline {
         let point = Point { t: self.now_t, batches: self.totals.batches, goodput };
         self.series.push(point, stall_s > 0.0);
         self.last_commit = Some((step, point));
+    }
+
+    /// An outage blames no host, but the groups that are out after it are still its doing.
+    fn adopt_absent(&mut self, groups: &GroupSet, group_count: u32) {
+        let Some((stall, earlier)) = self.open.split_last_mut() else { return };
+        if self.is_stalled && stall.phases.iter().any(|phase| phase.kind == PhaseKind::Paused) {
+            let is_orphan = |&group: &GroupId| {
+                !groups.contains(group) && !earlier.iter().any(|it| it.groups.contains(group))
+            };
+            stall.groups.extend((0..group_count).map(GroupId).filter(is_orphan));
+        }
     }
 
     fn account(&mut self, gap_s: f64, stall_s: f64, groups: &GroupSet, group_count: u32) {
@@ -223,6 +242,15 @@ impl Timeline {
                 incident.review(self.now_t);
             }
         }
+    }
+
+    fn pause(&mut self) {
+        self.disturb(|incident| {
+            if incident.causes.is_empty() {
+                incident.add_cause(OUTAGE.into());
+            }
+        });
+        self.enter(PhaseKind::Paused);
     }
 
     fn enter(&mut self, kind: PhaseKind) {

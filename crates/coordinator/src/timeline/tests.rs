@@ -1,5 +1,5 @@
 use spareline_core::ledger::{Cause, Entry};
-use spareline_protocol::RunSpec;
+use spareline_protocol::{Ending, RunSpec};
 
 use super::*;
 use crate::rig::Rig;
@@ -57,6 +57,32 @@ fn a_restore_is_one_incident_that_costs_while_it_lasts() {
     use PhaseKind::*;
     assert_eq!(kinds(incident), [Stalled, Paused, Loading, Replaying]);
     assert_eq!((incident.cost_s, incident.causes_left_out), (24.0, 2));
+}
+
+#[test]
+fn an_outage_lasts_until_the_last_of_its_groups_is_back() {
+    let mut rig = rig();
+    rig.outage();
+    rig.t += 5.0;
+    rig.admit(&[0, 1]);
+    rig.steps(4);
+    rig.admit(&[2, 3]);
+    rig.steps(1);
+
+    let story = rig.story();
+    let [incident] = &story.incidents[..] else { panic!("{:?}", story.incidents) };
+    assert_eq!(incident.causes, [OUTAGE]);
+    assert_eq!((incident.cost_s, story.totals.lost_s), (7.0, 7.0));
+}
+
+#[test]
+fn the_counters_do_not_go_down_when_a_stall_ends_in_a_stop() {
+    let mut rig = rig();
+    rig.outage();
+    rig.t += 60.0;
+    let during = rig.story();
+    rig.apply(Entry::End(Ending::Stopped(Step(10))));
+    assert!(during.totals.lost_s > 0.0 && during.settled.lost_s <= rig.story().settled.lost_s);
 }
 
 #[test]

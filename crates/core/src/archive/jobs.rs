@@ -39,7 +39,7 @@ pub struct Ended {
 
 impl Jobs {
     pub fn new(term: u64) -> Self {
-        let next = Ticket { office: term, serial: 0 };
+        let next = Ticket { term, serial: 0 };
         Self { next, open: BTreeMap::new(), unsent: BTreeSet::new() }
     }
 

@@ -200,7 +200,7 @@ impl Archivist {
             let holders = piece.shard.map_or(Vec::new(), |shard| self.stock.holders(scene, &shard));
             let Some(shard) = piece.shard.filter(|_| !holders.is_empty()) else {
                 if let Some(why) = self.why_hopeless(scene, piece) {
-                    return Progress::Torn(format!("{} {why}", piece.writer));
+                    return Progress::Torn(format!("a host of {} {why}", piece.id.rank));
                 }
                 awaited.push(piece.writer);
                 continue;

@@ -16,7 +16,7 @@ use anyhow::Context;
 use spareline_audit::Report;
 use spareline_coordinator::admin::Client;
 use spareline_net::{Network, Role, Security};
-use spareline_node::{Moment, hooks::OBSERVER, unix_seconds};
+use spareline_node::{Moment, StopSignals, hooks::OBSERVER, unix_seconds};
 use spareline_protocol::{Command, Refusal};
 use tokio::{
     signal::unix::{self, SignalKind},
@@ -82,11 +82,7 @@ pub async fn run(scenario: Scenario, dir: &Path, program: &Path) -> anyhow::Resu
 }
 
 async fn interruption() -> anyhow::Result<()> {
-    let mut terminate = unix::signal(SignalKind::terminate())?;
-    tokio::select! {
-        listening = tokio::signal::ctrl_c() => listening?,
-        _ = terminate.recv() => {}
-    }
+    StopSignals::listen()?.next().await;
     Err(Interrupted.into())
 }
 

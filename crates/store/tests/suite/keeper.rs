@@ -86,7 +86,7 @@ impl Host {
 
     async fn run(&mut self, job: Job) -> Outcome {
         self.tickets += 1;
-        let ticket = Ticket { office: 0, serial: self.tickets };
+        let ticket = Ticket { term: 0, serial: self.tickets };
         self.keeper.chore(Chore::Jobs(vec![(ticket, job)]));
         let is_over = |job: &(_, Option<_>)| job.0 == ticket && job.1.is_some();
         self.until(|inventory| inventory.jobs.iter().any(is_over)).await.jobs.remove(0).1.unwrap()

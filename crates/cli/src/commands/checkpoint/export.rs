@@ -1,4 +1,4 @@
-use std::{path::PathBuf, process::ExitCode};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use spareline_protocol::Refusal;
@@ -8,6 +8,7 @@ use super::{
     bytes_bar,
     shelf::{Place, describe},
 };
+use crate::exit::Exit;
 
 /// Join a checkpoint into one plain safetensors file
 #[derive(clap::Args)]
@@ -25,7 +26,7 @@ pub struct Args {
     optimizer: bool,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let out = args.out.display();
     let contents = if args.optimizer { Contents::Everything } else { Contents::Model };
     let mut export = Export::begin(&args.out, contents).map_err(|error| {
@@ -52,5 +53,5 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let count = export.finish(metadata.into()).with_context(|| format!("cannot write {out}"))?;
     bar.finish_and_clear();
     eprintln!("wrote step {step} of run {run} to {out} (tensors: {count})");
-    Ok(ExitCode::SUCCESS)
+    Ok(Exit::Success)
 }

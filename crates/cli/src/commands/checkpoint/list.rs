@@ -1,12 +1,10 @@
-use std::{
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::io::{self, Write};
 
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
 use super::shelf::{Found, Place};
+use crate::exit::Exit;
 
 /// Show the complete checkpoints, oldest first
 #[derive(clap::Args)]
@@ -18,13 +16,13 @@ pub struct Args {
     json: bool,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let shelf = args.place.search().await?;
     shelf.unreadable.iter().for_each(|why| eprintln!("warning: {why}"));
     let mut out = io::stdout().lock();
     if args.json {
         writeln!(out, "{:#}", shelf.checkpoints.iter().map(to_json).collect::<Value>())?;
-        return Ok(ExitCode::SUCCESS);
+        return Ok(Exit::Success);
     }
     if shelf.checkpoints.is_empty() {
         eprintln!("there is no complete checkpoint yet");
@@ -40,7 +38,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             writeln!(out, "{step:>10}  {size:>12}  {shards:>6}  {tiers}")?;
         }
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(Exit::Success)
 }
 
 fn tiers(found: &Found) -> Vec<&'static str> {

@@ -5,12 +5,10 @@ mod save;
 mod shelf;
 mod verify;
 
-use std::process::ExitCode;
-
 use indicatif::{ProgressBar, ProgressStyle};
 
 pub use self::origin::FromStore;
-use crate::runtime;
+use crate::{exit::Exit, runtime};
 
 /// List, verify, save or export checkpoints
 ///
@@ -36,7 +34,7 @@ enum Action {
     Export(export::Args),
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     runtime::block_on(async {
         match args.action {
             Action::List(args) => list::run(args).await,

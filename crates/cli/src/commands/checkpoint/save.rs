@@ -1,6 +1,5 @@
 use std::{
     io::{self, Write},
-    process::ExitCode,
     time::Duration,
 };
 
@@ -13,7 +12,7 @@ use spareline_coordinator::{
 use spareline_protocol::{Command, Refusal, Step};
 use tokio::time::{Instant, sleep};
 
-use crate::options;
+use crate::{exit::Exit, options};
 
 const POLL_GAP: Duration = Duration::from_millis(100);
 
@@ -30,7 +29,7 @@ pub struct Args {
     timeout_s: u32,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let client = args.cluster.client()?;
     let status = client.status(Detail::Summary).await?;
     if args.durable && status.checkpoints.store.is_none() {
@@ -43,7 +42,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let saved = wait(&client, &args, status.step, &spinner).await;
     spinner.finish_and_clear();
     writeln!(io::stdout(), "{}", saved?)?;
-    Ok(ExitCode::SUCCESS)
+    Ok(Exit::Success)
 }
 
 async fn wait(

@@ -1,7 +1,4 @@
-use std::{
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::io::{self, Write};
 
 use futures_util::{StreamExt, stream};
 use spareline_protocol::Shard;
@@ -11,6 +8,7 @@ use super::{
     bytes_bar,
     shelf::{Found, Holder, Place, Shelf, describe},
 };
+use crate::exit::Exit;
 
 /// Each may hold a whole shard from the store in memory.
 const SHARDS_AT_ONCE: usize = 4;
@@ -27,7 +25,7 @@ pub struct Args {
     step: Option<u64>,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let shelf = args.place.search().await?;
     let mut all_sound = shelf.unreadable.is_empty();
     for why in &shelf.unreadable {
@@ -55,7 +53,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         };
         writeln!(io::stdout(), "run {} step {}: {verdict}", found.run, found.step)?;
     }
-    Ok(if all_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(Exit::judged(all_sound))
 }
 
 fn scope(shelf: &Shelf, found: &Found) -> &'static str {

@@ -8,13 +8,16 @@ use std::{
 };
 
 use anyhow::Context;
-use serde_json::{Value, json};
-use spareline_coordinator::admin::Span;
-use spareline_node::{Port, write_atomically};
-use spareline_protocol::{Refusal, RunSpec, Step};
+use serde_json::Value;
+use spareline_coordinator::admin::{Span, write_steps};
+use spareline_node::{
+    local::{Listing, Port},
+    write_atomically,
+};
+use spareline_protocol::{ConfigFile, Refusal, RunSpec, Step};
 
 use super::Args;
-use crate::config::ConfigFile;
+use crate::config;
 
 const LOCK: &str = "run.lock";
 const CONFIG: &str = "run.toml";
@@ -92,16 +95,14 @@ impl RunFolder {
         self.path.join(format!("logs/{node}.log"))
     }
 
-    pub fn write_nodes(&self, nodes: &[Value]) -> anyhow::Result<()> {
-        Ok(write_atomically(&self.path.join("nodes.json"), &serde_json::to_vec_pretty(nodes)?)?)
+    pub fn write_nodes(&self, nodes: Vec<&Listing>) -> anyhow::Result<()> {
+        Ok(write_atomically(&self.path.join("nodes.json"), &serde_json::to_vec_pretty(&nodes)?)?)
     }
 
     pub fn write_steps(&self, log: &[Span]) -> anyhow::Result<()> {
-        let lines = log.iter().flat_map(|span| {
-            let line = |step| format!("{}\n", json!({ "step": step, "groups": span.groups }));
-            span.steps().map(line)
-        });
-        Ok(write_atomically(&self.path.join("steps.jsonl"), lines.collect::<String>().as_bytes())?)
+        let mut lines = Vec::new();
+        write_steps(log, &mut lines)?;
+        Ok(write_atomically(&self.path.join("steps.jsonl"), &lines)?)
     }
 
     /// Whether this host has lately applied this step.
@@ -130,7 +131,7 @@ fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
             format!("{} has a {name} that `spareline run` did not write", path.display()),
             "pass a new folder as --dir",
         )),
-        Some(CONFIG) => ConfigFile::read(&path.join(CONFIG)),
+        Some(CONFIG) => config::read(&path.join(CONFIG)),
         _ => Ok(ConfigFile::default()),
     }
 }

@@ -4,13 +4,13 @@ mod folder;
 mod process;
 mod supervisor;
 
-use std::{ffi::OsString, path::PathBuf, process::ExitCode};
+use std::{ffi::OsString, path::PathBuf};
 
 use spareline_protocol::{Refusal, RunSpec};
 
 use self::{folder::RunFolder, supervisor::Supervisor};
 use super::checkpoint::FromStore;
-use crate::runtime::block_on;
+use crate::{exit::Exit, runtime::block_on};
 
 /// Train a PyTorch script on this machine, and restart whatever dies.
 ///
@@ -67,7 +67,7 @@ pub struct Args {
 /// Far more than one machine can hold, but a typo must not start a million interpreters.
 const HOSTS_MAX: u64 = 1024;
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
     args.check()?;
     block_on(async { Supervisor::start(&args, RunFolder::open(&args).await?)?.run().await })
 }

@@ -10,8 +10,7 @@ use std::{
 };
 
 use rustix::process::{Signal, set_parent_process_death_signal};
-use serde_json::{Value, json};
-use spareline_node::Port;
+use spareline_node::local::{Listing, Port, node_command};
 use spareline_protocol::{Refusal, Slot};
 
 use super::{
@@ -20,17 +19,14 @@ use super::{
 };
 
 pub struct Node {
-    pub name: String,
-    pub is_host: bool,
+    pub listing: Listing,
     command: Command,
-    /// Its entry in `nodes.json`.
-    pub entry: Value,
     log: PathBuf,
     /// Where in the log the latest process began.
     log_start: u64,
     life: Life,
     /// Where a coordinator serves its status page.
-    page: Option<Port>,
+    _page: Option<Port>,
     /// How many processes it has had.
     pub starts: u32,
 }
@@ -44,15 +40,13 @@ enum Life {
 impl Node {
     pub fn coordinator(folder: &RunFolder, name: &str) -> anyhow::Result<Self> {
         let (dir, page) = (folder.nodes().join(name), Port::reserve()?);
-        let http = page.address();
-        let mut command = Command::new(crate::program()?);
-        command.args(["coordinator", "--name", name, "--http", &http.to_string()]);
+        let mut command = node_command(crate::program()?);
+        command.args(["coordinator", "--name", name, "--http", &page.address().to_string()]);
         command.arg("--config").arg(folder.config()).arg("--dir").arg(&dir);
-        command.env_remove("SPARELINE_COORDINATORS").stdout(Stdio::null());
-        let http = format!("http://{http}");
-        let entry = json!({ "name": name, "role": "coordinator", "dir": dir, "http": http });
-        let mut node = Self::new(folder, name, command, entry);
-        node.page = Some(page);
+        command.stdout(Stdio::null());
+        let listing = Listing::coordinator(name, dir, format!("http://{}", page.address()));
+        let mut node = Self::new(folder, command, listing);
+        node._page = Some(page);
         Ok(node)
     }
 
@@ -60,7 +54,7 @@ impl Node {
     pub fn host(folder: &RunFolder, args: &Args, index: usize, slot: Option<Slot>) -> Self {
         let (name, domain) = (format!("h{index}"), format!("d{index}"));
         let coordinators: Vec<_> = folder.coordinators.values().cloned().collect();
-        let mut command = Command::new(&args.python);
+        let mut command = node_command(&args.python);
         command.args(&args.script).env("SPARELINE_DIR", folder.nodes()).envs([
             ("SPARELINE_COORDINATORS", coordinators.join(",")),
             ("SPARELINE_NAME", name.clone()),
@@ -72,28 +66,30 @@ impl Node {
         let defaults =
             [("OMP_NUM_THREADS", "1"), ("GLOO_SOCKET_IFNAME", "lo"), ("PYTHONUNBUFFERED", "1")];
         command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
-        let dir = folder.nodes().join(&name);
-        let entry = json!({ "name": name, "role": "host", "domain": domain, "dir": dir });
-        Self::new(folder, &name, command, entry)
+        Self::new(folder, command, Listing::host(&name, folder.nodes().join(&name), domain))
     }
 
-    fn new(folder: &RunFolder, name: &str, mut command: Command, entry: Value) -> Self {
-        command.env("SPARELINE_HISTORY", folder.history(name)).env_remove("SPARELINE_CREDENTIALS");
-        // In a process group of its own, it does not hear the Ctrl-C that asks for a clean stop.
-        command.stdin(Stdio::null()).process_group(0);
+    fn new(folder: &RunFolder, mut command: Command, listing: Listing) -> Self {
+        command.env("SPARELINE_HISTORY", folder.history(&listing.name));
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         Self {
-            name: name.to_owned(),
-            is_host: entry["role"] == "host",
+            log: folder.log(&listing.name),
+            listing,
             command,
-            entry,
-            log: folder.log(name),
             log_start: 0,
             starts: 0,
-            page: None,
+            _page: None,
             life: Life::Due(Instant::now()),
         }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.listing.name
+    }
+
+    pub fn is_host(&self) -> bool {
+        self.listing.is_host()
     }
 
     /// Returns whether it has started a process.
@@ -107,7 +103,7 @@ impl Node {
             let cause = format!("cannot start {}: {error}", self.command.get_program().display());
             Refusal::new(cause, "pass the interpreter that has spareline and torch as --python")
         })?;
-        self.entry["pid"] = child.id().into();
+        (self.listing.pid, self.listing.alive) = (child.id(), true);
         self.life = Life::Running(child);
         self.starts += 1;
         Ok(true)
@@ -117,7 +113,7 @@ impl Node {
     pub fn reap(&mut self) -> Option<ExitStatus> {
         let Life::Running(child) = &mut self.life else { return None };
         let status = child.try_wait().ok()??;
-        self.life = Life::Over;
+        (self.life, self.listing.alive) = (Life::Over, false);
         Some(status)
     }
 
@@ -136,7 +132,7 @@ impl Node {
 
     /// Whether its latest process ended with one of our errors, which say what must change first.
     pub fn is_refused(&self) -> bool {
-        let mark = if self.is_host { "spareline.SparelineError: " } else { "\nhint: " };
+        let mark = if self.is_host() { "spareline.SparelineError: " } else { "\nhint: " };
         self.last_words().contains(mark)
     }
 

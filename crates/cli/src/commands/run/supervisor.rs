@@ -2,7 +2,7 @@
 
 use std::{
     os::unix::process::ExitStatusExt,
-    process::{ExitCode, ExitStatus},
+    process::ExitStatus,
     time::{Duration, Instant},
 };
 
@@ -13,10 +13,11 @@ use spareline_coordinator::{
     status::{Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
+use spareline_node::StopSignals;
 use spareline_protocol::Command;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Args, folder::RunFolder, process::Node};
+use crate::exit::Exit;
 
 const TICK: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -24,7 +25,6 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 /// After the end, how long a host without the final weights has to notice. It may be hung.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
 const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
-const INTERRUPTED: u8 = 130;
 
 pub struct Supervisor {
     nodes: Vec<Node>,
@@ -47,13 +47,15 @@ impl Supervisor {
         nodes.extend(slots.enumerate().map(|(index, slot)| Node::host(&folder, args, index, slot)));
         let network = Network::new("run", Security::from_flags(None, Role::Operator, false)?);
         let client = Client::new(folder.coordinators.values().cloned().collect(), network);
-        eprintln!("status page: {}", nodes[0].entry["http"].as_str().unwrap_or_default());
+        if let Some(http) = &nodes[0].listing.http {
+            eprintln!("status page: {http}");
+        }
         eprintln!("logs: {}", folder.log("*").display());
         let (status, reported_at) = (Status::default(), Instant::now());
         Ok(Self { nodes, folder, client, status, reported_at, crashes: 0, ended_at: None })
     }
 
-    pub async fn run(mut self) -> anyhow::Result<ExitCode> {
+    pub async fn run(mut self) -> anyhow::Result<Exit> {
         let outcome = self.supervise().await;
         match self.client.log().await {
             Ok(log) => self.folder.write_steps(&log)?,
@@ -62,19 +64,17 @@ impl Supervisor {
         outcome
     }
 
-    async fn supervise(&mut self) -> anyhow::Result<ExitCode> {
-        let mut interrupts = signal(SignalKind::interrupt())?;
-        let mut terminations = signal(SignalKind::terminate())?;
+    async fn supervise(&mut self) -> anyhow::Result<Exit> {
+        let mut signals = StopSignals::listen()?;
         let mut is_stopping = false;
         while !self.hosts().all(Node::is_over) {
             self.start_due()?;
             let is_signalled = tokio::select! {
                 () = tokio::time::sleep(TICK) => false,
-                _ = interrupts.recv() => true,
-                _ = terminations.recv() => true,
+                () = signals.next() => true,
             };
             if is_signalled && (std::mem::replace(&mut is_stopping, true) || !self.stop().await) {
-                return Ok(INTERRUPTED.into());
+                return Ok(Exit::Interrupted);
             }
             self.tend().await?;
         }
@@ -85,7 +85,7 @@ impl Supervisor {
                 self.status.summary
             ));
         }
-        Ok(if is_stopping { INTERRUPTED.into() } else { ExitCode::SUCCESS })
+        Ok(if is_stopping { Exit::Interrupted } else { Exit::Success })
     }
 
     /// Asks for a clean stop, if there is any progress to be saved by one.
@@ -98,7 +98,7 @@ impl Supervisor {
     }
 
     fn hosts(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.is_host)
+        self.nodes.iter().filter(|node| node.is_host())
     }
 
     fn start_due(&mut self) -> anyhow::Result<()> {
@@ -107,10 +107,13 @@ impl Supervisor {
             has_started |= node.start_if_due()?;
         }
         if has_started {
-            let entries: Vec<_> = self.nodes.iter().map(|node| node.entry.clone()).collect();
-            self.folder.write_nodes(&entries)?;
+            self.publish()?;
         }
         Ok(())
+    }
+
+    fn publish(&self) -> anyhow::Result<()> {
+        self.folder.write_nodes(self.nodes.iter().map(|node| &node.listing).collect())
     }
 
     async fn tend(&mut self) -> anyhow::Result<()> {
@@ -122,6 +125,9 @@ impl Supervisor {
         {
             self.observe(status);
         }
+        if !exits.is_empty() {
+            self.publish()?;
+        }
         for (index, exit) in exits {
             self.on_exit(index, exit)?;
         }
@@ -130,9 +136,9 @@ impl Supervisor {
             self.ended_at.get_or_insert_with(Instant::now);
         }
         if self.ended_at.is_some_and(|at| at.elapsed() > STRAGGLER_GRACE) {
-            let hosts = self.nodes.iter_mut().filter(|node| node.is_host && !node.is_over());
+            let hosts = self.nodes.iter_mut().filter(|node| node.is_host() && !node.is_over());
             // The others are in the code after their loop, which may take as long as it likes.
-            let stragglers = hosts.filter(|h| !self.folder.has_applied(&h.name, self.status.step));
+            let stragglers = hosts.filter(|h| !self.folder.has_applied(h.name(), self.status.step));
             stragglers.for_each(Node::kill);
         }
         Ok(())
@@ -156,7 +162,7 @@ impl Supervisor {
     fn on_exit(&mut self, index: usize, exit: ExitStatus) -> anyhow::Result<()> {
         let hosts = self.hosts().count();
         let node = &mut self.nodes[index];
-        if node.is_host && exit.success() {
+        if node.is_host() && exit.success() {
             return Ok(());
         }
         let kills = [Signal::KILL, Signal::TERM, Signal::HUP].map(Signal::as_raw);
@@ -172,16 +178,16 @@ impl Supervisor {
             return Err(anyhow!(
                 "{} has failed ({exit}), and restarting it would not help\n\n\
                  hint: fix the error above; the same command then resumes the run",
-                node.name
+                node.name()
             ));
         }
-        if is_refused && node.is_host {
+        if is_refused && node.is_host() {
             // The script may have been edited since the start. The run does not depend on this one.
-            eprintln!("{}{} is not restarted", node.last_words(), node.name);
-        } else if self.ended_at.is_none() || !node.is_host {
-            let log = self.folder.log(&node.name);
+            eprintln!("{}{} is not restarted", node.last_words(), node.name());
+        } else if self.ended_at.is_none() || !node.is_host() {
+            let log = self.folder.log(node.name());
             let see = if has_crashed { format!("; see {}", log.display()) } else { String::new() };
-            eprintln!("{} has ended ({exit}), and is restarted{see}", node.name);
+            eprintln!("{} has ended ({exit}), and is restarted{see}", node.name());
             node.restart_after(if has_crashed { RESTART_AFTER_CRASH } else { Duration::ZERO });
         }
         Ok(())

@@ -2,59 +2,37 @@
 
 use std::{
     fs::{self, File},
-    net::TcpListener,
     path::{Path, PathBuf},
-    process::{Child, Command},
-    thread::sleep,
-    time::{Duration, Instant},
+    process::Child,
 };
 
 use serde_json::Value;
+use spareline_node::local::Port;
 use tempfile::tempdir;
 
+use crate::command::{eventually, output, spareline};
+
 const PARAMETERS: usize = 100_003;
-
-fn spareline(dir: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_spareline"));
-    command.current_dir(dir).args(arguments.split_whitespace());
-    command
-}
-
-/// What the command prints on both streams, after checking its exit code.
-fn output(dir: &Path, arguments: &str, code: i32) -> String {
-    let output = spareline(dir, arguments).output().unwrap();
-    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    assert_eq!(output.status.code(), Some(code), "spareline {arguments}\n{text}");
-    text
-}
-
-fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
-    let began = Instant::now();
-    while !holds() {
-        assert!(began.elapsed() < Duration::from_secs(120), "waited in vain until {what}");
-        sleep(Duration::from_millis(20));
-    }
-}
 
 /// Two groups that are both needed, so that every step has the same sum in every run.
 struct Run {
     dir: PathBuf,
     hosts: Vec<Child>,
     coordinator: Child,
+    _port: Port,
 }
 
 impl Run {
     fn start(dir: &Path, ranks: usize, coordinator_flags: &str, host_flags: &str) -> Self {
         fs::create_dir_all(dir).unwrap();
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let port = Port::reserve().unwrap();
+        let address = port.address();
         let config = format!(
             "[run]\ngroups = 2\nmin_groups = 2\nhosts_per_group = {ranks}\n\
              parameters = {PARAMETERS}\nstore = 'store'\ncheckpoint_every_steps = 0\n\
              [coordinators]\nc0 = '{address}'"
         );
-        if !dir.join("run.toml").exists() {
-            fs::write(dir.join("run.toml"), config).unwrap();
-        }
+        fs::write(dir.join("run.toml"), config).unwrap();
         let node = |command: &str, name: &str, flags: &str| {
             let shared = format!("--config run.toml --name {name} --dir {name}");
             let mut node = spareline(dir, &format!("{command} {shared} {flags}"));
@@ -64,7 +42,7 @@ impl Run {
         let hosts = (0..2 * ranks).map(|nth| node("host", &format!("h{nth}"), &host_flags));
         let coordinator_flags = format!("--history history.jsonl {coordinator_flags}");
         let coordinator = node("coordinator", "c0", &coordinator_flags);
-        Self { dir: dir.to_owned(), hosts: hosts.collect(), coordinator }
+        Self { dir: dir.to_owned(), hosts: hosts.collect(), coordinator, _port: port }
     }
 
     fn steps_of(&self, event: &str) -> Vec<u64> {
@@ -78,8 +56,7 @@ impl Run {
 
     fn finish(mut self) -> Self {
         for host in &mut self.hosts {
-            wait_until("the hosts exit", || host.try_wait().unwrap().is_some());
-            assert!(host.wait().unwrap().success());
+            assert!(eventually("the hosts exit", || host.try_wait().unwrap()).success());
         }
         self
     }
@@ -110,7 +87,7 @@ fn a_stopped_run_resumes_as_if_it_had_never_stopped() {
     let [stopped, straight] = [(); 2].map(|()| tempdir().unwrap());
     let dir = stopped.path();
     let run = Run::start(dir, 2, "", "");
-    wait_until("a step commits", || !run.steps_of("committed").is_empty());
+    eventually("a step commits", || run.steps_of("committed").pop());
     let saved = output(dir, "checkpoint save --config run.toml --durable", 0);
     let listed = output(dir, "checkpoint list --config run.toml", 0);
     assert!(listed.contains(&format!(" {} ", saved.trim())) && listed.contains("disks, store"));

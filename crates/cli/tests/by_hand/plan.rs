@@ -1,19 +1,15 @@
 //! `spareline plan` as a user calls it.
 
-use std::{fs, path::Path, process::Command};
+use std::fs;
 
-fn plan(dir: &Path, flags: &str) -> (Option<i32>, String) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_spareline"));
-    let output = command.current_dir(dir).arg("plan").args(flags.split(' ')).output().unwrap();
-    (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
-}
+use crate::command::output;
 
 #[test]
 fn a_printed_plan_gives_the_same_projection_as_no_plan() {
     let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("kestrel.toml"), plan(dir.path(), "--print-plan").1).unwrap();
-    let (code, text) = plan(dir.path(), "--json");
-    assert_eq!((code, text.clone()), plan(dir.path(), "kestrel.toml --json"));
+    fs::write(dir.path().join("kestrel.toml"), output(dir.path(), "plan --print-plan", 0)).unwrap();
+    let text = output(dir.path(), "plan --json", 0);
+    assert_eq!(text, output(dir.path(), "plan kestrel.toml --json", 0));
 
     let json: serde_json::Value = serde_json::from_str(&text).unwrap();
     assert_eq!(json["projection"], true);
@@ -27,8 +23,8 @@ fn bad_input_exits_2_and_nothing_is_overwritten() {
     fs::write(dir.path().join("notes"), "mine").unwrap();
     for flags in ["notes", "missing", "--trace notes", "--html notes", "--days 0", "--scale 99999"]
     {
-        let (code, text) = plan(dir.path(), flags);
-        assert!(code == Some(2) && text.contains("hint: "), "{flags}: {text}");
+        let text = output(dir.path(), &format!("plan {flags}"), 2);
+        assert!(text.contains("hint: "), "{flags}: {text}");
     }
     assert_eq!(fs::read_to_string(dir.path().join("notes")).unwrap(), "mine");
 }
