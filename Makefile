@@ -6,24 +6,40 @@ TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(CURDIR)/$(VENV)/bin:$(PATH)
 export VIRTUAL_ENV := $(CURDIR)/$(VENV)
 
-.PHONY: test test-rust test-python test-deploy check lint format
+# The environment is downloaded while Rust compiles. Cargo must not take this limit for its own.
+MAKEFLAGS += --jobs=2
+unexport MAKEFLAGS
 
-test: test-rust test-python test-deploy
+CARGO_TEST := cargo test --workspace --locked
+# Most of a test's time goes into waiting for the processes that it has started.
+PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
+	pytest --numprocesses=auto --maxprocesses=4 --dist=worksteal
 
-# The environment comes first because the Rust tests start an S3 server from it.
-test-rust: $(VENV)/.ready
-	cargo test --workspace --locked --no-fail-fast
+.PHONY: test test-rust test-python test-deploy build extension check lint format
 
-test-python: $(VENV)/.ready
+test: build extension
+	$(CARGO_TEST) --no-fail-fast
+	$(PYTEST) python/tests deploy/tests
+
+# The Rust tests start an S3 server from the environment.
+test-rust: build $(VENV)/.ready
+	$(CARGO_TEST) --no-fail-fast
+
+test-python: extension
+	$(PYTEST) python/tests
+
+test-deploy: build $(VENV)/.ready
+	$(PYTEST) deploy/tests
+
+# `cargo build` would choose other features than the tests do, and so compile much of it again.
+build:
+	$(CARGO_TEST) --no-run
+
+extension: $(VENV)/.ready
 	maturin develop --uv --locked
-	pytest
 
-# `cargo build` would choose other features than the tests do, and so compile everything again.
-test-deploy: $(VENV)/.ready
-	cargo test --workspace --locked --no-run --quiet
-	SPARELINE_PROGRAM=$(TARGET)/debug/spareline pytest deploy/tests
-
-check: lint test
+check: lint
+	$(MAKE) test
 
 lint: $(VENV)/.ready
 	cargo fmt --all --check
