@@ -1,8 +1,7 @@
-//! How a gradient is cut into blocks, and how a block is added up.
+//! How a gradient is cut into blocks.
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use spareline_protocol::Rank;
 
 use super::Layout;
@@ -80,45 +79,11 @@ impl Blocks {
     }
 }
 
-/// Adds parts of equal length in the order given, which makes the result exact. `None` if it is
-/// not finite.
-pub(super) fn add_up(parts: &[Bytes]) -> Option<Bytes> {
-    let (first, rest) = parts.split_first()?;
-    if rest.is_empty() {
-        return Some(first.clone());
-    }
-    let mut sum = first.to_vec();
-    let (floats, _) = sum.as_chunks_mut::<4>();
-    for part in rest {
-        for (sum, part) in floats.iter_mut().zip(part.as_chunks::<4>().0) {
-            *sum = (f32::from_le_bytes(*sum) + f32::from_le_bytes(*part)).to_le_bytes();
-        }
-    }
-    // Without an early exit, this is a vector loop.
-    let is_finite = floats.iter().fold(true, |all, sum| all & f32::from_le_bytes(*sum).is_finite());
-    is_finite.then(|| sum.into())
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
     use super::*;
-
-    fn floats(values: &[f32]) -> Bytes {
-        values.iter().flat_map(|value| value.to_le_bytes()).collect()
-    }
-
-    #[test]
-    fn parts_are_added_in_order() {
-        let parts = [1e8, 1.0, -1e8].map(|value| floats(&[value]));
-        assert_eq!(add_up(&parts), Some(floats(&[0.0])));
-    }
-
-    #[test]
-    fn an_overflow_gives_no_sum() {
-        assert_eq!(add_up(&[floats(&[f32::MAX]), floats(&[f32::MAX])]), None);
-    }
 
     #[test]
     fn no_group_reduces_for_two_lanes_while_others_are_idle() {

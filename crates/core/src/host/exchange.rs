@@ -10,7 +10,7 @@ use spareline_protocol::{
     Epoch, GroupId, Incarnation, Lane, Now, Peer, PeerMessage, Round, Step, TroubleKind,
 };
 
-use super::{Blocks, Effect, Sum, blocks::add_up};
+use super::{Blocks, Effect, Sum, adder::Adder};
 
 /// Another host of the roster.
 #[derive(Debug)]
@@ -40,8 +40,8 @@ pub(super) struct Exchange {
     parts: Vec<(GroupId, usize)>,
     own: Vec<(GroupId, Bytes)>,
     pub sent_at: Option<Now>,
-    /// For each block that this host reduces, the parts so far, and how many are missing.
-    inbox: BTreeMap<usize, (Vec<Option<Bytes>>, usize)>,
+    /// For each block that this host reduces, the parts so far.
+    inbox: BTreeMap<usize, Adder>,
     sum: Vec<Option<Bytes>>,
     missing: usize,
     pub overflowed: bool,
@@ -204,13 +204,10 @@ impl Exchange {
         if self.sum[block].is_some() {
             return true;
         }
-        let (parts, missing) =
-            self.inbox.entry(block).or_insert_with(|| (vec![None; count], count));
-        *missing -= usize::from(parts[nth].replace(payload).is_none());
-        if *missing == 0 {
-            let parts: Vec<_> = std::mem::take(parts).into_iter().flatten().collect();
-            self.inbox.remove(&block);
-            self.sum[block] = add_up(&parts);
+        let adder = self.inbox.entry(block).or_insert_with(|| Adder::new(count));
+        adder.take(nth, payload);
+        if adder.is_complete() {
+            self.sum[block] = self.inbox.remove(&block).and_then(Adder::finish);
             if self.sum[block].is_none() {
                 self.overflowed = true;
                 return true;
@@ -302,9 +299,7 @@ impl Exchange {
         for block in (0..self.blocks.count()).filter(|&block| self.sum[block].is_none()) {
             places.insert(self.blocks.reducer(block));
             if self.blocks.reducer(block) == self.me {
-                let has = |nth: usize| {
-                    self.inbox.get(&block).is_some_and(|(parts, _)| parts[nth].is_some())
-                };
+                let has = |nth: usize| self.inbox.get(&block).is_some_and(|adder| adder.has(nth));
                 let missing = (0..self.part_count(block)).filter(|&nth| !has(nth));
                 places.extend(missing.map(|nth| self.parts[nth].1));
             }

@@ -4,6 +4,7 @@
 //! works out from that knowledge what is to be done. So there is no transition to forget: a
 //! host that wakes from a pause, or reconnects, finds its way by the same rules as any other.
 
+mod adder;
 mod answers;
 mod blocks;
 mod donor;
