@@ -1,16 +1,21 @@
 //! The control connections of hosts and captains.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
 use spareline_core::coordinator::LinkId;
-use spareline_net::{Connection, Frame, Greeting, Outbox, Purpose};
-use spareline_protocol::{Refusal, Up};
-use tokio::sync::oneshot;
+use spareline_net::{Connection, Frame, Greeting, Movers, Outbox, Purpose};
+use spareline_protocol::{Refusal, RunSpec, Up};
+use tokio::{sync::oneshot, time::timeout};
 
 use crate::decider::{Inbox, Input};
 
 /// A host that lets this much pile up is cut off, and catches up when it dials again.
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
+
+/// A thread takes a millisecond or so to tell this many links of a commit.
+const LINKS_PER_WRITER: usize = 24;
+const WRITERS_MAX: usize = 8;
+const FLUSH_MAX: Duration = Duration::from_millis(50);
 
 /// Room for the callers that have yet to greet, and for peers, operators and files.
 const DESCRIPTORS_KEPT: u64 = 1536;
@@ -46,12 +51,28 @@ pub struct Link {
     _hang_up: oneshot::Sender<()>,
 }
 
+/// The threads that write to the links. Every step waits for its commit to reach the last of them.
+pub fn start_writers(spec: &RunSpec) -> Movers {
+    let links = if spec.uses_captains() { spec.groups as usize } else { spec.slot_count() };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let threads = (links / LINKS_PER_WRITER).min(cores).min(WRITERS_MAX);
+    Movers::start(if threads > 1 { threads } else { 0 })
+}
+
 /// Passes on what a host sends, from its testimony until either side closes.
-pub async fn serve(id: LinkId, connection: Connection, inbox: Inbox, _ticket: Doorkeeper) {
+pub async fn serve(
+    id: LinkId,
+    connection: Connection,
+    inbox: Inbox,
+    writers: Arc<Movers>,
+    _ticket: Doorkeeper,
+) {
     let Connection { mut reader, writer, .. } = connection;
     let Ok(testimony @ Up::Testimony(_)) = reader.recv().await else { return };
     let (_hang_up, hung_up) = oneshot::channel();
-    let link = Link { outbox: writer.spawn(OUTBOX_BYTES_MAX), _hang_up };
+    let (outbox, backlog) = Outbox::new(OUTBOX_BYTES_MAX);
+    writers.spawn(backlog.write_to(writer));
+    let link = Link { outbox, _hang_up };
     let reading = async {
         inbox.send(Input::LinkOpened(id, link)).await?;
         inbox.send(Input::Up(id, testimony)).await?;
@@ -99,6 +120,17 @@ impl Links {
                 self.cut.push(id);
             }
         }
+    }
+
+    /// Waits a moment for what is queued to leave.
+    pub async fn flush(&self) {
+        let flushed = async {
+            for link in self.open.values() {
+                link.outbox.flushed().await;
+            }
+        };
+        // A host that does not read is not waited for.
+        let _ = timeout(FLUSH_MAX, flushed).await;
     }
 
     pub fn take_cut(&mut self) -> Option<LinkId> {

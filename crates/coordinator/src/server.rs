@@ -11,7 +11,7 @@ use std::{
 };
 
 use spareline_core::coordinator::LinkId;
-use spareline_net::{Listener, Network, Purpose, Role, Security};
+use spareline_net::{Listener, Movers, Network, Purpose, Role, Security};
 use spareline_node::{Folder, History, Hooks};
 use spareline_protocol::{Refusal, RunSpec, is_valid_name};
 use tokio::sync::{mpsc, oneshot};
@@ -120,6 +120,7 @@ async fn serve(
     let history = History::open(config.history.as_deref())?;
     let hooks = Hooks::connect(config.hooks.as_deref(), &config.name, None).await?;
     network.obey(&hooks);
+    let writers = Arc::new(links::start_writers(&config.spec));
     let decider = Decider::new(config.spec, folder.path().into(), peers.clone(), history, hooks)?;
 
     let http_address = page.as_ref().map(Page::address);
@@ -127,19 +128,31 @@ async fn serve(
     for peer in peers.others() {
         tokio::spawn(peers.clone().dial(peer, network.clone(), inbox.clone()));
     }
-    tokio::spawn(accept(listener, doorkeeper, peers, inbox));
+    tokio::spawn(accept(listener, doorkeeper, writers, peers, inbox));
     let http = http_address.map(tracing::field::display);
     tracing::info!(name = config.name, address = %listen, http, "the coordinator is listening");
     let _ = ready.send(http_address);
     Ok(tokio::spawn(decider.run(inputs)).await.map_err(|_| Error::Crashed)??)
 }
 
-async fn accept(mut listener: Listener, doorkeeper: Doorkeeper, peers: Arc<Peers>, inbox: Inbox) {
+async fn accept(
+    mut listener: Listener,
+    doorkeeper: Doorkeeper,
+    writers: Arc<Movers>,
+    peers: Arc<Peers>,
+    inbox: Inbox,
+) {
     for id in (0..).map(LinkId) {
         let (connection, inbox) = (listener.accept().await, inbox.clone());
         match connection.purpose {
             Purpose::Control => {
-                drop(tokio::spawn(links::serve(id, connection, inbox, doorkeeper.clone())))
+                tokio::spawn(links::serve(
+                    id,
+                    connection,
+                    inbox,
+                    writers.clone(),
+                    doorkeeper.clone(),
+                ));
             }
             Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),
             Purpose::Admin => drop(tokio::spawn(admin::serve(connection, inbox))),

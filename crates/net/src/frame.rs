@@ -6,10 +6,12 @@
 //!
 //! Integers are little-endian. The checksum covers everything else in the frame.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::Serialize;
+
+use crate::pages::Pages;
 
 const LENGTHS_BYTES: usize = 12;
 pub(crate) const PREFIX_BYTES: usize = LENGTHS_BYTES + 4;
@@ -21,6 +23,7 @@ pub struct Frame {
     pub(crate) head: Bytes,
     pub(crate) payload: Bytes,
     pub(crate) perishable: bool,
+    pub(crate) pages: Option<Arc<Pages>>,
 }
 
 impl Frame {
@@ -44,7 +47,7 @@ impl Frame {
         hasher.update(&payload);
         prefix.checksum = hasher.finalize();
         head[..PREFIX_BYTES].copy_from_slice(&prefix.encode());
-        Self { head: head.into(), payload, perishable: false }
+        Self { head: head.into(), payload, perishable: false, pages: None }
     }
 
     /// Marks the frame as one that [`Outbox::abandon`](crate::Outbox::abandon) may drop.

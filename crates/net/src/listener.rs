@@ -181,18 +181,18 @@ impl Door {
                 let stream = Box::pin(acceptor.accept(socket)).await?;
                 let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
                 let role = certificate.and_then(tls::role_of);
-                let (reader, writer) = self.network.halves(stream);
+                let (reader, writer) = self.network.tls_halves(stream);
                 Ok((reader, writer, role))
             }
             (None, true) => {
-                let (mut reader, writer) = self.network.halves(socket);
+                let (mut reader, writer) = self.network.plain_halves(socket);
                 // Closing a socket with unread bytes would reset it, and lose the answer.
                 let _ = reader.recv::<()>().await;
                 let refusal = Refusal::new("the node has no credentials", "pass none either");
                 Err(turn_away(writer, Answer::Incompatible(refusal)).await)
             }
             (_, false) => {
-                let (reader, writer) = self.network.halves(socket);
+                let (reader, writer) = self.network.plain_halves(socket);
                 Ok((reader, writer, None))
             }
         }

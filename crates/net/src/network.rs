@@ -20,11 +20,13 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 
 use crate::{
-    Credentials, FrameReader, FrameWriter, Greeting, Listener, Purpose, Role,
+    Credentials, Frame, FrameReader, FrameWriter, Greeting, Listener, Purpose, Role,
     greeting::{Answer, STRANGER_LIMITS},
     isolation::Line,
     pacer::{Pacer, Priority},
+    pages::Allowance,
     tls,
+    writer::Sink,
 };
 
 /// Short, since the kernel's own retries back off and would miss a healed network by seconds.
@@ -111,12 +113,19 @@ struct Shared {
     security: Security,
     pacer: Arc<Pacer>,
     hooks: OnceLock<Hooks>,
+    pages: Allowance,
 }
 
 impl Network {
     pub fn new(name: impl Into<String>, security: Security) -> Self {
         let (pacer, hooks) = (Arc::new(Pacer::new()), OnceLock::new());
-        Self(Arc::new(Shared { name: name.into(), security, pacer, hooks }))
+        Self(Arc::new(Shared {
+            name: name.into(),
+            security,
+            pacer,
+            hooks,
+            pages: Allowance::new(),
+        }))
     }
 
     pub fn name(&self) -> &str {
@@ -141,6 +150,15 @@ impl Network {
     pub async fn admit_bulk(&self, mut bytes: usize) {
         while bytes > 0 {
             bytes -= self.0.pacer.admit(Priority::Bulk, bytes).await;
+        }
+    }
+
+    /// Makes a large frame cheaper to send to many. Under TLS each gets other bytes anyway.
+    #[must_use]
+    pub fn for_many(&self, frame: Frame) -> Frame {
+        match self.0.security.credentials() {
+            Some(_) => frame,
+            None => Frame { pages: self.0.pages.copy(&frame).map(Arc::new), ..frame },
         }
     }
 
@@ -197,11 +215,11 @@ impl Network {
         tune(&socket)?;
         let explain = |error| explain_tls(error, address, purpose);
         let (mut reader, mut writer) = match self.0.security.credentials() {
-            None => self.halves(socket),
+            None => self.plain_halves(socket),
             Some(credentials) => {
                 let connector = TlsConnector::from(credentials.client.clone());
                 let name = tls::server_name(purpose.served_by());
-                self.halves(connector.connect(name, socket).await.map_err(explain)?)
+                self.tls_halves(connector.connect(name, socket).await.map_err(explain)?)
             }
         };
         writer.send_frames(&[Greeting { name: self.0.name.clone(), purpose }.encode()]).await?;
@@ -221,11 +239,24 @@ impl Network {
         self.0.hooks.get().cloned().unwrap_or_default()
     }
 
-    pub(crate) fn halves(
+    pub(crate) fn plain_halves(&self, socket: TcpStream) -> (FrameReader, FrameWriter) {
+        let (source, sink) = socket.into_split();
+        self.halves(source, Sink::Plain(sink))
+    }
+
+    pub(crate) fn tls_halves(
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static,
     ) -> (FrameReader, FrameWriter) {
         let (source, sink) = tokio::io::split(stream);
+        self.halves(source, Sink::Other(Box::new(sink)))
+    }
+
+    fn halves(
+        &self,
+        source: impl AsyncRead + Send + Sync + Unpin + 'static,
+        sink: Sink,
+    ) -> (FrameReader, FrameWriter) {
         (
             FrameReader::new(source, STRANGER_LIMITS, Line::default()),
             FrameWriter::new(sink, self.0.pacer.clone(), Line::default()),

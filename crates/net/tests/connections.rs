@@ -173,3 +173,29 @@ async fn a_partition_stalls_everything_and_loses_nothing() {
     assert_eq!(far.reader.recv::<u8>().await.unwrap(), 1);
     assert!(far.reader.recv::<u8>().await.is_err());
 }
+
+#[tokio::test]
+async fn frames_for_many_keep_their_bytes_and_their_order() {
+    let dir = new_credentials();
+    let capped = plain("host");
+    capped.set_link_mbit(2000);
+    for network in [plain("host"), capped, certified(dir.path(), Role::Host)] {
+        let (address, mut accepted) = serve(&network, Role::Host);
+        let payload = |nth: u32| (0..nth * 3001).map(|i| (i % 251 + nth) as u8).collect();
+        // More than a socket takes at once, and more than a node may have in the kernel.
+        let frames = (0..90).map(|nth| match Frame::with_payload(&nth, payload(nth)) {
+            frame if nth % 3 == 0 => frame,
+            frame => network.for_many(frame),
+        });
+        let frames: Vec<_> = frames.collect();
+        for _ in 0..2 {
+            let near = network.dial(&address, Purpose::Shards).await.unwrap();
+            let outbox = near.writer.spawn(usize::MAX);
+            frames.iter().for_each(|frame| outbox.send(frame.clone()).unwrap());
+            let mut far = accepted.recv().await.unwrap();
+            for nth in 0..90 {
+                assert!(far.reader.recv_with_payload().await.unwrap() == (nth, payload(nth)));
+            }
+        }
+    }
+}

@@ -65,7 +65,7 @@ impl Decider {
             let first;
             (first, rest) = ids.split_at(ids.len() / 2);
             self.links.send(first, &frame);
-            yield_now().await;
+            self.links.flush().await;
             self.hooks.reach(Moment::Commit);
         }
         self.links.send(rest, &frame);

@@ -139,6 +139,7 @@ impl Decider {
         }
         // The last messages are still in their outboxes.
         yield_now().await;
+        self.links.flush().await;
         Ok(())
     }
 

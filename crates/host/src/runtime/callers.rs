@@ -8,12 +8,12 @@ use std::{
 };
 
 use spareline_core::host::{Event, MemberId};
-use spareline_net::{Connection, Frame, FrameReader, Greeting, Outbox, Purpose};
+use spareline_net::{Connection, Frame, FrameReader, Greeting, Movers, Outbox, Purpose};
 use spareline_protocol::{Incarnation, Inspected, Peer, Refusal, RunId, Share};
 use tokio::{sync::oneshot, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input, movers::Movers, trainer::Inspection};
+use super::{Context, Input, trainer::Inspection};
 
 const MEMBER_OUTBOX_BYTES_MAX: usize = 16 << 20;
 const INSPECTOR_IDLE_MAX: Duration = Duration::from_secs(60);

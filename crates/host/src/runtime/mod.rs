@@ -3,7 +3,6 @@
 mod callers;
 mod effects;
 mod memory;
-mod movers;
 mod peers;
 mod records;
 mod routes;

@@ -7,12 +7,12 @@ use std::{collections::HashMap, time::Duration};
 
 use bytes::Bytes;
 use spareline_core::host::Layout;
-use spareline_net::{Backlog, Connection, DialError, Frame, Introduction, Outbox, Purpose};
+use spareline_net::{Backlog, Connection, DialError, Frame, Introduction, Movers, Outbox, Purpose};
 use spareline_protocol::{Incarnation, Peer, PeerMessage};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input, movers::Movers};
+use super::{Context, Input};
 
 /// A peer that could not be reached is not dialled again sooner. Frames for it wait.
 const REDIAL: Duration = Duration::from_millis(50);
@@ -21,6 +21,10 @@ const IDLE_MAX: Duration = Duration::from_secs(300);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// Room for small messages, beside the room for payloads.
 const SLACK_BYTES: usize = 16 << 20;
+/// A smaller gradient is moved sooner than another thread wakes.
+const THREADED_BYTES_MIN: usize = 1 << 20;
+/// From this many groups on, it pays to prepare a block of the sum for its many receivers.
+const MANY_GROUPS_MIN: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LinkKey {
@@ -39,6 +43,7 @@ struct Link {
 pub(super) struct Peers {
     context: Context,
     movers: Movers,
+    lane_threads: usize,
     links: HashMap<LinkKey, Link>,
     lost_at: HashMap<LinkKey, Instant>,
     serials: u64,
@@ -53,7 +58,8 @@ impl Peers {
     pub fn new(context: Context, lane_threads: usize) -> Self {
         Self {
             context,
-            movers: Movers::new(lane_threads),
+            movers: Movers::default(),
+            lane_threads,
             links: HashMap::new(),
             lost_at: HashMap::new(),
             serials: 0,
@@ -70,7 +76,9 @@ impl Peers {
 
     pub fn fit(&mut self, layout: &Layout) {
         self.layout = *layout;
-        self.movers.fit(layout);
+        if !self.movers.has_threads() && layout.gradient_bytes() >= THREADED_BYTES_MIN {
+            self.movers = Movers::start(self.lane_threads);
+        }
     }
 
     pub fn movers(&self) -> &Movers {
@@ -127,6 +135,9 @@ impl Peers {
         }
         let frame = Frame::with_payload(&message, payload.clone());
         let frame = if message.is_of_round() { frame.perishable() } else { frame };
+        let is_for_many =
+            matches!(message, PeerMessage::Summed { .. }) && self.groups >= MANY_GROUPS_MIN;
+        let frame = if is_for_many { self.context.network.for_many(frame) } else { frame };
         self.encoded = Some((message, payload, frame.clone()));
         frame
     }

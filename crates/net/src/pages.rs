@@ -1,0 +1,60 @@
+//! A frame for many receivers, copied into the kernel once.
+//!
+//! A `write` copies its bytes into fresh pages for each socket, which is most of what a reducer
+//! pays for sending a sum to its lane. `sendfile` only lends the socket pages that exist already.
+//! They never change, so they stay right for as long as any socket holds them.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    sync::Arc,
+};
+
+use rustix::fs::{MemfdFlags, memfd_create, sendfile};
+use tokio::{
+    io::Interest,
+    net::TcpStream,
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
+
+use crate::Frame;
+
+/// A smaller frame is copied sooner than a file is made.
+const FRAME_BYTES_MIN: usize = 32 << 10;
+/// Each takes a descriptor and a second copy of its frame. Further frames are sent the usual way.
+const FILES_MAX: usize = 32;
+
+/// A frame's bytes, in a file that has no name and no disk.
+#[derive(Debug)]
+pub(crate) struct Pages {
+    file: File,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// Bounds the [`Pages`] of one node.
+pub(crate) struct Allowance(Arc<Semaphore>);
+
+impl Allowance {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(FILES_MAX)))
+    }
+
+    /// `None` if it would not pay, or cannot be done now.
+    pub fn copy(&self, frame: &Frame) -> Option<Pages> {
+        if frame.size_bytes() < FRAME_BYTES_MIN {
+            return None;
+        }
+        let _permit = self.0.clone().try_acquire_owned().ok()?;
+        let mut file = File::from(memfd_create("spareline-frame", MemfdFlags::CLOEXEC).ok()?);
+        file.write_all(&frame.head).and_then(|()| file.write_all(&frame.payload)).ok()?;
+        Some(Pages { file, _permit })
+    }
+}
+
+impl Pages {
+    /// Sends up to `count` bytes from `offset` on, and returns how many that were.
+    pub async fn send(&self, socket: &TcpStream, offset: usize, count: usize) -> io::Result<usize> {
+        let send = || Ok(sendfile(socket, &self.file, Some(&mut (offset as u64)), count)?);
+        socket.async_io(Interest::WRITABLE, send).await
+    }
+}
