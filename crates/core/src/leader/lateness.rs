@@ -81,16 +81,20 @@ impl Lateness {
         let Some(due) = due(view, tempo) else { return Vec::new() };
         let mut faults = Vec::new();
         for group in view.ledger.roster().iter() {
-            let due = if self.newcomers.contains(group) { due.lenient } else { due.strict };
-            if view.now > self.asked_at[group.index()] + due {
-                let late: Vec<_> =
-                    view.crew(group).filter(|&host| took(view, host).is_none()).collect();
-                // The first guess is a cheap one: the host keeps its seat unless it proves stuck.
-                let is_habit = |host| view.ledger.seating().host(host).strikes > 0;
-                let is_alone = late.len() == 1;
+            let (asked_at, is_new) = (self.asked_at[group.index()], self.newcomers.contains(group));
+            let late = view.crew(group).filter(|&host| took(view, host).is_none());
+            // The first guess is a cheap one: the host keeps its seat unless it proves stuck.
+            let is_habit = |host| view.ledger.seating().host(host).strikes > 0;
+            let admits_it = |host| {
+                let margin = due.admitted.max(tempo.leeway(group));
+                !is_habit(host) && view.session(host).heard_at > asked_at + due.base + margin
+            };
+            let margin = if is_new { due.lenient } else { due.strict };
+            if view.now > asked_at + due.base + margin || !is_new && late.clone().all(admits_it) {
+                let is_alone = late.clone().count() == 1;
                 let cause =
                     |host| if is_alone && is_habit(host) { Cause::Hung } else { Cause::Late };
-                faults.extend(late.into_iter().map(|host| Fault { host, cause: cause(host) }));
+                faults.extend(late.map(|host| Fault { host, cause: cause(host) }));
             }
         }
         if !faults.is_empty() && is_hiccup(view, tempo) { Vec::new() } else { faults }
@@ -167,9 +171,13 @@ fn parts_max(ledger: &Ledger) -> u32 {
     1 + logged.map_or(0, |logged| logged.without(roster).len().div_ceil(roster.len().max(1))) as u32
 }
 
-/// How long after being asked a group must have finished.
+/// How long after being asked a group must have finished: the base, and one of three margins.
 struct Due {
+    base: Duration,
+    /// For the only group that is late, if its hosts have said so since.
+    admitted: Duration,
     strict: Duration,
+    /// For a newcomer.
     lenient: Duration,
 }
 
@@ -198,9 +206,12 @@ fn due(view: View, tempo: &Tempo) -> Option<Due> {
         _ => (scale / 2).max(spread).min(ALLOWANCE_MAX).max(view.patience),
     };
     // A fenced group misses about two steps. Waiting for it is worth that much, and no more.
-    let worth = (scale * 2 / roster.len() as u32).max(scale / 4);
+    let worth = (scale * 2 / roster.len() as u32).max(spread);
     let is_clear = tempo.spread.largest().is_some() && finished.len() * 4 >= roster.len() * 3;
-    let strict = if is_clear { worth.max(spread).max(tempo.haste()).min(lenient) } else { lenient };
+    let strict =
+        if is_clear { worth.max(scale / 4).max(tempo.haste()).min(lenient) } else { lenient };
+    let is_plain = is_clear && finished.len() + 1 == roster.len();
+    let admitted = if is_plain { worth.max(scale / 8).min(strict) } else { strict };
 
     let warm_up = if ledger.is_loading() { FIRST_STEP_ALLOWANCE } else { Duration::ZERO };
     let base = if ledger.position() < ledger.committed() {
@@ -209,5 +220,5 @@ fn due(view: View, tempo: &Tempo) -> Option<Due> {
         // Those that have finished are the quick ones, which says little if times vary widely.
         usual.max(tempo.slowest.get())
     };
-    Some(Due { strict: base + warm_up + strict, lenient: base + warm_up + lenient })
+    Some(Due { base: base + warm_up, admitted, strict, lenient })
 }

@@ -9,6 +9,8 @@ use spareline_protocol::{GroupId, Now, RunSpec};
 const PATIENCE_MIN: Duration = Duration::from_millis(700);
 /// The wait for a host that the step is waiting for too, on a cluster that has proved quiet.
 const HASTE_MIN: Duration = Duration::from_millis(350);
+/// The same for a host that reports on time and says that it is late. No heartbeat is in doubt.
+const LEEWAY_MIN: Duration = Duration::from_millis(100);
 /// It takes this long to tell a quiet cluster from a lull.
 const NOISE_KNOWN_AFTER: Duration = Duration::from_secs(3);
 const PATIENCE_MAX: Duration = Duration::from_secs(6);
@@ -59,6 +61,7 @@ pub(super) struct Tempo {
     pub spread: Typical,
     patience: Duration,
     haste: Duration,
+    leeway: Duration,
     heartbeat: Duration,
     beat_gap: Duration,
     began: Now,
@@ -79,6 +82,7 @@ impl Tempo {
             spread: Typical::default(),
             patience: PATIENCE_MIN,
             haste: PATIENCE_MIN,
+            leeway: PATIENCE_MIN,
             heartbeat: spec.heartbeat(),
             beat_gap: spec.heartbeat(),
             began: now,
@@ -97,6 +101,18 @@ impl Tempo {
     /// The shorter wait for a host that holds up the step, when every moment costs everyone.
     pub fn haste(&self) -> Duration {
         self.haste
+    }
+
+    /// How late a host of this group may say that it is. Whatever has lately held up heartbeats,
+    /// there or in two other groups, may hold up a trainer too.
+    pub fn leeway(&self, group: GroupId) -> Duration {
+        let [recent, earlier] = self.gaps[group.index()];
+        self.leeway.max(self.noise(recent.max(earlier)))
+    }
+
+    /// The delay to reckon with, once heartbeats have been this far apart.
+    fn noise(&self, gap: Duration) -> Duration {
+        gap.saturating_sub(self.heartbeat) * 4
     }
 
     /// The time until the leader's next beat, on this many connections.
@@ -125,10 +141,13 @@ impl Tempo {
         let (usual, second_worst) =
             (gaps[(gaps.len() - 1) / 2], gaps[gaps.len().saturating_sub(2)]);
         self.patience = (usual * 5 / 2).max(self.beat_gap * 4).clamp(PATIENCE_MIN, PATIENCE_MAX);
-        let haste = (self.heartbeat + second_worst.saturating_sub(self.heartbeat) * 4)
-            .max(self.heartbeat * 3);
-        let is_known = now >= self.began + NOISE_KNOWN_AFTER;
-        self.haste = if is_known { haste.clamp(HASTE_MIN, self.patience) } else { self.patience };
+        let noise = self.noise(second_worst);
+        let haste = (self.heartbeat + noise).max(self.heartbeat * 3);
+        (self.haste, self.leeway) = if now >= self.began + NOISE_KNOWN_AFTER {
+            (haste.clamp(HASTE_MIN, self.patience), noise.max(LEEWAY_MIN))
+        } else {
+            (self.patience, self.patience)
+        };
     }
 }
 
