@@ -2,6 +2,7 @@
 //! captain and the death of the leader.
 
 mod plot;
+mod steady;
 pub mod troupe;
 
 use std::{path::PathBuf, time::Duration};
@@ -14,8 +15,7 @@ use tokio::time::sleep;
 use self::troupe::Troupe;
 use crate::{
     cluster::{COORDINATORS, Cluster, Site, until},
-    figures::{latencies, quantile, row},
-    history,
+    figures::{quantile, row},
     puppet::{StepTimes, Tally, trainer::JITTER},
     usage::{self, Usage},
 };
@@ -43,14 +43,6 @@ pub struct Args {
     sweep: Option<PathBuf>,
 }
 
-/// The cost of undisturbed steps at one size.
-struct Steady {
-    hosts: u32,
-    latencies_s: Vec<f64>,
-    leader_cores: f64,
-    leader_peak_mb: f64,
-}
-
 pub async fn run(site: &Site, args: Args) -> Result<()> {
     row("load before", usage::load());
     let Some(path) = &args.sweep else {
@@ -75,7 +67,8 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
 }
 
 struct Rig {
-    /// The last holds only the captain of group 0, so that it can be killed alone.
+    /// The last holds only the captain of group 0, and the one before it the rest of that crew.
+    /// They show what a crew sees that does not share its threads, and the captain can die alone.
     troupes: Vec<Troupe>,
     cluster: Cluster,
     groups: u32,
@@ -103,8 +96,9 @@ impl Rig {
         // Some cores are left to the coordinators, which would have machines of their own.
         let cores = std::thread::available_parallelism()?.get() as u32;
         let each = hosts.div_ceil((cores * 7 / 8).max(1)).min(HOSTS_PER_PROCESS_MAX);
-        let ranges = (1..hosts).step_by(each as usize).map(|first| first..hosts.min(first + each));
-        let troupes = ranges.chain(std::iter::once(0..1));
+        let firsts = (HOSTS_PER_GROUP..hosts).step_by(each as usize);
+        let ranges = firsts.map(|first| first..hosts.min(first + each));
+        let troupes = ranges.chain([1..HOSTS_PER_GROUP, 0..1]);
         let troupes = troupes.map(|range| Troupe::start(range, compute_ms, &cluster.addresses));
         let troupes = troupes.collect::<Result<Vec<_>>>()?;
         row("hosts", format!("{hosts} in {groups} groups and {} processes", troupes.len()));
@@ -140,35 +134,6 @@ impl Rig {
         sleep(self.compute / 2).await;
         let times = self.tally()?.steps.remove(&step).unwrap_or_default();
         Ok((times, line.groups.len() as u32))
-    }
-
-    async fn time_steps(&mut self, steps: u64) -> Result<Steady> {
-        let name = self.cluster.status().await?.coordinator;
-        let leader = self.cluster.pid(&name);
-        let pids: Vec<_> = self.troupes.iter().map(Troupe::pid).collect();
-        let hosts_cpu_s = || pids.iter().map(|&pid| Ok(Usage::of(pid)?.cpu_s)).sum::<Result<f64>>();
-        let (began_t, leader_before, hosts_before_s) =
-            (unix_seconds(), Usage::of(leader)?, hosts_cpu_s()?);
-        let (mut latencies_s, mut to_log_s, mut to_captains_s) = (vec![], vec![], vec![]);
-        for _ in 0..steps {
-            let (times, size) = self.next_commit().await?;
-            ensure!(size == self.groups, "step {} had only {size} groups", self.step);
-            ensure!(times.told >= self.hosts, "only {} heard of step {}", times.told, self.step);
-            let commits = history::times(&self.cluster.history(&name), "committed");
-            to_log_s.push(commits[&self.step.0] - times.voted_t);
-            to_captains_s.push(times.captains_told_t - times.voted_t);
-            latencies_s.push(times.latency_s());
-        }
-        let (took_s, used) = (unix_seconds() - began_t, Usage::of(leader)?);
-        let leader_cores = (used.cpu_s - leader_before.cpu_s) / took_s;
-        row("last vote to the commit", latencies(&to_log_s));
-        row("last vote to last captain told", latencies(&to_captains_s));
-        row("last vote to last host told", latencies(&latencies_s));
-        let Usage { rss_mb, peak_rss_mb, .. } = used;
-        row("leader", format!("{leader_cores:.2} cores, {rss_mb:.0} MB, peak {peak_rss_mb:.0} MB"));
-        let hosts_cores = (hosts_cpu_s()? - hosts_before_s) / took_s;
-        row("all hosts together", format!("{hosts_cores:.1} cores"));
-        Ok(Steady { hosts: self.hosts, latencies_s, leader_cores, leader_peak_mb: peak_rss_mb })
     }
 
     /// Sleeps until shortly before the last vote, when a fault has the least time to be hidden in.

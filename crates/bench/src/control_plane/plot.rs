@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use plotters::{coord::Shift, prelude::*};
 
-use super::Steady;
+use super::steady::Steady;
 use crate::figures::quantile;
 
 const INK: RGBColor = RGBColor(0x1f, 0x5f, 0xa8);

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use spareline_protocol::{GroupId, Rank, Slot, Wish};
 
-use super::{HOSTS_PER_DOMAIN, HOSTS_PER_GROUP_WITH_SPARES};
+use super::{HOSTS_PER_DOMAIN, HOSTS_PER_GROUP, HOSTS_PER_GROUP_WITH_SPARES};
 use crate::{
     cluster::Process,
     puppet::{self, Casting, SharedTally, Stage, Tally},
@@ -51,20 +51,19 @@ pub async fn serve(args: Args) -> Result<()> {
     tokio::task::spawn_blocking(answer).await?
 }
 
-/// Hosts are numbered domain by domain, and the last of each domain is its spare.
+/// Hosts are numbered group by group: first the crew, then a spare for each of its domains.
 fn cast(host: u32) -> Casting {
     let (group, nth) = (host / HOSTS_PER_GROUP_WITH_SPARES, host % HOSTS_PER_GROUP_WITH_SPARES);
-    let wish = match (nth / (HOSTS_PER_DOMAIN + 1), nth % (HOSTS_PER_DOMAIN + 1)) {
-        (_, HOSTS_PER_DOMAIN) => Wish::Spare,
-        (domain, place) => Wish::Slot(Slot {
-            group: GroupId(group),
-            rank: Rank(domain * HOSTS_PER_DOMAIN + place),
-        }),
+    let (wish, domain) = match nth.checked_sub(HOSTS_PER_GROUP) {
+        Some(domain) => (Wish::Spare, domain),
+        None => {
+            (Wish::Slot(Slot { group: GroupId(group), rank: Rank(nth) }), nth / HOSTS_PER_DOMAIN)
+        }
     };
     let ip = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 1).to_bits() + group);
     Casting {
         name: format!("h{host}"),
-        domain: format!("d{}", host / (HOSTS_PER_DOMAIN + 1)),
+        domain: format!("d{group}.{domain}"),
         wish,
         listen: SocketAddr::from((ip, FIRST_PORT + nth as u16)),
         delay: Duration::from_millis(rand::random_range(0..250)),
