@@ -58,6 +58,7 @@ impl Host {
     fn on_seat(&mut self, seat: Option<Seat>) {
         let crew_version = seat.as_ref().map(|seat| seat.crew_version);
         self.trouble.take_if(|trouble| Some(trouble.crew_version) != crew_version);
+        self.uplink.set_crew(seat.as_ref().map_or(&[], |seat| &seat.crew));
         self.seat = seat;
 
         // A spare keeps its state, which may yet be the one that its lane needs.

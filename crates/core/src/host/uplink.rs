@@ -3,9 +3,14 @@
 //! Hosts never look for the leader. They stay connected to every coordinator, and a new leader
 //! announces itself on those connections, so a failover costs one round trip and no reconnects.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use spareline_protocol::{Down, Incarnation, Notice, Now, Peer, Request, Testimony, Up};
+use spareline_protocol::{
+    Down, Epoch, Incarnation, Notice, Now, Peer, Request, Step, Testimony, Up,
+};
 
 use super::{Effect, MemberId, Route};
 
@@ -15,8 +20,8 @@ const ADRIFT_GAP: Duration = Duration::from_millis(400);
 /// A captain keeps its crew through an election, but not for longer: it may be the one cut off.
 const CREW_KEPT_FOR: Duration = Duration::from_millis(2500);
 /// A captain gathers requests for this long before it passes them on.
-const VOTE_LINGER: Duration = Duration::from_millis(1);
-const REPORT_LINGER: Duration = Duration::from_millis(50);
+const URGENT_LINGER: Duration = Duration::from_millis(1);
+const ROUTINE_LINGER: Duration = Duration::from_millis(50);
 const OUTBOX_MAX: usize = 1024;
 
 #[derive(Debug, Default)]
@@ -24,6 +29,8 @@ struct Member {
     /// Known from its first request.
     host: Option<Incarnation>,
     heard_at: Now,
+    /// The round of its last vote.
+    voted_in: Option<(Epoch, Step)>,
 }
 
 #[derive(Debug)]
@@ -48,6 +55,8 @@ pub(super) struct Uplink {
 
     coordinators: Vec<String>,
     members: BTreeMap<MemberId, Member>,
+    /// The hosts of this one's group. The other members are spares, and do not vote.
+    crew: BTreeSet<Incarnation>,
     outbox: Vec<(Incarnation, Request)>,
     pub flush_at: Option<Now>,
 }
@@ -71,6 +80,7 @@ impl Uplink {
             dialled: None,
             coordinators: Vec::new(),
             members: BTreeMap::new(),
+            crew: BTreeSet::new(),
             outbox: Vec::new(),
             flush_at: None,
         }
@@ -86,6 +96,10 @@ impl Uplink {
 
     pub fn set_captain(&mut self, captain: Option<Peer>) {
         self.captain = captain.filter(|captain| captain.incarnation != self.me);
+    }
+
+    pub fn set_crew(&mut self, crew: &[Peer]) {
+        self.crew = crew.iter().map(|peer| peer.incarnation).collect();
     }
 
     pub fn on_opened(&mut self, route: Route, testimony: Testimony, out: &mut Vec<Effect>) {
@@ -265,18 +279,14 @@ impl Uplink {
         if matches!(self.route, Some(Route::Captain(_))) {
             return out.push(Effect::CloseMember(member));
         }
-        let known = self.members.entry(member).or_default();
-        known.heard_at = now;
+        self.members.entry(member).or_default().heard_at = now;
         match up {
             Up::Testimony(_) if self.route.is_some() => {
                 out.push(Effect::ToMembers(vec![member], self.lead()));
             }
             Up::Requests(requests) => {
                 for (host, request) in requests {
-                    known.host = Some(host);
-                    let is_routine =
-                        matches!(&request, Request::Report(report) if report.trouble.is_none());
-                    let due = now + if is_routine { REPORT_LINGER } else { VOTE_LINGER };
+                    let due = now + self.note_request(member, host, &request);
                     self.flush_at = Some(self.flush_at.map_or(due, |at| at.min(due)));
                     self.outbox.push((host, request));
                 }
@@ -285,6 +295,27 @@ impl Uplink {
                 }
             }
             Up::Testimony(_) | Up::Adrift | Up::Gone(_) => {}
+        }
+    }
+
+    /// Returns how long the request may wait for others.
+    fn note_request(&mut self, member: MemberId, host: Incarnation, request: &Request) -> Duration {
+        let known = self.members.entry(member).or_default();
+        known.host = Some(host);
+        match request {
+            Request::Report(report) if report.trouble.is_none() => ROUTINE_LINGER,
+            // A commit needs every vote, so only a crew's last is urgent. Sent one by one, the
+            // votes of a large run would queue at the leader in front of the one that decides.
+            Request::Vote(vote) => {
+                let round = Some((vote.epoch, vote.step));
+                known.voted_in = round;
+                let is_awaited = |member: &Member| {
+                    member.voted_in != round
+                        && member.host.is_some_and(|host| self.crew.contains(&host))
+                };
+                if self.members.values().any(is_awaited) { ROUTINE_LINGER } else { Duration::ZERO }
+            }
+            _ => URGENT_LINGER,
         }
     }
 
@@ -310,7 +341,7 @@ impl Uplink {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Mark, RunId};
+    use spareline_protocol::{Digest, Mark, Report, RunId, Vote};
 
     use super::*;
 
@@ -335,5 +366,35 @@ mod tests {
         uplink.on_down(now, route, lead(2), &mut out);
         assert_eq!(uplink.steer(now, &mut out), Some((session + 1, true)));
         assert!(out.is_empty(), "{out:?}");
+    }
+
+    #[test]
+    fn a_captain_hurries_only_its_crews_last_vote() {
+        let address = ([127, 0, 0, 1], 1).into();
+        let peer = |nth| Peer { incarnation: Incarnation(nth), address, trainer_port: 0 };
+        let mut uplink = Uplink::new(Incarnation(0));
+        // Host 3 talks to the leader itself, and host 4 is a spare.
+        uplink.set_crew(&[0, 1, 2, 3].map(peer));
+        let mut linger = |nth, request| {
+            let up = Up::Requests(vec![(Incarnation(nth), request)]);
+            uplink.on_member(Now::ZERO, MemberId(nth), up, &mut Vec::new());
+            uplink.flush_at.take().unwrap()
+        };
+        for nth in [1, 2, 4] {
+            assert_eq!(linger(nth, Request::Report(Report::default())), ROUTINE_LINGER);
+        }
+        for epoch in [Epoch(1), Epoch(2)] {
+            let vote = Request::Vote(Vote {
+                epoch,
+                step: Step(7),
+                digest: Digest(0),
+                norm_squared: 0.0,
+                loss: None,
+                took: Duration::ZERO,
+                waited: None,
+            });
+            assert_eq!(linger(2, vote.clone()), ROUTINE_LINGER);
+            assert_eq!(linger(1, vote), Duration::ZERO);
+        }
     }
 }
