@@ -192,6 +192,11 @@ impl Leader {
                 self.actions.push(Action::Propose(entry));
             }
         }
+        // The thread stays free for a commit on its way through the log: every host waits for it.
+        if self.proposal.is_some() && self.ballot.is_complete() {
+            self.wake_at = self.wake_at.min(self.beat_at);
+            return;
+        }
         if self.clock >= self.poll_at {
             self.poll_at =
                 self.clock + WAKE_GAP_MIN + WAKE_GAP_PER_HOST * self.sessions.all.len() as u32;
@@ -213,6 +218,7 @@ impl Leader {
         if let Some(Some(id)) = self.proposal.take() {
             self.actions.push(Action::Answer(id, Ok(())));
         }
+        self.wake_at = self.wake_at.min(self.poll_at.max(self.clock));
         let (mut is_new_round, mut is_new_step, mut is_routine) = (false, false, true);
         for change in changes {
             match *change {

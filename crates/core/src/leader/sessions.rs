@@ -154,8 +154,8 @@ impl<'a> View<'a> {
     /// A host's own wish counts only once the others have had time to say that they have it too.
     pub(super) fn is_leaving(&self, host: HostId) -> bool {
         let session = self.session(host);
-        let is_settled = self.now > session.staying_at + self.ledger.spec().heartbeat() * 3;
-        session.report.leaving && is_settled || self.ledger.seating().host(host).draining
+        let is_settled = || self.now > session.staying_at + self.ledger.spec().heartbeat() * 3;
+        session.report.leaving && is_settled() || self.ledger.seating().host(host).draining
     }
 
     /// A paused run cannot afford to be choosy.
