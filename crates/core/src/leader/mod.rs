@@ -83,13 +83,18 @@ pub struct Leader {
     commands: VecDeque<(CommandId, Entry)>,
     /// The open proposal, and the command that it is for.
     proposal: Option<Option<CommandId>>,
-    /// The coordinator's clock, by which the three times below are set.
+    /// The archivist hears of it on the next wake, so that the news leaves first.
+    has_announced_step: bool,
+    is_hurried: bool,
+    /// The coordinator's clock, by which the four times below are set.
     clock: Now,
     /// How much of that the leader has missed.
     overslept: Duration,
     wake_at: Now,
     poll_at: Now,
     beat_at: Now,
+    /// When the last vote of this round came.
+    voted_at: Option<Now>,
     actions: Vec<Action>,
 }
 
@@ -119,11 +124,14 @@ impl Leader {
             inherited_ending,
             commands: VecDeque::new(),
             proposal: None,
+            has_announced_step: false,
+            is_hurried: false,
             clock: now,
             overslept: Duration::ZERO,
             wake_at: now,
             poll_at: now,
             beat_at: now,
+            voted_at: None,
             actions: Vec::new(),
         }
     }
@@ -172,8 +180,13 @@ impl Leader {
     }
 
     pub(crate) fn wake(&mut self, ledger: &Ledger, link_count: usize) {
-        let now = self.now();
+        let (now, is_hurried) = (self.now(), std::mem::take(&mut self.is_hurried));
         self.wake_at = Now::MAX;
+        if std::mem::take(&mut self.has_announced_step) {
+            let orders =
+                self.with_scene(now, ledger, |archivist, scene| archivist.on_step(now, scene));
+            self.relay(ledger, orders);
+        }
         if self.clock >= self.beat_at {
             self.beat_at = self.clock + self.tempo.pace_beats(link_count);
             self.tempo.update(now);
@@ -182,33 +195,48 @@ impl Leader {
             self.call_out(now, ledger);
             self.name_lenders(now, ledger);
         }
-        if self.proposal.is_none() {
-            let command = self.commands.pop_front().map(|(id, entry)| (Some(id), entry));
-            if let Some((id, entry)) = command.or_else(|| Some((None, self.decide(now, ledger)?))) {
-                #[cfg(feature = "sabotage")]
-                self.actions
-                    .extend(crate::sabotage::early_news(ledger, &entry).map(Action::Broadcast));
-                self.proposal = Some(id);
-                self.actions.push(Action::Propose(entry));
-            }
+        // From the stream of votes until the commit is announced, every host would have to wait
+        // for a walk over all of them. A step that is about to end can do without.
+        let lull_at = self.voted_at.map(|at| at + self.walk_gap()).filter(|&at| self.clock < at);
+        if self.proposal.is_none() && (is_hurried || lull_at.is_none()) {
+            self.propose(now, ledger);
         }
-        // The thread stays free for a commit on its way through the log: every host waits for it.
-        if self.proposal.is_some() && self.ballot.is_complete() {
-            self.wake_at = self.wake_at.min(self.beat_at);
-            return;
+        let is_committing = self.proposal.is_some() && self.ballot.is_complete();
+        if !is_committing {
+            let poll_at = lull_at.unwrap_or_else(|| self.poll(now, ledger));
+            self.wake_at = self.wake_at.min(poll_at);
         }
+        self.wake_at = self.wake_at.min(self.beat_at);
+    }
+
+    fn propose(&mut self, now: Now, ledger: &Ledger) {
+        let command = self.commands.pop_front().map(|(id, entry)| (Some(id), entry));
+        if let Some((id, entry)) = command.or_else(|| Some((None, self.decide(now, ledger)?))) {
+            #[cfg(feature = "sabotage")]
+            self.actions.extend(crate::sabotage::early_news(ledger, &entry).map(Action::Broadcast));
+            self.proposal = Some(id);
+            self.actions.push(Action::Propose(entry));
+        }
+    }
+
+    /// Looks after checkpoints and crews if that is due, and returns when it next is.
+    fn poll(&mut self, now: Now, ledger: &Ledger) -> Now {
         if self.clock >= self.poll_at {
-            self.poll_at =
-                self.clock + WAKE_GAP_MIN + WAKE_GAP_PER_HOST * self.sessions.all.len() as u32;
+            self.poll_at = self.clock + WAKE_GAP_MIN + self.walk_gap();
             let orders =
                 self.with_scene(now, ledger, |archivist, scene| archivist.poll(now, scene));
             self.relay(ledger, orders);
             self.rally_crews(now, ledger);
         }
-        self.wake_at = self.wake_at.min(self.poll_at).min(self.beat_at);
+        self.poll_at
+    }
+
+    fn walk_gap(&self) -> Duration {
+        WAKE_GAP_PER_HOST * self.sessions.all.len() as u32
     }
 
     fn hurry(&mut self) {
+        self.is_hurried = true;
         self.wake_at = self.wake_at.min(self.clock);
     }
 
@@ -218,7 +246,7 @@ impl Leader {
         if let Some(Some(id)) = self.proposal.take() {
             self.actions.push(Action::Answer(id, Ok(())));
         }
-        self.wake_at = self.wake_at.min(self.poll_at.max(self.clock));
+        self.hurry();
         let (mut is_new_round, mut is_new_step, mut is_routine) = (false, false, true);
         for change in changes {
             match *change {
@@ -252,7 +280,6 @@ impl Leader {
                 |&group: &_| ledger.seating().crew_version(group) == ledger.mark().index;
             self.lateness.admit(now, &ledger.roster().iter().filter(is_renewed).collect());
             ledger.seating().hosts().for_each(|(host, _)| self.brief(ledger, host));
-            self.hurry();
         }
         if is_new_round || is_new_step {
             self.open_round(now, ledger, is_new_step);
@@ -277,7 +304,7 @@ impl Leader {
         let advance = Notice::Advance { mark: ledger.mark(), records, round: ledger.round() };
         self.actions.push(Action::Broadcast(Down::All(advance)));
         self.ballot = Ballot::new(ledger);
-        self.opened_at = now;
+        (self.opened_at, self.voted_at) = (now, None);
         self.links.new_round(is_new_step);
         self.unfit.retain(|&host| {
             ledger
@@ -288,9 +315,7 @@ impl Leader {
         });
         if is_new_step {
             self.step_began = (!ledger.roster().is_empty()).then_some(now);
-            let orders =
-                self.with_scene(now, ledger, |archivist, scene| archivist.on_step(now, scene));
-            self.relay(ledger, orders);
+            self.has_announced_step = true;
         }
     }
 

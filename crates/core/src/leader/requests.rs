@@ -80,6 +80,7 @@ impl Leader {
                 (ledger.position(), vote.digest, vote.step);
         }
         self.ballot.cast(slot, vote);
+        self.voted_at = Some(self.clock);
         if self.ballot.is_complete() {
             self.hurry();
         }
