@@ -1,9 +1,10 @@
 //! A scenario as a question for the planner, so that its answer can be held against a drill's.
 
+use spareline_node::Moment;
 use spareline_plan::{Cluster, Fault, Kind, Plan, Rates, Target as Aim};
 use spareline_protocol::DomainId;
 
-use crate::scenario::{Action, Scenario, Target};
+use crate::scenario::{Action, Disk, Scenario, Target};
 use crate::schedule::{Blow, blows};
 
 /// The link of a scenario without a cap: so fast that the host is the limit.
@@ -14,12 +15,14 @@ const START_S: f64 = 1.2;
 impl Scenario {
     /// The scenario's cluster, and its faults at the times at which a drill deals them.
     ///
-    /// Whom a random target strikes is drawn afresh, and `when` is taken to be at once.
+    /// Whom a random target strikes is drawn afresh, and of the moments to wait for only a
+    /// checkpoint counts.
     pub fn to_plan(&self) -> (Plan, Vec<Fault>) {
         let (spec, base) = (self.spec(), Plan::default());
         let step_s = self.description().ideal_step_s().unwrap_or_default().max(1e-6);
         let capped = |mbit: u64, per_unit: f64| (mbit > 0).then(|| mbit as f64 / per_unit);
         let cluster = Cluster {
+            coordinators: self.cluster.coordinators,
             groups: spec.groups,
             hosts_per_group: spec.hosts_per_group,
             hosts_per_domain: spec.hosts_per_domain,
@@ -47,16 +50,29 @@ impl Scenario {
 
 /// `None` for what is meant to cost no throughput.
 fn fault(Blow { fault, due, .. }: &Blow) -> Option<Fault> {
+    let is_among_hosts =
+        !fault.from.is_empty() && !fault.from.iter().any(|side| side.can_be_coordinator());
     let kind = match fault.action {
         Action::Kill | Action::Flip | Action::Nan => Kind::Crash,
+        Action::Isolate if is_among_hosts => Kind::BrokenLink,
         Action::Pause | Action::Isolate => Kind::Silence,
-        Action::Hang | Action::Slow => Kind::Hang,
+        Action::Hang => Kind::Hang,
+        Action::Slow => Kind::Slow { factor: fault.factor? },
         Action::Corrupt | Action::DiskFull | Action::Drain | Action::StoreDown => return None,
     };
     // A host with a flipped bit is as good as new once it has resynced.
     let for_s = if fault.action == Action::Flip { Some(0.0) } else { fault.for_s };
-    let targets = fault.targets.iter().flat_map(|&target| aims(target)).collect();
-    Some(Fault { at_s: due.as_secs_f64(), kind, targets, for_s: for_s.unwrap_or(f64::INFINITY) })
+    let mut targets: Vec<_> = fault.targets.iter().flat_map(|&target| aims(target)).collect();
+    if fault.disk == Some(Disk::Empty) && targets.contains(&Aim::AllHosts) {
+        targets.push(Aim::AllDisks);
+    }
+    Some(Fault {
+        at_s: due.as_secs_f64(),
+        kind,
+        targets,
+        for_s: for_s.unwrap_or(f64::INFINITY),
+        awaits_save: fault.when == Some(Moment::Checkpoint),
+    })
 }
 
 fn aims(target: Target) -> Vec<Aim> {
@@ -70,10 +86,12 @@ fn aims(target: Target) -> Vec<Aim> {
         Target::AnySpare => vec![Aim::AnySpare],
         Target::AnyDomain => vec![Aim::AnyDomain],
         Target::AllHosts => vec![Aim::AllHosts],
-        Target::Follower => Vec::new(),
-        Target::Leader | Target::Coordinator(_) | Target::AnyCoordinator => vec![Aim::Leader],
-        Target::AllCoordinators => vec![Aim::Coordinators],
-        Target::Everything => vec![Aim::AllHosts, Aim::Coordinators],
+        Target::Coordinator(nth) => vec![Aim::Coordinator(nth)],
+        Target::Leader => vec![Aim::Leader],
+        Target::Follower => vec![Aim::Follower],
+        Target::AnyCoordinator => vec![Aim::AnyCoordinator],
+        Target::AllCoordinators => vec![Aim::AllCoordinators],
+        Target::Everything => vec![Aim::AllHosts, Aim::AllCoordinators],
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, Kind, Plan};
+use crate::{Kind, Plan};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -14,8 +14,15 @@ pub struct Costs {
     /// A host has hung once it is late by both of these: seconds, and a share of the step.
     pub hang_s: f64,
     pub hang_steps: f64,
-    /// From the loss of the leader until the next one commits.
+    /// How long a host waits for a peer before it complains, and a group that has just rejoined
+    /// is waited for.
+    pub patience_s: f64,
+    /// A host that is slow by less than a hang is borne with for this many steps.
+    pub slow_steps: f64,
+    /// From the leader's falling silent until the next one commits.
     pub failover_s: f64,
+    /// From the start of a coordinator that makes up a majority again, until the next commit.
+    pub gate_s: f64,
     /// The steps that a group misses on top of its resync, the one in flight included.
     pub rejoin_steps: f64,
     /// The share of a link or a disk that a resync or a restore achieves.
@@ -35,8 +42,11 @@ impl Default for Costs {
             grace_s: 1.4,
             hang_s: 0.35,
             hang_steps: 0.25,
-            // For a silent leader. One that hangs up is replaced within milliseconds.
+            patience_s: 0.7,
+            slow_steps: 5.0,
+            // Measured: `scenarios/pauses.toml`.
             failover_s: 0.4,
+            gate_s: 1.4,
             // Measured: in `scenarios/one-group.toml` a killed host's group misses one step.
             rejoin_steps: 1.0,
             // Measured: 65 to 91% for a resync, and 49 to 80% for a restore.
@@ -51,22 +61,6 @@ impl Default for Costs {
 /// Slots, and the seconds that a step took beyond the ideal one. Measured with every host on one
 /// 32-core machine: `scenarios/one-group.toml`, `scenarios/steady.toml`, `scenarios/kestrel.toml`.
 const STEP_OVERHEADS_S: [(usize, f64); 3] = [(32, 0.009), (384, 0.03), (3072, 0.11)];
-
-/// The time from a blackout to the next new step.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct Restore {
-    pub total_s: f64,
-    pub start_s: f64,
-    pub load_s: f64,
-    pub replay_s: f64,
-}
-
-/// A full restore from each tier, when the checkpoint is as old as it gets.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct Restores {
-    pub from_disks: Restore,
-    pub from_store: Restore,
-}
 
 impl Plan {
     /// Interpolates between the measured sizes, and keeps to the nearest beyond them.
@@ -91,15 +85,39 @@ impl Plan {
         sent_gb * 8.0 / self.cluster.link_gbit + self.step_overhead_s()
     }
 
-    /// From a fault, with `left_s` of the step to go, until the leader has fenced the host.
+    /// How late a host may be before its group is fenced.
+    fn allowance_s(&self) -> f64 {
+        self.costs.hang_s.max(self.costs.hang_steps * self.period_s())
+    }
+
+    pub(crate) fn slow_by_s(&self, factor: f64) -> f64 {
+        (factor - 1.0).max(0.0) * (self.period_s() - self.exchange_s()).max(0.0)
+    }
+
+    /// Whether a slow host costs the others less than its group is worth, and so stays.
+    pub(crate) fn bears_with(&self, factor: f64) -> bool {
+        let worth = (1.0 / f64::from(self.cluster.groups.max(2) - 1)).max(self.costs.hang_steps);
+        self.slow_by_s(factor) <= (worth * self.period_s()).min(self.allowance_s())
+    }
+
+    /// From a fault, with `left_s` of the step to go, until the leader has fenced the host for good.
     fn detection_s(&self, kind: Kind, left_s: f64) -> f64 {
+        let Costs { silence_s, grace_s, patience_s, slow_steps, .. } = self.costs;
+        let until_exchange_s = (left_s - self.exchange_s()).max(0.0);
         match kind {
             Kind::Crash => 0.0,
-            Kind::Silence => left_s.max(self.costs.silence_s).min(self.costs.grace_s),
-            Kind::Hang => {
-                let late_s = self.costs.hang_s.max(self.costs.hang_steps * self.period_s());
-                (left_s - self.exchange_s()).max(0.0) + late_s
-            }
+            Kind::Silence => left_s.max(silence_s).min(grace_s),
+            Kind::Hang => until_exchange_s + self.allowance_s(),
+            // After the first complaint, the leader waits a third as long for the other side's.
+            Kind::BrokenLink => until_exchange_s + patience_s * 4.0 / 3.0,
+            Kind::Slow { factor } => match self.slow_by_s(factor) {
+                by_s if by_s <= self.allowance_s() => until_exchange_s + slow_steps * by_s,
+                // Unlike a hung host it finishes, and so gets a second chance.
+                by_s => {
+                    let lenience_s = patience_s.max(self.period_s() / 2.0);
+                    until_exchange_s + self.allowance_s() + by_s.min(lenience_s)
+                }
+            },
         }
     }
 
@@ -119,28 +137,5 @@ impl Plan {
     pub(crate) fn resync_s(&self) -> f64 {
         let link_gb_s = self.costs.bulk_share * self.cluster.link_gbit / 8.0;
         self.cluster.slice_gb() / link_gb_s.min(self.costs.bulk_gb_s)
-    }
-
-    /// A restore from the disks, when `age` of the time between two saves has passed.
-    pub(crate) fn restore_from_disks(&self, age: f64) -> Restore {
-        let Cluster { groups, disk_gb_s, checkpoint_every_steps, .. } = self.cluster;
-        // A host reads its share once and serves it to the lane. It writes two shares a save.
-        let share_s =
-            self.cluster.slice_gb() / f64::from(groups) / (self.costs.bulk_share * disk_gb_s);
-        let between_saves_s = (checkpoint_every_steps as f64 * self.period_s()).max(2.0 * share_s);
-        self.restore(share_s + self.resync_s(), 2.0 * share_s + age * between_saves_s)
-    }
-
-    pub(crate) fn restores(&self) -> Restores {
-        let from_disks = self.restore_from_disks(1.0);
-        let transfer_s = self.cluster.state_gb / self.cluster.store_gb_s;
-        // The store's newest checkpoint is two uploads old just before the next one completes.
-        let replay_s = from_disks.replay_s + 2.0 * transfer_s;
-        Restores { from_disks, from_store: self.restore(transfer_s + from_disks.load_s, replay_s) }
-    }
-
-    fn restore(&self, load_s: f64, replay_s: f64) -> Restore {
-        let start_s = self.cluster.start_s + self.cluster.spare_warmup_s;
-        Restore { total_s: start_s + load_s + replay_s, start_s, load_s, replay_s }
     }
 }

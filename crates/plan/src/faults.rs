@@ -16,14 +16,22 @@ pub struct Fault {
     pub targets: Vec<Target>,
     /// Infinite if it is never repaired.
     pub for_s: f64,
+    /// It strikes only in the middle of the first save after `at_s`.
+    pub awaits_save: bool,
 }
 
 /// How a fault shows itself, which decides how soon it is noticed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Crash,
     Silence,
     Hang,
+    /// The leader hears the host, but a peer does not.
+    BrokenLink,
+    /// The host computes this many times as long.
+    Slow {
+        factor: f64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,9 +48,13 @@ pub enum Target {
     AnySpare,
     AnyDomain,
     AllHosts,
+    /// The checkpoints on the hosts' disks, which leaves those in the store.
+    AllDisks,
+    Coordinator(u32),
     Leader,
-    /// A majority of the coordinators: nothing commits until they are back.
-    Coordinators,
+    Follower,
+    AnyCoordinator,
+    AllCoordinators,
     /// All hosts lose their state and restart at once.
     Blackout,
 }
@@ -76,6 +88,7 @@ impl Rates {
         leaders_per_day: 0.0,
         blackouts_per_day: 0.0,
         repair_hours: 0.0,
+        coordinator_repair_hours: 0.0,
     };
 
     pub(crate) fn draw_kind(&self, rng: &mut StdRng) -> Kind {
@@ -93,15 +106,15 @@ impl Plan {
         self.validate()?;
         let rates = &self.faults;
         let streams = [
-            (Target::AnySlot, rates.hosts_per_day),
-            (Target::AnyDomain, rates.domains_per_day),
-            (Target::Leader, rates.leaders_per_day),
-            (Target::Blackout, rates.blackouts_per_day),
+            (Target::AnySlot, rates.hosts_per_day, rates.repair_hours),
+            (Target::AnyDomain, rates.domains_per_day, rates.repair_hours),
+            (Target::Leader, rates.leaders_per_day, rates.coordinator_repair_hours),
+            (Target::Blackout, rates.blackouts_per_day, 0.0),
         ];
-        check_count(streams.iter().map(|(_, per_day)| per_day * self.days).sum())?;
+        check_count(streams.iter().map(|(_, per_day, _)| per_day * self.days).sum())?;
         let mut seeds = StdRng::seed_from_u64(self.seed);
         let mut faults = Vec::new();
-        for (target, per_day) in streams {
+        for (target, per_day, repair_hours) in streams {
             let mut rng = StdRng::seed_from_u64(seeds.random());
             let times = poisson_times(rng.random(), DAY_S / per_day.abs());
             faults.extend(times.take_while(|&at_s| at_s < self.days * DAY_S).map(|at_s| Fault {
@@ -113,7 +126,8 @@ impl Plan {
                     Kind::Silence
                 },
                 targets: vec![target],
-                for_s: exponential(&mut rng, rates.repair_hours * HOUR_S),
+                for_s: exponential(&mut rng, repair_hours * HOUR_S),
+                awaits_save: false,
             }));
         }
         Ok(faults)

@@ -12,13 +12,15 @@ mod projection;
 mod render;
 mod rollback;
 mod run;
+mod saves;
 mod trace;
 
-pub use costs::{Costs, Restore, Restores};
+pub use costs::Costs;
 pub use faults::{Fault, Kind, Target};
 pub use losses::Loss;
 pub use plan::{Cluster, Plan, Rates, Rollback};
 pub use projection::{Outcome, Policy, Projection, Tally};
+pub use saves::{Restore, Restores};
 pub use trace::Trace;
 
 const HOUR_S: f64 = 3600.0;

@@ -19,7 +19,7 @@ pub enum Loss {
 impl Loss {
     pub fn describe(self) -> &'static str {
         match self {
-            Self::Stalls => "all groups wait for a fence or a leader",
+            Self::Stalls => "all groups wait for a host or a leader",
             Self::Rejoining => "a group resyncs and rejoins",
             Self::NoSpare => "a group has no spare to use",
             Self::Paused => "the run is paused without a quorum",

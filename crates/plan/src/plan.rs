@@ -21,6 +21,7 @@ pub struct Plan {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cluster {
+    pub coordinators: u32,
     pub groups: u32,
     pub hosts_per_group: u32,
     pub hosts_per_domain: u32,
@@ -57,6 +58,8 @@ pub struct Rates {
     pub blackouts_per_day: f64,
     /// The mean of an exponential distribution.
     pub repair_hours: f64,
+    /// The same for a coordinator, for which any new machine will do.
+    pub coordinator_repair_hours: f64,
 }
 
 /// The alternative: every fault restarts the whole run from its last checkpoint.
@@ -85,6 +88,7 @@ impl Default for Plan {
 impl Default for Cluster {
     fn default() -> Self {
         Self {
+            coordinators: 3,
             groups: 48,
             hosts_per_group: 64,
             hosts_per_domain: 8,
@@ -116,6 +120,7 @@ impl Default for Rates {
             domains_per_day: 0.15,
             leaders_per_day: 0.15,
             blackouts_per_day: 0.025,
+            coordinator_repair_hours: 1.0,
         }
     }
 }
@@ -161,6 +166,7 @@ impl Cluster {
 
 impl Plan {
     const MACHINES_MAX: usize = 1 << 21;
+    const COORDINATORS: std::ops::RangeInclusive<u32> = 1..=1000;
     /// Keeps every time that is worked out from a plan finite.
     const FIGURES: std::ops::RangeInclusive<f64> = 1e-12..=1e12;
 
@@ -192,6 +198,10 @@ impl Plan {
             let cause = format!("the cluster has {} machines", cluster.machines());
             return Err(Refusal::new(cause, format!("plan at most {}", Self::MACHINES_MAX)));
         }
+        if !Self::COORDINATORS.contains(&cluster.coordinators) {
+            let cause = format!("coordinators is {}", cluster.coordinators);
+            return Err(Refusal::new(cause, "a run has 3 or 5 as a rule, and at least 1"));
+        }
         let positive = [
             ("days", self.days),
             ("state_gb", cluster.state_gb),
@@ -213,11 +223,15 @@ impl Plan {
             ("leaders_per_day", faults.leaders_per_day),
             ("blackouts_per_day", faults.blackouts_per_day),
             ("repair_hours", faults.repair_hours),
+            ("coordinator_repair_hours", faults.coordinator_repair_hours),
             ("silence_s", costs.silence_s),
             ("grace_s", costs.grace_s),
             ("hang_s", costs.hang_s),
             ("hang_steps", costs.hang_steps),
+            ("patience_s", costs.patience_s),
+            ("slow_steps", costs.slow_steps),
             ("failover_s", costs.failover_s),
+            ("gate_s", costs.gate_s),
             ("rejoin_steps", costs.rejoin_steps),
             ("step_overhead_s", costs.step_overhead_s.unwrap_or_default()),
             ("restart_s", rollback.restart_s),

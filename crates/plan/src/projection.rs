@@ -7,6 +7,7 @@ use spareline_protocol::Refusal;
 
 use crate::faults::check_count;
 use crate::losses::Meter;
+use crate::saves::Saves;
 use crate::{Fault, Loss, Plan, Restores, rollback, run};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -96,7 +97,7 @@ impl Projection {
             policy: own.policy,
             faults: faults.len(),
             resync_s: plan.resync_s(),
-            restore: plan.restores(),
+            restore: Saves::new(&plan).worst_restores(),
             outcomes: outcomes.into(),
             plan,
         })

@@ -121,6 +121,7 @@ impl Trace {
                         kind: plan.faults.draw_kind(&mut rng),
                         targets: vec![Target::Machine(machine)],
                         for_s: outage.days * DAY_S,
+                        awaits_save: false,
                     }));
                 }
             }

@@ -16,7 +16,7 @@ fn small() -> Plan {
 }
 
 fn crash(at_s: f64, target: Target, for_s: f64) -> Fault {
-    Fault { at_s, kind: Kind::Crash, targets: vec![target], for_s }
+    Fault { at_s, kind: Kind::Crash, targets: vec![target], for_s, awaits_save: false }
 }
 
 fn project(plan: Plan) -> Projection {
@@ -54,10 +54,47 @@ fn two_lost_domains_cost_no_group_one_group_or_two() {
 fn the_run_pauses_below_quorum_and_restores_a_lost_lane() {
     let mut plan = small();
     plan.cluster.spares_per_domain = 0;
-    let projection = Projection::new(plan, &[crash(10.0, Target::Lane(Rank(0)), 100.0)]).unwrap();
+    let projection = Projection::new(plan, &[crash(15.0, Target::Lane(Rank(0)), 100.0)]).unwrap();
     let losses = &projection.outcome(Policy::OwnDomain).spareline.losses;
     assert_near(losses[&Loss::Paused], 0.1, 1e-6);
     assert_near(losses[&Loss::Restores], (60.0 + 5.0) / 1000.0, 1e-6);
+}
+
+/// The seconds of the small run that these faults cost, all groups counted.
+fn lost_s(faults: &[Fault]) -> f64 {
+    (1.0 - Projection::new(small(), faults).unwrap().goodput) * 1000.0
+}
+
+#[test]
+fn coordinators_cost_nothing_until_a_majority_is_down() {
+    let (first, second) =
+        (crash(10.0, Target::Coordinator(0), 50.0), crash(20.0, Target::Coordinator(1), 7.0));
+    assert_near(lost_s(std::slice::from_ref(&first)), 0.0, 1e-6);
+    assert_near(lost_s(&[first, second]), 7.0 + small().costs.gate_s, 1e-6);
+}
+
+#[test]
+fn a_torn_save_is_replayed_in_full_and_lost_disks_go_back_to_the_store() {
+    let torn = Fault { awaits_save: true, ..crash(12.0, Target::Blackout, 0.0) };
+    assert_near(lost_s(&[torn]), 60.0 + 10.0, 1e-3);
+
+    // An upload takes 25 s. The first begins with step 10, and the second ends only at 60 s.
+    let mut plan = small();
+    plan.cluster.store_gb_s = plan.cluster.state_gb / 25.0;
+    let targets = vec![Target::AllDisks, Target::Blackout];
+    let faults = [Fault { targets, ..crash(55.0, Target::Blackout, 0.0) }];
+    let goodput = Projection::new(plan, &faults).unwrap().goodput;
+    assert_near((1.0 - goodput) * 1000.0, 60.0 + 25.0 + 45.0, 1e-3);
+}
+
+#[test]
+fn a_slow_host_is_borne_with_only_while_that_is_cheaper_than_losing_its_group() {
+    let slow = |factor| {
+        let target = Target::Slot("g1r2".parse().unwrap());
+        lost_s(&[Fault { kind: Kind::Slow { factor }, ..crash(10.0, target, 600.0) }])
+    };
+    assert_near(slow(1.2), 100.0, 1e-3);
+    assert!(slow(5.0) < 2.0);
 }
 
 #[test]

@@ -90,9 +90,7 @@ impl<'a> Fleet<'a> {
                 self.resolve(Target::Domain(self.domain(member)), dice)
             }
             Target::AllHosts => self.hosts().collect(),
-            Target::AnySpare | Target::Leader | Target::Coordinators | Target::Blackout => {
-                Vec::new()
-            }
+            _ => Vec::new(),
         }
     }
 

@@ -1,6 +1,8 @@
 //! One run under one spare policy, played from event to event.
 
+mod council;
 mod fleet;
+mod strike;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,10 +10,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use spareline_protocol::{GroupId, GroupSet, HostId, RunSpec};
 
-use self::fleet::Fleet;
+use self::{council::Council, fleet::Fleet};
 use crate::losses::{Meter, Series};
 use crate::rollback::Interruption;
-use crate::{DAY_S, Fault, Kind, Loss, Plan, Policy, Target};
+use crate::saves::Saves;
+use crate::{DAY_S, Fault, Kind, Loss, Plan, Policy};
 
 pub(crate) struct Record {
     pub meter: Meter,
@@ -24,17 +27,28 @@ pub(crate) struct Record {
 enum Event<'a> {
     /// With the seed of its draws, so that it strikes alike under every policy.
     Strike(&'a Fault, u64),
+    /// The same, once a save is under way.
+    AwaitSave(&'a Fault, u64),
     Notice(Vec<HostId>),
-    Repair(Vec<HostId>),
+    RepairHosts(Vec<HostId>),
+    RepairCoordinators(Vec<usize>, Kind),
     Rejoin(GroupId),
-    /// A stall is over.
+    /// A stall or a drag is over.
     Resume,
 }
 
 struct Run<'a> {
     plan: &'a Plan,
     fleet: Fleet<'a>,
+    council: Council,
+    saves: Saves,
     now_s: f64,
+    /// The committed steps, in seconds at the usual pace.
+    trained_s: f64,
+    /// How far training had come when the disks were last lost.
+    disks_lost_s: f64,
+    /// The number of groups in the last committed step.
+    logged_groups: usize,
     /// By the bits of the time, which sort as the time does, then in the order of scheduling.
     agenda: BTreeMap<(u64, u64), Event<'a>>,
     scheduled: u64,
@@ -43,6 +57,8 @@ struct Run<'a> {
     rejoining: BTreeMap<GroupId, f64>,
     /// Until when all groups stand still, for each reason.
     stalls: BTreeMap<Loss, f64>,
+    /// Until when each slow host that is left in the roster stretches the step, and by how much.
+    drags: Vec<(f64, f64)>,
     restore_due: bool,
     record: Record,
 }
@@ -53,12 +69,18 @@ pub(crate) fn play(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record {
     let mut run = Run {
         plan,
         fleet: Fleet::new(&spec, &plan.cluster, policy),
+        council: Council::new(plan.cluster.coordinators),
+        saves: Saves::new(plan),
         now_s: 0.0,
+        trained_s: 0.0,
+        disks_lost_s: 0.0,
+        logged_groups: plan.cluster.groups as usize,
         agenda: BTreeMap::new(),
         scheduled: 0,
         broken: GroupSet::default(),
         rejoining: BTreeMap::new(),
         stalls: BTreeMap::new(),
+        drags: Vec::new(),
         restore_due: false,
         record: Record {
             meter: Meter::new(run_s),
@@ -70,7 +92,8 @@ pub(crate) fn play(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record {
     };
     let mut seeds = StdRng::seed_from_u64(plan.seed.rotate_left(32) ^ 1);
     for fault in faults {
-        run.schedule(fault.at_s, Event::Strike(fault, seeds.random()));
+        let event = if fault.awaits_save { Event::AwaitSave } else { Event::Strike };
+        run.schedule(fault.at_s, event(fault, seeds.random()));
     }
     while let Some(((bits, _), event)) = run.agenda.pop_first()
         && f64::from_bits(bits) < run_s
@@ -96,12 +119,20 @@ impl<'a> Run<'a> {
         let stall = self.stalls.iter().rev().find(|&(_, &until_s)| until_s > from_s);
         if let Some((&loss, _)) = stall {
             meter.lose(loss, from_s, to_s, 1.0);
-        } else if training < floor.spec.min_groups as usize {
+        } else if training < floor.spec.min_groups as usize || !self.council.has_majority() {
             meter.lose(Loss::Paused, from_s, to_s, 1.0);
         } else {
             let (out, broken) = (groups - training, self.broken.len());
             meter.lose(Loss::NoSpare, from_s, to_s, broken as f64 / groups as f64);
             meter.lose(Loss::Rejoining, from_s, to_s, (out - broken) as f64 / groups as f64);
+            self.drags.retain(|&(until_s, _)| until_s > from_s);
+            let drag_s = self.drags.iter().map(|&(_, by_s)| by_s).fold(0.0, f64::max);
+            let waiting = drag_s / (self.plan.period_s() + drag_s);
+            meter.lose(Loss::Stalls, from_s, to_s, waiting * training as f64 / groups as f64);
+            if to_s > from_s {
+                self.trained_s += (to_s - from_s) * (1.0 - waiting);
+                self.logged_groups = training;
+            }
         }
         spares.add(from_s, to_s, floor.spares.len() as f64);
         *spares_min = floor.spares.len().min(*spares_min);
@@ -110,66 +141,24 @@ impl<'a> Run<'a> {
 
     fn handle(&mut self, event: Event<'a>) {
         match event {
-            Event::Strike(fault, seed) => self.strike(fault, &mut StdRng::seed_from_u64(seed)),
+            Event::Strike(fault, seed) => self.strike(fault, seed),
+            Event::AwaitSave(fault, seed) => {
+                let at_s = self.now_s + self.saves.until_mid_save_s(self.trained_s);
+                self.schedule(at_s, Event::Strike(fault, seed));
+            }
             Event::Notice(hosts) => {
                 hosts.iter().for_each(|&host| self.fleet.condemn(host));
                 let seats = hosts.iter().filter_map(|host| self.fleet.machines[host.index()].seat);
                 self.place(seats.map(|slot| slot.group).collect());
             }
-            Event::Repair(hosts) => {
-                let mut touched = BTreeSet::new();
-                for host in hosts {
-                    if let Some(slot) = self.fleet.repair(host) {
-                        self.resync(host);
-                        touched.insert(slot.group);
-                    }
-                }
-                self.place(touched);
-            }
+            Event::RepairHosts(hosts) => self.repair_hosts(hosts),
+            Event::RepairCoordinators(repaired, kind) => self.repair_coordinators(&repaired, kind),
             Event::Rejoin(group) if self.rejoining.get(&group) == Some(&self.now_s) => {
                 self.rejoining.remove(&group);
                 self.fleet.floor.training.insert(group);
             }
             Event::Rejoin(_) | Event::Resume => {}
         }
-    }
-
-    fn strike(&mut self, fault: &Fault, dice: &mut StdRng) {
-        let plan = self.plan;
-        let left_s = dice.random::<f64>() * plan.period_s();
-        let mut hosts = BTreeSet::new();
-        for &target in &fault.targets {
-            match target {
-                Target::Leader => self.stall(Loss::Stalls, plan.costs.failover_s),
-                Target::Coordinators => {
-                    self.stall(Loss::Paused, fault.for_s + plan.costs.failover_s);
-                }
-                Target::Blackout => {
-                    self.stall(Loss::Restores, plan.restore_from_disks(dice.random()).total_s);
-                    self.interrupt();
-                }
-                _ => hosts.extend(self.fleet.resolve(target, dice)),
-            }
-        }
-
-        let training = self.fleet.floor.training.len();
-        for &host in &hosts {
-            if let Some(slot) = self.fleet.strike(host) {
-                self.fleet.floor.training.remove(slot.group);
-                self.rejoining.remove(&slot.group);
-            }
-            if fault.kind == Kind::Crash {
-                self.fleet.machines[host.index()].holds = None;
-            }
-        }
-        if self.fleet.floor.training.len() < training {
-            self.stall(Loss::Stalls, plan.stall_s(fault.kind, left_s));
-            self.interrupt();
-        }
-        let hosts = Vec::from_iter(hosts);
-        let noticed_s = self.now_s + plan.replacement_s(fault.kind, left_s);
-        self.schedule(noticed_s, Event::Notice(hosts.clone()));
-        self.schedule(self.now_s + fault.for_s, Event::Repair(hosts));
     }
 
     fn stall(&mut self, loss: Loss, for_s: f64) {
@@ -246,7 +235,21 @@ impl<'a> Run<'a> {
             !restoring && self.fleet.floor.training.is_empty() && self.fleet.lacks_a_slice(now_s);
         if self.restore_due && self.rejoining.len() >= self.plan.cluster.min_groups as usize {
             self.restore_due = false;
-            self.stall(Loss::Restores, self.plan.restore_from_disks(0.5).total_s);
+            self.restore();
         }
+    }
+
+    /// Loads the newest checkpoint that is left, and redoes the steps since.
+    fn restore(&mut self) {
+        // The parts of absent groups are dealt out to the others, and a step waits for the busiest.
+        let rounds = self.logged_groups.div_ceil(self.whole_groups().max(1) as usize) as f64;
+        let replay_s = |taken_s: f64| (self.trained_s - taken_s) * rounds;
+        let restore = match self.saves.on_disks_s(self.trained_s) {
+            taken_s if taken_s >= self.disks_lost_s => {
+                self.saves.restore_from_disks(replay_s(taken_s))
+            }
+            _ => self.saves.restore_from_store(replay_s(self.saves.in_store_s(self.trained_s))),
+        };
+        self.stall(Loss::Restores, restore.total_s);
     }
 }
