@@ -5,6 +5,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     fs,
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
@@ -25,6 +26,7 @@ const GROUPS: u32 = 3;
 const STEPS_PER_FAULT: u64 = 430;
 /// Machines take turns in repair. If the same few kept failing, they would be benched for it.
 const MACHINES: u32 = 16;
+const WINDOWS: u64 = 20;
 const STALL_MAX: Duration = Duration::from_secs(60);
 
 /// Compare commits at the start and the end of a long log, then restart a coordinator on it
@@ -40,7 +42,7 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     let mut cluster = Cluster::start(site, spec, false)?;
     let mut pool = Pool::new(&cluster)?;
     let tally = pool.stage.tally.clone();
-    let window = args.steps / 20;
+    let window = args.steps / WINDOWS;
 
     let began = Instant::now();
     pool.train_until(&cluster, Step(window)).await?;
@@ -49,6 +51,12 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     let last = describe("last", &cluster, &tally, args.steps - window + 1..=args.steps).await?;
     let (took_s, faults) = (began.elapsed().as_secs_f64(), pool.faults);
     row("steps", format!("{} in {took_s:.0} s, with {faults} faults", args.steps));
+    // Two windows alone cannot tell a trend from the machine's moods.
+    let medians_us = (0..WINDOWS).map(|nth| {
+        let median_s = median(&latencies_s(&tally, nth * window + 1..=(nth + 1) * window));
+        format!("{:.0}", median_s * 1e6)
+    });
+    row("the median of each 5%, in µs", medians_us.collect::<Vec<_>>().join(" "));
     row("a commit at the end, against the start", format!("{:.2} times as long", last / first));
 
     // Training goes on meanwhile, so a coordinator has a moving target to catch up with.
@@ -68,18 +76,21 @@ async fn describe(
     which: &str,
     cluster: &Cluster,
     tally: &SharedTally,
-    steps: std::ops::RangeInclusive<u64>,
+    steps: RangeInclusive<u64>,
 ) -> Result<f64> {
     let leader = cluster.status().await?.coordinator;
     let files = files_under(&cluster.folder(&leader));
     let disk_bytes: u64 = files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
     let (disk_mb, rss_mb) = (disk_bytes as f64 / 1e6, Usage::of(cluster.pid(&leader))?.rss_mb);
-    let tally = tally.lock();
-    let times = steps.filter_map(|step| tally.steps.get(&Step(step)));
-    let latencies_s: Vec<_> = times.map(StepTimes::latency_s).collect();
+    let latencies_s = latencies_s(tally, steps);
     row(&format!("commits, {which} 5%"), latencies(&latencies_s));
     row("  the leader then", format!("{disk_mb:.1} MB on disk, {rss_mb:.0} MB of memory"));
     Ok(median(&latencies_s))
+}
+
+fn latencies_s(tally: &SharedTally, steps: RangeInclusive<u64>) -> Vec<f64> {
+    let tally = tally.lock();
+    steps.filter_map(|step| tally.steps.get(&Step(step))).map(StepTimes::latency_s).collect()
 }
 
 /// Returns the seconds from its start until it votes again and has every step of before.
