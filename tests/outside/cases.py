@@ -26,6 +26,8 @@ class Case:
     blows: list[Blow] = field(default_factory=list)
     exit_code: int = 0
     has_zombie: bool = False
+    # Whether it is drawn so blindly that the moment of some fault may never come.
+    may_miss: bool = False
 
     @property
     def name(self) -> str:
@@ -44,7 +46,7 @@ def fault(at_s: float, do: str, target=None, for_s: float | None = None, **more)
 
 def case(name: str, *faults: dict, **keys) -> Case:
     """Each keyword is a field of `Case`, or a scenario's key, which finds its own table."""
-    own = {k: keys.pop(k) for k in ("blows", "exit_code", "has_zombie") if k in keys}
+    own = {k: keys.pop(k) for k in ("blows", "exit_code", "has_zombie", "may_miss") if k in keys}
     scenario = {"name": name, "seed": keys.pop("seed", zlib.crc32(name.encode()))}
     scenario |= {table: dict(values) for table, values in DEFAULTS.items()}
     calm_s = max((f.get("at_s", f.get("to_s")) + f.get("for_s", 0) for f in faults), default=0)
@@ -78,6 +80,7 @@ SIZES = [
     case("empty-slices", KILL, BLACKOUT, parameters=3, hosts_per_group=4, **TWO),
     case("one-parameter", KILL, BLACKOUT, parameters=1, groups=5, **ONE_RANK),
     case("eleven-groups", KILL, BLACKOUT, parameters=7, groups=11, **ONE_RANK, **BARE),
+    *(case(f"coordinators-{n}", KILL, BLACKOUT, coordinators=n) for n in (2, 4, 7)),
     case("one-coordinator", fault(2, "kill", "c0", 2), BLACKOUT, coordinators=1),
     case("five-coordinators", fault(2, "kill", ["leader", "follower"]), coordinators=5),
     case("no-borrowing", KILL, fault(3, "kill", "d0", 5), borrow_spares=False, **NO_RESTORE),
@@ -157,6 +160,16 @@ QUIET = [
     case("nan-two-of-three", fault(2, "nan", ["g0r0", "g1r1"], 4), **NO_RESTORE),
     case("nan-in-turn", fault(2, "nan", "g0r1", 2), fault(4, "nan", "g0r0", 2), groups=2, **BARE),
     case("hang-at-quorum", fault(2, "hang", "g0r0", 5), **TIGHT, **BARE, **NO_RESTORE),
+    # The relief must get the link that the stalled exchange is not using.
+    case(
+        "hang-at-quorum-slow-link",
+        fault(3, "hang", "g0r0"),
+        parameters=1_000_000,
+        link_mbit=50,
+        compute_ms=700,
+        groups=2,
+        expect={"longest_stall_s": 8, "restores": 0},
+    ),
     case("hang-at-quorum-for-good", fault(2, "hang", "g0r0"), **TIGHT, **NO_RESTORE),
     case("hang-lane", fault(2, "hang", "r1", 12), **NO_RESTORE),
     case("hang-everyone", fault(2, "hang", "all-hosts", 12), **NO_RESTORE),

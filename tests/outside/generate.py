@@ -3,9 +3,10 @@
 import random
 
 from cases import Case, case, fault
+from pileups import extreme, meddling, pile_up
 
 STORM_S = 14
-LARGE_FROM = 100_000
+SEEDS_PER_FAMILY = 100_000
 ACTIONS = 3 * ["kill"] + 2 * ["pause"] + 2 * ["isolate"]
 ACTIONS += ["hang", "slow", "nan", "flip", "corrupt", "disk-full", "drain", "store-down"]
 HOST_TARGETS = ["any-host", "any-host", "any-host", "any-domain", "any-spare", "r0", "g0"]
@@ -37,8 +38,9 @@ def random_storm(draw: random.Random, has_spares: bool, coordinators: int) -> di
     return storm
 
 
-def large_case(seed: int, draw: random.Random) -> Case:
+def large_case(seed: int) -> Case:
     """Enough groups and spares to ride out faults that come singly, and last."""
+    draw = random.Random(seed)
     storms = [random_storm(draw, True, 3) for _ in range(6)]
     for storm in storms:
         storm["mean_gap_s"] = draw.choice([5, 10])
@@ -66,10 +68,8 @@ def large_case(seed: int, draw: random.Random) -> Case:
     )
 
 
-def random_case(seed: int) -> Case:
+def small_case(seed: int) -> Case:
     draw = random.Random(seed)
-    if seed >= LARGE_FROM:
-        return large_case(seed, draw)
     groups, ranks = draw.choice([2, 2, 3, 3, 4, 5]), draw.choice([1, 2, 2, 3])
     spares, coordinators = draw.choice([0, 1, 1, 2]), draw.choice([1, 3, 3, 3, 5])
     storms = [random_storm(draw, spares > 0, coordinators) for _ in range(draw.randint(1, 4))]
@@ -98,3 +98,10 @@ def random_case(seed: int) -> Case:
         jitter=draw.choice([0, 0.05, 0.5]),
         every_steps=draw.choice([1, 3, 10, 40]),
     )
+
+
+FAMILIES = (small_case, large_case, pile_up, extreme, meddling)
+
+
+def random_case(seed: int) -> Case:
+    return FAMILIES[seed // SEEDS_PER_FAMILY % len(FAMILIES)](seed)

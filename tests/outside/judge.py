@@ -6,6 +6,7 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+import archive
 import promises
 import service
 from cases import Case
@@ -53,9 +54,18 @@ def last_checkpoint_is_on_disk(record: Record) -> Iterator[str]:
             yield f"not on that node's disk: {e}"
 
 
-def findings(case: Case, folder: Path, seen: Seen) -> Iterator[tuple[str, str]]:
+def only_missed_moments(folder: Path) -> bool:
+    if not (path := folder / "report.json").exists():
+        return False
+    report = json.loads(path.read_text())
+    is_sound = report["goodput"] > 0 and all(it["met"] for it in report["expectations"])
+    return is_sound and all("never struck" in failure for failure in report["failures"])
+
+
+def findings(case: Case, program: Path, folder: Path, seen: Seen) -> Iterator[tuple[str, str]]:
     yield from (("process", complaint) for complaint in seen.complaints)
-    if seen.exit_code != case.exit_code:
+    has_missed = case.may_miss and seen.exit_code == 1 and only_missed_moments(folder)
+    if seen.exit_code != case.exit_code and not has_missed:
         yield "exit code", f"{seen.exit_code}, where {case.exit_code} is due"
     if case.exit_code not in (0, 1):
         return
@@ -64,12 +74,15 @@ def findings(case: Case, folder: Path, seen: Seen) -> Iterator[tuple[str, str]]:
         return
     record = Record(folder, case.scenario, seen.blows)
     checks = [check_format, check_ending, *promises.CHECKS, last_checkpoint_is_on_disk]
+    checks += [archive.store_is_in_order]
     # A run is meant to halt when no group has a finite gradient.
     if "every group's gradient" not in str(record.report["notes"]):
         checks += [service.check_figures, *service.CHECKS]
     for check in checks:
         yield from ((check.__name__, finding) for finding in check(record))
-    yield from (("equals_replay", f) for f in promises.equals_replay(record, seen.shards))
+    files = [shard for shard in seen.shards if promises.is_relied_on(record, shard)]
+    files += archive.claims(record, program)
+    yield from (("equals_replay", f) for f in promises.equals_replay(record, files))
     yield from (("clients", f) for f in clients_saw_the_truth(record, seen))
     if case.has_zombie and not record.events("rejected"):
         yield "zombie", "nothing that it sent was rejected"
@@ -83,7 +96,7 @@ def judge(case: Case, program: Path, root: Path) -> list[str]:
     scenario.write_text(to_toml(case.scenario))
     seen = Watcher(program, folder, case.blows).run(scenario, case.limit_s)
     firsts: dict[str, str] = {}
-    for kind, finding in findings(case, folder, seen):
+    for kind, finding in findings(case, program, folder, seen):
         firsts.setdefault(kind, f"{kind}: {finding}")
     if firsts:
         statuses = (json.dumps(status) + "\n" for status in seen.statuses)

@@ -28,14 +28,13 @@ def commits_once(record: Record) -> Iterator[str]:
             yield f"not committed yet: {event}"
 
 
-def equals_replay(record: Record, shards: list[dict]) -> Iterator[str]:
-    """`shards` are the `stored` events, each with the digest that its file had at the time."""
+def equals_replay(record: Record, files: list[dict]) -> Iterator[str]:
+    """Each of `files` has a step, a range of parameters, and the digest of what it held."""
     claims = defaultdict(list)
     for event in record.events(*HOLDS):
         claims[event["step"]].append((record.slice_of(event["rank"]), event))
-    for shard in shards:
-        if is_relied_on(record, shard):
-            claims[shard["step"]].append(((shard["start"], shard["stop"]), shard))
+    for file in files:
+        claims[file["step"]].append(((file["start"], file["stop"]), file))
     model = Model(record.scenario["seed"], record.scenario["model"]["parameters"])
     for step in range(len(record.steps) + 1):
         if step:
@@ -105,7 +104,7 @@ def is_in_reach(record: Record, step: int, t: float) -> bool:
         and (fault.do == "corrupt" or fault.line.get("disk", "kept") != "kept")
     }
     uploaded = any(e["step"] == step and e["t"] < t for e in record.events("durable"))
-    return (uploaded and not record.struck(t - 1, t, "store-down")) or all(
+    return (uploaded and "store" not in spoiled and not record.struck(t - 1, t, "store-down")) or all(
         set(shard["nodes"]) - spoiled for shard in checkpoint["shards"]
     )
 

@@ -152,8 +152,7 @@ def check_ending(record: Record) -> Iterator[str]:
     if "steps" in run and len(record.steps) > run["steps"]:
         yield f"a run of {run['steps']} steps has {len(record.steps)}"
     if "seconds" in run and record.commit_t:
-        # Short steps may commit while the hold is on its way to the leader.
         due = record.commit_t[1] + run["seconds"]
-        late = [step for step, t in record.commit_t.items() if t > due + 0.25]
+        late = [step for step, t in record.commit_t.items() if t > due + 0.001]
         if len(late) > 1:
             yield f"steps {late} all commit after the run's time is up"

@@ -68,6 +68,8 @@ def recovery_s(record: Record) -> float:
 def could_train(record: Record, t: float) -> bool:
     """Whether the nodes that no fault touches at `t` are surely enough for a quorum."""
     active = [f for f in record.faults if f.overlaps(t, t)]
+    if any(f.do == "hold" for f in active):
+        return False
     out = {f.node for f in active if f.do in DISABLING or f.do == "disk-full"}
     if len(set(record.coordinators) - out) * 2 <= len(record.coordinators):
         return False

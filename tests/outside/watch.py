@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from record import parse_lines
+from vandals import VANDALS
 from workload import digest, read_tensors
 
 POLL_S = 0.1
@@ -26,7 +27,7 @@ class Blow:
     """A fault that the drill knows nothing of. The node `drill` is the drill itself."""
 
     at_s: float
-    do: str  # kill, term, pause, wake or garbage
+    do: str  # kill, term, pause, wake, garbage, one of VANDALS, or an operator's command
     node: str = ""
 
 
@@ -132,10 +133,35 @@ class Watcher:
             blow = self.blows.pop(0)
             if blow.do == "garbage":
                 self.send_garbage()
+            elif blow.do in VANDALS:
+                self.vandalize(blow)
+            elif not blow.node:
+                self.command(blow)
             elif blow.node == "drill":
                 self.drill.send_signal(SIGNALS[blow.do])
             else:
                 self.signal_node(blow)
+
+    def vandalize(self, blow: Blow) -> None:
+        """Damages a node's folder, or the store, under the feet of whoever uses it."""
+        is_store = blow.node == "store"
+        folder = self.folder / "store" if is_store else Path(self.nodes()[blow.node]["dir"])
+        line = {"t": time.time(), "do": "corrupt", "nodes": [blow.node], "undo": False}
+        self.seen.blows.append(line)
+        draw = random.Random(f"{self.folder.name} {blow}")
+        for path in sorted(path for path in folder.rglob("*") if path.is_file()):
+            with contextlib.suppress(OSError):
+                VANDALS[blow.do](path, draw)
+
+    def command(self, blow: Blow) -> None:
+        config = self.folder / "config" / "run.toml"
+        command = [self.program, *blow.do.split(), "--config", config]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+        if done.returncode:
+            self.seen.complaints.append(f"`{blow.do}` failed: {done.stderr[-200:]!r}")
+        if blow.do in ("hold", "resume"):
+            line = {"do": "hold", "nodes": ["drill"], "undo": blow.do == "resume"}
+            self.seen.blows.append(line | {"t": time.time()})
 
     def signal_node(self, blow: Blow) -> None:
         pid = self.nodes()[blow.node]["pid"]

@@ -42,6 +42,7 @@ pub struct Stage {
     pub switchboard: Switchboard,
     nodes: Vec<Node>,
     armed: BTreeSet<(NodeId, Moment)>,
+    time_up_t: Option<f64>,
     to_start: VecDeque<NodeId>,
     is_published: bool,
 }
@@ -97,8 +98,18 @@ impl Stage {
         switchboard: Switchboard,
     ) -> Self {
         let nodes = layout.nodes().map(|_| Node::default()).collect();
-        let (armed, to_start) = Default::default();
-        Self { layout, record, fleet, switchboard, nodes, armed, to_start, is_published: true }
+        let (armed, time_up_t, to_start) = Default::default();
+        Self {
+            layout,
+            record,
+            fleet,
+            switchboard,
+            nodes,
+            armed,
+            time_up_t,
+            to_start,
+            is_published: true,
+        }
     }
 
     pub fn launch(&mut self, nodes: impl Iterator<Item = NodeId>) {
@@ -170,6 +181,12 @@ impl Stage {
         changed.into_iter().for_each(|node| self.settle(node));
     }
 
+    /// Tells the coordinators that the first commit after this Unix time is the last.
+    pub fn set_time_up(&mut self, t: f64) {
+        self.time_up_t = Some(t);
+        self.layout.coordinators().for_each(|node| self.settle(node));
+    }
+
     pub fn is_armed(&self, node: NodeId, moment: Moment) -> bool {
         self.armed.contains(&(node, moment))
     }
@@ -205,7 +222,8 @@ impl Stage {
         let state = &self.nodes[node.0];
         let own = self.armed.range((node, Moment::Exchange)..).take_while(|it| it.0 == node);
         let armed = own.map(|&(_, moment)| moment).collect();
-        self.switchboard.set(node, Switches { armed, ..state.switches() });
+        self.switchboard
+            .set(node, Switches { armed, time_up_t: self.time_up_t, ..state.switches() });
         if self.fleet.is_alive(node) {
             self.fleet.set_stopped(node, state.greeted && state.has(Action::Pause));
         } else if state.should_run() && self.fleet.is_vacant(node) && !self.to_start.contains(&node)

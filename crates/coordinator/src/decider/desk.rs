@@ -76,6 +76,11 @@ impl Desk {
     }
 
     /// A command that fails because its leader was deposed is worth trying on the next.
+    pub fn next_command_id(&mut self) -> CommandId {
+        self.commands_issued += 1;
+        CommandId(self.commands_issued)
+    }
+
     pub fn settle(&mut self, id: CommandId, outcome: Result<(), Refusal>) {
         let reply = match outcome {
             Ok(()) => Reply::Done,
@@ -107,8 +112,7 @@ impl Decider {
             Request::Command(_) if self.term_led().is_none() => drop(asker.send(Reply::NotLeader)),
             Request::Command(command) => {
                 tracing::info!(?command, "an operator gave a command");
-                self.desk.commands_issued += 1;
-                let id = CommandId(self.desk.commands_issued);
+                let id = self.desk.next_command_id();
                 self.desk.commands.insert(id, asker);
                 self.feed(Event::Command(id, command)).await;
             }

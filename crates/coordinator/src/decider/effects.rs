@@ -5,8 +5,8 @@ use spareline_core::{
     ledger::Change,
 };
 use spareline_net::Frame;
-use spareline_node::Moment;
-use spareline_protocol::{Down, Notice};
+use spareline_node::{Moment, unix_seconds};
+use spareline_protocol::{Command, Down, Notice};
 use tokio::task::yield_now;
 
 use super::Decider;
@@ -20,11 +20,23 @@ impl Decider {
         let mut next = Some(event);
         while let (Some(event), Ok(life)) = (next, &mut self.life) {
             let effects = life.coordinator.handle(life.now(), event);
+            let hold = self.hold_if_time_is_up(&effects);
             if let Err(error) = self.carry_out(effects).await {
                 return self.end_life(&error);
             }
-            next = self.links.take_cut().map(Event::LinkClosed);
+            next = hold.or_else(|| self.links.take_cut().map(Event::LinkClosed));
         }
+    }
+
+    /// The command that ends a drill's run, if these effects commit its last step.
+    fn hold_if_time_is_up(&mut self, effects: &[Effect]) -> Option<Event> {
+        self.hooks.switches().time_up_t.filter(|&t| unix_seconds() > t)?;
+        let after = effects.iter().rev().find_map(|effect| match effect {
+            Effect::Changed { change: Change::Committed { step, .. }, .. } => Some(*step),
+            _ => None,
+        });
+        let hold = Command::Hold { after: Some(after?) };
+        Some(Event::Command(self.desk.next_command_id(), hold))
     }
 
     async fn carry_out(&mut self, effects: Vec<Effect>) -> Result<(), redb::Error> {

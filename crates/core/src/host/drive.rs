@@ -188,8 +188,7 @@ impl Host {
         }
         let exchange = self.exchange.as_ref();
         let is_complete = exchange.is_some_and(|exchange| exchange.is_complete());
-        let is_exchanging =
-            !is_complete && exchange.is_some_and(|exchange| exchange.sent_at.is_some());
+        let is_exchanging = exchange.is_some_and(|it| it.is_flowing(now, self.heartbeat() * 2));
         if std::mem::replace(&mut self.is_exchanging, is_exchanging) != is_exchanging {
             self.out.push(Effect::Exchanging(is_exchanging));
         }

@@ -40,6 +40,8 @@ pub(super) struct Exchange {
     parts: Vec<(GroupId, usize)>,
     own: Vec<(GroupId, Bytes)>,
     pub sent_at: Option<Now>,
+    /// When the latest block came from any peer.
+    received_at: Now,
     /// For each block that this host reduces, the parts so far.
     inbox: BTreeMap<usize, Adder>,
     sum: Vec<Option<Bytes>>,
@@ -74,6 +76,7 @@ impl Exchange {
             parts: round.parts().filter_map(|(part, by)| Some((part.group, place(by)?))).collect(),
             own: Vec::new(),
             sent_at: None,
+            received_at: Now::ZERO,
             inbox: BTreeMap::new(),
             sum: vec![None; blocks.count()],
             missing: blocks.count(),
@@ -89,6 +92,12 @@ impl Exchange {
 
     pub fn is_complete(&self) -> bool {
         self.missing == 0 && self.sent_at.is_some()
+    }
+
+    /// Whether it needs the link. After a `lull` it is only waiting for a peer, and the resync
+    /// that it would hold back may be the one that replaces that peer.
+    pub fn is_flowing(&self, now: Now, lull: Duration) -> bool {
+        self.missing > 0 && self.sent_at.is_some_and(|at| now < at.max(self.received_at) + lull)
     }
 
     /// The peer whose parts came last, and how long after those of everyone else. It takes two
@@ -175,6 +184,7 @@ impl Exchange {
         let block = block as usize;
         let fits = block < self.blocks.count() && self.blocks.range(block).len() == payload.len();
         let Some(&place) = self.places.get(&from).filter(|_| fits) else { return false };
+        self.received_at = now;
         match *message {
             PeerMessage::Part { group, .. } => {
                 self.contacts[place].delivered_at = Some(now);
@@ -306,5 +316,30 @@ impl Exchange {
         }
         places.remove(&self.me);
         places
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_exchange_that_only_waits_for_a_peer_frees_the_link() {
+        let peer = |n| {
+            let address = ([127, 0, 0, 1], 1).into();
+            Some(Peer { incarnation: Incarnation(n), address, trainer_port: 0 })
+        };
+        let roster = [GroupId(0), GroupId(1)].into_iter().collect();
+        let lane = Lane { peers: vec![peer(0), peer(1)], ..Lane::default() };
+        let round = Round { roster, ..Round::default() };
+        let layout = crate::host::Layout { summed_bytes: 4096, ..Default::default() };
+        let blocks = Blocks::new(&layout, 2, 0);
+        let mut exchange = Exchange::new(&round, &lane, GroupId(0), blocks).unwrap();
+        let (ms, lull) = (Now::from_millis, Duration::from_millis(200));
+        assert!(!exchange.is_flowing(ms(0), lull));
+
+        exchange.contribute(ms(1000), Vec::new(), &mut Vec::new());
+        assert!(exchange.is_flowing(ms(1100), lull));
+        assert!(!exchange.is_flowing(ms(1300), lull));
     }
 }

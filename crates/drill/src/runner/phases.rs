@@ -114,9 +114,11 @@ impl Drill {
     async fn run_for(&mut self, length: Duration) -> anyhow::Result<Step> {
         let time_up = self.began.unwrap_or_else(Instant::now) + length;
         let time_up_t = self.histories.first_t.unwrap_or_default() + length.as_secs_f64();
+        self.stage.set_time_up(time_up_t);
         self.turn_until(time_up, |_| false).await?;
         self.tick().await?;
 
+        // The leader holds by itself, but may die before the log has that.
         let has_come = self.histories.latest.as_ref().is_some_and(|commit| commit.t > time_up_t);
         let last = if has_come { self.histories.step() } else { self.histories.step().next() };
         self.ask_to_hold(last);

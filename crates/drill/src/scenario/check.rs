@@ -11,6 +11,7 @@ const SEE_THE_DOCS: &str = "docs/DRILLS.md describes the format";
 /// A year. It keeps every sum of times within what a clock can hold.
 const SECONDS_MAX: f64 = 365.0 * 86_400.0;
 const DRAWS_MAX: f64 = 100_000.0;
+const COORDINATORS_MAX: u32 = 9;
 const HOSTS_MAX: u64 = 16_384;
 
 pub struct Source<'a> {
@@ -59,9 +60,10 @@ impl Source<'_> {
             )
         })?;
         scenario.spec().validate()?;
-        require(matches!(coordinators, 1 | 3 | 5), || {
+        require((1..=COORDINATORS_MAX).contains(&coordinators), || {
             let place = self.place_of_key("cluster", "coordinators");
-            Refusal::new(format!("{place} has coordinators = {coordinators}"), "use 1, 3 or 5")
+            let hint = format!("use 1 to {COORDINATORS_MAX}; 3 survive the loss of one, 5 of two");
+            Refusal::new(format!("{place} has coordinators = {coordinators}"), hint)
         })?;
         let hosts = scenario.cluster.hosts();
         require(hosts <= HOSTS_MAX, || {

@@ -59,6 +59,9 @@ pub struct Switches {
     pub cuts: Vec<Cut>,
     /// The moments that the node must report.
     pub armed: BTreeSet<Moment>,
+    /// The leader holds the run after the first step that commits later than this Unix time. A
+    /// command that was sent then could be outrun by short steps.
+    pub time_up_t: Option<f64>,
 }
 
 /// Packets that vanish between this node and others. Only this node knows, so it must hold back

@@ -1,0 +1,161 @@
+"""Draws faults that strike the recovery from other faults, and single faults in extreme clusters."""
+
+import random
+
+from cases import Case, case, fault
+from vandals import VANDALS
+from watch import Blow
+
+MOMENTS = [None, None, "exchange", "commit", "checkpoint"]
+
+
+def odd_cluster(draw: random.Random, groups: int) -> dict:
+    ranks = draw.choice([1, 2, 2, 3, 4])
+    return {
+        "coordinators": draw.choice([1, 3, 3, 3, 5] + [draw.choice([2, 4, 7])]),
+        "groups": groups,
+        "hosts_per_group": ranks,
+        "hosts_per_domain": draw.choice([n for n in (1, 2, 3, 4) if ranks % n == 0]),
+        "spares_per_domain": draw.choice([0, 1, 1]),
+        "borrow_spares": draw.random() < 0.75,
+        "spare_warmup_s": draw.choice([0, 0, 0, 0.5, 2]),
+        "captains": draw.random() < 0.15,
+        "tls": draw.random() < 0.1,
+        "jitter": draw.choice([0, 0.05, 0.3]),
+    }
+
+
+def blow(draw: random.Random, at_s: float, do: str, target, **more) -> dict:
+    """A fault with whatever else its kind needs."""
+    if do not in ("flip", "corrupt"):
+        more.setdefault("for_s", draw.choice([0, 0.3, 1, 2, 4]))
+    if do == "kill":
+        more.setdefault("disk", draw.choice(["kept", "kept", "empty", "old"]))
+        if more["disk"] == "old":
+            more["disk_age_s"] = draw.choice([0.2, 1, 3])
+    if do == "isolate":
+        more["one_way"] = draw.random() < 0.4
+    if do == "slow":
+        more["factor"] = draw.choice([2, 5, 30])
+    return fault(round(at_s, 2), do, target, **more)
+
+
+def aftershock(draw: random.Random, at_s: float, cluster: dict, moment: str) -> dict:
+    when = draw.choice([moment, moment, moment, *MOMENTS])
+    group = f"g{draw.randrange(cluster['groups'])}"
+    targets = ["any-host", "any-host", "any-domain", group, "r0", "leader", "leader"]
+    targets += [draw.choice(["all-hosts", "all-coordinators", "everything"])]
+    targets += 3 * ["joiner", "resync-source"] * (when == "resync")
+    target = draw.choice(targets)
+    actions = ["kill", "kill", "pause", "isolate", "disk-full"]
+    if target in ("leader", "all-coordinators", "everything"):
+        # The log's own disks are struck by `pile_up`, which keeps count of them.
+        return blow(draw, at_s, do := draw.choice(actions), target, when=when, **kept(do))
+    actions += ["hang", "flip", "corrupt", "drain", "slow"] + ["nan"] * (target == "any-host")
+    do, more = draw.choice(actions), {}
+    if do == "isolate" and draw.random() < 0.4:
+        more["from"] = [draw.choice(["any-host", "leader", "all-coordinators", "r0"])]
+    return blow(draw, at_s, do, target, when=when, **more)
+
+
+def kept(do: str) -> dict:
+    return {"disk": "kept"} if do == "kill" else {}
+
+
+def pile_up(seed: int) -> Case:
+    """A fault, and more that wait for the resync or the restore that it causes. All are undone."""
+    draw = random.Random(seed)
+    cluster = odd_cluster(draw, draw.choice([1, 2, 2, 3, 3, 4]))
+    target = draw.choice(["g0r0", "g0", "d0", "r0", "all-hosts", "everything"])
+    is_lane_lost = cluster["groups"] == 1 or target[0] not in "gd"
+    first = blow(draw, 3, "kill", target, when=draw.choice(MOMENTS[:4]))
+    if target == "everything":
+        first = fault(3, "kill", target, first["for_s"], when=first.get("when"))
+    moment = "restore" if is_lane_lost else "resync"
+    times = [3 + draw.choice([0, 0, 0.2, 1, 2, 4]) for _ in range(draw.randint(1, 4))]
+    faults = [first, *(aftershock(draw, at_s, cluster, moment) for at_s in times)]
+    if cluster["coordinators"] > 1 and draw.random() < 0.3:
+        faults.append(blow(draw, draw.choice(times), "kill", draw.choice(["leader", "follower"])))
+    if draw.random() < 0.2:
+        faults.append(blow(draw, draw.choice([0, 3]), "store-down", None, for_s=6))
+    return case(
+        f"pile-up-{seed}",
+        *faults,
+        seed=seed,
+        seconds=26,
+        may_miss=True,
+        min_groups=draw.randint(1, cluster["groups"]),
+        parameters=draw.choice([1, 5, 1009, 200_003, 200_003]),
+        resync_mbit=draw.choice([0, 20]),
+        store_mbit=draw.choice([0, 0, 20]),
+        link_mbit=draw.choice([0, 0, 0, 200]),
+        compute_ms=draw.choice([10, 50, 100, 200, 500]),
+        every_steps=draw.choice([1, 2, 7, 25]),
+        **cluster,
+    )
+
+
+def extreme(seed: int) -> Case:
+    """The third promise where it is hardest: one group fails, twice, and the others are a quorum."""
+    draw = random.Random(seed)
+    cluster = odd_cluster(draw, draw.choice([2, 2, 3, 3, 4, 5]))
+    compute_ms, slice_parameters, link_mbit = draw.choice(
+        [
+            (0, 100, 0),
+            (2, 1, 0),
+            (5, 20_000, 0),
+            (20, 300_000, 0),
+            (300, 1_500_000, 0),
+            (50, 30_000, 5),
+            (100, 250_000, 40),
+            (400, 250_000, 40),
+            (200, 500_000, 400),
+            (1500, 250_000, 10),
+            (2500, 1000, 0),
+        ]
+    )
+    group, faults = f"g{draw.randrange(cluster['groups'])}", []
+    for at_s in (3, draw.choice([3.5, 5, 9])):
+        do = draw.choice(["kill", "kill", "pause", "isolate", "hang", "flip", "nan", "drain", "slow"])
+        target = draw.choice([group, f"{group}r{draw.randrange(cluster['hosts_per_group'])}"])
+        faults.append(blow(draw, at_s, do, target, when=draw.choice(MOMENTS[:4])))
+    return case(
+        f"extreme-{seed}",
+        *faults,
+        seed=seed,
+        seconds=40 if link_mbit or compute_ms > 1000 else 24,
+        may_miss=True,
+        min_groups=draw.randint(1, cluster["groups"] - 1),
+        parameters=slice_parameters * cluster["hosts_per_group"] + 1,
+        link_mbit=link_mbit,
+        compute_ms=compute_ms,
+        every_steps=draw.choice([1, 5, 20]),
+        expect={"restores": 0},
+        **cluster,
+    )
+
+
+def meddling(seed: int) -> Case:
+    """Files are damaged, before a kill or during it, and an operator gives commands meanwhile."""
+    draw = random.Random(seed)
+    hosts = [f"d{domain}h{n}" for domain in range(3) for n in range(3)]
+    coordinator = f"c{draw.randrange(3)}"
+    victims = draw.choice(
+        [[coordinator], [coordinator, *draw.sample(hosts, 3)], hosts, ["store"], ["store", *hosts]]
+    )
+    vandal, at_s = draw.choice(list(VANDALS)), draw.choice([3, 5.6, 5.6])
+    blows = [Blow(at_s, vandal, node) for node in victims]
+    target = draw.choice(["everything", "everything", "all-hosts", coordinator, "all-coordinators"])
+    if draw.random() < 0.4:
+        blows += [Blow(4, "hold"), Blow(draw.choice([4.5, 11]), "resume")]
+    blows += [Blow(14, "checkpoint save --durable --timeout-s 20")]
+    return case(
+        f"meddling-{seed}",
+        fault(5, "kill", target, 2),
+        seed=seed,
+        seconds=20,
+        blows=blows,
+        every_steps=draw.choice([3, 10, 25]),
+        parameters=draw.choice([1009, 200_003]),
+        expect={"groups_at_end": 3},
+    )
