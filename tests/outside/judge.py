@@ -9,6 +9,7 @@ from pathlib import Path
 import archive
 import promises
 import service
+import shortcuts
 from cases import Case
 from record import FILES, Record, check_ending, check_format
 from watch import Seen, Watcher
@@ -74,7 +75,7 @@ def findings(case: Case, program: Path, folder: Path, seen: Seen) -> Iterator[tu
         return
     record = Record(folder, case.scenario, seen.blows)
     checks = [check_format, check_ending, *promises.CHECKS, last_checkpoint_is_on_disk]
-    checks += [archive.store_is_in_order]
+    checks += [archive.store_is_in_order, *shortcuts.CHECKS]
     # A run is meant to halt when no group has a finite gradient.
     if "every group's gradient" not in str(record.report["notes"]):
         checks += [service.check_figures, *service.CHECKS]

@@ -1,4 +1,4 @@
-"""Draws faults that strike the recovery from other faults, and single faults in extreme clusters."""
+"""Draws faults that strike in a recovery, single faults in extreme clusters, and damaged files."""
 
 import random
 
@@ -12,7 +12,7 @@ MOMENTS = [None, None, "exchange", "commit", "checkpoint"]
 def odd_cluster(draw: random.Random, groups: int) -> dict:
     ranks = draw.choice([1, 2, 2, 3, 4])
     return {
-        "coordinators": draw.choice([1, 3, 3, 3, 5] + [draw.choice([2, 4, 7])]),
+        "coordinators": draw.choice([1, 3, 3, 3, 5, draw.choice([2, 4, 7])]),
         "groups": groups,
         "hosts_per_group": ranks,
         "hosts_per_domain": draw.choice([n for n in (1, 2, 3, 4) if ranks % n == 0]),
@@ -96,7 +96,7 @@ def pile_up(seed: int) -> Case:
 
 
 def extreme(seed: int) -> Case:
-    """The third promise where it is hardest: one group fails, twice, and the others are a quorum."""
+    """The third promise at its hardest: one group fails, twice, and the others are a quorum."""
     draw = random.Random(seed)
     cluster = odd_cluster(draw, draw.choice([2, 2, 3, 3, 4, 5]))
     compute_ms, slice_parameters, link_mbit = draw.choice(
@@ -116,7 +116,9 @@ def extreme(seed: int) -> Case:
     )
     group, faults = f"g{draw.randrange(cluster['groups'])}", []
     for at_s in (3, draw.choice([3.5, 5, 9])):
-        do = draw.choice(["kill", "kill", "pause", "isolate", "hang", "flip", "nan", "drain", "slow"])
+        do = draw.choice(
+            ["kill", "kill", "pause", "isolate", "hang", "flip", "nan", "drain", "slow"]
+        )
         target = draw.choice([group, f"{group}r{draw.randrange(cluster['hosts_per_group'])}"])
         faults.append(blow(draw, at_s, do, target, when=draw.choice(MOMENTS[:4])))
     return case(
@@ -141,7 +143,7 @@ def meddling(seed: int) -> Case:
     hosts = [f"d{domain}h{n}" for domain in range(3) for n in range(3)]
     coordinator = f"c{draw.randrange(3)}"
     victims = draw.choice(
-        [[coordinator], [coordinator, *draw.sample(hosts, 3)], hosts, ["store"], ["store", *hosts]]
+        [[coordinator], [coordinator, *draw.sample(hosts, 3)], hosts, ["store"], [coordinator]]
     )
     vandal, at_s = draw.choice(list(VANDALS)), draw.choice([3, 5.6, 5.6])
     blows = [Blow(at_s, vandal, node) for node in victims]

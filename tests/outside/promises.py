@@ -104,9 +104,9 @@ def is_in_reach(record: Record, step: int, t: float) -> bool:
         and (fault.do == "corrupt" or fault.line.get("disk", "kept") != "kept")
     }
     uploaded = any(e["step"] == step and e["t"] < t for e in record.events("durable"))
-    return (uploaded and "store" not in spoiled and not record.struck(t - 1, t, "store-down")) or all(
-        set(shard["nodes"]) - spoiled for shard in checkpoint["shards"]
-    )
+    return (
+        uploaded and "store" not in spoiled and not record.struck(t - 1, t, "store-down")
+    ) or all(set(shard["nodes"]) - spoiled for shard in checkpoint["shards"])
 
 
 def only_current_hosts_contribute(record: Record) -> Iterator[str]:
@@ -140,11 +140,14 @@ def contributions_match_the_log(record: Record) -> Iterator[str]:
     for (step, group, rank), count in contributors.items():
         if count > 1 or group not in record.log.get(step, []):
             yield f"{count} hosts claim g{group}r{rank}'s part in step {step}"
-    if not record.faults:
-        for step, groups in record.log.items():
-            for slot in ((group, rank) for group in groups for rank in range(record.ranks)):
-                if not contributors[(step, *slot)]:
-                    yield f"nobody claims the part of {slot} in step {step}"
+    for step, groups in record.log.items():
+        # A host may fail between its vote and the update.
+        start, stop = (record.commit_t.get(s, math.inf) for s in (max(step - 1, 1), step + 1))
+        if any(fault.overlaps(start - SIGNAL_S, stop + SIGNAL_S) for fault in record.faults):
+            continue
+        for slot in ((group, rank) for group in groups for rank in range(record.ranks)):
+            if not contributors[(step, *slot)]:
+                yield f"nobody claims the part of {slot} in step {step}"
 
 
 def pauses_without_quorum(record: Record) -> Iterator[str]:

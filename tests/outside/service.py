@@ -167,7 +167,18 @@ def checkpoints_go_on(record: Record) -> Iterator[str]:
         yield f"the last checkpoint is {max(record.checkpoints, default=0)} of {max(calm)} steps"
 
 
+def drains_cost_nothing(record: Record) -> Iterator[str]:
+    drained = {f.node for f in record.faults}
+    spares = len(record.hosts) - record.groups * record.ranks
+    can_borrow = record.cluster.get("borrow_spares", True)
+    if all(f.do == "drain" for f in record.faults) and len(drained) <= spares * can_borrow:
+        yield from (
+            f"{line} lacks a group" for line in record.steps if len(line["groups"]) < record.groups
+        )
+
+
 CHECKS = (
+    drains_cost_nothing,
     stalls_are_explained,
     returns_to_full_strength,
     evictions_are_explained,

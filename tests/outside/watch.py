@@ -151,7 +151,9 @@ class Watcher:
         draw = random.Random(f"{self.folder.name} {blow}")
         for path in sorted(path for path in folder.rglob("*") if path.is_file()):
             with contextlib.suppress(OSError):
-                VANDALS[blow.do](path, draw)
+                # Without its empty marker files, a folder is rightly refused as a stranger's.
+                if path.stat().st_size:
+                    VANDALS[blow.do](path, draw)
 
     def command(self, blow: Blow) -> None:
         config = self.folder / "config" / "run.toml"

@@ -29,5 +29,5 @@ pub use image::{Entry, HardState, Image, Snapshot, Write};
 pub use io::{Config, Declined, Output, ReplicaId, Testimony};
 pub use message::Message;
 pub use pace::TICK;
-pub use replica::Replica;
+pub use replica::{Replica, has_leapt};
 pub use status::{Gated, PeerStatus, Role, Status};

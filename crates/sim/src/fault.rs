@@ -187,7 +187,7 @@ impl World {
     }
 
     /// Takes the copies that a disk can be set back to.
-    pub(crate) fn back_up(&mut self) {
+    pub fn back_up(&mut self) {
         self.hosts.iter_mut().for_each(|host| host.back_up());
         self.coordinators.iter_mut().for_each(|coordinator| coordinator.back_up());
     }

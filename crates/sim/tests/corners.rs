@@ -136,3 +136,32 @@ fn a_joiner_that_cannot_reach_one_donor_keeps_up_with_short_steps() {
         assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
     }
 }
+
+#[test]
+fn a_commit_that_an_old_disk_forgets_is_made_again_with_the_same_groups() {
+    for seed in 0..30 {
+        let mut shape = Shape::plain(3, 2);
+        (shape.spec.min_groups, shape.compute_time) = (2, Duration::from_secs(1));
+        let mut world = at_step(shape, seed, 3);
+        assert_eq!(world.run_for(Duration::from_millis(800)), Ok(()));
+        world.back_up();
+        let leader = world.leader().unwrap();
+        let followers: Vec<_> = world.coordinator_nodes().filter(|&it| it != leader).collect();
+        let to = world.host_nodes().chain([followers[0]]).collect();
+        world.inflict(Fault::Cut { from: vec![leader], to, is_one_way: true, severs: true }, LIMIT);
+        assert_reaches(&mut world, 4, LIMIT);
+
+        let old = Fault::Crash { node: followers[1], disk: Disk::Old, loses_power: false };
+        let (voter, absence) = (holder(&world, "g0r1"), Duration::from_millis(300 * seed));
+        kill(&mut world, leader, FOR_GOOD);
+        world.inflict(old, Duration::from_millis(500));
+        if seed % 2 == 0 {
+            kill(&mut world, voter, absence);
+        } else {
+            world.inflict(Fault::Pause(voter), absence);
+        }
+        assert_reaches(&mut world, 6, LIMIT);
+        let groups = world.ledger().and_then(|ledger| ledger.steps().groups(Step(4)));
+        assert_eq!(groups.map(|groups| groups.len()), Some(3), "{:#?}", story(&mut world));
+    }
+}

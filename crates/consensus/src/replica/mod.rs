@@ -11,6 +11,7 @@ use raft::{RawNode, StateRole};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use spareline_protocol::{Incarnation, Mark};
 
+pub use self::rejoin::has_leapt;
 use self::{rejoin::Standing, timers::Timers};
 use crate::{
     Config, Declined, Gated, Image, Output, PeerStatus, ReplicaId, Role, Snapshot, Status,

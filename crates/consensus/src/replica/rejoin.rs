@@ -26,6 +26,12 @@ const REPORT_LIFETIME: u32 = 3;
 /// may have made it too.
 const TERM_LEAP: Range<u64> = 1_000..1_000_000;
 
+/// Whether some replica passed the gate between these terms without the word of all the others.
+/// An entry that no host has heard of may then be missing from the log.
+pub fn has_leapt(from_term: u64, to_term: u64) -> bool {
+    to_term.saturating_sub(from_term) >= TERM_LEAP.start
+}
+
 #[derive(Debug)]
 pub(super) enum Standing {
     /// Takes no part in Raft.

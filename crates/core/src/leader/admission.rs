@@ -28,6 +28,12 @@ pub(super) struct Applicant {
     since: Now,
 }
 
+impl Applicant {
+    pub fn name(&self) -> &str {
+        &self.hello.identity.name
+    }
+}
+
 impl Leader {
     pub(super) fn on_hello(&mut self, now: Now, ledger: &Ledger, link: LinkId, hello: Box<Hello>) {
         let incarnation = hello.identity.peer.incarnation;

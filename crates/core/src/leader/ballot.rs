@@ -39,6 +39,11 @@ impl Ballot {
         }
     }
 
+    /// Whether this slot of the roster has voted.
+    pub fn has(&self, slot: Slot) -> bool {
+        self.votes[slot.group.index()][slot.rank.index()].is_some()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.missing == 0 && self.votes.iter().any(|crew| !crew.is_empty())
     }
@@ -62,10 +67,10 @@ impl Ballot {
         Some((Slot { group, rank }, median(lags)?))
     }
 
-    /// Each group measured the same sum, so any will do. Ranks are added in order.
+    /// The hosts of a lane measured the same sum, so any will do. Ranks are added in order.
     pub fn norm_squared(&self) -> f64 {
-        let crew = self.votes.iter().find(|crew| !crew.is_empty());
-        crew.into_iter().flatten().flatten().map(|vote| vote.norm_squared).sum()
+        let any_vote = |rank| self.votes.iter().find_map(|crew| *crew.get(rank)?);
+        (0..).map_while(any_vote).map(|vote: Vote| vote.norm_squared).sum()
     }
 
     pub fn loss(&self) -> Option<f32> {

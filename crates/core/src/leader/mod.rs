@@ -10,6 +10,7 @@ mod ballot;
 mod briefing;
 mod copies;
 mod decide;
+mod doubt;
 mod lateness;
 mod links;
 mod recovery;
@@ -65,6 +66,8 @@ pub struct Leader {
 
     ballot: Ballot,
     opened_at: Now,
+    /// The round is older than a restart that the gate could not vouch for. See `doubt`.
+    is_in_doubt: bool,
     /// Unknown if the step began under another leader, or was interrupted by a pause.
     step_began: Option<Now>,
     lateness: Lateness,
@@ -113,6 +116,7 @@ impl Leader {
             recovery: Recovery::new(now, ledger),
             ballot: Ballot::new(ledger),
             opened_at: now,
+            is_in_doubt: spareline_consensus::has_leapt(ledger.mark().term, term),
             step_began: None,
             lateness: Lateness::new(heard_at, ledger.spec().groups as usize),
             links: Links::default(),
@@ -304,7 +308,7 @@ impl Leader {
         let advance = Notice::Advance { mark: ledger.mark(), records, round: ledger.round() };
         self.actions.push(Action::Broadcast(Down::All(advance)));
         self.ballot = Ballot::new(ledger);
-        (self.opened_at, self.voted_at) = (now, None);
+        (self.opened_at, self.voted_at, self.is_in_doubt) = (now, None, false);
         self.links.new_round(is_new_step);
         self.unfit.retain(|&host| {
             ledger

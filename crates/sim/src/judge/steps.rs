@@ -1,7 +1,7 @@
 //! The promises about steps: the first, the fourth and the fifth.
 
 use spareline_core::host::{Record, Task};
-use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Step, StepRecord, Vote};
+use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Slot, Step, StepRecord, Vote};
 
 use crate::{Disk, Node, Rule, Shape, World, model::Slice};
 
@@ -118,7 +118,9 @@ impl World {
     }
 
     /// A step is settled only if every slot of the roster voted in this round, from the right state.
+    /// In a round that a lost log may have settled already, one vote in each lane will do.
     pub(super) fn judge_round(&mut self, by: Node, mark: Mark, step: Step) {
+        let is_in_doubt = spareline_consensus::has_leapt(self.judge.settled_by.term, mark.term);
         let is_replay = self.judge.replay.entry(step).is_some_and(|(first, _)| *first != mark);
         self.judge.counts.replayed_steps += u64::from(is_replay);
         (self.judge.position, self.judge.settled_by) = (step, mark);
@@ -130,10 +132,15 @@ impl World {
         let is_meant =
             |record: &StepRecord| (record.restore, record.step) == (self.judge.restore, step);
         let Some(record) = records.into_iter().flatten().find(is_meant) else { return };
+        let has_voter = |world: &Self, rank| {
+            let mut lane = record.roster.iter().map(|group| Slot { group, rank });
+            lane.any(|slot| world.judge.votes.contains_key(&(record.epoch, step, slot)))
+        };
         for group in record.roster.iter() {
             for slot in self.shape.spec.crew(group) {
                 let voted = self.judge.votes.get(&(record.epoch, step, slot)).copied();
-                if voted != self.judge.replay.digest(step.previous(), slot.rank) {
+                let is_excused = voted.is_none() && is_in_doubt && has_voter(self, slot.rank);
+                if voted != self.judge.replay.digest(step.previous(), slot.rank) && !is_excused {
                     self.breach(
                         Rule::Fence,
                         format!("step {step} is settled without a sound vote of {slot}"),

@@ -1,0 +1,97 @@
+"""Costs that a drill must really pay, and faults that must really bite."""
+
+import math
+from collections.abc import Iterator
+from itertools import pairwise
+
+from promises import SIGNAL_S
+from record import Record
+
+# Timers round, and a link that was held up may make up for a little.
+SLACK, SLACK_S = 0.98, 0.06
+
+
+def slice_bits(record: Record, rank: int) -> int:
+    return 32 * len(range(*record.slice_of(rank)))
+
+
+def steps_take_their_time(record: Record) -> Iterator[str]:
+    compute_s = record.scenario["step"]["compute_ms"] / 1e3
+    mbit = record.cluster.get("link_mbit") or math.inf
+    for (before, start), (step, stop) in pairwise(sorted(record.commit_t.items())):
+        count = len(record.log.get(step, [0]))
+        sending_s = 2 * (count - 1) / count * slice_bits(record, 0) / (mbit * 1e6)
+        if step == before + 1 and stop - start < SLACK * (compute_s + sending_s) - SLACK_S:
+            yield f"step {step} took {stop - start:.3f} s, of {compute_s} + {sending_s:.3f}"
+
+
+def replays_take_their_time(record: Record) -> Iterator[str]:
+    compute_s = record.scenario["step"]["compute_ms"] / 1e3
+    for restore, later in pairwise([*record.restores, {"t": math.inf}]):
+        head = max((s for s, t in record.commit_t.items() if t < restore["t"]), default=0)
+        took_s = record.commit_t.get(head + 1, math.inf) - restore["t"]
+        least_s = (head + 1 - restore["step"]) * compute_s
+        if took_s < min(SLACK * least_s, later["t"] - restore["t"]):
+            yield f"steps {restore['step']} to {head + 1} took {took_s:.2f} s"
+
+
+def resyncs_move_the_state(record: Record) -> Iterator[str]:
+    mbit = record.cluster.get("resync_mbit") or math.inf
+    for host in record.hosts:
+        events = [e for e in record.histories[host] if e["event"] in ("applied", "resynced")]
+        for before, event in pairwise([{"t": record.commit_t.get(1, 0)}, *events]):
+            if event["event"] != "resynced":
+                continue
+            bits = 3 * slice_bits(record, event["rank"])
+            is_kept = not event["bytes"] and host in {
+                e["node"]
+                for e in record.events("applied", "restored", "resynced")
+                if e["digest"] == event["digest"] and e["t"] < event["t"]
+            }
+            is_quick = event["t"] - before["t"] < SLACK * bits / (mbit * 1e6) - SLACK_S
+            if not is_kept and (8 * event["bytes"] < bits or is_quick):
+                yield f"{event} follows {before}"
+
+
+def spares_warm_up(record: Record) -> Iterator[str]:
+    """A host's first part in a new slot comes a warm-up after the last part of its forerunner."""
+    warmup_s = record.cluster.get("spare_warmup_s", 0)
+    last: dict[tuple, dict] = {}
+    for event in record.events("applied"):
+        if event["contributed"]:
+            before = last.get(slot := (event["group"], event["rank"]), event)
+            is_relief = record.struck(0, event["t"], "drain", "slow", "hang", "isolate")
+            began_t = record.commit_t.get(before["step"], 0)
+            if (
+                before["node"] != event["node"]
+                and event["t"] - began_t < warmup_s
+                and not is_relief
+            ):
+                yield f"{event} follows {before}"
+            last[slot] = event
+
+
+def faults_bite(record: Record) -> Iterator[str]:
+    """Nothing is written to a full disk or a store that is down, or passes a cut."""
+    for fault in record.faults:
+        is_whole_cut = fault.do == "isolate" and "from" not in fault.line
+        for event in record.all:
+            if not fault.start + 4 * SIGNAL_S < event["t"] < fault.stop:
+                continue
+            is_own, kind = event["node"] == fault.node, event["event"]
+            began_t = record.commit_t.get(event.get("step", 0) - 1, 0)
+            if began_t > fault.start + SIGNAL_S and (
+                (fault.do == "disk-full" and is_own and kind == "stored")
+                or (fault.do == "store-down" and kind == "durable")
+                or (is_whole_cut and is_own and event.get("contributed"))
+            ):
+                yield f"despite {fault.line}: {event}"
+
+
+CHECKS = (
+    steps_take_their_time,
+    replays_take_their_time,
+    resyncs_move_the_state,
+    spares_warm_up,
+    faults_bite,
+)
