@@ -129,6 +129,8 @@ pub struct Report {
     pub preparing: bool,
     /// The longest that this has taken it so far.
     pub prepared_in: Duration,
+    /// How long it last took to warm up with its crew.
+    pub warmed_in: Duration,
     /// The trainer was told to give up a task a while ago and has not, or hangs in an update.
     pub stuck: bool,
     /// The host has not heard the leader for a while. If this arrives, its path works one way.

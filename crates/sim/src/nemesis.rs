@@ -199,9 +199,7 @@ impl World {
             return Vec::new();
         }
         let node = self.dice.pick(&crew);
-        // A trainer that makes its own connections cannot say which of them is broken.
-        let kinds = if self.shape.own_exchange || self.shape.has_collectives { 11 } else { 13 };
-        vec![match self.dice.within(1..=kinds) {
+        vec![match self.dice.within(1..=13) {
             1 => return crew.into_iter().map(|node| self.crash(node)).collect(),
             2 => self.crash(node),
             3 => Fault::Pause(node),

@@ -27,6 +27,8 @@ pub struct Shape {
     pub share_time: Duration,
     /// The longest that a trainer takes to prepare or to warm up.
     pub warm_time: Duration,
+    /// The least that it takes a crew to warm up together, as in forming a process group.
+    pub meeting_time: Duration,
 
     /// How many floats the model really has. With fewer than ranks, some slices are empty.
     pub floats: usize,
@@ -64,6 +66,7 @@ impl Shape {
             sync_time: ms(1),
             share_time: ms(1),
             warm_time: ms(1),
+            meeting_time: Duration::ZERO,
             floats: 16,
             carried_words: 0,
             ballast_bytes: 0,
@@ -110,6 +113,7 @@ impl Shape {
             own_exchange: dice.chance(0.15),
             measures_sum: dice.chance(0.25),
             has_collectives: dice.chance(0.35),
+            meeting_time: dice.between(ms(100), secs(3)) * u32::from(dice.chance(0.1)),
             spec,
         }
     }

@@ -121,6 +121,44 @@ fn a_shard_that_rots_before_the_leader_has_looked_holds_up_no_later_save() {
 }
 
 #[test]
+fn a_broken_link_is_found_though_the_trainers_make_their_own_exchange() {
+    let mut shape = Shape::plain(4, 2);
+    shape.own_exchange = true;
+    let mut world = at_step(shape, 0, 2);
+    let [from, to] = ["g0r1", "g2r1"].map(|slot| vec![holder(&world, slot)]);
+    world.inflict(Fault::Cut { from, to, is_one_way: true, severs: false }, FOR_GOOD);
+    assert_reaches(&mut world, 5, LIMIT);
+}
+
+#[test]
+fn a_hang_between_gradient_and_vote_is_found_in_time_however_long_steps_are() {
+    let mut shape = Shape::plain(3, 2);
+    (shape.compute_time, shape.measures_sum) = (Duration::from_secs(20), true);
+    shape.jitter = 0.1;
+    for seed in 0..10 {
+        let mut world = at_step(shape.clone(), seed, 2);
+        // By now it may have its gradient, and be waiting for the others.
+        assert_eq!(world.run_for(Duration::from_secs(21)), Ok(()));
+        let node = holder(&world, "g1r1");
+        world.inflict(Fault::Hang { node, is_deaf: true }, FOR_GOOD);
+        assert_reaches(&mut world, 3, LIMIT);
+    }
+}
+
+#[test]
+fn a_crew_that_takes_many_steps_to_meet_comes_back() {
+    let mut shape = Shape::plain(3, 4);
+    (shape.has_collectives, shape.meeting_time) = (true, Duration::from_secs(20));
+    shape.ballast_bytes = 3_200_000;
+    let mut world = at_step(shape, 0, 2);
+    let dead = holder(&world, "g1r2");
+    kill(&mut world, dead, FOR_GOOD);
+    assert_reaches(&mut world, 4, LIMIT);
+    let is_back = |world: &World| world.ledger().is_some_and(|it| it.roster().len() == 3);
+    assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
+}
+
+#[test]
 fn a_joiner_that_cannot_reach_one_donor_keeps_up_with_short_steps() {
     for seed in 0..10 {
         let mut shape = Shape::plain(3, 1);

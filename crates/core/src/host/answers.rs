@@ -2,7 +2,7 @@
 
 use spareline_protocol::{Digest, Now, Request, Slot, Step, TroubleKind, Vote};
 
-use super::{Done, Host, Job, Record, Running, State};
+use super::{Done, Host, Job, Record, Running, State, exchange::Exchange};
 
 impl Host {
     pub(super) fn on_done(&mut self, now: Now, done: Done) {
@@ -24,6 +24,7 @@ impl Host {
             }
             (Job::WarmCrew(version), Done::Warm { after }) => {
                 (self.warm_crew, self.warm_at) = (Some(version), self.warm_at.max(now + after));
+                self.warmed_in = now.saturating_sub(began.1);
             }
             // Another attempt takes another version, which the leader gives in answer to this.
             (Job::WarmCrew(version), _)
@@ -54,9 +55,9 @@ impl Host {
                 self.exchange.iter_mut().for_each(|exchange| exchange.adopt(now, &sum));
             }
             (Job::Exchange(..), Done::Overflowed) => self.complain(TroubleKind::Overflow),
-            // Some peer has failed, and the leader will know which.
+            // Some peer has failed, or a link has. The next heartbeat tells the leader.
             (Job::Exchange(..), _) => {
-                self.complain(TroubleKind::Unreachable { peers: Vec::new(), heard: 0 })
+                self.exchange.iter_mut().for_each(Exchange::on_given_up);
             }
             (Job::Measure(..), Done::Measured(norm_squared)) => self.cast_vote(norm_squared),
             (Job::Apply(step), Done::Applied { before, after }) => {

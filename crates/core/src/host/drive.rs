@@ -85,10 +85,8 @@ impl Host {
                 .exchange
                 .as_ref()
                 .is_some_and(|exchange| (exchange.epoch, exchange.step) == (epoch, step)),
-            // Waiting for a mate that has gone must not keep a host from getting its state back.
-            Job::WarmCrew(version) => {
-                !running.is_void && shift.is_some_and(|shift| shift.crew_version == version)
-            }
+            // Forming a process group may outlast the state. The host then resyncs, and stays warm.
+            Job::WarmCrew(version) => shift.is_some_and(|shift| shift.crew_version == version),
             _ => true,
         };
         if !is_wanted {
@@ -149,9 +147,8 @@ impl Host {
 
     /// Whether the host is in the roster with the right state, and has nothing against going on.
     fn can_work(&self) -> bool {
-        let is_blocked = self.trouble.as_ref().is_some_and(|trouble| {
-            !matches!(&trouble.kind, TroubleKind::Unreachable { peers, .. } if !peers.is_empty())
-        });
+        let is_blocked = (self.trouble.as_ref())
+            .is_some_and(|trouble| !matches!(trouble.kind, TroubleKind::Unreachable { .. }));
         self.exchange.is_some()
             && self.vote.is_none()
             && !is_blocked
@@ -294,7 +291,7 @@ impl Host {
         is_due.then(|| self.crew()).flatten().map(|crew| (Job::WarmCrew(version), Task::Warm(crew)))
     }
 
-    fn round_task(&self, now: Now) -> Option<(Job, Task)> {
+    fn round_task(&mut self, now: Now) -> Option<(Job, Task)> {
         // A fenced host is told of its crew's new version before it hears of the new round.
         let is_warm = self.warm_crew == Some(self.shift()?.crew_version) && now >= self.warm_at;
         if !self.can_work() || !is_warm {
@@ -314,9 +311,12 @@ impl Host {
                 Task::Compute { step, part, crew: self.crew()? },
             ))
         } else {
-            let (round, lane) = (self.round.clone(), self.lane.peers.clone());
-            let task = Task::Exchange { round, lane, parts: self.own_gradients() };
-            layout.own_exchange.then_some((Job::Exchange(epoch, step), task))
+            let is_due = layout.own_exchange && self.exchange.as_mut()?.delegate(now);
+            is_due.then(|| {
+                let (round, lane) = (self.round.clone(), self.lane.peers.clone());
+                let task = Task::Exchange { round, lane, parts: self.own_gradients() };
+                (Job::Exchange(epoch, step), task)
+            })
         }
     }
 

@@ -47,6 +47,8 @@ pub(super) struct Exchange {
     sum: Vec<Option<Bytes>>,
     missing: usize,
     pub overflowed: bool,
+    /// When it was left to a trainer that has its own means, and whether that has given up.
+    delegated: Option<(Now, bool)>,
 }
 
 impl Exchange {
@@ -81,6 +83,7 @@ impl Exchange {
             sum: vec![None; blocks.count()],
             missing: blocks.count(),
             overflowed: false,
+            delegated: None,
         })
     }
 
@@ -109,6 +112,17 @@ impl Exchange {
         arrivals.sort_unstable();
         let &[.., (others_at, _), (last_at, group)] = &arrivals[..] else { return None };
         Some((group, last_at.saturating_sub(others_at.max(self.sent_at?))))
+    }
+
+    /// Leaves the exchange to the trainer. False if that has been tried already.
+    pub fn delegate(&mut self, now: Now) -> bool {
+        let is_first = self.delegated.is_none();
+        self.delegated.get_or_insert((now, false));
+        is_first
+    }
+
+    pub fn on_given_up(&mut self) {
+        self.delegated.iter_mut().for_each(|(_, has_given_up)| *has_given_up = true);
     }
 
     /// Takes the sum from a trainer that has made the exchange by its own means.
@@ -269,6 +283,14 @@ impl Exchange {
         patience: Duration,
         out: &mut Vec<Effect>,
     ) -> Option<TroubleKind> {
+        if let Some((since, has_given_up)) = self.delegated {
+            // A collective cannot say which link is broken. Our pings most likely share that link.
+            let is_overdue = !self.is_complete() && (has_given_up || now > since + patience);
+            let others = (0..self.contacts.len()).filter(|&place| is_overdue && place != self.me);
+            let named = self.probe(now, patience, others.collect(), out);
+            let unnamed = TroubleKind::Unreachable { peers: Vec::new(), heard: 0 };
+            return named.or(has_given_up.then_some(unnamed));
+        }
         let sent_at = self.sent_at?;
         for place in 0..self.contacts.len() {
             if std::mem::take(&mut self.contacts[place].is_owed) {
@@ -284,8 +306,19 @@ impl Exchange {
         if self.missing == 0 || now < sent_at + patience / 3 {
             return None;
         }
+        self.probe(now, patience, self.awaited(), out)
+    }
+
+    /// Pings those of these peers that have been quiet, and names the ones that stay so.
+    fn probe(
+        &mut self,
+        now: Now,
+        patience: Duration,
+        places: BTreeSet<usize>,
+        out: &mut Vec<Effect>,
+    ) -> Option<TroubleKind> {
         let mut peers = Vec::new();
-        for place in self.awaited() {
+        for place in places {
             let contact = &mut self.contacts[place];
             if contact.heard_at.is_none_or(|heard_at| now > heard_at + patience / 3) {
                 out.push(Effect::ToPeer {

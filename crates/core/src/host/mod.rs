@@ -121,6 +121,7 @@ pub struct Host {
     prepared: Option<(Slot, Layout)>,
     prepared_in: Duration,
     quickest_compute: Option<Duration>,
+    warmed_in: Duration,
     state: State,
     /// Shards on their way into a memory that holds nothing, before the state is `Loading`.
     head_start: Option<Load>,
@@ -174,6 +175,7 @@ impl Host {
             prepared: None,
             prepared_in: Duration::ZERO,
             quickest_compute: None,
+            warmed_in: Duration::ZERO,
             state: State::Nothing,
             head_start: None,
             verified_at: Now::ZERO,
@@ -275,9 +277,7 @@ impl Host {
         if let State::Joining(resync) = &mut self.state {
             resync.expire(now);
         }
-        if self.layout().is_some_and(|layout| !layout.own_exchange)
-            && let Some(exchange) = self.exchange.as_mut().filter(|exchange| !exchange.overflowed)
-        {
+        if let Some(exchange) = self.exchange.as_mut().filter(|exchange| !exchange.overflowed) {
             let complaint = exchange.check(now, patience, &mut self.out);
             self.trouble.take_if(|trouble| matches!(trouble.kind, TroubleKind::Unreachable { .. }));
             complaint.into_iter().for_each(|kind| self.complain(kind));

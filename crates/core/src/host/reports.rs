@@ -70,6 +70,7 @@ impl Host {
             progress: self.progress,
             preparing: self.running.as_ref().is_some_and(|running| running.job.is_preparation()),
             prepared_in: self.prepared_in,
+            warmed_in: self.warmed_in,
             stuck: self.is_stuck(now),
             deaf: self.uplink.leaderless_for(now) > self.uplink.patience,
             trouble: self.trouble.clone(),

@@ -148,8 +148,7 @@ impl Leader {
         }
 
         let has_change = !lineup.faults.is_empty() || lineup.roster != *ledger.roster();
-        lineup.redo =
-            !has_change && self.links.wants_redo(view, self.opened_at, self.tempo.step.get());
+        lineup.redo = !has_change && self.links.wants_redo(view, self.opened_at, &self.tempo);
         (has_change || lineup.redo).then(|| reshape(ledger, lineup))
     }
 

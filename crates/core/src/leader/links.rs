@@ -7,6 +7,7 @@ use spareline_protocol::{GroupSet, HostId, Now, Step, TroubleKind};
 use super::{
     View,
     lateness::{FIRST_STEP_ALLOWANCE, took},
+    tempo::Tempo,
     trouble::fresh_trouble,
 };
 use crate::ledger::{Cause, Fault};
@@ -88,8 +89,9 @@ impl Links {
         quitters.map(|(_, host)| Fault { host, cause: Cause::TrainerFailed }).collect()
     }
 
-    /// The last resort against a livelock: everyone has a gradient, and nothing moves.
-    pub fn wants_redo(&mut self, view: View, opened_at: Now, step_time: Duration) -> bool {
+    /// The last resort against a livelock: everyone has a gradient, and nothing moves. A trainer
+    /// that hangs after its gradient shows only now, when it does not break off.
+    pub fn wants_redo(&mut self, view: View, opened_at: Now, tempo: &Tempo) -> bool {
         let mut moved_at = opened_at;
         let mut gave_up = false;
         for (_, host) in view.workers() {
@@ -100,8 +102,9 @@ impl Links {
             gave_up |= has_given_up(view, host);
         }
         // Redoing an exchange that has been given up cannot interrupt a slow one.
+        let exchange_time = tempo.step.get().saturating_sub(tempo.slowest.get());
         let (wait, doublings_max) =
-            if gave_up { (view.patience * 2, 2) } else { (STALL_MIN + step_time * 3, 8) };
+            if gave_up { (view.patience * 2, 2) } else { (STALL_MIN + exchange_time * 3, 8) };
         let is_stalled = view.now > moved_at + wait * (1 << self.redos.min(doublings_max));
         self.redos += u32::from(is_stalled);
         is_stalled

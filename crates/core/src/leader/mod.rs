@@ -17,6 +17,7 @@ mod recovery;
 mod requests;
 mod sessions;
 mod staffing;
+mod stalls;
 mod tempo;
 mod trouble;
 

@@ -4,17 +4,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{HostId, Rank, Slot};
 
-use super::{Presence, View, copies::Copies, recovery::OUTAGE_GRACE, tempo::median};
+use super::{Presence, View, copies::Copies, recovery::OUTAGE_GRACE, stalls::Stalls};
 use crate::{
     ledger::{Cause, Fault, Lineup, Phase, Role},
     placement::{Floor, Health, Move, Occupant, Spare},
 };
 
-/// A host outside the roster that gets nowhere for this long, and a few steps, is given up.
-const STALL_MIN: Duration = Duration::from_secs(6);
-/// A spare with a cold compiler cache may prepare this many times as long as its lane did.
-const PREPARING_FACTOR: u32 = 100;
-const PREPARING_MAX: Duration = Duration::from_secs(900);
 /// More faults than this are a habit.
 const ACCIDENTS_MAX: u32 = 2;
 
@@ -59,7 +54,7 @@ impl Staffing<'_> {
 
         // One kind of change an entry, so that none of them can undo another.
         let mut copies = Copies::of(view);
-        lineup.faults = self.stalled(&copies);
+        lineup.faults = self.stalls(&copies).faults();
         if lineup.faults.is_empty() && !self.review_understudies(&copies, lineup) {
             let floor = self.floor(&copies);
             if !is_whole {
@@ -72,6 +67,10 @@ impl Staffing<'_> {
         }
         let Lineup { faults, moves, understudies, dismissed, .. } = lineup;
         faults.len() + moves.len() + understudies.len() + dismissed.len() > 0
+    }
+
+    fn stalls<'a>(&'a self, copies: &'a Copies) -> Stalls<'a> {
+        Stalls { view: self.view, copies, step_time: self.step_time }
     }
 
     fn is_working(&self, slot: Slot) -> bool {
@@ -90,43 +89,6 @@ impl Staffing<'_> {
         moves
     }
 
-    fn is_stalled(&self, copies: &Copies, host: HostId, rank: Rank) -> bool {
-        let view = self.view;
-        let strikes = view.ledger.seating().host(host).strikes;
-        let (session, least) = (view.session(host), STALL_MIN + self.step_time * 3);
-        let limit = if session.report.preparing {
-            least.max(self.preparing_max(rank))
-        } else if session.report.stuck {
-            least
-        } else {
-            // It may have been given up before for a task that rightly takes longer.
-            least * (1 << strikes.min(4))
-        };
-        view.is_alive(host)
-            && view.now > session.progressed_at + limit
-            && !view.is_current(host)
-            && copies.has_other(rank, host)
-    }
-
-    /// Building a model shows no progress, so only its lane's experience tells it from a hang.
-    fn preparing_max(&self, rank: Rank) -> Duration {
-        let view = self.view;
-        let lane = view.ledger.seating().lane_hosts(rank).filter(|&host| view.has_copy(host));
-        let usual = median(lane.map(|host| view.session(host).report.prepared_in));
-        usual.map_or(PREPARING_MAX, |took| took.saturating_mul(PREPARING_FACTOR).min(PREPARING_MAX))
-    }
-
-    /// Followers and joiners that answer heartbeats but get nowhere.
-    fn stalled(&self, copies: &Copies) -> Vec<Fault> {
-        let hosts = self.view.ledger.seating().hosts();
-        let stalled = hosts.filter(|&(host, record)| {
-            let slot = record.slot().filter(|&slot| !self.is_working(slot));
-            record.blamed != Some(Cause::Hung)
-                && slot.is_some_and(|slot| self.is_stalled(copies, host, slot.rank))
-        });
-        stalled.map(|(host, _)| Fault { host, cause: Cause::Hung }).collect()
-    }
-
     /// Drops the understudies that have failed, and promotes those whose group is out anyway.
     fn review_understudies(&self, copies: &Copies, lineup: &mut Lineup) -> bool {
         let view = self.view;
@@ -135,7 +97,7 @@ impl Staffing<'_> {
             let holder = view.ledger.seating().holder(slot);
             if is_gone || view.is_leaving(host) {
                 lineup.understudies.push((slot, None));
-            } else if self.is_stalled(copies, host, slot.rank) {
+            } else if self.stalls(copies).is_stalled(host, slot.rank) {
                 lineup.understudies.push((slot, None));
                 lineup.faults.push(Fault { host, cause: Cause::Hung });
             } else if !self.is_working(slot)
@@ -204,7 +166,9 @@ impl Staffing<'_> {
         let idle = seating.hosts().filter(|&(host, record)| {
             record.role == Role::Spare
                 && view.is_alive(host)
-                && !(view.is_benched(host) || view.is_leaving(host))
+                && !view.is_benched(host)
+                // Nobody is seen off during a stop, which may need every hand for a last restore.
+                && (!view.is_leaving(host) || ledger.phase() == Phase::Stopping)
                 && !(view.session(host).report.stuck || view.session(host).report.deaf)
                 // It is still at the task that it was given up for.
                 && !(view.session(host).report.preparing && record.blamed == Some(Cause::Hung))

@@ -69,7 +69,9 @@ impl World {
             Task::Compute { .. } => {
                 shape.compute_time.mul_f64(1.0 + shape.jitter * self.dice.fraction())
             }
-            Task::Warm(crew) if !crew.peers.is_empty() => self.dice.up_to(shape.warm_time / 20),
+            Task::Warm(crew) if !crew.peers.is_empty() => {
+                shape.meeting_time + self.dice.up_to(shape.warm_time / 20)
+            }
             Task::Prepare { .. } | Task::Warm(_) => self.dice.up_to(shape.warm_time),
             Task::Exchange { .. } => self.dice.up_to(shape.latency * 2),
             _ => self.dice.up_to(shape.compute_time / 25),
@@ -136,7 +138,11 @@ impl World {
         }
         let company = self.company(&running.task);
         let is_broken = company.iter().any(|&peer| !self.is_running(peer));
-        let has_met = !is_broken && company.iter().all(|&peer| self.is_in_call(peer, node));
+        let is_linked =
+            |a: &Peer| company.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)));
+        let has_met = !is_broken
+            && company.iter().all(|&peer| self.is_in_call(peer, node))
+            && company.iter().all(is_linked);
         if running.is_cancelled || is_broken && self.dice.chance(0.3) || self.gives_up(node) {
             self.answer(node, Done::Failed);
         } else if !has_met {
@@ -159,7 +165,6 @@ impl World {
                 && theirs.done_at <= self.now
                 && !theirs.is_cancelled
                 && !self.is_hung(node, matches!(theirs.task, Task::Compute { .. }))
-                && self.can_talk(with, node)
         })
     }
 

@@ -1,0 +1,92 @@
+//! Hosts outside the roster that answer every heartbeat, but get nowhere.
+//!
+//! Nobody waits for them, so they get ample time. What has no progress to show, such as building a
+//! model or forming a process group, is judged by how long it took the rest of the lane.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use spareline_protocol::{HostId, Rank, Report};
+
+use super::{View, copies::Copies, tempo::median};
+use crate::ledger::{Cause, Fault, Role};
+
+/// A host is given up no sooner than after this long, and a few steps.
+const STALL_MIN: Duration = Duration::from_secs(6);
+/// A spare with a cold compiler cache may prepare this many times as long as its lane did.
+const PREPARING_FACTOR: u32 = 100;
+const PREPARING_MAX: Duration = Duration::from_secs(900);
+const WARMING_FACTOR: u32 = 3;
+
+pub(super) struct Stalls<'a> {
+    pub view: View<'a>,
+    pub copies: &'a Copies<'a>,
+    pub step_time: Duration,
+}
+
+impl Stalls<'_> {
+    /// The followers and joiners to give up on.
+    pub fn faults(&self) -> Vec<Fault> {
+        let ledger = self.view.ledger;
+        let stalled = ledger.seating().hosts().filter(|&(host, record)| {
+            let slot = record.slot().filter(|slot| !ledger.roster().contains(slot.group));
+            record.blamed != Some(Cause::Hung)
+                && slot.is_some_and(|slot| self.is_stalled(host, slot.rank))
+        });
+        let suspects: BTreeSet<_> = stalled.map(|(host, _)| self.suspect(host)).collect();
+        suspects.into_iter().map(|host| Fault { host, cause: Cause::Hung }).collect()
+    }
+
+    pub fn is_stalled(&self, host: HostId, rank: Rank) -> bool {
+        let view = self.view;
+        let idle_for = view.now.saturating_sub(view.session(host).progressed_at);
+        let least = STALL_MIN + self.step_time * 3;
+        idle_for > least
+            && view.is_alive(host)
+            && !view.is_current(host)
+            && self.copies.has_other(rank, host)
+            && idle_for > self.allowance(host, rank, least)
+    }
+
+    fn allowance(&self, host: HostId, rank: Rank, least: Duration) -> Duration {
+        let (view, seating) = (self.view, self.view.ledger.seating());
+        let usual = |took: fn(&Report) -> Duration| {
+            let lane = seating.lane_hosts(rank).filter(|&host| view.has_copy(host));
+            median(lane.map(|host| took(&view.session(host).report)))
+        };
+        let report = &view.session(host).report;
+        if report.preparing {
+            let usual = usual(|report| report.prepared_in).unwrap_or(PREPARING_MAX);
+            usual.saturating_mul(PREPARING_FACTOR).min(PREPARING_MAX)
+        } else if report.stuck {
+            least
+        } else if self.is_warming(host) {
+            let usual = usual(|report| report.warmed_in).unwrap_or_default();
+            least + usual.min(PREPARING_MAX) * WARMING_FACTOR
+        } else {
+            // It may have been given up before for a task that rightly takes longer.
+            least * (1 << seating.host(host).strikes.min(4))
+        }
+    }
+
+    /// Whether the host has been told to warm up with its crew, and has not finished.
+    fn is_warming(&self, host: HostId) -> bool {
+        let (session, seating) = (self.view.session(host), self.view.ledger.seating());
+        let version = seating.host(host).slot().map(|slot| seating.crew_version(slot.group));
+        version.is_some() && session.told_warm == version && session.report.warm_for != version
+    }
+
+    /// A crew that warms up in a collective stalls as one, and the first to show it may be any of
+    /// them. Short of a better sign, they are tried in turn, from the one that came first.
+    fn suspect(&self, stalled: HostId) -> HostId {
+        let (view, seating) = (self.view, self.view.ledger.seating());
+        let turn = |host| {
+            let record = seating.host(host);
+            let Role::Seated { since, .. } = record.role else { return None };
+            let looks_well = view.is_alive(host) && !view.session(host).report.stuck;
+            self.is_warming(host).then_some((looks_well, since, record.strikes, host))
+        };
+        let slot = seating.host(stalled).slot().filter(|_| self.is_warming(stalled));
+        let crew = slot.into_iter().flat_map(|slot| view.crew(slot.group));
+        crew.filter_map(turn).min().map_or(stalled, |(.., host)| host)
+    }
+}
