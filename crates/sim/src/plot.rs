@@ -26,11 +26,9 @@ impl World {
         // Hosts that are seated as they arrive may leave a domain without a spare of its own.
         let has_spares =
             self.shape.spares_per_domain > 0 && (spec.borrow_spares || self.shape.has_wishes);
-        // A crew that is slow to meet its new host is not waited for.
-        let can_hand_over = has_spares && !has_end && self.shape.meeting_time.is_zero();
         match self.dice.within(1..=10) {
             1..=3 if can_lose_group => self.play_single_faults()?,
-            4 if can_hand_over => self.play_drains()?,
+            4 if has_spares && !has_end => self.play_drains()?,
             _ => self.play_storm()?,
         }
         self.heal();

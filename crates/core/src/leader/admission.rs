@@ -196,6 +196,7 @@ impl Leader {
             relayed: hello.relayed,
             report: hello.report,
             benched_until: session.benched_until,
+            seated_at: session.seated_at,
             told_lane: hello.lane_version,
             ..Session::awaited(now)
         };

@@ -52,6 +52,19 @@ impl Lateness {
         self.newcomers.extend(groups.iter());
     }
 
+    /// A crew begins its step again after a handover, or when a replay is dealt anew. It must
+    /// first warm up together, which can take many steps if that means forming a process group.
+    pub fn note_renewed_crews(&mut self, view: View) {
+        let ledger = view.ledger;
+        let is_renewed = |&group: &_| ledger.seating().crew_version(group) == ledger.mark().index;
+        let renewed: GroupSet = ledger.roster().iter().filter(is_renewed).collect();
+        if !renewed.is_empty() {
+            let times = view.workers().map(|(_, host)| view.session(host).report.warmed_in);
+            let usual = median(times.filter(|took| !took.is_zero())).unwrap_or_default();
+            self.admit(view.now + usual * 2, &renewed);
+        }
+    }
+
     /// Whether the step has had its usual time. Until then, waiting for a host costs nothing.
     pub fn is_overdue(&self, view: View, tempo: &Tempo) -> bool {
         let mut roster = view.ledger.roster().iter();

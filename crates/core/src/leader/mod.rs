@@ -26,7 +26,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Step};
+use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Slot, Step};
 
 pub use self::sessions::{Presence, Session, View};
 use self::{
@@ -36,7 +36,7 @@ use self::{
 use crate::{
     archive::{Archivist, HostView, Order, Scene},
     coordinator::{CommandId, LinkId},
-    ledger::{Change, Entry, Ledger, Phase, Role},
+    ledger::{Change, Entry, Fault, Ledger, Phase, Role},
 };
 
 /// Each wake walks over every host, so a larger run is looked at less often.
@@ -266,13 +266,9 @@ impl Leader {
                 }
                 Change::Joined(host) => self.on_joined(now, ledger, host),
                 Change::Seated { host, .. } | Change::Understudy { host, .. } => {
-                    self.sessions[host].progressed_at = now;
+                    (self.sessions[host].seated_at, self.sessions[host].progressed_at) = (now, now);
                 }
-                Change::Fault { fault, .. } => {
-                    let strikes = ledger.seating().host(fault.host).strikes;
-                    let bench = staffing::bench_time(fault.cause, strikes, self.tempo.step.get());
-                    self.sessions[fault.host].benched_until = now + bench;
-                }
+                Change::Fault { fault, slot, .. } => self.on_blamed(now, ledger, fault, slot),
                 Change::Ended(_) => self.inherited_ending = false,
                 _ => {}
             }
@@ -280,10 +276,7 @@ impl Leader {
         }
         // Seats go first, so that a replaced host never sees its old group's new round as its own.
         if !is_routine {
-            // A crew begins its step again after a handover, or when a replay is dealt anew.
-            let is_renewed =
-                |&group: &_| ledger.seating().crew_version(group) == ledger.mark().index;
-            self.lateness.admit(now, &ledger.roster().iter().filter(is_renewed).collect());
+            self.lateness.note_renewed_crews(self.sessions.view(now, ledger));
             ledger.seating().hosts().for_each(|(host, _)| self.brief(ledger, host));
         }
         if is_new_round || is_new_step {
@@ -300,6 +293,16 @@ impl Leader {
                 }
                 _ => {}
             }
+        }
+    }
+
+    fn on_blamed(&mut self, now: Now, ledger: &Ledger, fault: Fault, slot: Option<Slot>) {
+        let strikes = ledger.seating().host(fault.host).strikes;
+        let bench = staffing::bench_time(fault.cause, strikes, self.tempo.step.get());
+        self.sessions[fault.host].benched_until = now + bench;
+        // Its crew starts over, and may have been waiting for it until now.
+        for &mate in slot.iter().flat_map(|slot| ledger.seating().crew(slot.group)).flatten() {
+            self.sessions[mate].progressed_at = now;
         }
     }
 

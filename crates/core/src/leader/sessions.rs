@@ -23,6 +23,8 @@ pub struct Session {
     pub(super) closed: bool,
     pub report: Report,
     pub(super) progressed_at: Now,
+    /// When this leader gave it its seat.
+    pub(super) seated_at: Now,
     /// When it last reported that it hears the leader.
     pub(super) hearing_at: Now,
     /// When it last reported that it does not want to leave.
@@ -56,6 +58,7 @@ impl Session {
             closed: false,
             report: Report::default(),
             progressed_at: heard_at,
+            seated_at: Now::ZERO,
             hearing_at: heard_at,
             staying_at: heard_at,
             benched_until: Now::ZERO,

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{HostId, Rank, Slot};
+use spareline_protocol::{HostId, Rank, Slot, Wish};
 
 use super::{Presence, View, copies::Copies, recovery::OUTAGE_GRACE, stalls::Stalls};
 use crate::{
-    ledger::{Cause, Fault, Lineup, Phase, Role},
+    ledger::{Cause, Fault, HostRecord, Lineup, Phase, Role},
     placement::{Floor, Health, Move, Occupant, Spare},
 };
 
@@ -24,6 +24,15 @@ pub(super) fn bench_time(cause: Cause, strikes: u32, step_time: Duration) -> Dur
     };
     let Some(doublings) = strikes.checked_sub(free_strikes + 1) else { return Duration::ZERO };
     step_time.max(Duration::from_secs(1)) * (1 << doublings.min(doublings_max))
+}
+
+/// Leaves out the spares with a habit of failing, as far as enough others remain.
+fn keep_the_best(spares: &mut Vec<Spare>, needed: usize) {
+    let mut strikes: Vec<_> = spares.iter().map(|spare| spare.strikes).collect();
+    strikes.sort_unstable();
+    if let Some(&worst_needed) = strikes.get(needed - 1) {
+        spares.retain(|spare| spare.strikes < ACCIDENTS_MAX || spare.strikes <= worst_needed);
+    }
 }
 
 /// Decides the seats of groups outside the roster, and the understudies of those in it.
@@ -185,13 +194,15 @@ impl Staffing<'_> {
         // Placement prefers a slot's own domain, where two bad hosts would take turns for ever.
         let open =
             seats.iter().filter(|seat| seat.is_none_or(|seated| seated.health == Health::Failed));
-        let is_reliable = |spare: &Spare| spare.strikes < ACCIDENTS_MAX;
-        if spec.borrow_spares
-            && spares.iter().filter(|spare| is_reliable(spare)).count() >= open.count().max(1)
-        {
-            spares.retain(is_reliable);
+        if spec.borrow_spares {
+            keep_the_best(&mut spares, open.count().max(1));
         }
-        Floor { spec, seats, spares, training: ledger.roster().clone(), gathering: self.gathering }
+        // Once blocks have been repacked, a latecomer's wish could put two domains in one.
+        let is_displaced = |(_, record): (_, &HostRecord)| {
+            record.wish != Wish::Any && record.slot().map(Wish::Slot) != Some(record.wish)
+        };
+        let gathering = self.gathering && (spec.borrow_spares || !seated().any(is_displaced));
+        Floor { spec, seats, spares, training: ledger.roster().clone(), gathering }
     }
 
     fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {

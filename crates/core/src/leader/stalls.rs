@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use spareline_protocol::{HostId, Rank, Report};
 
 use super::{View, copies::Copies, tempo::median};
-use crate::ledger::{Cause, Fault, Role};
+use crate::ledger::{Cause, Fault};
 
 /// A host is given up no sooner than after this long, and a few steps.
 const STALL_MIN: Duration = Duration::from_secs(6);
@@ -78,15 +78,13 @@ impl Stalls<'_> {
     /// A crew that warms up in a collective stalls as one, and the first to show it may be any of
     /// them. Short of a better sign, they are tried in turn, from the one that came first.
     fn suspect(&self, stalled: HostId) -> HostId {
-        let (view, seating) = (self.view, self.view.ledger.seating());
-        let turn = |host| {
-            let record = seating.host(host);
-            let Role::Seated { since, .. } = record.role else { return None };
-            let looks_well = view.is_alive(host) && !view.session(host).report.stuck;
-            self.is_warming(host).then_some((looks_well, since, record.strikes, host))
+        let view = self.view;
+        let turn = |&host: &HostId| {
+            let session = view.session(host);
+            (view.is_alive(host) && !session.report.stuck, session.seated_at)
         };
-        let slot = seating.host(stalled).slot().filter(|_| self.is_warming(stalled));
+        let slot = view.ledger.seating().host(stalled).slot().filter(|_| self.is_warming(stalled));
         let crew = slot.into_iter().flat_map(|slot| view.crew(slot.group));
-        crew.filter_map(turn).min().map_or(stalled, |(.., host)| host)
+        crew.filter(|&host| self.is_warming(host)).min_by_key(turn).unwrap_or(stalled)
     }
 }
