@@ -129,7 +129,9 @@ pub struct Report {
     pub preparing: bool,
     /// The longest that this has taken it so far.
     pub prepared_in: Duration,
-    /// How long it last took to warm up with its crew.
+    /// The version of the crew that it is warming up with at this moment.
+    pub warming_for: Option<u64>,
+    /// How long it last took to do that.
     pub warmed_in: Duration,
     /// The trainer was told to give up a task a while ago and has not, or hangs in an update.
     pub stuck: bool,
@@ -179,9 +181,14 @@ pub enum TroubleKind {
     Overflow,
     /// The trainer gave up, as when a collective inside its group broke.
     Failed,
-    /// These peers do not answer, while `heard` others do. A trainer that runs its own exchange
-    /// names none.
-    Unreachable { peers: Vec<Incarnation>, heard: u32 },
+    /// These peers do not answer, while `heard` others do. None is named if a trainer has given up
+    /// its own exchange for no reason that the host can find.
+    Unreachable {
+        peers: Vec<Incarnation>,
+        heard: u32,
+        /// Hosts outside the exchange were asked as well, and none of them answered.
+        is_isolated: bool,
+    },
 }
 
 /// The host holds the whole sum of this round, and will apply it if the step commits.

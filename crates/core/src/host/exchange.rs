@@ -10,7 +10,7 @@ use spareline_protocol::{
     Epoch, GroupId, Incarnation, Lane, Now, Peer, PeerMessage, Round, Step, TroubleKind,
 };
 
-use super::{Blocks, Effect, Sum, adder::Adder};
+use super::{Blocks, Effect, Sum, adder::Adder, bystanders::Bystanders};
 
 /// Another host of the roster.
 #[derive(Debug)]
@@ -49,6 +49,7 @@ pub(super) struct Exchange {
     pub overflowed: bool,
     /// When it was left to a trainer that has its own means, and whether that has given up.
     delegated: Option<(Now, bool)>,
+    pub bystanders: Bystanders,
 }
 
 impl Exchange {
@@ -84,6 +85,7 @@ impl Exchange {
             missing: blocks.count(),
             overflowed: false,
             delegated: None,
+            bystanders: Bystanders::default(),
         })
     }
 
@@ -253,7 +255,7 @@ impl Exchange {
         patience: Duration,
         out: &mut Vec<Effect>,
     ) {
-        let Some(&place) = self.places.get(&from) else { return };
+        let Some(&place) = self.places.get(&from) else { return self.bystanders.on_heard(from) };
         let contact = &mut self.contacts[place];
         (contact.heard_at, contact.pinged_at) = (Some(now), None);
         if now > *contact.answered_at.get_or_insert(now) + patience / 3 {
@@ -288,7 +290,8 @@ impl Exchange {
             let is_overdue = !self.is_complete() && (has_given_up || now > since + patience);
             let others = (0..self.contacts.len()).filter(|&place| is_overdue && place != self.me);
             let named = self.probe(now, patience, others.collect(), out);
-            let unnamed = TroubleKind::Unreachable { peers: Vec::new(), heard: 0 };
+            let unnamed =
+                TroubleKind::Unreachable { peers: Vec::new(), heard: 0, is_isolated: false };
             return named.or(has_given_up.then_some(unnamed));
         }
         let sent_at = self.sent_at?;
@@ -333,7 +336,12 @@ impl Exchange {
         }
         let heard =
             self.contacts.iter().filter(|contact| contact.heard_at.is_some()).count() as u32;
-        (!peers.is_empty()).then_some(TroubleKind::Unreachable { peers, heard })
+        let is_overdue = |at: Now| now >= at + patience / 3;
+        if self.contacts.iter().any(|contact| contact.pinged_at.is_some_and(is_overdue)) {
+            self.bystanders.ask(now, out);
+        }
+        let is_isolated = self.bystanders.are_silent(now, patience / 2);
+        (!peers.is_empty()).then_some(TroubleKind::Unreachable { peers, heard, is_isolated })
     }
 
     /// The places of the hosts that still owe this one something.

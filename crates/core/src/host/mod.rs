@@ -7,6 +7,7 @@
 mod adder;
 mod answers;
 mod blocks;
+mod bystanders;
 mod donor;
 mod drive;
 mod exchange;

@@ -7,7 +7,10 @@ use spareline_protocol::{
     Digest, Epoch, Incarnation, Now, Peer, PeerMessage, Share, StateId, Step, TroubleKind,
 };
 
-use super::{Blocks, Effect, Host, Job, Record, State, exchange::Exchange, sums::Sums};
+use super::{
+    Blocks, Effect, Host, Job, Record, State, bystanders::Bystanders, exchange::Exchange,
+    sums::Sums,
+};
 
 /// Early frames come to one gradient's worth, or to a small gradient from every group.
 const EARLY_BYTES_SLACK: usize = 20 << 20;
@@ -159,6 +162,10 @@ impl Host {
             let blocks = Blocks::new(layout, self.round.roster.len(), spec.link_mbit)
                 .staggered(slot.rank, spec.hosts_per_group);
             self.exchange = Exchange::new(&self.round, &self.lane, slot.group, blocks);
+            if let Some(exchange) = &mut self.exchange {
+                let crew = self.seat.as_ref().map_or(&[][..], |seat| &seat.crew);
+                exchange.bystanders = Bystanders::new(&self.round.roster, slot, crew, &self.lane);
+            }
         }
     }
 

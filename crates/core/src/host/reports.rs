@@ -70,6 +70,10 @@ impl Host {
             progress: self.progress,
             preparing: self.running.as_ref().is_some_and(|running| running.job.is_preparation()),
             prepared_in: self.prepared_in,
+            warming_for: self.running.as_ref().and_then(|running| match running.job {
+                Job::WarmCrew(version) => Some(version),
+                _ => None,
+            }),
             warmed_in: self.warmed_in,
             stuck: self.is_stuck(now),
             deaf: self.uplink.leaderless_for(now) > self.uplink.patience,

@@ -215,9 +215,13 @@ impl Leader {
         for group in ledger.spec().group_ids() {
             let (view, crew) = (self.sessions.view(now, ledger), ledger.seating().crew(group));
             let is_there = |host| view.is_alive(host) && view.has_copy(host);
-            if ledger.roster().contains(group) || crew.iter().all(|host| host.is_some_and(is_there))
+            let crew_version = ledger.seating().crew_version(group);
+            // One that an earlier leader has told to is waiting for the rest.
+            let has_begun = |host| view.session(host).report.warming_for == Some(crew_version);
+            if ledger.roster().contains(group)
+                || crew.iter().all(|host| host.is_some_and(is_there))
+                || view.crew(group).any(has_begun)
             {
-                let crew_version = ledger.seating().crew_version(group);
                 for &host in crew.iter().flatten() {
                     if self.sessions[host].told_warm.replace(crew_version) != Some(crew_version) {
                         self.tell(ledger, host, Notice::Warm { crew_version });

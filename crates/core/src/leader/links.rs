@@ -51,6 +51,9 @@ impl Links {
 
         let group = |host| view.ledger.seating().host(host).slot().map(|slot| slot.group);
         let is_deaf = |host| view.session(host).report.deaf;
+        let crew_has = |host, sign: &dyn Fn(HostId) -> bool| {
+            group(host).is_some_and(|group| view.crew(group).any(sign))
+        };
         let ends = |(a, b): (HostId, HostId)| [a, b];
         let mut faults = Vec::new();
         while !links.is_empty() {
@@ -59,7 +62,10 @@ impl Links {
                 let lately = self.broken.keys().flat_map(|&link| ends(link));
                 (
                     // A deaf captain's crew is as deaf, but does not know yet.
-                    group(host).is_some_and(|group| view.crew(group).any(is_deaf)),
+                    crew_has(host, &is_deaf),
+                    is_isolated(view, host),
+                    // It owes its gradient, broken link or not.
+                    crew_has(host, &|mate| took(view, mate).is_none()),
                     now.filter(|&end| group(end) == group(host)).count(),
                     lately.filter(|&end| end == host).count(),
                     std::cmp::Reverse(heard.get(&host).copied().unwrap_or(0)),
@@ -111,6 +117,10 @@ impl Links {
     }
 }
 
+fn is_isolated(view: View, host: HostId) -> bool {
+    matches!(fresh_trouble(view, host), Some(TroubleKind::Unreachable { is_isolated: true, .. }))
+}
+
 fn has_given_up(view: View, host: HostId) -> bool {
     matches!(fresh_trouble(view, host), Some(TroubleKind::Unreachable { peers, .. }) if peers.is_empty())
 }
@@ -142,7 +152,7 @@ fn complaints(view: View) -> (Vec<(HostId, HostId)>, BTreeMap<HostId, u32>) {
     };
     let (mut links, mut heard_by) = (Vec::new(), BTreeMap::new());
     for (_, host) in view.workers() {
-        if let Some(TroubleKind::Unreachable { peers, heard }) = fresh_trouble(view, host)
+        if let Some(TroubleKind::Unreachable { peers, heard, .. }) = fresh_trouble(view, host)
             && is_working(&host)
         {
             heard_by.insert(host, *heard);

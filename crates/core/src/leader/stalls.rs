@@ -38,13 +38,14 @@ impl Stalls<'_> {
 
     pub fn is_stalled(&self, host: HostId, rank: Rank) -> bool {
         let view = self.view;
-        let idle_for = view.now.saturating_sub(view.session(host).progressed_at);
+        let idle_for = |host| view.now.saturating_sub(view.session(host).progressed_at);
         let least = STALL_MIN + self.step_time * 3;
-        idle_for > least
+        idle_for(host) > least
             && view.is_alive(host)
             && !view.is_current(host)
             && self.copies.has_other(rank, host)
-            && idle_for > self.allowance(host, rank, least)
+            && self.company(host).map(idle_for).fold(idle_for(host), Duration::min)
+                > self.allowance(host, rank, least)
     }
 
     fn allowance(&self, host: HostId, rank: Rank, least: Duration) -> Duration {
@@ -68,23 +69,29 @@ impl Stalls<'_> {
         }
     }
 
-    /// Whether the host has been told to warm up with its crew, and has not finished.
     fn is_warming(&self, host: HostId) -> bool {
-        let (session, seating) = (self.view.session(host), self.view.ledger.seating());
+        let seating = self.view.ledger.seating();
         let version = seating.host(host).slot().map(|slot| seating.crew_version(slot.group));
-        version.is_some() && session.told_warm == version && session.report.warm_for != version
+        version.is_some() && self.view.session(host).report.warming_for == version
+    }
+
+    /// The hosts that this one is waiting for in a collective, itself among them.
+    fn company(&self, host: HostId) -> impl Iterator<Item = HostId> {
+        let (view, seating) = (self.view, self.view.ledger.seating());
+        let group = seating.host(host).slot().filter(|_| self.is_warming(host)).map(|s| s.group);
+        group.into_iter().flat_map(move |group| {
+            let version = Some(seating.crew_version(group));
+            view.crew(group).filter(move |&mate| view.session(mate).report.warm_for != version)
+        })
     }
 
     /// A crew that warms up in a collective stalls as one, and the first to show it may be any of
     /// them. Short of a better sign, they are tried in turn, from the one that came first.
     fn suspect(&self, stalled: HostId) -> HostId {
-        let view = self.view;
         let turn = |&host: &HostId| {
-            let session = view.session(host);
-            (view.is_alive(host) && !session.report.stuck, session.seated_at)
+            let looks_well = self.view.is_alive(host) && self.is_warming(host);
+            (looks_well, self.view.session(host).seated_at)
         };
-        let slot = view.ledger.seating().host(stalled).slot().filter(|_| self.is_warming(stalled));
-        let crew = slot.into_iter().flat_map(|slot| view.crew(slot.group));
-        crew.filter(|&host| self.is_warming(host)).min_by_key(turn).unwrap_or(stalled)
+        self.company(stalled).min_by_key(turn).unwrap_or(stalled)
     }
 }
