@@ -41,13 +41,13 @@ impl Rig {
             ways.push(self.follow_commit(&name).await?);
         }
         let (took_s, used) = (unix_seconds() - began_t, Usage::of(leader)?);
-        describe(&ways);
+        let latencies_s = ways.iter().map(|way| way.hosts_told_s).collect();
+        describe(ways);
         let leader_cores = (used.cpu_s - leader_before.cpu_s) / took_s;
         let Usage { rss_mb, peak_rss_mb, .. } = used;
         row("leader", format!("{leader_cores:.2} cores, {rss_mb:.0} MB, peak {peak_rss_mb:.0} MB"));
         let hosts_cores = (hosts_cpu_s()? - hosts_before_s) / took_s;
         row("all hosts together", format!("{hosts_cores:.1} cores"));
-        let latencies_s = ways.iter().map(|way| way.hosts_told_s).collect();
         Ok(Steady { hosts: self.hosts, latencies_s, leader_cores, leader_peak_mb: peak_rss_mb })
     }
 
@@ -68,7 +68,7 @@ impl Rig {
     }
 }
 
-fn describe(ways: &[Way]) {
+fn describe(mut ways: Vec<Way>) {
     let stage = |label, of: fn(&Way) -> f64| {
         row(label, latencies(&ways.iter().map(of).collect::<Vec<_>>()));
     };
@@ -79,10 +79,11 @@ fn describe(ways: &[Way]) {
     stage("    of that, after its captain heard", |way| {
         way.lone_crew_told_s - way.lone_captain_told_s
     });
-    if let Some(way) = ways.iter().max_by(|a, b| a.hosts_told_s.total_cmp(&b.hosts_told_s)) {
+    ways.sort_by(|a, b| b.hosts_told_s.total_cmp(&a.hosts_told_s));
+    for (way, label) in ways.iter().zip(["the worst step", "  the second", "  the third"]) {
         let [logged, captains, hosts] =
             [way.logged_s, way.captains_told_s, way.hosts_told_s].map(|seconds| seconds * 1e3);
         let stages = format!("commit {logged:.0} ms, captains {captains:.0} ms, all {hosts:.0} ms");
-        row("the worst step", stages);
+        row(label, stages);
     }
 }
