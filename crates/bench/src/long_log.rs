@@ -51,6 +51,7 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     let last = describe("last", &cluster, &tally, args.steps - window + 1..=args.steps).await?;
     let (took_s, faults) = (began.elapsed().as_secs_f64(), pool.faults);
     row("steps", format!("{} in {took_s:.0} s, with {faults} faults", args.steps));
+    ensure!(faults * 2 >= args.steps / STEPS_PER_FAULT, "groups that failed did not come back");
     // Two windows alone cannot tell a trend from the machine's moods.
     let medians_us = (0..WINDOWS).map(|nth| {
         let median_s = median(&latencies_s(&tally, nth * window + 1..=(nth + 1) * window));

@@ -42,6 +42,7 @@ use crate::{
 /// Each wake walks over every host, so a larger run is looked at less often.
 const WAKE_GAP_MIN: Duration = Duration::from_millis(15);
 const WAKE_GAP_PER_HOST: Duration = Duration::from_micros(2);
+const WALKS_PUT_OFF_MAX: u32 = 8;
 /// A new leader gives the hosts this long each, beyond its patience, to introduce themselves.
 const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
 /// A wake that comes later than this means that the leader itself stood still.
@@ -200,18 +201,20 @@ impl Leader {
             self.call_out(now, ledger);
             self.name_lenders(now, ledger);
         }
-        // From the stream of votes until the commit is announced, every host would have to wait
-        // for a walk over all of them. A step that is about to end can do without.
-        let lull_at = self.voted_at.map(|at| at + self.walk_gap()).filter(|&at| self.clock < at);
-        if self.proposal.is_none() && (is_hurried || lull_at.is_none()) {
+        if self.proposal.is_none() && (is_hurried || self.walks_put_off_until().is_none()) {
             self.propose(now, ledger);
         }
+        let poll_at = self.walks_put_off_until().unwrap_or_else(|| self.poll(now, ledger));
+        self.wake_at = self.wake_at.min(poll_at).min(self.beat_at);
+    }
+
+    /// From the stream of votes until the commit is announced, every host would have to wait for
+    /// a walk over all of them. There is a limit, as a run of short steps is never past that.
+    fn walks_put_off_until(&self) -> Option<Now> {
+        let limit = self.poll_at + self.walk_gap() * WALKS_PUT_OFF_MAX;
         let is_committing = self.proposal.is_some() && self.ballot.is_complete();
-        if !is_committing {
-            let poll_at = lull_at.unwrap_or_else(|| self.poll(now, ledger));
-            self.wake_at = self.wake_at.min(poll_at);
-        }
-        self.wake_at = self.wake_at.min(self.beat_at);
+        let until = if is_committing { limit } else { limit.min(self.voted_at? + self.walk_gap()) };
+        (self.clock < until).then_some(until)
     }
 
     fn propose(&mut self, now: Now, ledger: &Ledger) {
