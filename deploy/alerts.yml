@@ -63,6 +63,17 @@ groups:
           summary: "{{ $labels.run }} has {{ $value }} slots that no spare can fill"
           runbook: docs/RUNBOOK.md#reduced
 
+      - alert: SparelineSparesUsedUp
+        expr: >
+          max by (run) (spareline_hosts{condition="spare"}) == 0
+          and on (run) max by (run) (spareline_hosts{condition="down"}) > 0
+          and on (run) max by (run) (spareline_state{state="training"}) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.run }} has no spare left: the next fault costs it a group"
+          runbook: docs/RUNBOOK.md#reduced
+
       - alert: SparelineGoodputLow
         expr: >
           sum by (run) (increase(spareline_lost_seconds_total[1h]))

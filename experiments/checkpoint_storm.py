@@ -3,9 +3,9 @@
     python experiments/checkpoint_storm.py target/release/spareline
 
 It needs `moto_server` on PATH, and takes about five minutes. Every contender writes to the same
-S3 server through the same capped pipe. Spareline is the real
-thing, run by a drill. The others have a sleep for a step and, from each host, a
-real upload for a save, with no cost for taking the snapshot.
+S3 server through the same capped pipe. Spareline is the real thing, run by a drill. The others
+have a sleep for a step and, from each host, a real upload for a save, with no cost for taking the
+snapshot.
 """
 
 import asyncio

@@ -16,6 +16,7 @@ trap 'kill "${noise[@]}" 2>/dev/null; rm -rf "$work"' EXIT
 
 git archive HEAD --prefix=source/ | tar -x -C "$work"
 tempo=crates/core/src/leader/tempo.rs
+grep -q '^        self.haste$' $tempo || { echo "$tempo has changed: mend this script" >&2; exit 1; }
 declare -A rules=([patient]='self.patience' [adaptive]='self.haste' [reckless]='Duration::from_millis(150)')
 for rule in "${!rules[@]}"; do
     sed "s/^        self.haste\$/        ${rules[$rule]}/" $tempo >"$work/source/$tempo"

@@ -1,7 +1,6 @@
 //! Why a record could not be judged at all.
 
-use std::io;
-use std::path::PathBuf;
+use std::{io, path::PathBuf};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

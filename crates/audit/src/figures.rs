@@ -2,10 +2,7 @@
 
 use serde::Serialize;
 
-use crate::checks::Evidence;
-use crate::record::Kind;
-use crate::timeline::Timeline;
-use crate::{Expect, Run};
+use crate::{Expect, Run, checks::Evidence, record::Kind, timeline::Timeline};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {

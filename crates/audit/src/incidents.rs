@@ -1,14 +1,18 @@
 //! What each fault cost, and which evictions had no fault behind them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+};
 
 use serde::Serialize;
 
-use crate::Run;
-use crate::log::Log;
-use crate::record::{Fault, Group, Kind, Record, Slot, Step};
-use crate::timeline::{Timeline, median};
+use crate::{
+    Run,
+    log::Log,
+    record::{Fault, Group, Kind, Record, Slot, Step},
+    timeline::{Timeline, median},
+};
 
 /// A group that had already voted is still in the commit after its fault, and a bit flipped just
 /// after a host's check of its state shows a step later again.

@@ -3,13 +3,15 @@
 //! No parameter depends on another, so the model is cut into blocks that fit the first-level
 //! cache and each block goes through the whole log alone. The model is never held in memory.
 
-use std::collections::HashMap;
-use std::ops::Range;
+use std::{collections::HashMap, ops::Range};
 
+use multiversion::multiversion;
 use rayon::prelude::*;
 
-use crate::Workload;
-use crate::record::{Group, Step};
+use crate::{
+    Workload,
+    record::{Group, Step},
+};
 
 const BLOCK: usize = 1024;
 
@@ -62,7 +64,7 @@ fn replay_slice(keys: &Keys, slice: Range<u64>, claimed_bits: &[u32]) -> (Vec<u6
     let sums = blocks.fold(nothing, |(mut digests, differences), number| {
         let start = slice.start + number * BLOCK as u64;
         let mut block = Block::seeded(keys, start..slice.end.min(start + BLOCK as u64));
-        block.replay(keys, &mut digests);
+        replay_block(&mut block, keys, &mut digests);
         (digests, differences.and(block.compare(claimed_bits)))
     });
     sums.reduce(nothing, |(mut digests, differences), (others, more)| {
@@ -71,6 +73,17 @@ fn replay_slice(keys: &Keys, slice: Range<u64>, claimed_bits: &[u32]) -> (Vec<u6
         }
         (digests, differences.and(more))
     })
+}
+
+/// Takes every step, and adds the block's share to the digest of each. Rust never fuses or reorders
+/// float operations, so wider vectors give the same bits.
+#[multiversion(targets("x86_64+avx2"))]
+fn replay_block(block: &mut Block, keys: &Keys, digests: &mut [u64]) {
+    digests[0] = digests[0].wrapping_add(block.digest());
+    for (groups, digest) in keys.steps.iter().zip(&mut digests[1..]) {
+        block.step(groups);
+        *digest = digest.wrapping_add(block.digest());
+    }
 }
 
 /// The keys of every stream of noise that the log calls for.
@@ -132,33 +145,6 @@ impl Block {
         }
     }
 
-    /// Takes every step, and adds the block's share to the digest of each.
-    fn replay(&mut self, keys: &Keys, digests: &mut [u64]) {
-        #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") {
-            // SAFETY: this processor has AVX2, which is all that the function assumes.
-            return unsafe { self.replay_avx2(keys, digests) };
-        }
-        self.replay_portably(keys, digests);
-    }
-
-    /// The same code, compiled for wider vectors. Rust never fuses or reorders float operations,
-    /// so the bits are the same.
-    #[cfg(target_arch = "x86_64")]
-    #[target_feature(enable = "avx2")]
-    fn replay_avx2(&mut self, keys: &Keys, digests: &mut [u64]) {
-        self.replay_portably(keys, digests);
-    }
-
-    #[inline(always)]
-    fn replay_portably(&mut self, keys: &Keys, digests: &mut [u64]) {
-        digests[0] = digests[0].wrapping_add(self.digest());
-        for (groups, digest) in keys.steps.iter().zip(&mut digests[1..]) {
-            self.step(groups);
-            *digest = digest.wrapping_add(self.digest());
-        }
-    }
-
     #[inline(always)]
     fn step(&mut self, group_keys: &[u32]) {
         let mut sums = [0f32; BLOCK];
@@ -205,7 +191,7 @@ impl Block {
 pub fn final_parameters(workload: Workload, steps: &[&[Group]]) -> Vec<f32> {
     let keys = Keys::new(workload.seed, steps);
     let mut block = Block::seeded(&keys, 0..workload.parameters);
-    block.replay_portably(&keys, &mut vec![0; steps.len() + 1]);
+    replay_block(&mut block, &keys, &mut vec![0; steps.len() + 1]);
     block.p[..block.len].to_vec()
 }
 

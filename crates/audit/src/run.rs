@@ -1,7 +1,6 @@
 //! What the checker must be told about a run, because the record does not say it.
 
-use std::fs;
-use std::path::Path;
+use std::{fs, path::Path};
 
 use serde::{Deserialize, Serialize};
 

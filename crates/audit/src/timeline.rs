@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use crate::Run;
-use crate::log::{Log, Seen};
-use crate::record::{Group, Step};
+use crate::{
+    Run,
+    log::{Log, Seen},
+    record::{Group, Step},
+};
 
 /// A time may lose its last digits on the way through JSON.
 const ROUNDING_S: f64 = 1e-4;

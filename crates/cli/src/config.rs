@@ -32,16 +32,13 @@ pub fn check_address(address: &str) -> Result<(), Refusal> {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use spareline_protocol::RunSpec;
 
     const REFERENCE: &str = include_str!("../../../docs/CONFIGURATION.md");
 
     #[test]
-    fn the_reference_has_a_sound_example_and_every_key() {
-        let example = REFERENCE.split("```").find_map(|block| block.strip_prefix("toml")).unwrap();
-        let spec = toml::from_str::<ConfigFile>(example).unwrap().run.unwrap();
-        spec.validate().unwrap();
-        for key in serde_json::to_value(spec).unwrap().as_object().unwrap().keys() {
+    fn the_reference_has_every_key() {
+        for key in serde_json::to_value(RunSpec::default()).unwrap().as_object().unwrap().keys() {
             assert!(REFERENCE.contains(&format!("| `{key}` |")), "{key} is not described");
         }
     }

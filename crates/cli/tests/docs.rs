@@ -10,6 +10,8 @@ use std::{
 
 use clap::error::ErrorKind;
 use pulldown_cmark::{Event, Parser, Tag, TagEnd};
+use spareline_drill::Scenario;
+use spareline_protocol::ConfigFile;
 use walkdir::WalkDir;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -24,6 +26,7 @@ struct Document {
     code_spans: Vec<String>,
     /// The lines of its code blocks.
     code_lines: Vec<String>,
+    toml_blocks: Vec<String>,
 }
 
 impl Document {
@@ -35,6 +38,8 @@ impl Document {
         }
         let mut document = Self { path: path.into(), ..Self::default() };
         let mut block = String::new();
+        let tomls = text.split("```").filter_map(|block| block.strip_prefix("toml\n"));
+        document.toml_blocks.extend(tomls.map(Into::into));
         for event in Parser::new(&text) {
             match event {
                 Event::Start(Tag::Link { dest_url, .. } | Tag::Image { dest_url, .. }) => {
@@ -119,6 +124,28 @@ fn every_link_resolves() {
 }
 
 #[test]
+fn every_alert_points_to_a_section_of_the_runbook() {
+    let (alerts, root) = (format!("{ROOT}/deploy/alerts.yml"), format!("{ROOT}/README.md"));
+    let (alerts, root) = (fs::read_to_string(alerts).unwrap(), Document::read(root.as_ref()));
+    for alert in alerts.split("- alert: ").skip(1) {
+        let link = alert.lines().find_map(|line| line.trim().strip_prefix("runbook: "));
+        assert!(link.is_some_and(|link| root.has_link_target(link)), "{alert}");
+    }
+}
+
+#[test]
+fn every_run_and_scenario_in_the_guides_is_sound() {
+    let guides = documents().into_iter().filter(|it| it.path.starts_with(format!("{ROOT}/docs")));
+    for block in guides.flat_map(|guide| guide.toml_blocks) {
+        if block.contains("[model]") {
+            Scenario::parse(&block, "example.toml").unwrap();
+        } else if block.contains("[run]") {
+            toml::from_str::<ConfigFile>(&block).unwrap().run.unwrap().validate().unwrap();
+        }
+    }
+}
+
+#[test]
 fn every_path_in_documents_and_code_exists() {
     let folders = "benchmarks crates deploy docs examples experiments journal python scenarios";
     let is_ours = |path: &&str| {
@@ -183,10 +210,11 @@ fn every_command_in_the_documents_parses() {
 }
 
 #[test]
-fn every_example_in_the_help_parses() {
+fn every_help_has_examples_that_parse() {
     let (mut commands, mut wrong) = (vec![spareline_cli::command()], Vec::new());
     while let Some(command) = commands.pop() {
         let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+        assert!(help.contains("spareline "), "{command} has no example");
         for line in help.split("\\\n").map(str::trim_start).collect::<String>().lines() {
             // An explanation may follow, after a gap.
             let line = line.trim().split("  ").next().unwrap_or_default();

@@ -12,12 +12,12 @@
 //!
 //! `journal/rejoin-gate.md` gives the reasoning, and lists what is not covered.
 
+mod clock;
 mod gate;
 mod image;
 mod io;
 mod message;
 mod outline;
-mod pace;
 mod peer;
 mod replica;
 mod status;
@@ -25,9 +25,9 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
+pub use clock::TICK;
 pub use image::{Entry, HardState, Image, Snapshot, Write};
 pub use io::{Config, Declined, Output, ReplicaId, Testimony};
 pub use message::Message;
-pub use pace::TICK;
 pub use replica::{Replica, has_leapt};
 pub use status::{Gated, PeerStatus, Role, Status};

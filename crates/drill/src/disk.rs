@@ -9,6 +9,7 @@ use std::{
 
 use serde::Deserialize;
 use tempfile::TempDir;
+use walkdir::{DirEntry, WalkDir};
 
 use crate::record::Record;
 
@@ -107,16 +108,8 @@ fn read_folder(dir: &Path) -> io::Result<Vec<(PathBuf, Option<Vec<u8>>)>> {
 
 /// The files at any depth, in order. Whatever vanishes meanwhile is skipped.
 pub fn files_under(dir: &Path) -> Vec<PathBuf> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
-        match entry.file_type() {
-            Ok(kind) if kind.is_dir() => files.extend(files_under(&entry.path())),
-            Ok(kind) if kind.is_file() => files.push(entry.path()),
-            _ => {}
-        }
-    }
-    files.sort();
-    files
+    let entries = WalkDir::new(dir).sort_by_file_name().into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file()).map(DirEntry::into_path).collect()
 }
 
 fn or_gone<T: Default>(result: io::Result<T>) -> io::Result<T> {

@@ -3,8 +3,10 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::{Check, Evidence, NO_FAULTS, PARTIAL};
-use crate::log::Seen;
-use crate::record::{Index, Kind, Record, Shard, Step};
+use crate::{
+    log::Seen,
+    record::{Index, Kind, Record, Shard, Step},
+};
 
 pub fn whole(&Evidence { run, record, log, .. }: &Evidence) -> Check {
     let mut check = Check::new("a checkpoint covers every parameter of a committed step");

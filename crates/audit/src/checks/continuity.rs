@@ -5,8 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::{Check, Evidence, NO_FAULTS};
-use crate::record::Fault;
-use crate::timeline::SKEW;
+use crate::{record::Fault, timeline::SKEW};
 
 const STALL_MAX_S: f64 = 30.0;
 

@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 
 use super::{Check, Evidence, PARTIAL};
-use crate::log::Restore;
-use crate::record::{Holding, Index, Kind, Record, Slot, Step};
-use crate::replay;
+use crate::{
+    log::Restore,
+    record::{Holding, Index, Kind, Record, Slot, Step},
+    replay,
+};
 
 pub fn consecutive(&Evidence { run, record, .. }: &Evidence) -> Check {
     let mut check = Check::new("a host applies steps in order, and none before it has resynced");

@@ -9,11 +9,7 @@ mod steps;
 
 use serde::Serialize;
 
-use crate::Run;
-use crate::incidents::Incident;
-use crate::log::Log;
-use crate::record::Record;
-use crate::timeline::Timeline;
+use crate::{Run, incidents::Incident, log::Log, record::Record, timeline::Timeline};
 
 /// One cause tends to breach a check thousands of times, and the first few tell the story.
 const BREACHES_SHOWN_MAX: usize = 5;

@@ -1,8 +1,10 @@
 //! Checks of the decisions to fall back to a checkpoint.
 
 use super::{Check, Evidence, NO_FAULTS};
-use crate::log::{Log, Restore, Seen};
-use crate::record::{Fault, Holding, Kind, Shard, Step};
+use crate::{
+    log::{Log, Restore, Seen},
+    record::{Fault, Holding, Kind, Shard, Step},
+};
 
 pub fn complete(&Evidence { log, .. }: &Evidence) -> Check {
     let mut check = Check::new("a restore names a complete checkpoint, or the seed");

@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 
 use super::{Check, Evidence};
-use crate::Workload;
-use crate::record::{Holding, Record};
-use crate::replay::Replay;
+use crate::{
+    Workload,
+    record::{Holding, Record},
+    replay::Replay,
+};
 
 pub fn committed_first(&Evidence { record, log, .. }: &Evidence) -> Check {
     let mut check = Check::new("hosts hold only steps that were already committed");

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Check, Evidence};
-use crate::log::sorted;
-use crate::record::{Kind, Step};
+use crate::{
+    log::sorted,
+    record::{Kind, Step},
+};
 
 pub fn once(&Evidence { record, .. }: &Evidence) -> Check {
     let mut check = Check::new("all accounts of a step name the same groups and log index");

@@ -3,16 +3,22 @@
 mod event;
 mod fault;
 
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use rayon::prelude::*;
 use safetensors::{Dtype, SafeTensors};
-use serde::Deserialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{
+    Deserialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 
-pub use self::event::{Event, Group, Holding, Index, Kind, Shard, Slot, Step};
-pub use self::fault::Fault;
+pub use self::{
+    event::{Event, Group, Holding, Index, Kind, Shard, Slot, Step},
+    fault::Fault,
+};
 use crate::Error;
 
 pub struct Record {

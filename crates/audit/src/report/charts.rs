@@ -2,8 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::html::Escaped;
-use super::{Report, seconds};
+use super::{Report, html::Escaped, seconds};
 use crate::timeline::{TimedCommit, Timeline};
 
 const WIDTH: f64 = 1060.0;

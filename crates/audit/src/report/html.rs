@@ -2,8 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::charts::Charts;
-use super::{Report, median_and_worst, or_dash, percent, seconds};
+use super::{Report, charts::Charts, median_and_worst, or_dash, percent, seconds};
 use crate::{Check, Incident, Verdict};
 
 const NAMES_SHOWN_MAX: usize = 3;

@@ -4,17 +4,18 @@ mod charts;
 mod html;
 mod text;
 
-use std::fs;
-use std::path::Path;
+use std::{fs, path::Path};
 
 use serde::Serialize;
 
-use crate::checks::{self, Evidence};
-use crate::incidents::{self, Eviction, FaultKind, Incident};
-use crate::log::Log;
-use crate::record::Record;
-use crate::timeline::{SKEW, Timeline};
-use crate::{Error, Expectation, Figures, Promise, Run, Verdict};
+use crate::{
+    Error, Expectation, Figures, Promise, Run, Verdict,
+    checks::{self, Evidence},
+    incidents::{self, Eviction, FaultKind, Incident},
+    log::Log,
+    record::Record,
+    timeline::{SKEW, Timeline},
+};
 
 const MALFORMED_SHOWN_MAX: usize = 5;
 

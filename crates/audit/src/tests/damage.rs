@@ -1,10 +1,8 @@
 //! Records that are torn, empty or nonsense.
 
-use std::fs;
-use std::path::Path;
+use std::{fs, path::Path};
 
-use proptest::prelude::*;
-use proptest::sample::Index;
+use proptest::{prelude::*, sample::Index};
 use serde_json::{Value, json};
 
 use super::story::Story;

@@ -9,16 +9,15 @@
 //! step 12       the end
 //! ```
 
-use std::collections::BTreeMap;
-use std::fs;
-use std::path::Path;
+use std::{collections::BTreeMap, fs, path::Path};
 
-use safetensors::Dtype;
-use safetensors::tensor::TensorView;
+use safetensors::{Dtype, tensor::TensorView};
 use serde_json::{Value, json};
 
-use crate::replay::{self, Replay};
-use crate::{Pace, Report, Run, Workload, audit};
+use crate::{
+    Pace, Report, Run, Workload, audit,
+    replay::{self, Replay},
+};
 
 const WORKLOAD: Workload = Workload { seed: 7, parameters: 101 };
 const LAST_STEP: u64 = 12;

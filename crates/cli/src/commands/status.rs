@@ -3,7 +3,7 @@ use std::{
     time::Duration,
 };
 
-use console::{Term, style};
+use console::{Term, measure_text_width, style};
 use spareline_coordinator::{
     admin::{Client, Error},
     status::{Condition, Detail, HostStatus, State, Status, Tier},
@@ -45,10 +45,11 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         let terminal = Term::stdout();
         loop {
             let outcome = args.fetch(&client).await;
-            if terminal.is_term() && !args.json {
+            let screen = terminal.size_checked().filter(|_| !args.json);
+            if screen.is_some() {
                 terminal.clear_screen()?;
             }
-            match outcome {
+            match outcome.map(|text| fit(text, screen)) {
                 Ok(text) => writeln!(io::stdout(), "{text}")?,
                 // A watcher outlasts a blackout.
                 Err(error @ Error::Unavailable(_)) => eprintln!("{error}"),
@@ -68,6 +69,17 @@ impl Args {
             render(&status, self.hosts)
         })
     }
+}
+
+/// Drops the lines that would push the first, which matters most, off a screen of rows and columns.
+fn fit(text: String, screen: Option<(u16, u16)>) -> String {
+    let Some((rows, columns)) = screen else { return text };
+    let mut rows_used = 0;
+    let fitting = text.lines().take_while(|line| {
+        rows_used += measure_text_width(line).div_ceil(columns.max(1).into()).max(1);
+        rows_used < rows.into()
+    });
+    fitting.collect::<Vec<_>>().join("\n")
 }
 
 fn render(status: &Status, all_hosts: bool) -> String {
@@ -167,6 +179,12 @@ mod tests {
     use spareline_protocol::{Epoch, GroupId, Step};
 
     use super::*;
+
+    #[test]
+    fn a_small_screen_keeps_the_first_lines() {
+        let text = "paused: on two rows\n\nrun\nstep";
+        assert_eq!(fit(text.into(), Some((5, 10))), "paused: on two rows\n\nrun");
+    }
 
     #[test]
     fn a_reduced_run_shows_what_broke() {

@@ -14,7 +14,7 @@ use crate::{
 impl Replica {
     /// Takes a message from another replica. One that is stale or makes no sense is dropped.
     pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
-        self.pace.advance(now);
+        self.clock.advance(now);
         if matches!(self.standing, Standing::Superseded)
             || !message.is_well_formed()
             || !self.recognize(from, &message)
@@ -33,7 +33,7 @@ impl Replica {
             }
             Body::Report(report) => {
                 if let Some(peer) = self.peers.get_mut(&from) {
-                    peer.report = Some((self.pace.now, report));
+                    peer.report = Some((self.clock.now, report));
                 }
             }
             Body::Raft { term, rpc } => self.on_rpc(from, term, rpc),
@@ -54,7 +54,7 @@ impl Replica {
             Sender::Retired => self.send_to_life(from, Some(message.ticket), Body::Superseded),
             Sender::Unproven => self.send_to_life(from, Some(message.ticket), Body::Challenge),
             sender @ (Sender::Known | Sender::Reborn) => {
-                peer.heard_at = Some(self.pace.now);
+                peer.heard_at = Some(self.clock.now);
                 peer.trusted = message.trusted;
                 peer.stall = message.stall;
                 if sender == Sender::Reborn {

@@ -15,7 +15,7 @@ pub use self::rejoin::has_leapt;
 use self::{rejoin::Standing, timers::Timers};
 use crate::{
     Config, Declined, Gated, Image, Output, PeerStatus, ReplicaId, Role, Snapshot, Status,
-    Testimony, Write, outline::Outline, pace::Pace, peer::Peer, storage::ImageStorage,
+    Testimony, Write, clock::Clock, outline::Outline, peer::Peer, storage::ImageStorage,
 };
 
 const APPEND_BYTES_MAX: u64 = 1 << 20;
@@ -36,7 +36,7 @@ pub struct Replica {
     forked_in: Option<u64>,
     /// The term of the `Leading` that no `Following` has ended yet.
     leading: Option<u64>,
-    pace: Pace,
+    clock: Clock,
     timers: Timers,
     rng: Xoshiro256PlusPlus,
     outputs: Vec<Output>,
@@ -72,7 +72,7 @@ impl Replica {
             loss_accepted: false,
             forked_in: None,
             leading: None,
-            pace: Pace::default(),
+            clock: Clock::default(),
             timers: Timers::default(),
             config,
             rng,
@@ -119,7 +119,7 @@ impl Replica {
             return Err(Declined::NotLeading);
         }
         let fit = self.peers.iter().filter(|(id, peer)| {
-            let alive = peer.heard_at.is_some_and(|at| self.pace.since(at) < self.patience());
+            let alive = peer.heard_at.is_some_and(|at| self.clock.since(at) < self.patience());
             alive && peer.trusted && to.is_none_or(|to| to == **id)
         });
         let best = fit.map(|(id, _)| *id).max_by_key(|id| self.matched(*id));
@@ -169,7 +169,7 @@ impl Replica {
         };
         let peers = self.peers.iter().map(|(&id, peer)| PeerStatus {
             id,
-            silent_ms: peer.heard_at.map(|at| self.pace.since(at).as_millis() as u64),
+            silent_ms: peer.heard_at.map(|at| self.clock.since(at).as_millis() as u64),
             trusted: peer.trusted,
             matched: self.matched(id),
         });

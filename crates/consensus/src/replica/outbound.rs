@@ -75,7 +75,7 @@ impl Replica {
             let Some(to) = ReplicaId::from_raft(message.to) else { continue };
             let rpc = Rpc::from_raft(&message, self.image());
             match (&rpc, self.peers.get_mut(&to)) {
-                (Rpc::Install(_), Some(peer)) => peer.snapshot_sent_at = self.pace.now,
+                (Rpc::Install(_), Some(peer)) => peer.snapshot_sent_at = self.clock.now,
                 // The log changed after the campaign began, so the outline would misstate it.
                 (Rpc::Canvass { log, .. }, _)
                     if (log.last().term, log.last().index) != (message.log_term, message.index) =>
@@ -98,7 +98,7 @@ impl Replica {
             echo,
             term: self.term(),
             trusted: matches!(self.standing, Standing::Trusted),
-            stall: self.pace.stall,
+            stall: self.clock.stall,
             body,
         };
         self.outputs.push(Output::Send { to, message });

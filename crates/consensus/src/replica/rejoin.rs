@@ -8,11 +8,11 @@ use spareline_protocol::{Incarnation, Now};
 use super::{Replica, start_raft};
 use crate::{
     Gated, Image, Output, Write,
+    clock::patience,
     gate::{Floor, Report, Survey},
     image::COUNTER_MAX,
     message::Body,
     outline::Outline,
-    pace::patience,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -85,13 +85,13 @@ impl Replica {
             Standing::Trusted => self.is_forked(),
             Standing::Superseded => false,
         };
-        if curious && self.pace.now >= self.timers.ask_at {
+        if curious && self.clock.now >= self.timers.ask_at {
             self.ask_all();
         }
     }
 
     fn ask_all(&mut self) {
-        self.timers.ask_at = self.pace.now + ASK_EVERY;
+        self.timers.ask_at = self.clock.now + ASK_EVERY;
         for id in self.peers.keys().copied().collect::<Vec<_>>() {
             self.send(id, Body::Ask);
         }
@@ -128,20 +128,20 @@ impl Replica {
         let floor = match survey.judge() {
             Ok(floor) => floor,
             Err(why) => {
-                let why = if self.pace.now < QUIET_START { Gated::Asking } else { why };
+                let why = if self.clock.now < QUIET_START { Gated::Asking } else { why };
                 let stage = if let Stage::Leapt { .. } = stage { stage } else { Stage::Asking };
                 return Standing::Closed { why, stage };
             }
         };
         let since = match stage {
-            Stage::Asking => self.pace.now,
+            Stage::Asking => self.clock.now,
             Stage::Satisfied { since } => since,
             Stage::Leapt { term } if survey.others.iter().any(|peer| peer.term < term) => {
                 return asking(stage);
             }
             Stage::Leapt { .. } => return self.admit(floor),
         };
-        if self.pace.since(since) < survey.grace() {
+        if self.clock.since(since) < survey.grace() {
             asking(Stage::Satisfied { since })
         } else if survey.is_on_a_lost_branch(&floor) {
             self.start_over();
@@ -181,7 +181,9 @@ impl Replica {
         for (&id, peer) in &self.peers {
             let lifetime = REPORT_LIFETIME * patience(peer.stall);
             match &peer.report {
-                Some((at, report)) if self.pace.since(*at) < lifetime => survey.others.push(report),
+                Some((at, report)) if self.clock.since(*at) < lifetime => {
+                    survey.others.push(report)
+                }
                 stale => {
                     survey.absent.push(id);
                     survey.remembered.extend(stale.iter().map(|(_, report)| report.commit));

@@ -15,7 +15,7 @@ use spareline_protocol::Now;
 use super::{Replica, Standing};
 use crate::{
     ReplicaId,
-    pace::{HEARTBEAT, TICK, patience},
+    clock::{HEARTBEAT, TICK, patience},
     peer::Peer,
 };
 
@@ -39,7 +39,7 @@ pub(super) struct Timers {
 impl Replica {
     /// Call this every [`crate::TICK`], or at [`Replica::wake_at`].
     pub fn tick(&mut self, now: Now) {
-        self.pace.advance(now);
+        self.clock.advance(now);
         self.timers.tick_at = now + TICK;
         self.tick_gate();
         if self.is_elected() {
@@ -54,14 +54,14 @@ impl Replica {
     /// The connection to a peer has closed. If that is the leader, its process has most likely
     /// died, and there is no need to wait out its silence. If it lives, the pre-vote fails.
     pub fn on_hang_up(&mut self, now: Now, peer: ReplicaId) {
-        self.pace.advance(now);
+        self.clock.advance(now);
         if self.leader() == Some(peer) && self.peers.contains_key(&peer) {
             self.stand_down(self.term());
             // All followers learn of it at once, so they take turns instead of drawing lots.
             let earlier =
                 self.peers.keys().filter(|&&other| other != peer && other < self.config.me);
             self.timers.campaign_at =
-                Some(self.pace.now + TURN / 8 + TURN * earlier.count() as u32);
+                Some(self.clock.now + TURN / 8 + TURN * earlier.count() as u32);
         }
     }
 
@@ -69,16 +69,16 @@ impl Replica {
     pub fn wake_at(&self) -> Now {
         let campaign_at =
             self.timers.campaign_at.filter(|_| matches!(self.standing, Standing::Trusted));
-        campaign_at.map_or(Now::MAX, |at| self.pace.when(at)).min(self.timers.tick_at)
+        campaign_at.map_or(Now::MAX, |at| self.clock.when(at)).min(self.timers.tick_at)
     }
 
     fn tick_leader(&mut self) {
-        if self.pace.now >= self.timers.heartbeat_at {
-            self.timers.heartbeat_at = self.pace.now + HEARTBEAT;
+        if self.clock.now >= self.timers.heartbeat_at {
+            self.timers.heartbeat_at = self.clock.now + HEARTBEAT;
             self.node.ping();
             self.retry_snapshots();
         }
-        if self.pace.since(self.timers.waiting_since) < 2 * self.patience() {
+        if self.clock.since(self.timers.waiting_since) < 2 * self.patience() {
             return;
         }
         if self.node.raft.lead_transferee.is_some() {
@@ -96,7 +96,7 @@ impl Replica {
         for (id, peer) in &self.peers {
             let state = self.node.raft.prs().get(id.to_raft()).map(|progress| progress.state);
             if state == Some(ProgressState::Snapshot)
-                && self.pace.since(peer.snapshot_sent_at) >= SNAPSHOT_RETRY
+                && self.clock.since(peer.snapshot_sent_at) >= SNAPSHOT_RETRY
             {
                 self.node.report_snapshot(id.to_raft(), SnapshotStatus::Failure);
             }
@@ -106,8 +106,8 @@ impl Replica {
     fn is_election_due(&self) -> bool {
         let timeout = self.patience().mul_f64(1.0 + self.timers.jitter);
         self.peers.is_empty()
-            || self.timers.campaign_at.is_some_and(|at| self.pace.now >= at)
-            || self.pace.since(self.timers.waiting_since) >= timeout
+            || self.timers.campaign_at.is_some_and(|at| self.clock.now >= at)
+            || self.clock.since(self.timers.waiting_since) >= timeout
     }
 
     /// A follower waits for its leader. Everyone else waits for the slowest peer that lives.
@@ -117,14 +117,14 @@ impl Replica {
             return patience(leader.stall);
         }
         let heard = |peer: &&Peer| {
-            peer.heard_at.is_some_and(|at| self.pace.since(at) < patience(peer.stall) * 2)
+            peer.heard_at.is_some_and(|at| self.clock.since(at) < patience(peer.stall) * 2)
         };
         let stalls = self.peers.values().filter(heard).map(|peer| peer.stall);
         patience(stalls.max().unwrap_or_default())
     }
 
     pub(super) fn restart_election_timer(&mut self) {
-        self.timers.waiting_since = self.pace.now;
+        self.timers.waiting_since = self.clock.now;
         self.timers.campaign_at = None;
         self.timers.jitter = self.rng.random_range(0.0..0.7);
     }
@@ -141,7 +141,7 @@ impl Replica {
         let lease = self.patience() - HEARTBEAT;
         let raft = &mut self.node.raft;
         let content =
-            raft.state == StateRole::Leader || self.pace.since(self.timers.waiting_since) < lease;
+            raft.state == StateRole::Leader || self.clock.since(self.timers.waiting_since) < lease;
         raft.election_elapsed = if content { 1 } else { raft.election_timeout() };
         raft.step(message).expect("only proposals can fail");
         if raft.election_elapsed == 0 {

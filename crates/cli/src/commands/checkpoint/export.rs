@@ -12,6 +12,10 @@ use crate::exit::Exit;
 
 /// Join a checkpoint into one plain safetensors file
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  spareline checkpoint export model.safetensors --config run.toml
+  spareline checkpoint export all.safetensors --store runs/gpt/store --optimizer")]
 pub struct Args {
     /// The file to write. It must not exist yet
     #[arg(value_name = "FILE")]

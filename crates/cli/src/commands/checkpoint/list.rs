@@ -8,6 +8,10 @@ use crate::exit::Exit;
 
 /// Show the complete checkpoints, oldest first
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  spareline checkpoint list --config run.toml
+  spareline checkpoint list --store s3://bucket/runs --json")]
 pub struct Args {
     #[command(flatten)]
     place: Place,

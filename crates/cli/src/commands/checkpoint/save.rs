@@ -18,6 +18,10 @@ const POLL_GAP: Duration = Duration::from_millis(100);
 
 /// Save a checkpoint of a live run now, wait until it is complete, and print its step
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  spareline checkpoint save --config run.toml
+  spareline checkpoint save --config run.toml --durable --timeout-s 3600")]
 pub struct Args {
     #[command(flatten)]
     cluster: options::Cluster,

@@ -17,6 +17,10 @@ const SHARDS_AT_ONCE: usize = 4;
 ///
 /// In a live run each host reads its own copies. One that is damaged is removed, and made again.
 #[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  spareline checkpoint verify --config run.toml
+  spareline checkpoint verify --store s3://bucket/runs --step 5000")]
 pub struct Args {
     #[command(flatten)]
     place: Place,

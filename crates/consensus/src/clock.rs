@@ -23,7 +23,7 @@ const STALL_MAX: Duration = Duration::from_secs(5);
 const STALL_MEMORY: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
-pub(crate) struct Pace {
+pub(crate) struct Clock {
     called_at: Option<Now>,
     /// The time since the start, less the stalls. All timers run on this.
     pub now: Now,
@@ -31,7 +31,7 @@ pub(crate) struct Pace {
     pub stall: Duration,
 }
 
-impl Pace {
+impl Clock {
     pub fn advance(&mut self, now: Now) {
         let gap = now.saturating_sub(self.called_at.replace(now).unwrap_or(now));
         let stride = gap.min(STRIDE_MAX);
