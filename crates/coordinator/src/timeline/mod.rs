@@ -13,7 +13,7 @@ pub use incident::{Incident, Phase, PhaseKind};
 use serde::Serialize;
 pub use series::{Point, Series};
 use spareline_core::ledger::{Change, Ledger};
-use spareline_protocol::{GroupId, GroupSet, HostId, Slot, Step};
+use spareline_protocol::{Ending, GroupId, GroupSet, HostId, Slot, Step};
 
 /// Of those that have ended. Each open one waits for a group, so the groups bound those.
 const INCIDENTS_MAX: usize = 200;
@@ -21,7 +21,7 @@ const GAPS_MAX: usize = 31;
 /// With no known cause, a step is an incident if it takes this much longer than twice the usual.
 const UNEXPLAINED_STALL_S: f64 = 1.0;
 
-const OUTAGE: &str = "Too many hosts fell silent at once for a quorum";
+const OUTAGE: &str = "Too many hosts were out of reach for a quorum";
 
 #[derive(Clone, Debug, Default)]
 pub struct Timeline {
@@ -107,7 +107,7 @@ impl Timeline {
                     });
                 }
                 self.is_idle |= ledger.is_held();
-                if roster.is_empty() && !ledger.is_loading() {
+                if roster.is_empty() && !ledger.is_loading() && ledger.ending().is_none() {
                     self.pause();
                 }
             }
@@ -117,7 +117,12 @@ impl Timeline {
                 self.enter(PhaseKind::Loading);
             }
             Change::Replayed { .. } => self.enter(PhaseKind::Replaying),
-            Change::Ended(_) => self.close_all(),
+            Change::Ended(ending) => {
+                if let Ending::Failed(why) = ending {
+                    self.disturb(|incident| incident.headline(format!("Halted: {}", why.cause)));
+                }
+                self.close_all();
+            }
             _ => {}
         }
     }

@@ -1,5 +1,5 @@
 use spareline_core::ledger::{Cause, Entry};
-use spareline_protocol::{Ending, RunSpec};
+use spareline_protocol::{Refusal, RunSpec};
 
 use super::*;
 use crate::rig::Rig;
@@ -83,6 +83,13 @@ fn the_counters_do_not_go_down_when_a_stall_ends_in_a_stop() {
     let during = rig.story();
     rig.apply(Entry::End(Ending::Stopped(Step(10))));
     assert!(during.totals.lost_s > 0.0 && during.settled.lost_s <= rig.story().settled.lost_s);
+}
+
+#[test]
+fn a_halt_is_an_incident_with_its_own_cause() {
+    let mut rig = rig();
+    rig.apply(Entry::End(Ending::Failed(Refusal::new("the loss is NaN", "fix the script"))));
+    assert_eq!(rig.story().incidents[0].causes, ["Halted: the loss is NaN"]);
 }
 
 #[test]
