@@ -30,6 +30,7 @@ impl World {
 
     /// An epoch that begins other than with a commit makes hosts redo a round.
     pub(super) fn judge_roster(&mut self, mark: Mark, left: &GroupSet) {
+        self.judge.opened_by = mark;
         if self.judge.expect == Expect::NoLoss
             && (mark != self.judge.settled_by || !left.is_empty())
         {

@@ -116,6 +116,8 @@ pub struct Judge {
     position: Step,
     restore: RestoreId,
     settled_by: Mark,
+    /// The entry that began the round in flight.
+    opened_by: Mark,
     votes: BTreeMap<(Epoch, Step, Slot), Digest>,
     checkpoints: BTreeMap<Step, Vec<Shard>>,
     /// Checkpoints that a crash has at some time left without any copy of a shard.
