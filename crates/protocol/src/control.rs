@@ -181,14 +181,18 @@ pub enum TroubleKind {
     Overflow,
     /// The trainer gave up, as when a collective inside its group broke.
     Failed,
-    /// These peers do not answer, while `heard` others do. None is named if a trainer has given up
-    /// its own exchange for no reason that the host can find.
-    Unreachable {
-        peers: Vec<Incarnation>,
-        heard: u32,
-        /// Hosts outside the exchange were asked as well, and none of them answered.
-        is_isolated: bool,
-    },
+    /// These peers do not answer. None is named if a trainer has given up its own exchange for no
+    /// reason that the host can find.
+    Unreachable { peers: Vec<Incarnation>, reception: Reception },
+}
+
+/// Whether a host that cannot reach some peers can reach others. Ordered by how much it suggests
+/// that the fault is the host's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reception {
+    Good,
+    Unknown,
+    None,
 }
 
 /// The host holds the whole sum of this round, and will apply it if the step commits.

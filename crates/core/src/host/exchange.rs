@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Epoch, GroupId, Incarnation, Lane, Now, Peer, PeerMessage, Round, Step, TroubleKind,
+    Epoch, GroupId, Incarnation, Lane, Now, Peer, PeerMessage, Reception, Round, Step, TroubleKind,
 };
 
 use super::{Blocks, Effect, Sum, adder::Adder, bystanders::Bystanders};
@@ -255,7 +255,8 @@ impl Exchange {
         patience: Duration,
         out: &mut Vec<Effect>,
     ) {
-        let Some(&place) = self.places.get(&from) else { return self.bystanders.on_heard(from) };
+        self.bystanders.on_heard(from);
+        let Some(&place) = self.places.get(&from) else { return };
         let contact = &mut self.contacts[place];
         (contact.heard_at, contact.pinged_at) = (Some(now), None);
         if now > *contact.answered_at.get_or_insert(now) + patience / 3 {
@@ -291,7 +292,7 @@ impl Exchange {
             let others = (0..self.contacts.len()).filter(|&place| is_overdue && place != self.me);
             let named = self.probe(now, patience, others.collect(), out);
             let unnamed =
-                TroubleKind::Unreachable { peers: Vec::new(), heard: 0, is_isolated: false };
+                TroubleKind::Unreachable { peers: Vec::new(), reception: Reception::Unknown };
             return named.or(has_given_up.then_some(unnamed));
         }
         let sent_at = self.sent_at?;
@@ -334,14 +335,14 @@ impl Exchange {
                 }
             }
         }
-        let heard =
-            self.contacts.iter().filter(|contact| contact.heard_at.is_some()).count() as u32;
-        let is_overdue = |at: Now| now >= at + patience / 3;
-        if self.contacts.iter().any(|contact| contact.pinged_at.is_some_and(is_overdue)) {
-            self.bystanders.ask(now, out);
+        let is_overdue = |it: &&Contact| it.pinged_at.is_some_and(|at| now >= at + patience / 3);
+        let overdue = self.contacts.iter().filter(is_overdue).map(|it| it.peer.incarnation);
+        let overdue: Vec<_> = overdue.collect();
+        if !overdue.is_empty() {
+            self.bystanders.ask(now, &overdue, out);
         }
-        let is_isolated = self.bystanders.are_silent(now, patience / 2);
-        (!peers.is_empty()).then_some(TroubleKind::Unreachable { peers, heard, is_isolated })
+        let reception = self.bystanders.reception(now, patience / 2);
+        (!peers.is_empty()).then_some(TroubleKind::Unreachable { peers, reception })
     }
 
     /// The places of the hosts that still owe this one something.

@@ -164,7 +164,7 @@ impl Host {
             self.exchange = Exchange::new(&self.round, &self.lane, slot.group, blocks);
             if let Some(exchange) = &mut self.exchange {
                 let crew = self.seat.as_ref().map_or(&[][..], |seat| &seat.crew);
-                exchange.bystanders = Bystanders::new(&self.round.roster, slot, crew, &self.lane);
+                exchange.bystanders = Bystanders::new(slot, crew, &self.lane);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{GroupSet, HostId, Now, Step, TroubleKind};
+use spareline_protocol::{GroupSet, HostId, Now, Reception, Step, TroubleKind};
 
 use super::{
     View,
@@ -35,7 +35,7 @@ impl Links {
 
     /// As few hosts as will leave no broken link in the roster.
     pub fn culprits(&mut self, view: View) -> Vec<Fault> {
-        let (mut links, heard) = complaints(view);
+        let mut links = complaints(view);
         if links.is_empty() {
             self.first_complaint_at = None;
             return Vec::new();
@@ -63,12 +63,12 @@ impl Links {
                 (
                     // A deaf captain's crew is as deaf, but does not know yet.
                     crew_has(host, &is_deaf),
-                    is_isolated(view, host),
+                    reception(view, host) == Reception::None,
                     // It owes its gradient, broken link or not.
                     crew_has(host, &|mate| took(view, mate).is_none()),
                     now.filter(|&end| group(end) == group(host)).count(),
                     lately.filter(|&end| end == host).count(),
-                    std::cmp::Reverse(heard.get(&host).copied().unwrap_or(0)),
+                    reception(view, host),
                 )
             };
             let mut suspects: Vec<_> = links.iter().flat_map(|&link| ends(link)).collect();
@@ -117,8 +117,11 @@ impl Links {
     }
 }
 
-fn is_isolated(view: View, host: HostId) -> bool {
-    matches!(fresh_trouble(view, host), Some(TroubleKind::Unreachable { is_isolated: true, .. }))
+fn reception(view: View, host: HostId) -> Reception {
+    match fresh_trouble(view, host) {
+        Some(&TroubleKind::Unreachable { reception, .. }) => reception,
+        _ => Reception::Unknown,
+    }
 }
 
 fn has_given_up(view: View, host: HostId) -> bool {
@@ -141,26 +144,24 @@ pub(super) fn deaf(view: View) -> Vec<Fault> {
     if !faults.is_empty() && is_few() { faults } else { Vec::new() }
 }
 
-/// The links reported broken between hosts that the leader hears well, and how many peers each
-/// complainer does hear.
-fn complaints(view: View) -> (Vec<(HostId, HostId)>, BTreeMap<HostId, u32>) {
+/// The links reported broken between hosts that the leader hears well.
+fn complaints(view: View) -> Vec<(HostId, HostId)> {
     let seating = view.ledger.seating();
     let is_working = |host: &HostId| {
         let slot = seating.host(*host).slot();
         slot.is_some_and(|slot| view.ledger.roster().contains(slot.group))
             && view.session(*host).silent_for(view.now) < view.patience / 2
     };
-    let (mut links, mut heard_by) = (Vec::new(), BTreeMap::new());
+    let mut links = Vec::new();
     for (_, host) in view.workers() {
-        if let Some(TroubleKind::Unreachable { peers, heard, .. }) = fresh_trouble(view, host)
+        if let Some(TroubleKind::Unreachable { peers, .. }) = fresh_trouble(view, host)
             && is_working(&host)
         {
-            heard_by.insert(host, *heard);
             let peers = peers.iter().filter_map(|&peer| seating.incarnated(peer));
             links.extend(peers.filter(is_working).map(|peer| (host.min(peer), host.max(peer))));
         }
     }
     links.sort_unstable();
     links.dedup();
-    (links, heard_by)
+    links
 }
