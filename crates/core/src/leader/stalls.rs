@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{HostId, Rank, Report};
+use spareline_protocol::{HostId, Rank};
 
 use super::{View, copies::Copies, tempo::median};
 use crate::ledger::{Cause, Fault};
@@ -50,18 +50,17 @@ impl Stalls<'_> {
 
     fn allowance(&self, host: HostId, rank: Rank, least: Duration) -> Duration {
         let (view, seating) = (self.view, self.view.ledger.seating());
-        let usual = |took: fn(&Report) -> Duration| {
-            let lane = seating.lane_hosts(rank).filter(|&host| view.has_copy(host));
-            median(lane.map(|host| took(&view.session(host).report)))
-        };
+        let lane = seating.lane_hosts(rank).filter(|&host| view.has_copy(host));
+        let lane = lane.map(|host| &view.session(host).report);
         let report = &view.session(host).report;
         if report.preparing {
-            let usual = usual(|report| report.prepared_in).unwrap_or(PREPARING_MAX);
-            usual.saturating_mul(PREPARING_FACTOR).min(PREPARING_MAX)
+            // Not the median: so large a factor would multiply whatever held up the others.
+            let best = lane.map(|report| report.prepared_in).min().unwrap_or(PREPARING_MAX);
+            best.saturating_mul(PREPARING_FACTOR).min(PREPARING_MAX)
         } else if report.stuck {
             least
         } else if self.is_warming(host) {
-            let usual = usual(|report| report.warmed_in).unwrap_or_default();
+            let usual = median(lane.map(|report| report.warmed_in)).unwrap_or_default();
             least + usual.min(PREPARING_MAX) * WARMING_FACTOR
         } else {
             // It may have been given up before for a task that rightly takes longer.
