@@ -88,6 +88,17 @@ SIZES = [
     case("long-warm-up", fault(2, "kill", "g1r0"), spare_warmup_s=15, seconds=50, **NO_RESTORE),
     case("tight-link", KILL, parameters=200_000, link_mbit=8, seconds=70, **NO_RESTORE),
     case("tight-link-blackout", BLACKOUT, parameters=200_000, link_mbit=8, seconds=35),
+    # Each time that the group is let back in, the last sum takes longer to fetch than a gradient.
+    case(
+        "tight-link-two-groups",
+        fault(3, "flip", "g1r0"),
+        parameters=500_000,
+        link_mbit=10,
+        compute_ms=1000,
+        seconds=35,
+        expect={"groups_at_end": 2},
+        **TWO,
+    ),
     case("tight-resync", KILL, parameters=400_000, resync_mbit=2, seconds=50, **NO_RESTORE),
     case(
         "tight-store",

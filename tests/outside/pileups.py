@@ -1,4 +1,4 @@
-"""Draws faults that strike in a recovery, single faults in extreme clusters, and damaged files."""
+"""Draws faults that strike in a recovery, in extreme clusters, in files and on narrow links."""
 
 import random
 
@@ -160,4 +160,33 @@ def meddling(seed: int) -> Case:
         every_steps=draw.choice([3, 10, 25]),
         parameters=draw.choice([1009, 200_003]),
         expect={"groups_at_end": 3},
+    )
+
+
+def narrow_link(seed: int) -> Case:
+    """Several groups return at once, through links that the survivors' gradients fill."""
+    draw = random.Random(seed)
+    groups, ranks = draw.choice([2, 3, 4, 6]), draw.choice([1, 1, 2])
+    gradient_s, link_mbit = draw.choice([0.03, 0.2, 0.5, 1.2]), draw.choice([1, 8, 40])
+    compute_s = min(1.5, gradient_s * draw.choice([0.02, 0.3, 1.2, 3]))
+    lost = draw.sample(range(groups), draw.randint(1, groups - 1))
+    do = draw.choice(["kill", "kill", "pause", "isolate", "flip", "hang", "drain"])
+    targets = [f"g{group}{draw.choice(['', 'r0'])}" for group in lost]
+    step_s = compute_s + 2 * gradient_s
+    return case(
+        f"narrow-link-{seed}",
+        blow(draw, 2 * step_s + draw.random(), do, targets),
+        seed=seed,
+        seconds=round(20 + 12 * step_s + 6 * len(lost) * gradient_s),
+        groups=groups,
+        min_groups=draw.choice([1, groups - len(lost), groups]),
+        hosts_per_group=ranks,
+        hosts_per_domain=ranks,
+        spares_per_domain=draw.choice([0, 1]),
+        parameters=round(gradient_s * link_mbit * 1e6 / 32) * ranks,
+        link_mbit=link_mbit,
+        resync_mbit=draw.choice([0, 0, max(1, link_mbit // 2)]),
+        compute_ms=round(compute_s * 1000),
+        every_steps=draw.choice([2, 10]),
+        expect={"restores": 0, "groups_at_end": groups},
     )

@@ -92,6 +92,19 @@ fn a_lone_group_that_outruns_its_link_lets_the_other_back_in() {
 }
 
 #[test]
+fn a_group_that_returns_over_a_slow_link_gets_the_time_to_fetch_the_last_sum() {
+    Drill::new(
+        "cluster = { groups = 2, min_groups = 1, spares_per_domain = 0, link_mbit = 4 }
+         model = { parameters = 250_000 }
+         step = { compute_ms = 1300 }
+         run = { steps = 12 }
+         fault = [{ at_s = 0.1, do = 'kill', target = 'g1r0', for_s = 0.1 }]
+         expect = { restores = 0, groups_at_end = 2 }",
+    )
+    .passes();
+}
+
+#[test]
 fn a_resync_outlives_its_donor_and_its_joiner() {
     let drill = Drill::new(
         "cluster = { spares_per_domain = 2, resync_mbit = 40 }

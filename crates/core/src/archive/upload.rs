@@ -143,7 +143,8 @@ impl Archivist {
             }
         }
         let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
-        if keep != self.swept && !sweeping && !self.proposals.is_unsettled() {
+        // It cannot wait for a calm log: with frequent saves, some entry is always on its way.
+        if keep != self.swept && !sweeping {
             self.run_errand(now, scene, Job::Sweep { keep });
         }
     }

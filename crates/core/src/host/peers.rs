@@ -64,6 +64,8 @@ impl Host {
                 self.sums.serve(peer, at, &blocks, &mut self.out)
             }
             PeerMessage::Sum { at, block } => {
+                // Outside the roster, even a host whose trainer hangs goes on collecting sums.
+                self.progress = self.progress.wrapping_add(self.working_slot().is_some().into());
                 self.sums.on_block(now, from, at, block as usize, payload)
             }
             PeerMessage::NoSum { at } => self.sums.on_refusal(from, at),

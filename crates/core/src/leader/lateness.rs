@@ -15,6 +15,8 @@ use crate::ledger::{Cause, Fault, Ledger};
 
 /// Keeps the wait for a hung host within the third promise, however long steps are.
 const ALLOWANCE_MAX: Duration = Duration::from_secs(20);
+/// Together with the allowance, this too is within the third promise.
+const FETCHING_MAX: Duration = Duration::from_secs(8);
 /// The first step pays for lazy initialization, which differs from host to host.
 pub(super) const FIRST_STEP_ALLOWANCE: Duration = Duration::from_secs(5);
 /// If no group at all has finished, the script may just be evaluating on one rank.
@@ -62,6 +64,14 @@ impl Lateness {
             let times = view.workers().map(|(_, host)| view.session(host).report.warmed_in);
             let usual = median(times.filter(|took| !took.is_zero())).unwrap_or_default();
             self.admit(view.now + usual * 2, &renewed);
+        }
+    }
+
+    /// A newcomer's time starts when it has the last sum. On a slow link that takes longer than any
+    /// allowance, and it would be fenced each time that it was let in.
+    pub fn note_fetching(&mut self, now: Now, group: GroupId, opened_at: Now) {
+        if self.newcomers.contains(group) && now < opened_at + FETCHING_MAX {
+            self.asked_at[group.index()] = now.max(self.asked_at[group.index()]);
         }
     }
 

@@ -39,8 +39,12 @@ impl Leader {
 
     fn on_report(&mut self, now: Now, ledger: &Ledger, host: HostId, report: Report) {
         let session = &mut self.sessions[host];
+        let has_progressed = report.progress != session.report.progress;
         if let Some(slot) = ledger.seating().host(host).slot() {
             self.tempo.note_gap(slot.group, session.silent_for(now));
+            if has_progressed && report.holding.is_some_and(|held| held.step < ledger.position()) {
+                self.lateness.note_fetching(now, slot.group, self.opened_at);
+            }
         }
         session.heard_at = now;
         if !report.leaving {
@@ -49,7 +53,7 @@ impl Leader {
         if !report.deaf {
             session.hearing_at = now;
         }
-        if report.progress != session.report.progress {
+        if has_progressed {
             session.progressed_at = now;
         }
         let is_urgent = report.trouble != session.report.trouble;
