@@ -22,8 +22,9 @@ use crate::{
 /// With two, each has a copy of every shard.
 const HOSTS: [&str; 2] = ["h0", "h1"];
 const STEP: u64 = 2;
+const PAGE_BYTES: usize = 4096;
 
-/// Time a restore against a plain read of the same files, both past the page cache
+/// Time a restore against plain reads of the same files, each with the page cache emptied
 #[derive(clap::Args)]
 pub struct Args {
     /// The size of a slice. Twice as much is written, and four times as much memory is needed
@@ -45,19 +46,18 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     let shards = HOSTS.map(|name| files_under(&cluster.folder(name).join("shards")));
     HOSTS.into_iter().for_each(|name| cluster.kill(name));
 
-    let (bytes, before_s) = read_plainly(&shards)?;
+    let (bytes, cached_s) = read_plainly(&shards, false)?;
     ensure!(bytes >= 2 * args.slice_mb * 1_000_000, "the disks hold only {bytes} bytes");
     evict(&shards)?;
     let (whole_s, loading_s) = restore(&mut cluster).await?;
     check_agreement(HOSTS.map(|name| cluster.history(name)))?;
-    // A virtual disk may have a cache of its own, which would favour whoever reads last.
     HOSTS.into_iter().for_each(|name| cluster.kill(name));
-    let (_, after_s) = read_plainly(&shards)?;
-    let read_s = before_s.min(after_s);
+    let (_, direct_s) = read_plainly(&shards, true)?;
+    let read_s = cached_s.min(direct_s);
 
     let timed = |seconds| format!("{}, {seconds:.2} s", format_rate(bytes as f64 / seconds));
-    row("a plain read, by one thread a host", timed(before_s));
-    row("  again, after the restore", timed(after_s));
+    row("a plain read, by one thread a host", timed(cached_s));
+    row("  past the page cache, 16 MiB at a time", timed(direct_s));
     row("the restore, from the hosts' start", timed(whole_s));
     row("  from its entry in the log", format!("{loading_s:.2} s"));
     row("the restore, as a share of the faster", format!("{:.0}%", read_s / whole_s * 100.0));
@@ -89,12 +89,21 @@ async fn restore(cluster: &mut Cluster) -> Result<(f64, f64)> {
 }
 
 /// Returns how many bytes that was, and the seconds that it took.
-fn read_plainly(shards: &[Vec<PathBuf>; 2]) -> Result<(u64, f64)> {
+fn read_plainly(shards: &[Vec<PathBuf>; 2], is_direct: bool) -> Result<(u64, f64)> {
     let read = |files: &[PathBuf]| {
-        let (mut buffer, mut bytes) = (vec![0; 1 << 20], 0);
+        let (mut room, mut bytes) = (vec![0; (16 << 20) + PAGE_BYTES], 0);
+        let start = room.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        let buffer = &mut room[start..][..if is_direct { 16 << 20 } else { 1 << 20 }];
         for path in files {
             let mut file = File::open(path)?;
-            while let count @ 1.. = file.read(&mut buffer)? {
+            if is_direct {
+                bypass_cache(&file)?;
+            }
+            // A direct read may not begin at an odd end of the file.
+            let end = bytes + file.metadata()?.len();
+            while bytes < end
+                && let count @ 1.. = file.read(buffer)?
+            {
                 bytes += count as u64;
             }
         }
@@ -116,6 +125,16 @@ fn evict(shards: &[Vec<PathBuf>]) -> Result<()> {
         rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
     }
     Ok(())
+}
+
+#[cfg(target_os = "linux")]
+fn bypass_cache(file: &File) -> io::Result<()> {
+    Ok(rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn bypass_cache(_: &File) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -33,7 +33,7 @@ pub(crate) enum Priority {
     /// Counts against the cap, but never waits.
     Control,
     Lane,
-    /// As [`Self::Lane`] on a crowded link, and else as [`Self::Bulk`].
+    /// As [`Self::Lane`], but for exchanges that leave long gaps, to which it yields as bulk does.
     Resync,
     Bulk,
 }
@@ -76,8 +76,12 @@ impl Rhythm {
         }
     }
 
-    fn is_crowded(&self) -> bool {
-        self.exchanges > self.gaps
+    /// Whether a joiner's shares have nothing to gain by waiting for the lane.
+    fn is_waiting_futile(&self, now: Instant) -> bool {
+        // Early in a gap the lane still carries the end of the exchange. Later it carries only sums
+        // for followers, and those can fill the link of a lone group for good.
+        let is_well_into_gap = !self.is_exchanging && now - self.since >= self.exchanges / 4;
+        self.exchanges > self.gaps || is_well_into_gap
     }
 }
 
@@ -154,7 +158,7 @@ impl Pacer {
                 wanted
             }
             Priority::Lane => self.admit_lane(wanted).await,
-            Priority::Resync if self.link.lock().rhythm.is_crowded() => {
+            Priority::Resync if self.link.lock().rhythm.is_waiting_futile(Instant::now()) => {
                 self.admit_lane(wanted).await
             }
             Priority::Resync | Priority::Bulk => self.admit_bulk(wanted).await,
@@ -281,6 +285,16 @@ mod tests {
             };
             assert!((took - lane_s).abs() < 0.02, "{gap_ms}: {took}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sums_for_followers_do_not_starve_a_resync() {
+        let pacer = capped(80);
+        let (resync, _) = tokio::join!(
+            send(&pacer, Priority::Resync, 1_000_000),
+            send(&pacer, Priority::Lane, 10_000_000),
+        );
+        assert!(resync < 0.21, "{resync}");
     }
 
     #[tokio::test(start_paused = true)]

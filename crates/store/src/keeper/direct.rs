@@ -11,7 +11,9 @@ use std::{
     os::unix::fs::FileExt,
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
+
+use crate::transfer::Readers;
 
 /// A smaller file costs the cache little, and is read from it without troubling the disk.
 const FILE_BYTES_MIN: u64 = 16 << 20;
@@ -30,7 +32,7 @@ pub(super) struct Appender {
 impl Appender {
     /// `size_bytes` is what the file will come to.
     pub fn new(file: File, size_bytes: u64) -> Self {
-        let is_direct = size_bytes >= FILE_BYTES_MIN && set_direct(&file, true).is_ok();
+        let is_direct = bypass_cache(&file, size_bytes);
         Self { file, buffer: is_direct.then(|| Aligned::new(WRITE_BYTES)), buffered_bytes: 0 }
     }
 
@@ -65,21 +67,54 @@ impl Appender {
 }
 
 /// Reads a range of a file of `size_bytes`.
-pub(super) fn read(file: &File, size_bytes: u64, range: Range<u64>) -> io::Result<Bytes> {
-    let is_direct = size_bytes >= FILE_BYTES_MIN && set_direct(file, true).is_ok();
+pub(super) fn read(
+    file: &File,
+    size_bytes: u64,
+    range: Range<u64>,
+    readers: Readers,
+) -> io::Result<Bytes> {
+    let is_direct = readers == Readers::One && bypass_cache(file, size_bytes);
     let alignment = if is_direct { ALIGNMENT } else { 1 };
     let first = range.start - range.start % alignment as u64;
     let wanted = (range.start - first) as usize..(range.end - first) as usize;
     let mut buffer = Aligned::new(wanted.end.next_multiple_of(alignment));
+    fill(file, buffer.as_mut(), first, wanted.end)?;
+    Ok(Bytes::from(buffer.room).slice(buffer.range).slice(wanted))
+}
+
+/// Memory that a whole file can be read into by [`fill`], in parts of whole mebibytes.
+pub(super) fn room_for(file: &File, size_bytes: u64) -> io::Result<BytesMut> {
+    let alignment = if bypass_cache(file, size_bytes) { ALIGNMENT } else { 1 };
+    let room_bytes =
+        usize::try_from(size_bytes).map_err(io::Error::other)?.next_multiple_of(alignment);
+    let room = bytemuck::try_zeroed_vec::<u8>(room_bytes + alignment);
+    let mut room = BytesMut::from(Bytes::from(room.map_err(|()| io::ErrorKind::OutOfMemory)?));
+    room.advance(room.as_ptr().addr().wrapping_neg() % alignment);
+    room.truncate(room_bytes);
+    Ok(room)
+}
+
+/// Reads at least `wanted_bytes` from `offset` on. A direct read may need more room than that.
+pub(super) fn fill(
+    file: &File,
+    room: &mut [u8],
+    offset: u64,
+    wanted_bytes: usize,
+) -> io::Result<()> {
     let mut filled = 0;
-    while filled < wanted.end {
-        let rest = &mut buffer.as_mut()[filled..];
-        match transfer(file, || file.read_at(rest, first + filled as u64))? {
+    while filled < wanted_bytes {
+        let rest = &mut room[filled..];
+        match transfer(file, || file.read_at(rest, offset + filled as u64))? {
             0 => return Err(io::ErrorKind::UnexpectedEof.into()),
             count => filled += count,
         }
     }
-    Ok(Bytes::from(buffer.room).slice(buffer.range).slice(wanted))
+    Ok(())
+}
+
+/// Returns whether the file's transfers are now direct.
+fn bypass_cache(file: &File, size_bytes: u64) -> bool {
+    size_bytes >= FILE_BYTES_MIN && set_direct(file, true).is_ok()
 }
 
 /// Some file systems agree to direct transfers, and then refuse them.
@@ -141,7 +176,7 @@ mod tests {
             appender.sync().unwrap();
             assert!(std::fs::read(&file).unwrap() == bytes, "{size}");
 
-            let read = |range| read(file.as_file(), size as u64, range);
+            let read = |range| read(file.as_file(), size as u64, range, Readers::One);
             for Range { start, end } in [0..size, size / 3..size / 2, size / 2..size] {
                 assert!(read(start as u64..end as u64).unwrap() == bytes[start..end], "{size}");
             }

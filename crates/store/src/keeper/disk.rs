@@ -15,11 +15,11 @@ use spareline_protocol::{Shard, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::{Keeper, direct, name, partial::Partial};
-use crate::blocking;
+use crate::{blocking, transfer::Readers};
 
 /// The most that one reader takes before others get a turn. The allocator would map a larger
 /// buffer afresh each time.
-pub(super) const READ_BYTES_MAX: u64 = 1 << 20;
+const READ_BYTES_MAX: u64 = 1 << 20;
 const SCRUB_BYTES_PER_S: f64 = 32e6;
 const SCRUB_REST: Duration = Duration::from_millis(1500);
 const TEST_WRITE_BYTES: usize = 64 << 10;
@@ -33,11 +33,13 @@ pub(super) enum Arrival {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Haste {
     Now,
+    /// As `Now`, unless a load has checked the shard since the keeper started.
+    Start,
     Scrub,
 }
 
 impl Keeper {
-    pub(super) fn path_of(&self, shard: &Shard) -> PathBuf {
+    fn path_of(&self, shard: &Shard) -> PathBuf {
         self.0.folder.join(name::file_name(shard))
     }
 
@@ -117,36 +119,46 @@ impl Keeper {
         &self,
         shard: Shard,
         offset: u64,
+        readers: Readers,
         then: impl FnOnce(Bytes) -> T + Send + 'static,
     ) -> io::Result<T> {
-        self.read_range(shard, offset..shard.size_bytes.min(offset + READ_BYTES_MAX), then).await
+        self.read_range(shard, offset..shard.size_bytes.min(offset + READ_BYTES_MAX), readers, then)
+            .await
     }
 
     pub(super) async fn read_range<T: Send + 'static>(
         &self,
         shard: Shard,
         range: Range<u64>,
+        readers: Readers,
         then: impl FnOnce(Bytes) -> T + Send + 'static,
     ) -> io::Result<T> {
         self.in_turn(&self.0.reading, move |keeper| {
-            let file = File::open(keeper.path_of(&shard))?;
-            if file.metadata()?.len() != shard.size_bytes {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, "its size has changed"));
-            }
-            direct::read(&file, shard.size_bytes, range).map(then)
+            direct::read(&keeper.open(&shard)?, shard.size_bytes, range, readers).map(then)
         })
         .await
+    }
+
+    pub(super) fn open(&self, shard: &Shard) -> io::Result<File> {
+        let file = File::open(self.path_of(shard))?;
+        if file.metadata()?.len() != shard.size_bytes {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "its size has changed"));
+        }
+        Ok(file)
     }
 
     async fn read_back(&self, shard: Shard, haste: Haste) -> io::Result<()> {
         let mut hasher = Box::new(blake3::Hasher::new());
         while hasher.count() < shard.size_bytes {
+            if haste == Haste::Start && self.0.loaded.lock().await.contains(&shard) {
+                return Ok(());
+            }
             let offset = hasher.count();
             let hash = move |bytes: Bytes| {
                 hasher.update(&bytes);
                 hasher
             };
-            hasher = self.read_part(shard, offset, hash).await?;
+            hasher = self.read_part(shard, offset, Readers::One, hash).await?;
             if haste == Haste::Scrub {
                 let read_bytes = (hasher.count() - offset) as f64;
                 sleep(Duration::from_secs_f64(read_bytes / SCRUB_BYTES_PER_S)).await;
@@ -222,7 +234,7 @@ impl Keeper {
         });
         for shard in found.await {
             // The last life may have ended between the rename and its line in the history.
-            if self.check(shard, Haste::Now).await {
+            if self.check(shard, Haste::Start).await {
                 self.record_stored(&shard);
             }
         }

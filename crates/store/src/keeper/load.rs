@@ -1,28 +1,21 @@
 //! Bringing a whole shard into memory, for a restore.
+//!
+//! A keeper that has just started is reading its shards back. A load makes the same check of the
+//! same bytes, so it takes the disk over, and its verdict stands for both.
 
-use std::{
-    fs::File,
-    io::{self, Read},
-};
+use std::{io, sync::Arc};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use futures_util::{StreamExt, stream};
 use spareline_protocol::{Shard, Source};
 
-use super::{
-    Keeper, KeeperEvent,
-    disk::{Haste, READ_BYTES_MAX},
-};
-use crate::{blocking, buffer_for, fetch_remote};
+use super::{Keeper, KeeperEvent, direct, disk::Haste};
+use crate::{blocking, fetch_remote};
 
-/// This much is hashed while the processor's cache still has it, and the disk reads ahead.
-const CACHED_BYTES: u64 = 512 << 10;
-
-/// A file on its way into memory.
-struct Reading {
-    file: io::Take<File>,
-    bytes: Vec<u8>,
-    hasher: blake3::Hasher,
-}
+/// A thread is given up after this much, since other hosts are loading from this disk too.
+const PART_BYTES: usize = 8 << 20;
+/// One part's pages are faulted in while the disk fills another's, and a third is hashed.
+const PARTS_IN_FLIGHT: usize = 3;
 
 impl Keeper {
     /// Gets a shard's bytes, from this disk if it can. Answers with [`KeeperEvent::Fetched`].
@@ -47,34 +40,45 @@ impl Keeper {
         if !self.has(&shard) {
             return None;
         }
+        // One shard at a time, so that the trainer can install it while the next is read.
+        let mut loaded = self.0.loaded.lock().await;
         let bytes = self.read_whole(shard).await.ok().flatten();
+        if bytes.is_some() && !self.0.state.lock().has_taken_stock {
+            loaded.insert(shard);
+        }
+        drop(loaded);
         if bytes.is_none() {
             self.check(shard, Haste::Now).await;
         }
         bytes
     }
 
-    /// The run stands still for this, so it does not wait for the reading turn. It gives up its
-    /// thread after each part, since other hosts are loading from this disk too.
     async fn read_whole(&self, shard: Shard) -> io::Result<Option<Bytes>> {
-        let path = self.path_of(&shard);
-        let file = blocking(move || File::open(path)).await?.take(shard.size_bytes);
-        let (bytes, hasher) = (buffer_for(&shard)?, blake3::Hasher::new());
-        let mut reading = Box::new(Reading { file, bytes, hasher });
-        for _ in 0..shard.size_bytes.div_ceil(READ_BYTES_MAX) {
-            reading = blocking(move || reading.advance().map(|()| reading)).await?;
+        let keeper = self.clone();
+        let file = Arc::new(blocking(move || keeper.open(&shard)).await?);
+        let mut room = direct::room_for(&file, shard.size_bytes)?;
+        let mut whole = room.split_to(0);
+        let reads = (0..shard.size_bytes).step_by(PART_BYTES).map(move |offset| {
+            let (file, mut part) = (file.clone(), room.split_to(room.len().min(PART_BYTES)));
+            let wanted_bytes = (shard.size_bytes - offset).min(part.len() as u64) as usize;
+            blocking(move || {
+                direct::fill(&file, &mut part, offset, wanted_bytes)?;
+                part.truncate(wanted_bytes);
+                io::Result::Ok(part)
+            })
+        });
+        let mut parts = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
+        let mut hasher = Box::new(blake3::Hasher::new());
+        while let Some(part) = parts.next().await {
+            let part: BytesMut = part?;
+            (hasher, whole) = blocking(move || {
+                hasher.update(&part);
+                // The parts are neighbours, so nothing is copied.
+                whole.unsplit(part);
+                (hasher, whole)
+            })
+            .await;
         }
-        Ok((reading.hasher.finalize() == shard.checksum).then(|| reading.bytes.into()))
-    }
-}
-
-impl Reading {
-    fn advance(&mut self) -> io::Result<()> {
-        for _ in 0..READ_BYTES_MAX / CACHED_BYTES {
-            let start = self.bytes.len();
-            (&mut self.file).take(CACHED_BYTES).read_to_end(&mut self.bytes)?;
-            self.hasher.update(&self.bytes[start..]);
-        }
-        Ok(())
+        Ok((hasher.finalize() == shard.checksum).then(|| whole.freeze()))
     }
 }

@@ -17,7 +17,7 @@ mod serve;
 mod stream;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     sync::{
         Arc,
@@ -72,6 +72,8 @@ struct Shared {
     /// One thread changes files and one reads them, which bounds the threads that are used.
     writing: Arc<tokio::sync::Mutex<()>>,
     reading: Arc<tokio::sync::Mutex<()>>,
+    /// The turn to load. It holds what has been loaded, and so checked, before the first inventory.
+    loaded: tokio::sync::Mutex<BTreeSet<Shard>>,
     /// Whether the folder has been cleared of what the last life left half written.
     is_swept: Mutex<bool>,
     fetches: Semaphore,
@@ -105,6 +107,7 @@ impl Keeper {
             store: OnceCell::new(),
             writing: Arc::default(),
             reading: Arc::default(),
+            loaded: Default::default(),
             is_swept: Mutex::new(false),
             fetches: Semaphore::new(FETCHES_MAX),
             spool: Arc::default(),

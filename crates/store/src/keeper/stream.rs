@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     blocking,
-    transfer::{Incoming, from_holders},
+    transfer::{Incoming, Readers, from_holders},
 };
 
 /// Frames are gathered up to this size, so that few of them cost a trip to another thread.
@@ -40,7 +40,8 @@ impl Keeper {
         silence_max: Duration,
     ) -> io::Result<io::Result<Partial>> {
         let mut incoming =
-            Incoming::open(&self.0.config.network, shard, holder, silence_max).await?;
+            Incoming::open(&self.0.config.network, shard, Readers::One, holder, silence_max)
+                .await?;
         let keeper = self.clone();
         let mut partial = blocking(move || keeper.create_partial(shard.size_bytes)).await;
         while let Ok(unfinished) = partial {
@@ -70,7 +71,7 @@ impl Keeper {
             }
             Ok(bytes)
         };
-        let read = self.read_range(shard, range, hash).await.flatten();
+        let read = self.read_range(shard, range, Readers::One, hash).await.flatten();
         if read.is_err() {
             self.check(shard, Haste::Now).await;
         }

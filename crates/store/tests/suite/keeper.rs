@@ -184,6 +184,33 @@ async fn a_shard_is_copied_and_a_damaged_holder_is_passed_over() {
 }
 
 #[tokio::test]
+async fn a_load_beside_the_first_reading_vouches_only_for_a_sound_shard() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let mut first = Host::start(dirs[0].path(), None);
+    let (sound, bytes) = first.save(5, 25_000_001).await;
+    let (damaged, _) = first.save(6, 25_000_001).await;
+    let folder = dirs[1].path().join("shards").join(RUN.to_string());
+    fs::create_dir_all(&folder).unwrap();
+    for path in first.files() {
+        let mut content = fs::read(&path).unwrap();
+        content[25_000_000] ^= u8::from(content != bytes);
+        fs::write(folder.join(path.file_name().unwrap()), content).unwrap();
+    }
+
+    let mut restarted = Host::start(dirs[1].path(), None);
+    // Until the folder has been listed, there is nothing to load.
+    let loaded = loop {
+        assert_eq!(restarted.fetch(damaged, &[]).await, None);
+        if let Some(loaded) = restarted.fetch(sound, &[]).await {
+            break loaded;
+        }
+    };
+    assert!(loaded == bytes);
+    restarted.keeper.chore(Chore::TakeStock);
+    assert_eq!(restarted.until(|_| true).await.shards, [sound]);
+}
+
+#[tokio::test]
 async fn a_silent_holder_is_passed_over() {
     let dirs = [(); 2].map(|()| tempdir().unwrap());
     let [mut a, mut b] = dirs.each_ref().map(|dir| Host::start(dir.path(), None));
