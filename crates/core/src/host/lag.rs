@@ -73,7 +73,8 @@ impl Host {
         let lags = match &self.state {
             // It can be readmitted only if it has applied the last step when the next commits.
             State::Whole { step, .. } => *step < head,
-            State::Joining(resync) => resync.step.next() < head,
+            // A lone group that went on sooner would fill its link with sums, and leave no room for shares.
+            State::Joining(resync) => resync.step < head || resync.is_short_of_shares(),
             State::Nothing | State::Seeded | State::Loading(_) => false,
         };
         let outpaced_by = self.lone_worker().filter(|_| lags && self.working_slot().is_none());

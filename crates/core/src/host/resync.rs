@@ -60,6 +60,7 @@ pub(super) struct Resync {
     arrived: BTreeMap<u32, (Step, Bytes, Digest)>,
     /// Counting those being installed.
     installed: u32,
+    installed_in_step: u32,
     /// The digest of the donor's whole slice at the step of the last share installed.
     pub expected: Digest,
     pub bytes: u64,
@@ -72,6 +73,7 @@ pub(super) struct Resync {
     next_at: Now,
     /// With fewer shares than this, it is cheaper to fetch them again than to fetch a sum.
     shares_per_sum: u64,
+    has_reconsidered: bool,
 }
 
 impl Resync {
@@ -97,6 +99,7 @@ impl Resync {
             asked: BTreeMap::new(),
             arrived: BTreeMap::new(),
             installed: 0,
+            installed_in_step: 0,
             expected: Digest::default(),
             bytes: 0,
             donor: None,
@@ -111,6 +114,7 @@ impl Resync {
             } else {
                 0
             },
+            has_reconsidered: false,
         }
     }
 
@@ -120,6 +124,11 @@ impl Resync {
 
     pub fn is_complete(&self) -> bool {
         self.installed == self.count
+    }
+
+    /// Whether the present step has brought fewer bytes of the state than the next sum will have.
+    pub fn is_short_of_shares(&self) -> bool {
+        u64::from(self.installed_in_step) < self.shares_per_sum && !self.is_complete()
     }
 
     pub fn permille(&self) -> u16 {
@@ -240,7 +249,7 @@ impl Resync {
 
     /// A share that was given up on may have come during the update, and is now too old.
     pub fn advance_to(&mut self, step: Step) {
-        self.step = step;
+        (self.step, self.installed_in_step) = (step, 0);
         for (index, _) in self.arrived.extract_if(.., |_, (of, ..)| *of < step) {
             self.wanted.push_front(index);
         }
@@ -251,10 +260,12 @@ impl Resync {
     pub fn reconsider(&mut self, head: Step) {
         if head > self.step
             && !self.is_blank()
-            && u64::from(self.installed) < std::mem::take(&mut self.shares_per_sum)
+            && !std::mem::replace(&mut self.has_reconsidered, true)
+            && u64::from(self.installed) < self.shares_per_sum
             && !self.is_complete()
         {
             (self.step, self.installed, self.wanted) = (head, 0, (0..self.count).collect());
+            self.installed_in_step = 0;
             self.asked.clear();
             self.arrived.clear();
         }
@@ -271,6 +282,7 @@ impl Resync {
     pub fn take_installable(&mut self) -> Vec<Bytes> {
         let due: Vec<_> = self.arrived.extract_if(.., |_, (step, ..)| *step == self.step).collect();
         self.installed += due.len() as u32;
+        self.installed_in_step += due.len() as u32;
         self.expected = due.last().map_or(self.expected, |(_, (.., digest))| *digest);
         due.into_iter().map(|(_, (_, bytes, _))| bytes).collect()
     }
