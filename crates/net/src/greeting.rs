@@ -82,7 +82,8 @@ impl Purpose {
             Self::Control | Self::Raft | Self::Admin | Self::Relay(_) => Priority::Control,
             Self::Lane(_) => Priority::Lane,
             Self::Bulk(_) => Priority::Resync,
-            Self::Shards | Self::Inspect => Priority::Bulk,
+            Self::Shards => Priority::Bulk,
+            Self::Inspect => Priority::Exempt,
         }
     }
 

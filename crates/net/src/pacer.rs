@@ -30,6 +30,8 @@ const TRICKLE: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Priority {
+    /// No part of the run: a drill reads the outcome so, which a slow link must not prevent.
+    Exempt,
     /// Counts against the cap, but never waits.
     Control,
     Lane,
@@ -153,6 +155,7 @@ impl Pacer {
     /// Waits for the link, and returns how many of the `wanted` bytes may be sent now.
     pub async fn admit(&self, priority: Priority, wanted: usize) -> usize {
         match priority {
+            Priority::Exempt => wanted,
             Priority::Control => {
                 self.link.lock().charge(wanted);
                 wanted
