@@ -15,7 +15,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use crate::{
     Cancel, Next, Options, allocator,
     desk::Desk,
-    runtime::{Local, Runtime, Setup},
+    runtime::{Contact, Local, Runtime, Setup},
 };
 
 /// With the trainer's, the network's and the snapshots', a host has six threads at most.
@@ -34,8 +34,7 @@ pub trait Snapshotter: Send + Sync + 'static {
 pub struct Host {
     desk: Arc<Desk>,
     local: UnboundedSender<Local>,
-    peer: Peer,
-    hooks: Hooks,
+    contact: Contact,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -64,8 +63,8 @@ impl Host {
             .name("spareline-net".into())
             .spawn(move || network_thread(setup, &started))
             .map_err(no_resources)?;
-        let (peer, hooks) = outcome.recv().map_err(|_| crashed())??;
-        Ok(Self { desk, local, peer, hooks, thread: Some(thread) })
+        let contact = outcome.recv().map_err(|_| crashed())??;
+        Ok(Self { desk, local, contact, thread: Some(thread) })
     }
 
     /// Waits for the next task, for `timeout` at most.
@@ -75,7 +74,12 @@ impl Host {
 
     /// Answers the task that [`Self::next_task`] gave last.
     pub fn finish(&self, done: Done) {
-        self.tell(Local::Event(Event::Done(done)));
+        // Other answers lead to messages, for which the network thread has to wake anyway.
+        let answered = match done {
+            Done::Applied { .. } => self.contact.shortcut.answer(done),
+            _ => Err(done),
+        };
+        answered.unwrap_or_else(|done| self.tell(Local::Event(Event::Done(done))));
     }
 
     pub fn cancel_token(&self) -> Cancel {
@@ -94,12 +98,12 @@ impl Host {
 
     /// How others reach this host.
     pub fn peer(&self) -> Peer {
-        self.peer
+        self.contact.peer
     }
 
     /// The drill's switches, for the faults that only a trainer can act out.
     pub fn hooks(&self) -> &Hooks {
-        &self.hooks
+        &self.contact.hooks
     }
 
     fn tell(&self, local: Local) {
@@ -118,7 +122,7 @@ impl Drop for Host {
     }
 }
 
-fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<(Peer, Hooks), Refusal>>) {
+fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<Contact, Refusal>>) {
     /// However this thread stops, the trainer must not wait for it forever.
     struct LastWord(Arc<Desk>);
     impl Drop for LastWord {
@@ -137,7 +141,7 @@ fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<(Peer, Hooks),
     executor.block_on(async {
         match Runtime::start(setup).await {
             Ok(runtime) => {
-                drop(started.send(Ok((runtime.peer(), runtime.hooks().clone()))));
+                drop(started.send(Ok(runtime.contact())));
                 runtime.run().await;
             }
             Err(refusal) => drop(started.send(Err(refusal))),

@@ -1,4 +1,4 @@
-//! What the runtime does with each effect, and what it notes of each event.
+//! What the driver does with each effect, and what it notes of each event.
 
 use spareline_core::host::{Done, Effect, Event, Record, Task};
 use spareline_net::Frame;
@@ -6,9 +6,9 @@ use spareline_node::Moment;
 use spareline_protocol::{Ending, Mark, PeerMessage, RunId, RunSpec};
 use spareline_store::{Keeper, KeeperEvent, keeper};
 
-use super::{Local, Runtime, records};
+use super::{Driver, Local, records};
 
-impl Runtime {
+impl Driver {
     /// Returns whether the state machine is to hear of the event.
     pub(super) fn observe(&mut self, event: &Event) -> bool {
         match event {

@@ -1,6 +1,7 @@
-//! The network thread: it feeds the host's state machine, and carries out what that decides.
+//! The network thread: it waits for events, and gives them to the [`Driver`].
 
 mod callers;
+mod driver;
 mod effects;
 mod memory;
 mod peers;
@@ -12,7 +13,7 @@ use std::{
     collections::VecDeque,
     net::SocketAddr,
     pin::pin,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 
@@ -29,6 +30,7 @@ use tokio::{
 
 use self::{
     callers::Callers,
+    driver::{Driver, Shortcut},
     memory::Memory,
     peers::{LinkKey, Peers},
     routes::{RouteNews, Routes},
@@ -67,6 +69,13 @@ pub(crate) struct Setup {
     pub local_inbox: UnboundedReceiver<Local>,
 }
 
+/// What the trainer's handle needs of a runtime that has started.
+pub(crate) struct Contact {
+    pub peer: Peer,
+    pub hooks: Hooks,
+    pub shortcut: Shortcut,
+}
+
 /// What every part of the runtime knows.
 #[derive(Clone)]
 struct Context {
@@ -87,23 +96,10 @@ impl Context {
 }
 
 pub(crate) struct Runtime {
-    machine: Machine,
-    started: Instant,
-    /// Events that arose while effects were carried out.
-    pending: VecDeque<Event>,
-    context: Context,
+    driver: Arc<Mutex<Driver>>,
     inbox: mpsc::Receiver<Input>,
-    local: UnboundedSender<Local>,
     local_inbox: UnboundedReceiver<Local>,
     listener: Listener,
-    routes: Routes,
-    peers: Peers,
-    callers: Callers,
-    trainer: Trainer,
-    desk: Arc<Desk>,
-    history: History,
-    memory: Memory,
-    folder: Folder,
 }
 
 impl Runtime {
@@ -133,7 +129,7 @@ impl Runtime {
         let identity = Identity { name, domain, run_name, peer, wish, last_step };
         let (inputs, inbox) = mpsc::channel(INBOX_MAX);
         let context = Context { network, hooks, peer, run, keeper: Arc::default(), inputs };
-        Ok(Self {
+        let driver = Driver {
             machine: Machine::new(Config { identity, model, remembered: memory.remembered() }),
             started: Instant::now(),
             pending: VecDeque::new(),
@@ -142,88 +138,57 @@ impl Runtime {
             callers: Callers::new(context.clone()),
             trainer: Trainer::new(desk.clone(), snapshotter, local.clone()),
             context,
-            inbox,
             local,
-            local_inbox,
-            listener,
             desk,
             history,
             memory,
             folder,
-        })
+        };
+        Ok(Self { driver: Arc::new(Mutex::new(driver)), inbox, local_inbox, listener })
     }
 
-    pub fn peer(&self) -> Peer {
-        self.context.peer
-    }
-
-    pub fn hooks(&self) -> &Hooks {
-        &self.context.hooks
+    pub fn contact(&self) -> Contact {
+        let Context { peer, hooks, .. } = lock(&self.driver).context.clone();
+        Contact { peer, hooks, shortcut: Shortcut::new(&self.driver) }
     }
 
     pub async fn run(mut self) {
-        self.handle(Event::Wake);
-        let mut alarm = pin!(sleep_until(self.wake_at()));
+        let driver = || lock(&self.driver);
+        driver().handle(Event::Wake);
+        let mut alarm = pin!(sleep_until(driver().wake_at()));
         loop {
-            if alarm.deadline() != self.wake_at() || alarm.is_elapsed() {
-                alarm.as_mut().reset(self.wake_at());
+            let wake_at = driver().wake_at();
+            if alarm.deadline() != wake_at || alarm.is_elapsed() {
+                alarm.as_mut().reset(wake_at);
             }
             tokio::select! {
                 Some(local) = self.local_inbox.recv() => match local {
-                    Local::Event(event) => self.handle(event),
-                    Local::Inspected => self.trainer.inspected(),
+                    Local::Event(event) => driver().handle(event),
+                    Local::Inspected => driver().trainer.inspected(),
                     Local::Shutdown => break,
                 },
-                Some(input) = self.inbox.recv() => self.take(input),
-                connection = self.listener.accept() => self.callers.admit(connection, self.peers.movers()),
+                Some(input) = self.inbox.recv() => driver().take(input),
+                connection = self.listener.accept() => driver().admit(connection),
                 () = &mut alarm => {
-                    self.peers.close_idle();
-                    self.handle(Event::Wake);
+                    driver().peers.close_idle();
+                    driver().handle(Event::Wake);
                 }
             }
-            self.trainer.serve_inspections(self.machine.holds().map(|(at, _)| at));
+            driver().serve_inspections();
         }
+        // The trainer's handle is being dropped, so nobody takes the shortcut any more.
+        let Some(Ok(driver)) = Arc::into_inner(self.driver).map(Mutex::into_inner) else { return };
         let farewell = async {
-            self.routes.flushed().await;
-            self.callers.flushed().await;
+            driver.routes.flushed().await;
+            driver.callers.flushed().await;
         };
         // Whoever has not heard by then learns as much from the closed socket.
         let _ = timeout(FAREWELL_MAX, farewell).await;
     }
+}
 
-    fn wake_at(&self) -> Instant {
-        const FAR_OFF: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
-        self.started + self.machine.wake_at().min(FAR_OFF)
-    }
-
-    fn take(&mut self, input: Input) {
-        match input {
-            Input::Event(event) => self.handle(event),
-            Input::Route(news) => match self.routes.hear(news) {
-                Ok(Some(event)) => self.handle(event),
-                Ok(None) => {}
-                Err(refusal) => self.desk.end(Ending::Failed(refusal)),
-            },
-            Input::LinkLost(key, serial) => {
-                if self.peers.lose(key, serial) {
-                    self.handle(Event::PeerLost(key.incarnation));
-                }
-            }
-            Input::Inspect(inspection) => self.trainer.inspect(inspection),
-        }
-    }
-
-    fn handle(&mut self, event: Event) {
-        self.pending.push_back(event);
-        while let Some(event) = self.pending.pop_front() {
-            if self.observe(&event) {
-                for effect in self.machine.handle(self.started.elapsed(), event) {
-                    self.carry_out(effect);
-                }
-            }
-        }
-        self.peers.forget_encoded();
-    }
+fn lock(driver: &Mutex<Driver>) -> MutexGuard<'_, Driver> {
+    driver.lock().expect("a state machine that has panicked on another thread must not go on")
 }
 
 fn leave_on_sigterm(local: UnboundedSender<Local>, desk: Arc<Desk>) -> std::io::Result<()> {
