@@ -22,7 +22,7 @@ class Pool:
         if self._free:
             return self._free.pop()
         if self._pinned:
-            return torch.zeros(self._size_bytes, dtype=torch.uint8, pin_memory=True)
+            return torch.zeros(self._size_bytes, dtype=torch.uint8, device="cpu", pin_memory=True)
         # NumPy asks for huge pages, which torch does not.
         return torch.from_numpy(np.zeros(self._size_bytes, np.uint8))
 

@@ -84,7 +84,7 @@ def overwrite(target: Tensor, start: int, source: Memory) -> None:
     if target.is_cpu:
         np.copyto(window.numpy(), source)
     else:
-        pinned = torch.empty(len(source), dtype=torch.uint8, pin_memory=True)
+        pinned = torch.empty(len(source), dtype=torch.uint8, device="cpu", pin_memory=True)
         np.copyto(pinned.numpy(), source)
         window.copy_(pinned)
     if not target.is_contiguous():

@@ -103,12 +103,13 @@ def test_damage_shows_in_the_digest_and_a_nan_in_the_gradient(tmp_path, device):
     assert sound.digest != damaged.digest
 
 
-def test_a_flip_in_any_tensor_shows_in_the_next_vote(tmp_path, device):
+def test_a_flip_in_any_tensor_shows_in_the_next_vote_and_in_a_copy(tmp_path, device):
     host = Host(tmp_path, device)
     sound = host.apply(1, host.compute(1))
     for tensor in host.tensors():
         workload.flip(tensor)
         assert host.compute(2).digest != sound
+        assert host.state.snapshot(0, 1).digest != sound
         workload.flip(tensor)
     assert host.compute(2).digest == sound
 
