@@ -67,12 +67,12 @@ class _Runs:
         self._here = []
         elsewhere = defaultdict(list)
         for name, tensor in tensors.items():
-            width = _word_bytes(tensor.dtype)
+            key, width = key_and_word_bytes(name, tensor.dtype)
             if tensor.is_cpu:
-                self._here.append((_key(name), width, memory(tensor.detach())))
+                self._here.append((key, width, memory(tensor.detach())))
             else:
                 words = as_bytes(tensor.detach()).view(_WORDS[width])
-                elsewhere[tensor.device].append((_key(name), words))
+                elsewhere[tensor.device].append((key, words))
         self._launches = [device_digest.prepare(runs) for runs in elsewhere.values()]
 
     def start(self) -> Pending:
@@ -94,13 +94,9 @@ def of_tensors(tensors: Mapping[str, Tensor]) -> int:
 
 def key_and_word_bytes(name: str, dtype: torch.dtype) -> tuple[int, int]:
     """What the native code must know of a tensor to digest it."""
-    return _key(name), _word_bytes(dtype)
+    return _key(name), min(dtype.itemsize, 4)
 
 
 @cache
 def _key(name: str) -> int:
     return of_text(name) | 1
-
-
-def _word_bytes(dtype: torch.dtype) -> int:
-    return min(dtype.itemsize, 4)

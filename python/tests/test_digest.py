@@ -25,9 +25,9 @@ def test_a_device_agrees_with_the_native_code(way, device, monkeypatch):
     tensors = {f"{n} {t}": (torch.randn(n + 1) * 1e3).to(t) for n in sizes for t in DTYPES}
     runs = []
     for name, tensor in tensors.items():
+        key, width = digest.key_and_word_bytes(name, tensor.dtype)
         # Leaving out an element leaves the rest unaligned.
-        words = as_bytes(tensor.to(device)[1:]).view(digest._WORDS[min(tensor.itemsize, 4)])
-        runs.append((digest._key(name), words))
+        runs.append((key, as_bytes(tensor.to(device)[1:]).view(digest._WORDS[width])))
     expected = digest.of_tensors({name: tensor[1:] for name, tensor in tensors.items()})
     assert int(way(runs)()) % digest.MODULUS == expected
 

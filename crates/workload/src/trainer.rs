@@ -99,7 +99,7 @@ impl Trainer {
             Task::Compute { step, part, crew } => self.compute(step, part, crew.slot),
             Task::Apply { sum, .. } => {
                 let (before, after) = self.state.slice.write().apply(&sum);
-                Done::Applied { before: Some(before), after }
+                Done::Applied { before, after }
             }
             Task::Exchange { .. } | Task::Measure(_) => unreachable!("the layout asks for neither"),
         };

@@ -46,8 +46,9 @@ impl Trainer {
             Task::Exchange { .. } => Done::Exchanged(Bytes::new()),
             Task::Measure(_) => Done::Measured(0.0),
             Task::Apply { step, sum, .. } => {
-                self.state = update(self.state, step, sum.count as usize);
-                Done::Applied { before: None, after: self.state }
+                let before = self.state;
+                self.state = update(before, step, sum.count as usize);
+                Done::Applied { before, after: self.state }
             }
         };
         (takes, done)

@@ -100,11 +100,11 @@ impl Host {
         self.record(record);
     }
 
-    fn on_applied(&mut self, now: Now, step: Step, before: Option<Digest>, after: Digest) {
+    fn on_applied(&mut self, now: Now, step: Step, before: Digest, after: Digest) {
         if let State::Joining(resync) = &mut self.state {
             return resync.advance_to(step);
         }
-        if before.is_some_and(|before| !self.is_intact(before)) {
+        if !self.is_intact(before) {
             return self.drop_corrupt_state("it changed between the vote and the update");
         }
         (self.state, self.verified_at) = (State::Whole { step, digest: after }, now);

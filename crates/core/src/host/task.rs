@@ -58,10 +58,10 @@ pub enum Done {
     /// The parts add up to something that is not finite.
     Overflowed,
     Measured(f64),
-    /// The digests matter only for a whole state. `before` closes the window between the vote
-    /// and the update; without it, damage in that window waits for the next vote.
+    /// The digests matter only for a whole state. Without `before`, damage between the vote and
+    /// the update would pass for part of the update.
     Applied {
-        before: Option<Digest>,
+        before: Digest,
         after: Digest,
     },
     /// The task was cancelled, or broke without harm to the state.

@@ -231,7 +231,7 @@ impl From<Done> for host::Done {
             Done::Overflowed {} => Self::Overflowed,
             Done::Measured { norm_squared } => Self::Measured(norm_squared),
             Done::Applied { before, after } => {
-                Self::Applied { before: Some(Digest(before)), after: Digest(after) }
+                Self::Applied { before: Digest(before), after: Digest(after) }
             }
             Done::Failed {} => Self::Failed,
         }

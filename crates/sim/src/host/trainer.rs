@@ -214,7 +214,7 @@ impl World {
             }
             Task::Measure(sum) => Done::Measured(slice.norm_squared(&slice.unpack(&sum.blocks))),
             Task::Apply { sum, norm_squared, .. } => {
-                let before = Some(slice.digest());
+                let before = slice.digest();
                 slice.update(&slice.unpack(&sum.blocks), sum.count, norm_squared);
                 Done::Applied { before, after: slice.digest() }
             }
