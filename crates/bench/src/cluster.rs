@@ -78,6 +78,21 @@ impl Cluster {
         self.spawn("host", name, &["--compute-ms", &compute_ms.to_string()])
     }
 
+    /// A host that is a Python script. `command` is the interpreter and its arguments.
+    pub fn start_script(&mut self, name: &str, command: &[String]) -> Result<()> {
+        let (program, arguments) = command.split_first().context("the command is empty")?;
+        let log = File::create(self.file(name, "log"))?;
+        let mut command = Command::new(program);
+        command.args(arguments).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+        command.env("SPARELINE_COORDINATORS", self.addresses.join(","));
+        command.env("SPARELINE_NAME", name).env("SPARELINE_DOMAIN", name);
+        command.env("SPARELINE_DIR", self.dir.path());
+        command.env("SPARELINE_HISTORY", self.file(name, "jsonl"));
+        let child = command.spawn().with_context(|| format!("cannot start {program}"))?;
+        self.nodes.insert(name.into(), Process(child));
+        Ok(())
+    }
+
     fn spawn(&mut self, role: &str, name: &str, flags: &[&str]) -> Result<()> {
         let program = std::env::current_exe()?.with_file_name("spareline");
         let log = File::options().create(true).append(true).open(self.file(name, "log"))?;

@@ -40,6 +40,9 @@ pub struct Args {
     /// Also upload each checkpoint to a store on the same disk
     #[arg(long)]
     store: bool,
+    /// Each host runs this, such as `python examples/gpt.py`, instead of the simulated worker
+    #[arg(last = true, conflicts_with_all = ["slice_mib", "compute_ms"])]
+    script: Vec<String>,
 }
 
 /// Of all runs of one kind.
@@ -66,14 +69,14 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
             _ => train(site, &args, STEPS_PER_SAVE, &mut with).await?,
         }
     }
-    report(&args, &without, &with);
+    report(args.saves, &without, &with);
     Ok(())
 }
 
-fn report(args: &Args, without: &Timings, with: &Timings) {
+fn report(saves: u64, without: &Timings, with: &Timings) {
     let in_ms = |steps_s: &[f64]| format!("{:.0}", mean(steps_s) * 1e3);
     let each_run = |timings: &Timings| {
-        let runs = timings.steps_s.chunks((args.saves * STEPS_PER_SAVE) as usize);
+        let runs = timings.steps_s.chunks((saves * STEPS_PER_SAVE) as usize);
         runs.map(in_ms).collect::<Vec<_>>().join(" ")
     };
     row("a step without saves, by run, in ms", each_run(without));
@@ -86,10 +89,8 @@ fn report(args: &Args, without: &Timings, with: &Timings) {
     row("  each step after a save", cycle.join(" "));
     row("a checkpoint is complete after", format!("{:.2} s", median(&with.saves_s)));
 
-    let state_mb = (args.slice_mib << 20) as f64 / 1e6;
-    let bound_mb = state_mb + 4.0 * state_mb / 3.0 + 50.0;
-    let peaks = format!("{:.0} MB, {:.0} without", with.peak_rss_mb, without.peak_rss_mb);
-    row("a host's peak memory", format!("{peaks}, {bound_mb:.0} allowed"));
+    let peaks = format!("{:.0} MB, {:.0} without saves", with.peak_rss_mb, without.peak_rss_mb);
+    row("a host's peak memory", peaks);
 
     let least_ms = with.leeways_s.iter().copied().fold(f64::INFINITY, f64::min) * 1e3;
     let leeway = format!("{:.0} ms, at least {least_ms:.0}", median(&with.leeways_s) * 1e3);
@@ -106,14 +107,20 @@ async fn train(site: &Site, args: &Args, every_steps: u64, timings: &mut Timings
     let spec = RunSpec {
         groups: args.groups,
         min_groups: args.groups,
-        parameters: Some((args.slice_mib << 20) / STATE_BYTES_PER_PARAMETER),
+        parameters: args
+            .script
+            .is_empty()
+            .then_some((args.slice_mib << 20) / STATE_BYTES_PER_PARAMETER),
         checkpoint_every_steps: every_steps,
         store: args.store.then(|| "store".into()),
         ..RunSpec::default()
     };
     let mut cluster = Cluster::start(site, spec, true)?;
     let names: Vec<_> = (0..args.groups).map(|nth| format!("h{nth}")).collect();
-    names.iter().try_for_each(|name| cluster.start_host(name, args.compute_ms))?;
+    names.iter().try_for_each(|name| match &args.script[..] {
+        [] => cluster.start_host(name, args.compute_ms),
+        script => cluster.start_script(name, script),
+    })?;
     let last = (args.saves + 1) * STEPS_PER_SAVE;
     for step in 1..=last {
         cluster.await_line("c0", "committed", |line| line.step == step).await?;

@@ -1,7 +1,7 @@
 //! Shards that only pass through: from a holder to this disk, and from this disk to the store.
 //!
-//! A shard can be as large as a gradient, and a host has memory for its own snapshot alone. So
-//! these move a part at a time, and are hashed on the way.
+//! A shard can be as large as a gradient, which a host has no memory to spare for. So these move
+//! a part at a time, and are hashed on the way.
 
 use std::{io, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Frames are gathered up to this size, so that few of them cost a trip to another thread.
-const WRITE_BYTES: usize = 1 << 20;
+const BATCH_BYTES: usize = 2 << 20;
 
 impl Keeper {
     /// Makes a durable copy of a shard, from the first holder that has a sound one.
@@ -44,13 +44,15 @@ impl Keeper {
                 .await?;
         let keeper = self.clone();
         let mut partial = blocking(move || keeper.create_partial(shard.size_bytes)).await;
+        let mut frames = incoming.frames(BATCH_BYTES).await?;
         while let Ok(unfinished) = partial {
-            let frames = incoming.frames(WRITE_BYTES).await?;
             if frames.is_empty() {
                 let is_sound = unfinished.checksum() == shard.checksum;
                 return if is_sound { Ok(Ok(unfinished)) } else { Err(incoming.denounce()) };
             }
-            partial = blocking(move || unfinished.append(&frames)).await;
+            let writing = blocking(move || unfinished.append(&frames));
+            let (written, next) = tokio::join!(writing, incoming.frames(BATCH_BYTES));
+            (partial, frames) = (written, next?);
         }
         Ok(partial)
     }
