@@ -50,6 +50,13 @@ impl Frame {
         Self { head: head.into(), payload, perishable: false, pages: None }
     }
 
+    /// Gives a perishable frame its own copy of its payload, which may be a block of a gradient.
+    pub(crate) fn detach(&mut self) {
+        if self.perishable {
+            self.payload = Bytes::copy_from_slice(&self.payload);
+        }
+    }
+
     /// Marks the frame as one that [`Outbox::abandon`](crate::Outbox::abandon) may drop.
     #[must_use]
     pub fn perishable(self) -> Self {

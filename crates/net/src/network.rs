@@ -222,7 +222,7 @@ impl Network {
                 self.tls_halves(connector.connect(name, socket).await.map_err(explain)?)
             }
         };
-        writer.send_frames(&[Greeting { name: self.0.name.clone(), purpose }.encode()]).await?;
+        writer.send_frames(vec![Greeting { name: self.0.name.clone(), purpose }.encode()]).await?;
         let at =
             |Refusal { cause, hint }| Refusal::new(format!("{address} refused: {cause}"), hint);
         let peer_name = match reader.recv().await.map_err(explain)? {

@@ -76,6 +76,7 @@ impl Outbox {
         let mut queue = self.0.queue.lock();
         let mut head = !queue.writing;
         queue.frames.retain(|frame| std::mem::take(&mut head) || !frame.perishable);
+        queue.frames.iter_mut().for_each(Frame::detach);
         queue.bytes = queue.frames.iter().map(Frame::size_bytes).sum();
     }
 
@@ -127,8 +128,7 @@ impl Backlog {
                 self.0.drained.notify_waiters();
                 self.0.filled.notified().await;
             } else {
-                writer.send_frames(&batch).await?;
-                batch.clear();
+                writer.send_frames(std::mem::take(&mut batch)).await?;
             }
         }
         writer.close().await;

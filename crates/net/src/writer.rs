@@ -2,7 +2,9 @@
 
 use std::{
     io::{self, IoSlice},
+    ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -10,19 +12,22 @@ use serde::Serialize;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     net::tcp::OwnedWriteHalf,
+    time::timeout,
 };
 
 use crate::{
     Frame, Outbox,
     isolation::Line,
     pacer::{Pacer, Priority},
-    pages::Pages,
 };
+
+/// Sooner than a silent peer is evicted, after which the trainer wants its buffer back.
+const STALLED_AFTER: Duration = Duration::from_millis(50);
 
 type Stream = dyn AsyncWrite + Send + Sync + Unpin;
 
 pub(crate) enum Sink {
-    /// Only a bare socket can be lent [`Pages`].
+    /// Only a bare socket can be lent [`Pages`](crate::pages::Pages).
     Plain(OwnedWriteHalf),
     Other(Box<Stream>),
 }
@@ -61,7 +66,7 @@ impl FrameWriter {
     }
 
     pub async fn send(&mut self, header: &(impl Serialize + Sync)) -> io::Result<()> {
-        self.send_frames(&[Frame::new(header)]).await
+        self.send_frames(vec![Frame::new(header)]).await
     }
 
     pub async fn send_with_payload(
@@ -69,7 +74,7 @@ impl FrameWriter {
         header: &(impl Serialize + Sync),
         payload: Bytes,
     ) -> io::Result<()> {
-        self.send_frames(&[Frame::with_payload(header, payload)]).await
+        self.send_frames(vec![Frame::with_payload(header, payload)]).await
     }
 
     /// Sends ahead of the connection's own priority.
@@ -84,67 +89,55 @@ impl FrameWriter {
     }
 
     /// Sends the frames with as few system calls as the pacer and the socket allow.
-    pub async fn send_frames(&mut self, frames: &[Frame]) -> io::Result<()> {
+    pub async fn send_frames(&mut self, mut frames: Vec<Frame>) -> io::Result<()> {
         let is_copied = |frame: &Frame| frame.pages.is_none();
-        for run in frames.chunk_by(|a, b| is_copied(a) && is_copied(b)) {
-            match (&run[0].pages, &self.sink) {
-                (Some(pages), Sink::Plain(half)) => {
-                    self.lend(half, pages, run[0].size_bytes()).await?
+        while let Some(run) = frames.chunk_by(|a, b| is_copied(a) && is_copied(b)).next() {
+            let (count, size_bytes) = (run.len(), run.iter().map(Frame::size_bytes).sum::<usize>());
+            let (mut sent, mut granted) = (0, 0);
+            while sent < size_bytes {
+                if sent == granted {
+                    granted += self.pacer.admit(self.priority, size_bytes - sent).await;
                 }
-                _ => self.copy(run).await?,
+                let written = self.write_or_detach(&mut frames, count, sent..granted).await;
+                sent += self.check(written).await?;
             }
+            frames.drain(..count);
         }
         self.sink.stream().flush().await
     }
 
-    async fn lend(
-        &self,
-        half: &OwnedWriteHalf,
-        pages: &Pages,
-        size_bytes: usize,
-    ) -> io::Result<()> {
-        let mut sent = 0;
-        while sent < size_bytes {
-            let granted = sent + self.pacer.admit(self.priority, size_bytes - sent).await;
-            while sent < granted {
-                self.line.can_speak().await;
-                let written = pages.send(half.as_ref(), sent, granted - sent).await;
-                sent += self.check(written).await?;
+    /// Writes from the first `count` frames. A frozen peer must not keep a whole gradient alive.
+    async fn write_or_detach(
+        &mut self,
+        frames: &mut [Frame],
+        count: usize,
+        range: Range<usize>,
+    ) -> io::Result<usize> {
+        if frames.iter().any(|frame| frame.perishable) {
+            match timeout(STALLED_AFTER, self.write(&frames[..count], range.clone())).await {
+                Ok(written) => return written,
+                Err(_) => frames.iter_mut().for_each(Frame::detach),
             }
         }
-        Ok(())
+        self.write(&frames[..count], range).await
     }
 
-    async fn copy(&mut self, frames: &[Frame]) -> io::Result<()> {
-        let mut pieces = frames.iter().flat_map(|frame| [&frame.head[..], &frame.payload[..]]);
-        let mut piece: &[u8] = &[];
-        let mut left: usize = frames.iter().map(Frame::size_bytes).sum();
-        let mut slices = Vec::with_capacity(2 * frames.len());
-        while left > 0 {
-            let mut granted = self.pacer.admit(self.priority, left).await;
-            left -= granted;
-            slices.clear();
-            while granted > 0 {
-                while piece.is_empty() {
-                    piece = pieces.next().expect("no more is granted than was asked for");
-                }
-                let (now, later) = piece.split_at(granted.min(piece.len()));
-                slices.push(IoSlice::new(now));
-                granted -= now.len();
-                piece = later;
-            }
-            self.write_all(&mut slices).await?;
+    /// Writes some of this range of the frames' bytes. Cancel-safe.
+    async fn write(&mut self, frames: &[Frame], range: Range<usize>) -> io::Result<usize> {
+        self.line.can_speak().await;
+        if let (Some(pages), Sink::Plain(half)) = (&frames[0].pages, &self.sink) {
+            return pages.send(half.as_ref(), range.start, range.len()).await;
         }
-        Ok(())
-    }
-
-    async fn write_all(&mut self, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
-        while !slices.is_empty() {
-            self.line.can_speak().await;
-            let written = self.sink.stream().write_vectored(slices).await;
-            IoSlice::advance_slices(&mut slices, self.check(written).await?);
-        }
-        Ok(())
+        let mut offset = 0;
+        let pieces = frames.iter().flat_map(|frame| [&frame.head[..], &frame.payload[..]]);
+        let slices = pieces.map(|piece| {
+            let within = |at: usize| at.saturating_sub(offset).min(piece.len());
+            let wanted = &piece[within(range.start)..within(range.end)];
+            offset += piece.len();
+            IoSlice::new(wanted)
+        });
+        let slices: Vec<_> = slices.filter(|slice| !slice.is_empty()).collect();
+        self.sink.stream().write_vectored(&slices).await
     }
 
     async fn check(&self, written: io::Result<usize>) -> io::Result<usize> {

@@ -199,3 +199,37 @@ async fn frames_for_many_keep_their_bytes_and_their_order() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_peer_that_does_not_read_keeps_no_gradient_alive() {
+    const BLOCK_BYTES: usize = 250_001;
+    let dir = new_credentials();
+    for network in [plain("host"), certified(dir.path(), Role::Host)] {
+        let (address, mut accepted) = serve(&network, Role::Host);
+        let near = network.dial(&address, Purpose::Shards).await.unwrap();
+        let mut far = accepted.recv().await.unwrap();
+        let outbox = near.writer.spawn(usize::MAX);
+        let gradient: bytes::Bytes = (0..400 * BLOCK_BYTES).map(|i| (i % 251) as u8).collect();
+        let block = |nth: usize| gradient.slice(nth * BLOCK_BYTES..(nth + 1) * BLOCK_BYTES);
+        for nth in 0..400 {
+            outbox.send(Frame::with_payload(&nth, block(nth)).perishable()).unwrap();
+        }
+        tokio::time::sleep(A_WHILE).await;
+        outbox.abandon();
+        let released = async {
+            while !gradient.is_unique() {
+                tokio::time::sleep(A_WHILE / 10).await;
+            }
+        };
+        timeout(50 * A_WHILE, released).await.expect("the gradient is still in use");
+
+        // What was under way still arrives whole.
+        outbox.send(Frame::new(&usize::MAX)).unwrap();
+        for nth in 0.. {
+            match far.reader.recv_with_payload().await.unwrap() {
+                (usize::MAX, _) => break,
+                frame => assert!(frame == (nth, block(nth))),
+            }
+        }
+    }
+}
