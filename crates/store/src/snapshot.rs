@@ -18,14 +18,16 @@ pub const BLOCK_BYTES: usize = 256 << 10;
 /// Where a snapshot goes: into memory for a joiner, or to the disk for a checkpoint.
 pub trait Sink {
     /// Comes first, with the size of the whole file.
-    fn begin(&mut self, size_bytes: usize) -> io::Result<()>;
+    fn reserve(&mut self, _size_bytes: usize) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Copies the next bytes, and returns the copy.
     fn append(&mut self, block: &[u8]) -> io::Result<&[u8]>;
 }
 
 impl Sink for Vec<u8> {
-    fn begin(&mut self, size_bytes: usize) -> io::Result<()> {
+    fn reserve(&mut self, size_bytes: usize) -> io::Result<()> {
         Ok(self.try_reserve_exact(size_bytes)?)
     }
 
@@ -73,7 +75,7 @@ pub fn write_tensors(
     });
     let header = header(&Metadata::new(Some(metadata), infos.collect())?)?;
 
-    sink.begin(header.len() + data_bytes)?;
+    sink.reserve(header.len() + data_bytes)?;
     sink.append(&header)?;
     let mut total = Digest::default();
     for (place, (_, view)) in tensors {

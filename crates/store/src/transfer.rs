@@ -19,17 +19,9 @@ const CHECK_BYTES_PER_S_MIN: u64 = 8 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Answered by [`Answer::Bytes`] until the whole file is sent.
-    Send(Shard, Readers),
+    Send(Shard),
     /// Read the shard back, and remove it if it is damaged.
     Check(Shard),
-}
-
-/// How many want a shard at about the same time, which decides whether it goes through the cache.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Readers {
-    One,
-    /// As in a restore, where a holder serves half of a lane.
-    Many,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +88,7 @@ async fn fetch_from(
     holder: SocketAddr,
     silence_max: Duration,
 ) -> io::Result<Bytes> {
-    let mut incoming = Incoming::open(network, shard, Readers::Many, holder, silence_max).await?;
+    let mut incoming = Incoming::open(network, shard, holder, silence_max).await?;
     let mut bytes = buffer_for(&shard)?;
     while let Some(frame) = incoming.frame().await? {
         bytes.extend_from_slice(&frame);
@@ -119,12 +111,10 @@ impl Incoming {
     pub async fn open(
         network: &Network,
         shard: Shard,
-        readers: Readers,
         holder: SocketAddr,
         silence_max: Duration,
     ) -> io::Result<Self> {
-        let connection =
-            timeout(silence_max, ask(network, holder, Request::Send(shard, readers))).await??;
+        let connection = timeout(silence_max, ask(network, holder, Request::Send(shard))).await??;
         Ok(Self {
             network: network.clone(),
             shard,

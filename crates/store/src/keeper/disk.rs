@@ -14,8 +14,13 @@ use spareline_node::{Event, Moment, write_atomically};
 use spareline_protocol::{Shard, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::{Keeper, direct, name, partial::Partial};
-use crate::{blocking, transfer::Readers};
+use super::{
+    Keeper,
+    direct::{self, Via},
+    name,
+    partial::Partial,
+};
+use crate::blocking;
 
 /// The most that one reader takes before others get a turn. The allocator would map a larger
 /// buffer afresh each time.
@@ -119,10 +124,10 @@ impl Keeper {
         &self,
         shard: Shard,
         offset: u64,
-        readers: Readers,
+        via: Via,
         then: impl FnOnce(Bytes) -> T + Send + 'static,
     ) -> io::Result<T> {
-        self.read_range(shard, offset..shard.size_bytes.min(offset + READ_BYTES_MAX), readers, then)
+        self.read_range(shard, offset..shard.size_bytes.min(offset + READ_BYTES_MAX), via, then)
             .await
     }
 
@@ -130,11 +135,11 @@ impl Keeper {
         &self,
         shard: Shard,
         range: Range<u64>,
-        readers: Readers,
+        via: Via,
         then: impl FnOnce(Bytes) -> T + Send + 'static,
     ) -> io::Result<T> {
         self.in_turn(&self.0.reading, move |keeper| {
-            direct::read(&keeper.open(&shard)?, shard.size_bytes, range, readers).map(then)
+            direct::read(&keeper.open(&shard)?, shard.size_bytes, range, via).map(then)
         })
         .await
     }
@@ -148,6 +153,7 @@ impl Keeper {
     }
 
     async fn read_back(&self, shard: Shard, haste: Haste) -> io::Result<()> {
+        let via = if haste == Haste::Start { Via::Disk } else { Via::Cache };
         let mut hasher = Box::new(blake3::Hasher::new());
         while hasher.count() < shard.size_bytes {
             if haste == Haste::Start && self.0.loaded.lock().await.contains(&shard) {
@@ -158,7 +164,7 @@ impl Keeper {
                 hasher.update(&bytes);
                 hasher
             };
-            hasher = self.read_part(shard, offset, Readers::One, hash).await?;
+            hasher = self.read_part(shard, offset, via, hash).await?;
             if haste == Haste::Scrub {
                 let read_bytes = (hasher.count() - offset) as f64;
                 sleep(Duration::from_secs_f64(read_bytes / SCRUB_BYTES_PER_S)).await;

@@ -57,7 +57,6 @@ impl Drop for Block {
 }
 
 enum Item {
-    Begin { size_bytes: u64 },
     Block(Block),
     End(Label),
 }
@@ -103,22 +102,20 @@ impl Keeper {
         id: ShardId,
         mut queue: UnboundedReceiver<Item>,
     ) -> io::Result<Option<(Shard, Partial)>> {
-        let Some(Item::Begin { size_bytes }) = queue.recv().await else { return Ok(None) };
         let keeper = self.clone();
-        let mut partial = blocking(move || keeper.create_partial(size_bytes)).await?;
+        let mut partial = blocking(move || keeper.create_partial()).await?;
         let mut items = Vec::new();
         while queue.recv_many(&mut items, BATCH_BLOCKS_MAX).await > 0 {
             let (mut blocks, mut label) = (Vec::new(), None);
             for item in items.drain(..) {
                 match item {
-                    Item::Begin { .. } => unreachable!("a file begins once"),
                     Item::Block(block) => blocks.push(block),
                     Item::End(end) => label = Some(end),
                 }
             }
             partial = blocking(move || partial.append(&blocks)).await?;
             if let Some(Label { start, stop, digest }) = label {
-                let checksum = partial.checksum();
+                let (size_bytes, checksum) = (partial.size_bytes(), partial.checksum());
                 return Ok(Some((
                     Shard { id, start, stop, size_bytes, digest, checksum },
                     partial,
@@ -165,11 +162,6 @@ impl Draft {
 }
 
 impl Sink for Draft {
-    fn begin(&mut self, size_bytes: usize) -> io::Result<()> {
-        self.send(Item::Begin { size_bytes: size_bytes as u64 });
-        Ok(())
-    }
-
     fn append(&mut self, block: &[u8]) -> io::Result<&[u8]> {
         self.pass_on_last();
         self.make_room(block.len());

@@ -73,7 +73,7 @@ impl Keeper {
                 let pace = Pace::at(bytes_per_s);
                 let bytes = self.durable().await?.download(run, &shard, &pace).await?;
                 let keeper = self.clone();
-                let write = move || keeper.create_partial(shard.size_bytes)?.append(&[bytes]);
+                let write = move || keeper.create_partial()?.append(&[bytes]);
                 self.keep(shard, blocking(write).await, Arrival::Copied).await.map_err(failed)
             }
             Job::Publish(manifest) => Ok(self.durable().await?.publish(&manifest).await?),

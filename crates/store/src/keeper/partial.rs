@@ -2,21 +2,21 @@
 
 use std::{
     fs::{self, File, Permissions},
-    io,
+    io::{self, Write},
     os::unix::fs::PermissionsExt,
     path::Path,
 };
 
 use parking_lot::MutexGuard;
-use tempfile::TempPath;
+use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 
-use super::{Keeper, direct::Appender};
+use super::Keeper;
 
 /// A file that is removed when it is dropped, unless it has become a shard.
 pub(super) struct Partial {
     /// `None` once it has.
-    file: Option<(Appender, TempPath)>,
+    file: Option<NamedTempFile>,
     hasher: blake3::Hasher,
 }
 
@@ -49,25 +49,28 @@ impl Keeper {
         Ok(())
     }
 
-    pub(super) fn create_partial(&self, size_bytes: u64) -> io::Result<Partial> {
+    pub(super) fn create_partial(&self) -> io::Result<Partial> {
         self.prepare_folder()?;
         let mut builder = tempfile::Builder::new();
         // As for any other file, the umask decides.
         builder.suffix(".partial").permissions(Permissions::from_mode(0o666));
-        let (file, path) = builder.tempfile_in(&self.0.folder)?.into_parts();
-        let file = Some((Appender::new(file, size_bytes), path));
+        let file = Some(builder.tempfile_in(&self.0.folder)?);
         Ok(Partial { file, hasher: blake3::Hasher::new() })
     }
 }
 
 impl Partial {
     pub fn append(mut self, blocks: &[impl AsRef<[u8]>]) -> io::Result<Self> {
-        let (file, _) = self.file.as_mut().expect("it is not a shard yet");
+        let file = self.file.as_mut().expect("it is not a shard yet");
         for block in blocks {
             self.hasher.update(block.as_ref());
-            file.append(block.as_ref())?;
+            file.write_all(block.as_ref())?;
         }
         Ok(self)
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.hasher.count()
     }
 
     pub fn checksum(&self) -> [u8; 32] {
@@ -76,9 +79,9 @@ impl Partial {
 
     /// When this returns, the file is at `path` and outlives a power cut.
     pub fn persist(mut self, path: &Path) -> io::Result<()> {
-        let (file, temporary) = self.file.take().expect("it is not a shard yet");
-        file.sync()?;
-        temporary.persist(path)?;
+        let file = self.file.take().expect("it is not a shard yet");
+        file.as_file().sync_all()?;
+        file.persist(path)?;
         File::open(path.parent().expect("a shard is in a folder"))?.sync_all()
     }
 }

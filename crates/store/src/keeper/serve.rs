@@ -6,8 +6,8 @@ use spareline_net::{Connection, FrameWriter};
 use spareline_protocol::Shard;
 use tokio::time::timeout;
 
-use super::{Keeper, disk::Haste};
-use crate::transfer::{Answer, Readers, Request, SILENCE_MAX};
+use super::{Keeper, direct::Via, disk::Haste};
+use crate::transfer::{Answer, Request, SILENCE_MAX};
 
 /// Small enough that a slow link still shows the reader some progress every moment.
 const FRAME_BYTES: usize = 256 << 10;
@@ -24,25 +24,18 @@ impl Keeper {
     async fn answer(&self, connection: &mut Connection) -> io::Result<()> {
         let writer = &mut connection.writer;
         match timeout(SILENCE_MAX, connection.reader.recv()).await?? {
-            Request::Send(shard, readers) if self.has(&shard) => {
-                self.send(shard, readers, writer).await
-            }
+            Request::Send(shard) if self.has(&shard) => self.send(shard, writer).await,
             Request::Check(shard) if self.check(shard, Haste::Now).await => {
                 writer.send(&Answer::Sound).await
             }
-            Request::Send(..) | Request::Check(_) => writer.send(&Answer::Missing).await,
+            Request::Send(_) | Request::Check(_) => writer.send(&Answer::Missing).await,
         }
     }
 
-    async fn send(
-        &self,
-        shard: Shard,
-        readers: Readers,
-        writer: &mut FrameWriter,
-    ) -> io::Result<()> {
+    async fn send(&self, shard: Shard, writer: &mut FrameWriter) -> io::Result<()> {
         let mut offset = 0;
         while offset < shard.size_bytes {
-            let Ok(mut part) = self.read_part(shard, offset, readers, |part| part).await else {
+            let Ok(mut part) = self.read_part(shard, offset, Via::Cache, |part| part).await else {
                 self.check(shard, Haste::Now).await;
                 return writer.send(&Answer::Missing).await;
             };

@@ -11,12 +11,13 @@ use spareline_protocol::{Shard, Source};
 
 use super::{
     Keeper,
+    direct::Via,
     disk::{Arrival, Haste},
     partial::Partial,
 };
 use crate::{
     blocking,
-    transfer::{Incoming, Readers, from_holders},
+    transfer::{Incoming, from_holders},
 };
 
 /// Frames are gathered up to this size, so that few of them cost a trip to another thread.
@@ -40,10 +41,9 @@ impl Keeper {
         silence_max: Duration,
     ) -> io::Result<io::Result<Partial>> {
         let mut incoming =
-            Incoming::open(&self.0.config.network, shard, Readers::One, holder, silence_max)
-                .await?;
+            Incoming::open(&self.0.config.network, shard, holder, silence_max).await?;
         let keeper = self.clone();
-        let mut partial = blocking(move || keeper.create_partial(shard.size_bytes)).await;
+        let mut partial = blocking(move || keeper.create_partial()).await;
         let mut frames = incoming.frames(BATCH_BYTES).await?;
         while let Ok(unfinished) = partial {
             if frames.is_empty() {
@@ -73,7 +73,7 @@ impl Keeper {
             }
             Ok(bytes)
         };
-        let read = self.read_range(shard, range, Readers::One, hash).await.flatten();
+        let read = self.read_range(shard, range, Via::Cache, hash).await.flatten();
         if read.is_err() {
             self.check(shard, Haste::Now).await;
         }

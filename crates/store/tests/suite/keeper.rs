@@ -115,7 +115,6 @@ impl Host {
 }
 
 fn fill(draft: &mut Draft, bytes: &[u8]) {
-    draft.begin(bytes.len()).unwrap();
     bytes.chunks(BLOCK_BYTES).for_each(|block| assert!(draft.append(block).unwrap() == block));
 }
 
