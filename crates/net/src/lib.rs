@@ -16,6 +16,7 @@ mod pacer;
 mod pages;
 mod reader;
 mod redial;
+mod tcp;
 mod tls;
 mod writer;
 

@@ -5,17 +5,15 @@ use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration}
 
 use spareline_protocol::Refusal;
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpStream},
     task::{AbortHandle, JoinSet},
     time::{Instant, sleep_until, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    Connection, FrameReader, FrameWriter, Greeting, Network, Role,
-    greeting::Answer,
-    network::{HANDSHAKE_TIMEOUT, tune},
-    tls,
+    Connection, FrameReader, FrameWriter, Greeting, Network, Role, greeting::Answer,
+    network::HANDSHAKE_TIMEOUT, tcp, tls,
 };
 
 /// Room for a whole cluster that starts at once. The kernel may lower it.
@@ -57,7 +55,7 @@ impl Listener {
         vet: Vet,
     ) -> Result<Self, Refusal> {
         let bind = |address: SocketAddr| {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            let socket = tcp::socket_for(address)?;
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
             io::Result::Ok((socket.local_addr()?, socket.listen(BACKLOG)?))
@@ -148,7 +146,7 @@ impl Listener {
 
 impl Door {
     async fn admit(&self, socket: TcpStream) -> io::Result<Connection> {
-        tune(&socket)?;
+        tcp::tune(&socket)?;
         let local_address = socket.local_addr()?;
         let (mut reader, writer, role) = self.secure(socket).await?;
         let (version, payload) = reader.recv_with_payload().await?;

@@ -9,7 +9,6 @@ use std::{
 };
 
 use rustls::CertificateError;
-use socket2::{SockRef, TcpKeepalive};
 use spareline_node::Hooks;
 use spareline_protocol::Refusal;
 use tokio::{
@@ -25,17 +24,13 @@ use crate::{
     isolation::Line,
     pacer::{Pacer, Priority},
     pages::Allowance,
-    tls,
+    tcp, tls,
     writer::Sink,
 };
 
 /// Short, since the kernel's own retries back off and would miss a healed network by seconds.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const KEEPALIVE_IDLE: Duration = Duration::from_secs(5);
-/// A connection breaks when the peer's *kernel* stays silent this long. A paused process keeps
-/// its connections, unless so much is sent to it that they stay full.
-const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(8);
 
 /// Who may talk to a node.
 #[derive(Clone, Debug, Default)]
@@ -193,9 +188,8 @@ impl Network {
         purpose: Purpose,
     ) -> Result<Connection, DialError> {
         Line { hooks: self.hooks(), peer: String::new() }.can_speak().await;
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
-            .await
-            .map_err(io::Error::from)??;
+        let socket =
+            timeout(CONNECT_TIMEOUT, tcp::connect(address)).await.map_err(io::Error::from)??;
         self.greet(socket, address, purpose).await
     }
 
@@ -212,7 +206,7 @@ impl Network {
             // Dialling a free local port for long enough connects a socket to itself.
             return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
         }
-        tune(&socket)?;
+        tcp::tune(&socket)?;
         let explain = |error| explain_tls(error, address, purpose);
         let (mut reader, mut writer) = match self.0.security.credentials() {
             None => self.plain_halves(socket),
@@ -274,16 +268,6 @@ impl Connection {
         self.writer.line.can_speak().await;
         self
     }
-}
-
-pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    let socket = SockRef::from(socket);
-    let probes = TcpKeepalive::new().with_time(KEEPALIVE_IDLE);
-    socket.set_tcp_keepalive(&probes.with_interval(Duration::from_secs(1)))?;
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
-    Ok(())
 }
 
 fn explain_tls(error: io::Error, address: &str, purpose: Purpose) -> DialError {
