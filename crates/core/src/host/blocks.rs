@@ -65,6 +65,11 @@ impl Blocks {
         (self.first_reducer + block % self.reducers) % self.hosts
     }
 
+    /// The places in the roster of all hosts that reduce.
+    pub fn reducers(self) -> impl Iterator<Item = usize> {
+        (0..self.reducers).map(move |block| self.reducer(block))
+    }
+
     /// Whether the block is taken from the lowest group instead of being added up.
     pub fn is_carried(&self, block: usize) -> bool {
         block >= self.summed_count
@@ -91,7 +96,7 @@ mod tests {
         let mut lanes_served = [0; 48];
         for rank in 0..4 {
             let blocks = Blocks::new(&layout, 48, 0).staggered(Rank(rank), 4);
-            (0..blocks.reducers).for_each(|block| lanes_served[blocks.reducer(block)] += 1);
+            blocks.reducers().for_each(|place| lanes_served[place] += 1);
         }
         assert_eq!(lanes_served.iter().max(), Some(&1));
     }

@@ -32,6 +32,7 @@ impl Host {
             self.running = Some(Running { job, is_void: false, cancelled_at: None, began });
             self.out.push(Effect::Task(task));
         }
+        self.connect_ahead();
         // A joiner's request never gets in the way of an update that is ready.
         match (&self.state, self.holds()) {
             (_, Some((at, digest))) if self.sums.reach(at.step) == at.step => {
@@ -131,7 +132,7 @@ impl Host {
             State::Whole { step, .. } => self.sums.trim(*step, &layout),
             State::Nothing | State::Seeded | State::Loading(_) => {}
         }
-        if self.sums.has_gaps() && !self.sums.ask(now, &donors, turn, &mut self.out) {
+        if self.sums.has_gaps() && !self.sums.ask(now, &donors, &mut self.out) {
             // It has put nothing into the round yet, and may resync before it is fenced.
             let exchange = self.exchange.take();
             self.drop_state("no peer has the steps that it missed");

@@ -74,6 +74,8 @@ pub enum Effect {
     /// The same message to each of these members.
     ToMembers(Vec<MemberId>, Down),
     CloseMember(MemberId),
+    /// Frames for these peers will follow, so their connections may as well be opened now.
+    Connect(Vec<Peer>),
     ToPeer {
         peer: Peer,
         message: PeerMessage,

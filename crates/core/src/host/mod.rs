@@ -15,6 +15,7 @@ mod io;
 mod lag;
 mod load;
 mod notices;
+mod partners;
 mod peers;
 mod reports;
 mod resync;
@@ -33,8 +34,8 @@ use spareline_protocol::{
 
 pub use self::{blocks::Blocks, donor::Leeway, io::*, task::*};
 use self::{
-    donor::Donor, exchange::Exchange, lag::Lag, load::Load, resync::Resync, sums::Sums,
-    uplink::Uplink,
+    donor::Donor, exchange::Exchange, lag::Lag, load::Load, partners::Occasion, resync::Resync,
+    sums::Sums, uplink::Uplink,
 };
 
 /// A host that was asked to stop does not wait longer for a leader to let it go.
@@ -114,6 +115,7 @@ pub struct Host {
     /// Hosts outside the lane that may have its state or its last sum: those that have just left
     /// it, or those that the leader names.
     lenders: Vec<Peer>,
+    connected_for: Option<Occasion>,
     round: Round,
     directions: Option<(RestoreId, Vec<Source>)>,
     inventory: Option<Inventory>,
@@ -170,6 +172,7 @@ impl Host {
             seat: None,
             lane: Lane::default(),
             lenders: Vec::new(),
+            connected_for: None,
             round: Round::default(),
             directions: None,
             inventory: None,

@@ -140,7 +140,8 @@ impl Host {
         if let (true, Some(at), Some(layout), Some(spec)) =
             (is_tracking, self.state_id(record.step), self.layout(), &self.spec)
         {
-            let cut = Blocks::new(layout, record.roster.len(), spec.link_mbit);
+            let cut = Blocks::new(layout, record.roster.len(), spec.link_mbit)
+                .staggered(at.rank, spec.hosts_per_group);
             self.sums.push(Settled::new(record, at, cut, staged));
         }
     }

@@ -58,7 +58,7 @@ impl Settled {
 
     /// Deals the blocks that nobody has been asked for to the best of `donors`. False if none of
     /// them has this sum.
-    fn ask(&mut self, now: Now, donors: &[Vec<Peer>], salt: usize, out: &mut Vec<Effect>) -> bool {
+    fn ask(&mut self, now: Now, donors: &[Vec<Peer>], out: &mut Vec<Effect>) -> bool {
         let mut wanted: Vec<bool> = self.blocks.iter().map(Option::is_none).collect();
         self.asked
             .values()
@@ -84,7 +84,8 @@ impl Settled {
         };
         self.retries = retries;
         for nth in 0..able.len().min(wanted.len()) {
-            let peer = able[(nth + salt) % able.len()];
+            // Where it can, it asks the block's reducer, with which it is connected already.
+            let peer = able[(self.cut.reducer(0) + nth) % able.len()];
             let blocks: Vec<_> = wanted.iter().copied().skip(nth).step_by(able.len()).collect();
             self.asked.entry(peer.incarnation).or_insert((Vec::new(), now)).0.extend(&blocks);
             let message = PeerMessage::WantSum { at: self.at, blocks };
@@ -167,18 +168,10 @@ impl Sums {
 
     /// Asks for what is missing, preferring earlier tiers of `donors`. False if some sum is not
     /// to be had.
-    pub fn ask(
-        &mut self,
-        now: Now,
-        donors: &[Vec<Peer>],
-        salt: usize,
-        out: &mut Vec<Effect>,
-    ) -> bool {
+    pub fn ask(&mut self, now: Now, donors: &[Vec<Peer>], out: &mut Vec<Effect>) -> bool {
         self.has_gaps = false;
         let mut open = self.steps.iter_mut().filter(|settled| settled.missing > 0);
-        open.all(|settled| {
-            settled.ask(now, donors, salt.wrapping_add(settled.at.step.0 as usize), out)
-        })
+        open.all(|settled| settled.ask(now, donors, out))
     }
 
     /// Stops waiting for the donors that `is_lost` picks, given when each was last heard, and

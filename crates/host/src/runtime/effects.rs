@@ -40,6 +40,7 @@ impl Driver {
                 self.pending.extend(lost.map(Event::MemberClosed));
             }
             Effect::CloseMember(member) => drop(self.callers.close_member(member)),
+            Effect::Connect(peers) => peers.into_iter().for_each(|peer| self.peers.connect(peer)),
             Effect::ToPeer { peer, message, payload } => {
                 if message.is_of_round() {
                     self.context.hooks.reach(Moment::Exchange);

@@ -1,6 +1,6 @@
 //! Outgoing connections to the hosts of the lane: one for gradients, and one for bulk.
 //!
-//! Each is dialled when the first frame for it comes. Frames are lost only together with their
+//! Each is dialled when the first frame for it comes, if not before. Frames are lost only together with their
 //! link, and the state machine hears of every lost link.
 
 use std::{collections::HashMap, time::Duration};
@@ -83,6 +83,14 @@ impl Peers {
 
     pub fn movers(&self) -> &Movers {
         &self.movers
+    }
+
+    /// Opens the link for gradients, unless there is one.
+    pub fn connect(&mut self, peer: Peer) {
+        let key = LinkKey { incarnation: peer.incarnation, bulk: false };
+        if !self.links.contains_key(&key) {
+            self.open(key, peer);
+        }
     }
 
     /// Returns false if the peer's link had to be given up.

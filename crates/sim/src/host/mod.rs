@@ -201,6 +201,11 @@ impl World {
                 }
             }
             Effect::CloseMember(MemberId(id)) => self.close(ConnectionId(id as usize).listener()),
+            Effect::Connect(peers) => {
+                for to in peers {
+                    self.link(node, Purpose::Lane { to, is_bulk: false });
+                }
+            }
             Effect::ToPeer { peer, message, payload } => {
                 let id = self.link(node, Purpose::Lane { to: peer, is_bulk: message.is_bulk() });
                 self.send(id.dialler(), Packet::Peer(self.peer_of(node), message, payload));
