@@ -38,8 +38,11 @@ impl Blocks {
             ),
             _ => (BLOCK_BYTES_MIN, BLOCK_BYTES_MAX),
         };
-        let reducers =
-            (bytes / smallest).max((hosts * bytes).div_ceil(INBOX_BYTES_MAX)).clamp(1, hosts);
+        // Each more reducer costs every host two messages, and takes bytes off the other reducers,
+        // each of which sends its block to all. The sum of the two times is least at this root.
+        let balanced = (hosts * bytes / (2 * smallest)).isqrt();
+        let fewest = (hosts * bytes).div_ceil(INBOX_BYTES_MAX);
+        let reducers = (bytes / smallest).max(balanced).max(fewest).clamp(1, hosts);
         Self {
             floats: bytes / 4,
             summed_count: reducers * bytes.div_ceil(reducers * largest),
@@ -91,8 +94,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn reducers_grow_with_the_gradient_and_with_the_roster() {
+        let reducers = |summed_bytes, hosts| {
+            Blocks::new(&Layout { summed_bytes, ..Layout::default() }, hosts, 0).reducers
+        };
+        assert_eq!([4096, 500_000, 64 << 20].map(|bytes| reducers(bytes, 48)), [1, 9, 48]);
+        assert_eq!([2, 8, 480].map(|hosts| reducers(500_000, hosts)), [2, 3, 30]);
+    }
+
+    #[test]
     fn no_group_reduces_for_two_lanes_while_others_are_idle() {
-        let layout = Layout { summed_bytes: 1_000_000, ..Layout::default() };
+        let layout = Layout { summed_bytes: 500_000, ..Layout::default() };
         let mut lanes_served = [0; 48];
         for rank in 0..4 {
             let blocks = Blocks::new(&layout, 48, 0).staggered(Rank(rank), 4);
