@@ -310,7 +310,8 @@ DISKS = [
     ),
     case(
         "witness-paused-one",
-        fault(2, "pause", "g0"),
+        # A lone coordinator waits for this group, which could have trained on: a stated limit.
+        fault(2, "pause", "g0", 12),
         fault(5, "kill", "c0", 1),
         coordinators=1,
         **TWO,

@@ -173,16 +173,20 @@ def narrow_link(seed: int) -> Case:
     do = draw.choice(["kill", "kill", "pause", "isolate", "flip", "hang", "drain"])
     targets = [f"g{group}{draw.choice(['', 'r0'])}" for group in lost]
     step_s = compute_s + 2 * gradient_s
+    strike = blow(draw, 2 * step_s + draw.random(), do, targets)
+    spares = draw.choice([0, ranks, ranks])
+    if spares and draw.random() < 0.6:
+        strike.pop("for_s", None)
     return case(
         f"narrow-link-{seed}",
-        blow(draw, 2 * step_s + draw.random(), do, targets),
+        strike,
         seed=seed,
         seconds=round(20 + 12 * step_s + 6 * len(lost) * gradient_s),
         groups=groups,
         min_groups=draw.choice([1, groups - len(lost), groups]),
         hosts_per_group=ranks,
         hosts_per_domain=ranks,
-        spares_per_domain=draw.choice([0, 1]),
+        spares_per_domain=spares,
         parameters=round(gradient_s * link_mbit * 1e6 / 32) * ranks,
         link_mbit=link_mbit,
         resync_mbit=draw.choice([0, 0, max(1, link_mbit // 2)]),

@@ -207,9 +207,13 @@ impl Resync {
         self.take_back(|asked| is_lost(asked.donor));
     }
 
+    /// A donor that is overdue loses all of its requests. Those that it kept would fill the
+    /// narrowed window, and time out one by one, each after twice the wait of the last.
     pub fn expire(&mut self, now: Now) {
         let limit = REPLY_TIME * (1 << self.timeouts.min(6));
-        if self.take_back(|asked| now > asked.at + limit) {
+        let overdue = self.asked.values().filter(|asked| now > asked.at + limit);
+        let silent: BTreeSet<_> = overdue.map(|asked| asked.donor).collect();
+        if self.take_back(|asked| silent.contains(&asked.donor)) {
             self.timeouts += 1;
             self.narrow();
         }
@@ -302,6 +306,37 @@ mod tests {
         let share = Share { index: 0, of: resync.count };
         resync.on_share(donor.incarnation, at.step, share, Digest(0), Bytes::new());
         assert_eq!(resync.take_installable().len(), 1);
+    }
+
+    #[test]
+    fn a_donor_that_never_answers_costs_one_wait() {
+        let address = ([127, 0, 0, 1], 1).into();
+        let donors = [0, 1].map(|n| Peer { incarnation: Incarnation(n), address, trainer_port: 0 });
+        let layout = Layout { state_bytes: 12 << 20, shares_max: 1000, ..Layout::default() };
+        let spec = RunSpec { link_mbit: 50, ..RunSpec::default() };
+        let mut resync = Resync::new(Now::ZERO, Step(7), &layout, &spec, 1);
+        let at = StateId { restore: RestoreId(0), rank: Rank(0), step: Step(7) };
+        for now in (0..60).map(|beats| Now::from_millis(100 * beats)) {
+            resync.expire(now);
+            for _ in 0..10 {
+                let mut out = Vec::new();
+                resync.ask(now, at, &[donors.to_vec()], &mut out);
+                for effect in out {
+                    if let Effect::ToPeer { peer, message, .. } = effect
+                        && let PeerMessage::WantState { share, .. } = message
+                        && peer == donors[0]
+                    {
+                        resync.adapt(now, peer.incarnation, 0, 4);
+                        resync.on_share(peer.incarnation, at.step, share, Digest(0), Bytes::new());
+                    }
+                }
+                resync.take_installable();
+                if now < Now::from_secs(1) {
+                    break;
+                }
+            }
+        }
+        assert!(resync.is_complete(), "{}", resync.permille());
     }
 
     #[test]
