@@ -99,6 +99,15 @@ SIZES = [
         expect={"groups_at_end": 2},
         **TWO,
     ),
+    case(
+        "tight-link-instant-steps",
+        fault(2, "kill", "g0r0", 1),
+        parameters=100_000,
+        link_mbit=8,
+        compute_ms=1,
+        expect={"groups_at_end": 2},
+        **TWO,
+    ),
     case("tight-resync", KILL, parameters=400_000, resync_mbit=2, seconds=50, **NO_RESTORE),
     case(
         "tight-store",

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    Down, Ending, Hello, HostId, Incarnation, Notice, Now, Refusal, is_valid_name,
+    Down, Ending, Hello, Holding, HostId, Incarnation, Notice, Now, Refusal, is_valid_name,
 };
 
 use super::{Action, Leader, Presence, Session};
@@ -214,7 +214,10 @@ impl Leader {
     pub(super) fn rally_crews(&mut self, now: Now, ledger: &Ledger) {
         for group in ledger.spec().group_ids() {
             let (view, crew) = (self.sessions.view(now, ledger), ledger.seating().crew(group));
-            let is_there = |host| view.is_alive(host) && view.has_copy(host);
+            // Where a lone group waits for its followers, they are current only for an instant.
+            let is_near = |held: Holding| held.reach.next() >= ledger.position();
+            let is_there =
+                |host| view.is_alive(host) && view.seated_holding(host).is_some_and(is_near);
             let crew_version = ledger.seating().crew_version(group);
             // One that an earlier leader has told to is waiting for the rest.
             let has_begun = |host| view.session(host).report.warming_for == Some(crew_version);
