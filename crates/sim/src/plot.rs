@@ -116,11 +116,10 @@ impl World {
             let steps = if nth + 1 < count { self.dice.within(0..=4) } else { 6 };
             (0..steps).try_for_each(|_| self.demand_step())?;
         }
-        // Building a model may take a quarter of an hour, so a hang in that shows no sooner.
-        let is_preparing = self
-            .host_nodes()
-            .any(|node| self.is_hung(node, false) && self.hosts[node.0].trainer.is_preparing());
-        if self.has_spares_for_faults() && !self.is_state_marooned() && !is_preparing {
+        // A hang in building a model shows only by a second host doing better, and both may hang.
+        let hangs_twice = self.host_nodes().filter(|&node| self.is_hung(node, false)).count() > 1
+            && self.hosts.iter().any(|host| host.trainer.is_preparing());
+        if self.has_spares_for_faults() && !self.is_state_marooned() && !hangs_twice {
             self.demand_full_strength()?;
         }
         Ok(())

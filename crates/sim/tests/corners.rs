@@ -159,6 +159,19 @@ fn a_crew_that_takes_many_steps_to_meet_comes_back() {
 }
 
 #[test]
+fn a_spare_that_hangs_in_building_a_slow_model_is_outrun_by_another() {
+    let mut shape = Shape::plain(3, 1);
+    shape.warm_time = Duration::from_secs(3);
+    let mut world = at_step(shape, 0, 2);
+    let dead = holder(&world, "g1r0");
+    kill(&mut world, dead, FOR_GOOD);
+    assert_eq!(world.run_until(LIMIT, |world| holder(world, "g1r0") != dead), Ok(true));
+    world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true }, FOR_GOOD);
+    let is_back = |world: &World| world.ledger().is_some_and(|it| it.roster().len() == 3);
+    assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
+}
+
+#[test]
 fn a_joiner_that_cannot_reach_one_donor_keeps_up_with_short_steps() {
     for seed in 0..10 {
         let mut shape = Shape::plain(3, 1);

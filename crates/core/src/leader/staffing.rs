@@ -98,31 +98,40 @@ impl Staffing<'_> {
         moves
     }
 
-    /// Drops the understudies that have failed, and promotes those whose group is out anyway.
+    /// Drops the understudies that have failed or are not needed after all, and promotes those
+    /// whose group is out anyway.
     fn review_understudies(&self, copies: &Copies, lineup: &mut Lineup) -> bool {
-        let view = self.view;
-        for (&slot, &host) in view.ledger.seating().understudies() {
+        let (view, seating) = (self.view, self.view.ledger.seating());
+        for (&slot, &host) in seating.understudies() {
             let is_gone = matches!(view.presence(host), Presence::Closed | Presence::Silent);
-            let holder = view.ledger.seating().holder(slot);
-            if is_gone || view.is_leaving(host) {
+            let holder = seating.holder(slot);
+            // A holder that only dawdles keeps the seat if it is the first to be set.
+            let rival = holder.filter(|&holder| {
+                view.is_alive(holder)
+                    && !view.is_leaving(holder)
+                    && seating.host(holder).blamed.is_none()
+            });
+            let is_set = |host| view.has_copy(host) && !view.session(host).report.preparing;
+            let is_outrun = rival.is_some_and(is_set);
+            let is_free = rival.is_none()
+                && holder.is_none_or(|holder| self.is_dispensable(copies, holder, slot.rank));
+            if is_gone || view.is_leaving(host) || is_outrun && !self.is_working(slot) {
                 lineup.understudies.push((slot, None));
             } else if self.stalls(copies).is_stalled(host, slot.rank) {
                 lineup.understudies.push((slot, None));
                 lineup.faults.push(Fault { host, cause: Cause::Hung });
-            } else if !self.is_working(slot)
-                && (view.has_copy(host)
-                    || holder.is_none_or(|holder| self.is_dispensable(copies, holder, slot.rank)))
-            {
+            } else if !self.is_working(slot) && (is_set(host) || is_free) {
                 lineup.moves.push(Move { host, slot });
             }
         }
         lineup.understudies.len() + lineup.moves.len() > 0
     }
 
-    /// Finds understudies for hosts that must go, and lets go of those that are not needed.
+    /// Finds understudies for hosts that may have to go, and lets go of those that are not needed.
     fn see_off(&self, floor: &Floor, leavers: &[HostId], copies: &mut Copies, lineup: &mut Lineup) {
         let (view, seating) = (self.view, self.view.ledger.seating());
-        for &host in leavers.iter().chain(self.unfit) {
+        let dawdlers = self.stalls(copies).dawdlers();
+        for &host in leavers.iter().chain(self.unfit).chain(&dawdlers) {
             let slot = seating.host(host).slot();
             if let Some(slot) = slot
                 && !seating.understudies().contains_key(&slot)
@@ -179,8 +188,8 @@ impl Staffing<'_> {
                 // Nobody is seen off during a stop, which may need every hand for a last restore.
                 && (!view.is_leaving(host) || ledger.phase() == Phase::Stopping)
                 && !(view.session(host).report.stuck || view.session(host).report.deaf)
-                // It is still at the task that it was given up for.
-                && !(view.session(host).report.preparing && record.blamed == Some(Cause::Hung))
+                // It is still at the task that it lost its seat over.
+                && !view.session(host).report.preparing
         });
         let spares = idle.map(|(host, record)| Spare {
             host,

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{HostId, Rank};
+use spareline_protocol::{HostId, Rank, Report};
 
 use super::{View, copies::Copies, tempo::median};
 use crate::ledger::{Cause, Fault};
@@ -15,7 +15,7 @@ const STALL_MIN: Duration = Duration::from_secs(6);
 /// A spare with a cold compiler cache may prepare this many times as long as its lane did.
 const PREPARING_FACTOR: u32 = 100;
 const PREPARING_MAX: Duration = Duration::from_secs(900);
-const WARMING_FACTOR: u32 = 3;
+const OVERDUE_FACTOR: u32 = 3;
 
 pub(super) struct Stalls<'a> {
     pub view: View<'a>,
@@ -36,6 +36,26 @@ impl Stalls<'_> {
         suspects.into_iter().map(|host| Fault { host, cause: Cause::Hung }).collect()
     }
 
+    /// The joiners that take far longer to build their model than their lane did. It is too early
+    /// to call that a hang, but it costs nothing to have another spare try meanwhile.
+    pub fn dawdlers(&self) -> Vec<HostId> {
+        let (view, seating) = (self.view, self.view.ledger.seating());
+        let dawdles = |host, rank| {
+            let idle_for = view.now.saturating_sub(view.session(host).progressed_at);
+            let usual = median(self.lane_reports(rank).map(|report| report.prepared_in));
+            usual.is_some_and(|usual| idle_for > view.patience + usual * OVERDUE_FACTOR)
+        };
+        let preparing = seating.hosts().filter(|&(host, _)| view.session(host).report.preparing);
+        let seated = preparing.filter_map(|(host, record)| Some((host, record.slot()?.rank)));
+        seated.filter(|&(host, rank)| dawdles(host, rank)).map(|(host, _)| host).collect()
+    }
+
+    fn lane_reports(&self, rank: Rank) -> impl Iterator<Item = &Report> {
+        let view = self.view;
+        let lane = view.ledger.seating().lane_hosts(rank).filter(move |&host| view.has_copy(host));
+        lane.map(move |host| &view.session(host).report)
+    }
+
     pub fn is_stalled(&self, host: HostId, rank: Rank) -> bool {
         let view = self.view;
         let idle_for = |host| view.now.saturating_sub(view.session(host).progressed_at);
@@ -50,8 +70,7 @@ impl Stalls<'_> {
 
     fn allowance(&self, host: HostId, rank: Rank, least: Duration) -> Duration {
         let (view, seating) = (self.view, self.view.ledger.seating());
-        let lane = seating.lane_hosts(rank).filter(|&host| view.has_copy(host));
-        let lane = lane.map(|host| &view.session(host).report);
+        let lane = self.lane_reports(rank);
         let report = &view.session(host).report;
         if report.preparing {
             // Not the median: so large a factor would multiply whatever held up the others.
@@ -61,7 +80,7 @@ impl Stalls<'_> {
             least
         } else if self.is_warming(host) {
             let usual = median(lane.map(|report| report.warmed_in)).unwrap_or_default();
-            least + usual.min(PREPARING_MAX) * WARMING_FACTOR
+            least + usual.min(PREPARING_MAX) * OVERDUE_FACTOR
         } else {
             // It may have been given up before for a task that rightly takes longer.
             least * (1 << seating.host(host).strikes.min(4))
