@@ -12,6 +12,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [Hosts outside the roster pull committed sums](followers-pull-sums.md) | Why one fault moves one slice. |
 | [Sharing a link](sharing-a-link.md) | Gradients, followers and resyncs on one wire. |
 | [A host's memory](host-memory.md) | Where the budget of four gradients went. |
+| [One rule for a lane's last copy](the-last-copy.md) | Four guards became one, once spares could lend. |
 | [Borrow spares by default](spare-policy.md) | What decides six weeks. |
 | **The log** | |
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
@@ -25,8 +26,9 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | FSDP2 without restarting healthy processes. |
+| [Crews that are slow to meet](crews-that-are-slow-to-meet.md) | Two livelocks that a fast process group hides. |
 | **Proof** | |
-| [The simulator, and what it found](simulation.md) | Some forty bugs, each with its seed. |
+| [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [A checker that shares nothing](independent-checker.md) | Judging a run's record. |
 | [Striking at a moment](striking-at-a-moment.md) | Faults that land mid-commit. |
 | [The independent audit](independent-audit.md) | A thousand drills from outside. |

@@ -32,7 +32,7 @@ Seeds 0 to 99,999 pass at commit 119e37b. They took 27 minutes of processor time
 shared Xeon. They are also the seeds that the bugs below were found with, and the last round of them
 still found one, so expect fresh seeds to find more. `cargo test` runs the first 1,000.
 
-At commit ffc400b, seeds 0 to 159,999 were run. All pass but 101880, which is described below.
+At commit ffc400b, seeds 0 to 159,999 were run. All passed but 101880, which is described below.
 
 | | | | |
 |---|--:|---|--:|
@@ -114,18 +114,29 @@ block, which strands the rest of both when spares may not be borrowed.
 Fresh seeds, 300,000 to 399,999, then found six more. In one (310521) a checkpoint counted as durable
 without its manifest: jobs were named by the uptime at which their leader took office, two leaders drew
 the same, and an old job's success passed for a new one's. They are now named by the term. The other
-five cost time and not state, and are **open**:
+five cost time and not state. So did all that later ranges found, at about one seed in 100,000:
 
-| Seed | What happens |
-|---|---|
-| 376868 | Of two groups, the one with a deaf host is kept, and the run stalls for over 30 s |
-| 317874 | A joiner falls too far behind just after each resync, so its group stays out |
-| 322645 | A stop that follows damage to many shards does not get its last checkpoint in time |
-| 331351, 350550 | Healthy hosts are blamed for hanging, during a stop and during a replay |
+| Seed | What happened | Cause |
+|---|---|---|
+| 376868 | Of two groups, the deaf one was kept, and the run stalled | A captain's crew learns late that it is deaf; and alone in the roster, it was "most hosts" |
+| 317874 | A joiner fell too far behind just after each resync | Steps were so short that it gave up before a request to a mute donor timed out |
+| 322645 | No checkpoint for a minute | A shard was written and lost between two looks, and so seemed to be still coming |
+| 331351 | Hosts were blamed during a stop | A vote did not count as progress, and the only step had not been timed |
+| 350550 | Two groups evicted each other in a replay | A crew that had to begin again kept its old deadline |
+| 101880 | A needless restore | [The last copy](the-last-copy.md) was on a spare that could not be seated |
+| 441443 | A hang between gradient and vote stalled a run of 14 s steps for 46 s | The wait went by the whole step, and not by the exchange |
+| 501246 | A stop never ended | It needed a drained host for its quorum, and would neither seat nor dismiss it |
+| 27574 | A group stayed out for good | A latecomer got the slot that it wished for, in a block that had been repacked |
 
-**So is 101880.** A spare has the last copy of its rank, spares may not be borrowed, and other
-domains hold every slot of that rank. It cannot be seated alone without mixing a block, so the run
-restores though it need not. That costs time, and no state. The cure is to move a whole block at once.
+A seed does not outlive a change, so the first seven are staged by hand in `crates/sim/tests/corners.rs`.
+Two of those tests passed on the unfixed code at first, and had to be sharpened. One of them showed
+that the model let a collective finish across a broken link, if a third host could reach both ends.
+
+**Lifting an exception found more than fresh seeds did.** Single faults used to spare trainers with
+collectives any broken link. Without that exception, 2 of 12,000 seeds failed at once. A host now pings
+its lane while its trainer's own exchange is overdue, and asks *bystanders* when a peer does not answer:
+one that they answer speaks against that peer, and one that they do not is itself at fault.
+[Slow meetings](crews-that-are-slow-to-meet.md) came out of the same traces.
 
 ## Where the checks were wrong
 
@@ -139,15 +150,14 @@ exception in the code, and a limit of Spareline:
   one empty disk is not. The simulator counts these, and allows no other second commit.
 - **A bit that flips between seeding and the first digest** has nothing to be checked against but the
   vote, so the host records a wrong step 0. The simulator does not flip bits in that window.
-- **One broken link between the last two groups** does not show which end is at fault. If the wrong
-  one is kept, it trains on alone, and no spare can copy its state until the link is back.
+- **One broken link between the last two groups** need not show which end is at fault, if bystanders
+  reach both. The one that is kept may also be cut off from the spares, and then trains on alone.
 - **A checkpoint that was lost stays lost** (10734). Once every holder of a shard has come back without
   it, the log retires the checkpoint. If a disk is then rolled back to a backup that has the shard, no
   restore uses it. The judge had demanded that; it now excuses only a retired checkpoint that a crash
   had really left without any copy of a shard.
-- **A hang while the model is being built** is noticed only after a quarter of an hour.
-- **A trainer that makes its own connections** cannot say which is broken. If both ends still reach
-  the leader, the run stalls until the link is back. Storms do this, but the 30 s are not demanded.
+- **Two hangs while the model is being built**, of a spare and of the one that races it, are noticed
+  only after up to a quarter of an hour.
 
 ## What it does not see
 
