@@ -127,9 +127,9 @@ impl Host {
                 if is_due(resync) && self.seat.is_some() {
                     resync.ask(now, at, &donors, &mut self.out);
                 }
-                self.sums.trim(resync.step, &layout);
+                self.sums.trim(resync.step, &layout, spec.link_mbit);
             }
-            State::Whole { step, .. } => self.sums.trim(*step, &layout),
+            State::Whole { step, .. } => self.sums.trim(*step, &layout, spec.link_mbit),
             State::Nothing | State::Seeded | State::Loading(_) => {}
         }
         if self.sums.has_gaps() && !self.sums.ask(now, &donors, &mut self.out) {

@@ -17,6 +17,9 @@ use super::{Blocks, Effect, Layout, Sum};
 
 /// Small sums are kept for several steps, so that a short absence needs no resync.
 const KEPT_BYTES: usize = 2 << 20;
+/// But no more than a capped link sends in two seconds: a follower asks for all of them at once,
+/// and the gradients of the next step queue behind them.
+const KEPT_BYTES_PER_MBIT: u64 = 250_000;
 const BACKLOG_BYTES: usize = 12 << 20;
 const STEPS_MAX: usize = 64;
 /// Donors that stay silent this often may be dead. The state can still be had from the others.
@@ -139,8 +142,12 @@ impl Sums {
     }
 
     /// Lets go of the oldest sums up to the step that the state is at.
-    pub fn trim(&mut self, applied: Step, layout: &Layout) {
-        let kept = (KEPT_BYTES / layout.gradient_bytes().max(1)).clamp(1, STEPS_MAX);
+    pub fn trim(&mut self, applied: Step, layout: &Layout, link_mbit: u64) {
+        let kept_bytes = match link_mbit.saturating_mul(KEPT_BYTES_PER_MBIT) {
+            0 => KEPT_BYTES,
+            bytes => bytes.min(KEPT_BYTES as u64) as usize,
+        };
+        let kept = (kept_bytes / layout.gradient_bytes().max(1)).clamp(1, STEPS_MAX);
         while self.steps.front().is_some_and(|oldest| {
             oldest.at.step <= applied && (self.steps.len() > kept || oldest.missing > 0)
         }) {
