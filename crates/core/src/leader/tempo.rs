@@ -171,4 +171,13 @@ mod tests {
         assert_eq!(after(&[100, 200, 100, 220]), (500, 700));
         assert_eq!(after(&[100, 1300, 100, 100]), (350, 700));
     }
+
+    #[test]
+    fn one_sick_group_gets_more_leeway_for_itself_alone() {
+        let mut tempo =
+            Tempo::new(Now::ZERO, &RunSpec { groups: 4, ..RunSpec::default() }, Duration::ZERO);
+        tempo.note_gap(GroupId(1), Duration::from_millis(200));
+        tempo.update(NOISE_KNOWN_AFTER);
+        assert_eq!([0, 1].map(|group| tempo.leeway(GroupId(group)).as_millis()), [100, 400]);
+    }
 }
