@@ -30,8 +30,9 @@ tried three things, in runs of 14 s on an idle 32-core Xeon, mostly two of each:
 
 We kept the first. It is a change to the *simulated worker* and gains a real trainer nothing: hosts that
 had applied the step were taking cores from those that had not, which accelerators would not do. We
-had expected the leader's broadcast to be the bottleneck, and neither cure for that helped. What is
-left is the floor of putting 384 hosts on one machine. The exchange itself was compared with
+had expected the leader's broadcast to be the bottleneck, and neither cure for that helped. We took
+what was left for the floor of putting 384 hosts on one machine, [which was wrong](between-two-computes.md).
+The exchange itself was compared with
 [three other designs](direct-or-chain.md).
 
 **3. A group's absence.** A killed host's group misses one step, and a silent or hung one's two. At 48

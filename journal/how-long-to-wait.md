@@ -36,6 +36,30 @@ fault, but it fences a healthy host on a busy machine, and a fence changes which
 For a late host the wait is also at least a quarter of a step, at least what the group's absence
 would cost (two steps of one group), and three times the usual spread between groups.
 
+**A host that says it is late.** Most of those 0.35 s allow for heartbeats that are on their way. A hung
+trainer's host leaves no such doubt: it goes on reporting that it has no gradient. So if only one group
+is late, and its late hosts have said so after their time was up, the wait is 0.1 s or an eighth of a
+step. It grows with any gap between that group's own heartbeats, so that a host which has just thawed
+gets time to finish. A host with a strike, which lateness would cost its seat, keeps the longer wait.
+The same three scenarios, with c5bfb10 and 7aedf7f side by side on 24 cores at a load of about 100, which
+stood in for the busy neighbours:
+
+| | Before | After |
+|---|---|---|
+| Real faults: median stall, hung host | 400, 385 ms | 306, 223 ms |
+| Hiccups: fences | 0, 0 | 0, 0 |
+| No faults: fences | 0, 0 | 0, 0 |
+
+The price is that a trainer which once takes 0.2 s too long, on a cluster where none has before, sits
+out two steps. Waiting for it would have cost the run more than that.
+
+**The hang that took 11 s.** One hang in `main.toml --seed 102` kept its group out for 11 s, and we guessed
+at a spare that was hung too. It was a second host of the same group, struck half a second after the
+first. It had its gradient by then, so it was not late; it hung in the next update, as a follower.
+Nobody waits for a follower, and one that gets nowhere is given up after 6 s and three steps. That cost
+the run 0.2 s, and we left it: the leader cannot tell this from a healthy host that is slow to get out
+of a broken collective, whose slice is worth keeping.
+
 **Wrong guess.** We built the noisy neighbours first and expected dozens of false evictions from
 them. There was one in six runs. A host's network thread sleeps nearly always, so the scheduler
 runs it at once however many others spin. What delays heartbeats is a freeze of the whole process,

@@ -13,7 +13,8 @@ polled the sockets and every ready reader has had its turn. We built only the se
 looks at the time. A flood can put that off for 50 ms at most. The page has a thread of its own.
 
 **What it costs.** TLS handshakes and the log's sync share the thread with decisions, and a
-coordinator cannot use more than one core for its hosts. The decider yields before each sync, so
+coordinator cannot use more than one core to hear its hosts. (Writing to them proves nothing, so that
+has [threads of its own](between-two-computes.md).) The decider yields before each sync, so
 that what it has queued for its peers leaves first.
 
 **Who may answer an operator.** The same stale leader would also report a stale step log as the
