@@ -203,6 +203,17 @@ fn a_run_that_halts_on_nans_everywhere_says_so_and_keeps_its_promises() {
 }
 
 #[test]
+fn nans_that_come_group_by_group_until_no_quorum_is_left_halt_the_run_too() {
+    let drill = Drill::new(
+        "step = { jitter = 2 }
+         run = { seconds = 2 }
+         fault = [{ at_s = 0.5, do = 'nan', target = ['d0', 'd1', 'd2'] }]",
+    )
+    .passes();
+    assert!(drill.json("report.json")["notes"].to_string().contains("not finite"));
+}
+
+#[test]
 fn a_host_that_hangs_in_its_update_is_replaced() {
     // After its exchange, a host's next task is the update.
     Drill::new(
@@ -268,9 +279,10 @@ fn ranks_without_a_parameter_are_resynced_and_restored() {
 
 #[test]
 fn a_blackout_that_half_of_the_groups_do_not_survive_ends_unattended() {
+    // A run of seconds could end with the commit that was in flight, which has all four groups.
     let drill = Drill::new(
         "cluster = { spares_per_domain = 0 }
-         run = { seconds = 4 }
+         run = { steps = 50 }
          fault = [
              { at_s = 1.5, do = 'kill', target = ['d0', 'd1'] },
              { at_s = 1.5, do = 'kill', target = 'everything', for_s = 0.5 },

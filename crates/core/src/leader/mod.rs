@@ -13,6 +13,7 @@ mod decide;
 mod doubt;
 mod lateness;
 mod links;
+mod non_finite;
 mod recovery;
 mod requests;
 mod sessions;
@@ -30,8 +31,8 @@ use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refus
 
 pub use self::sessions::{Presence, Session, View};
 use self::{
-    admission::Applicant, ballot::Ballot, lateness::Lateness, links::Links, recovery::Recovery,
-    sessions::Sessions, tempo::Tempo, trouble::NonFinite,
+    admission::Applicant, ballot::Ballot, lateness::Lateness, links::Links, non_finite::NonFinite,
+    recovery::Recovery, sessions::Sessions, tempo::Tempo,
 };
 use crate::{
     archive::{Archivist, HostView, Order, Scene},

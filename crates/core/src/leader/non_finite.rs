@@ -1,0 +1,141 @@
+//! Tells a host that produces NaNs from a model that has blown up.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{GroupId, GroupSet, HostId, Now, Refusal, Slot, Step, TroubleKind};
+
+use super::{View, lateness::took, trouble::fresh_trouble};
+use crate::ledger::{Cause, Fault};
+
+/// How long one step is tried on host after host, in case the machines come to their senses.
+const RETRIES_MAX: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Default)]
+pub(super) struct NonFinite {
+    /// By slot, the last batch that failed and the host that it failed on.
+    last: BTreeMap<Slot, (u64, HostId)>,
+    /// Hosts that have failed, and have not had a finite gradient since. They prove nothing.
+    suspects: BTreeMap<HostId, (Slot, u64)>,
+    retries: Retries,
+}
+
+/// All that has failed at one step. Groups fail one by one, and each failure ends the round, so no
+/// single round may ever show that too few are left.
+#[derive(Debug, Default)]
+struct Retries {
+    step: Step,
+    since: Now,
+    /// The suspects from earlier steps.
+    discounted: BTreeSet<HostId>,
+    failed_on: BTreeMap<Slot, BTreeSet<HostId>>,
+}
+
+impl Retries {
+    /// The groups with work that has failed on two hosts, once there has been time to try them all.
+    fn hopeless(&self, now: Now) -> impl Iterator<Item = GroupId> {
+        let is_time_up = now > self.since + RETRIES_MAX;
+        let slots = self.failed_on.iter().filter(move |(_, hosts)| is_time_up && hosts.len() > 1);
+        slots.map(|(slot, _)| slot.group)
+    }
+}
+
+impl NonFinite {
+    /// Blames nobody until some group has shown that a finite gradient is to be had.
+    pub fn judge(&mut self, view: View) -> Result<Vec<Fault>, Refusal> {
+        let (roster, step) = (view.ledger.roster(), view.ledger.position().next());
+        let has = |host, kind| fresh_trouble(view, host) == Some(&kind);
+        if view.workers().any(|(_, host)| has(host, TroubleKind::Overflow)) {
+            return Err(blown_up(format!("the gradients of step {step} add up to infinity")));
+        }
+        self.suspects.retain(|&host, _| took(view, host).is_none());
+        let failed: Vec<_> =
+            view.workers().filter(|&(_, host)| has(host, TroubleKind::NonFinite)).collect();
+        let groups: GroupSet = failed.iter().map(|&(group, _)| group).collect();
+        if groups.is_empty() {
+            return Ok(Vec::new());
+        }
+        let sound = roster.without(&groups);
+        // A step that is replayed exactly is known to have finite gradients.
+        let is_known_finite =
+            step <= view.ledger.committed() && !view.ledger.spec().accept_divergence;
+        let has_spoken_for_all = roster.len() > 1 || view.ledger.spec().groups == 1;
+        if sound.is_empty() && has_spoken_for_all && !is_known_finite {
+            return Err(blown_up(format!("every group's gradient for step {step} is not finite")));
+        }
+        let is_done = |group| view.crew(group).all(|host| took(view, host).is_some());
+        if !sound.is_empty() && !sound.iter().any(is_done) {
+            return Ok(Vec::new());
+        }
+
+        if self.retries.step != step || is_known_finite {
+            let discounted = self.suspects.keys().copied().collect();
+            self.retries = Retries { step, since: view.now, discounted, ..Retries::default() };
+        }
+        self.retries
+            .failed_on
+            .retain(|slot, _| !(sound.contains(slot.group) && is_done(slot.group)));
+        self.blame(view, &failed, is_known_finite)
+    }
+
+    /// Blames each host that has failed, or its batch. Gives up if too few batches are sound.
+    fn blame(
+        &mut self,
+        view: View,
+        failed: &[(GroupId, HostId)],
+        is_known_finite: bool,
+    ) -> Result<Vec<Fault>, Refusal> {
+        let (round, groups) = (view.ledger.round(), failed.iter().map(|&(group, _)| group));
+        let (mut faults, mut poisoned) = (Vec::new(), GroupSet::default());
+        for group in groups.collect::<GroupSet>().iter() {
+            let batch =
+                round.parts().find(|&(_, by)| by == group).map_or(0, |(part, _)| part.batch);
+            let hosts: Vec<_> = failed.iter().filter(|f| f.0 == group).map(|f| f.1).collect();
+            let slot = |host| view.ledger.seating().host(host).slot();
+            let seats = hosts.iter().filter_map(|&host| Some((slot(host)?, host)));
+            let mut cause = Cause::NonFinite;
+            for (slot, host) in seats {
+                if !is_known_finite && self.convicts_batch(slot, batch, host) {
+                    poisoned.insert(group);
+                    cause = Cause::BadBatch;
+                }
+            }
+            faults.extend(hosts.into_iter().map(|host| Fault { host, cause }));
+        }
+        poisoned.extend(self.retries.hopeless(view.now));
+        if view.ledger.spec().groups as usize - poisoned.len() < view.quorum() {
+            return Err(blown_up(format!(
+                "at step {}, the gradients of {poisoned:?} are not finite on any host, and too \
+                 few groups remain",
+                round.step
+            )));
+        }
+        Ok(faults)
+    }
+
+    /// Notes a failure. True if the same work has now failed on two hosts that were thought sound.
+    fn convicts_batch(&mut self, slot: Slot, batch: u64, host: HostId) -> bool {
+        if !self.retries.discounted.contains(&host) {
+            self.retries.failed_on.entry(slot).or_default().insert(host);
+        }
+        if *self.suspects.entry(host).or_insert((slot, batch)) != (slot, batch) {
+            return false;
+        }
+        let first = self.last.entry(slot).or_insert((batch, host));
+        if first.0 != batch {
+            *first = (batch, host);
+        }
+        first.1 != host
+    }
+}
+
+fn blown_up(cause: String) -> Refusal {
+    Refusal::new(
+        cause,
+        "the model or the data is at fault, not the machines, and nothing of this step was \
+         committed; fix the cause (a lower learning rate or clipping may do) and start the run \
+         again on the same folders",
+    )
+}
