@@ -1,5 +1,11 @@
 """Every way to a digest gives the same one."""
 
+import os
+import subprocess
+import sys
+from contextlib import nullcontext
+from importlib.util import find_spec
+
 import pytest
 import torch
 
@@ -10,16 +16,7 @@ from spareline.tensors import as_bytes
 DTYPES = [torch.bool, torch.bfloat16, torch.float32, torch.int64]
 
 
-@pytest.mark.parametrize(
-    ("way", "device"),
-    [
-        (device_digest.with_torch, "cpu"),
-        pytest.param(device_digest.with_torch, "cuda", marks=NEEDS_GPU),
-        pytest.param(device_digest.with_kernel, "cuda", marks=NEEDS_GPU),
-    ],
-)
-def test_a_device_agrees_with_the_native_code(way, device, monkeypatch):
-    monkeypatch.setattr(device_digest, "_BATCH_WORDS_MAX", 10_000)
+def assert_agrees_with_the_native_code(way, device: str) -> None:
     tile = device_digest._TILE_WORDS
     sizes = (0, 1, 7, 333, tile - 1, tile, 3 * tile + 1)
     tensors = {f"{n} {t}": (torch.randn(n + 1) * 1e3).to(t) for n in sizes for t in DTYPES}
@@ -30,6 +27,24 @@ def test_a_device_agrees_with_the_native_code(way, device, monkeypatch):
         runs.append((key, as_bytes(tensor.to(device)[1:]).view(digest._WORDS[width])))
     expected = digest.of_tensors({name: tensor[1:] for name, tensor in tensors.items()})
     assert int(way(runs)()) % digest.MODULUS == expected
+
+
+def test_torch(device, monkeypatch):
+    monkeypatch.setattr(device_digest, "_BATCH_WORDS_MAX", 10_000)
+    assert_agrees_with_the_native_code(device_digest.with_torch, device)
+
+
+@NEEDS_GPU
+def test_the_kernel_on_cuda():
+    assert_agrees_with_the_native_code(device_digest.with_kernel, "cuda")
+
+
+@pytest.mark.skipif(find_spec("triton") is None, reason="there is no Triton")
+def test_the_kernel_in_tritons_interpreter():
+    # The choice is made when Triton is imported, so it takes another process.
+    subprocess.run(
+        [sys.executable, __file__], env=os.environ | {"TRITON_INTERPRET": "1"}, check=True
+    )
 
 
 def test_a_reader_follows_tensors_that_change_or_move(device):
@@ -55,3 +70,9 @@ def test_a_tensor_of_more_words_than_an_int32_counts():
     ones = torch.ones(words := (1 << 31) + 5, dtype=torch.int8, device="cuda")
     expected = words * digest._key("ones") + words * (words - 1)
     assert digest.of_tensors({"ones": ones}) == expected % digest.MODULUS
+
+
+if __name__ == "__main__":
+    torch.Tensor.pin_memory = lambda tensor: tensor
+    torch.cuda.device = nullcontext
+    assert_agrees_with_the_native_code(device_digest.with_kernel, "cpu")
