@@ -76,7 +76,7 @@ def test_lane_threads_under_tls_and_a_link_cap(tmp_path, device: str):
     with closing(SecuredCluster(tmp_path)) as cluster:
         cluster.deploy(5, f"--device {device}", groups=3, link_mbit=link_mbit)
         cluster.train(groups=3, steps=10)
-        assert "spareline-lane" in cluster.thread_names(cluster.holder(0))
+        assert "spareline-move" in cluster.thread_names(cluster.holder(0))
         cluster.send(SIGKILL, cluster.holder(0))
         cluster.until("a spare had resynced", lambda: cluster.events("resynced"))
         cluster.train(groups=3)
