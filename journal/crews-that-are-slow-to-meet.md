@@ -2,8 +2,8 @@
 
 **Problem.** A crew that shards its model forms a process group before it can compute, and again
 after each change. In the simulator and in our CPU tests that took milliseconds. With NCCL on 512
-accelerators it takes seconds to a minute, which is many steps. We noticed the gap while reading the
-trace of another failure, gave a tenth of the seeds a meeting of 0.1 to 3 s, and found two livelocks:
+accelerators it takes seconds to a minute, which is many steps. That hid two livelocks. We saw the first
+in the trace of another failure, and the second once a tenth of the seeds had meetings of 0.1 to 3 s.
 
 1. **A follower cannot apply sums while it is in a collective.** With large gradients it may lag three
    steps. Then its state was dropped, which called off the meeting; it resynced, and began again.
@@ -31,7 +31,7 @@ host now reports that it is in a meeting, and any leader rallies the rest.
 **A crew stalls as one.** When a link inside it is broken, the leader cannot see which host is at
 fault, and used to blame whichever timed out first. That was the same healthy host every time. They
 are now tried in the order in which they were seated. Our first order, by fewest strikes, kept
-picking each fresh spare; the second did not reset the mates' clocks, and blamed one host 180 times in 35 ms.
+picking each fresh spare; the second did not reset the mates' clocks, and blamed one host without pause.
 
 **Building a model** shows no progress either, and is given 100 times what the lane needed, for cold
 caches. A spare that hung there kept its group out for that long. After three times the usual, a second
