@@ -216,7 +216,9 @@ impl Leader {
         }
         self.archivist.request_save();
         let waited = now.saturating_sub(*self.stopping_since.get_or_insert(now));
-        let patience = if digests.is_some() { LAST_SAVE_MAX } else { view.patience * 2 };
+        let mut staying = ledger.seating().hosts().filter(|(_, host)| host.role != Role::Dismissed);
+        let can_save = digests.is_some() && staying.nth(1).is_some();
+        let patience = if can_save { LAST_SAVE_MAX } else { view.patience * 2 };
         let is_saved = self.with_scene(now, ledger, |archivist, scene| archivist.is_saved(scene));
         let is_over = is_saved || waited > patience + self.tempo.step.get() * 2;
         is_over.then_some(Entry::End(Ending::Stopped(step)))

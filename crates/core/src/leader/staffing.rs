@@ -68,6 +68,10 @@ impl Staffing<'_> {
             let floor = self.floor(&copies);
             if !is_whole {
                 lineup.moves = self.sparing(&mut copies, floor.fill());
+                // An understudy was chosen for the slot's former holder, and that one's domain.
+                let refilled = lineup.moves.iter().map(|to| to.slot);
+                let is_studied = |slot: &Slot| ledger.seating().understudies().contains_key(slot);
+                lineup.understudies.extend(refilled.filter(is_studied).map(|slot| (slot, None)));
             }
             // A run that stops needs every disk for its last save.
             if lineup.moves.is_empty() && ledger.phase() != Phase::Stopping {
