@@ -127,6 +127,8 @@ five cost time and not state. So did all that later ranges found, at about one s
 | 441443 | A hang between gradient and vote stalled a run of 14 s steps for 46 s | The wait went by the whole step, and not by the exchange |
 | 501246 | A stop never ended | It needed a drained host for its quorum, and would neither seat nor dismiss it |
 | 27574 | A group stayed out for good | A latecomer got the slot that it wished for, in a block that had been repacked |
+| 955388 | The same | An understudy took its slot after the block had gone to another domain |
+| 931380 | A stop waited two minutes | It wanted a second copy, and the only other host had been drained |
 
 A seed does not outlive a change, so the first seven are staged by hand in `crates/sim/tests/corners.rs`.
 Two of those tests passed on the unfixed code at first, and had to be sharpened. One of them showed
