@@ -40,8 +40,8 @@ impl Default for Costs {
             // The leader's rules on a quiet cluster: see `journal/how-long-to-wait.md`.
             silence_s: 0.35,
             grace_s: 1.4,
-            hang_s: 0.35,
-            hang_steps: 0.25,
+            hang_s: 0.15,
+            hang_steps: 0.125,
             patience_s: 0.7,
             slow_steps: 5.0,
             // Measured: `scenarios/pauses.toml`.
@@ -57,6 +57,9 @@ impl Default for Costs {
         }
     }
 }
+
+/// The leader takes no host for a straggler that stretches the step by less than this share.
+const BEARABLE_STEPS: f64 = 0.25;
 
 /// Slots, and the seconds that a step took beyond the ideal one. Measured with every host on one
 /// 32-core machine: `scenarios/one-group.toml`, `scenarios/steady.toml`, `scenarios/kestrel.toml`.
@@ -85,9 +88,10 @@ impl Plan {
         sent_gb * 8.0 / self.cluster.link_gbit + self.step_overhead_s()
     }
 
-    /// How late a host may be before its group is fenced.
+    /// How late a host may be before its group is fenced, which loses about two of its steps.
     fn allowance_s(&self) -> f64 {
-        self.costs.hang_s.max(self.costs.hang_steps * self.period_s())
+        let steps = self.costs.hang_steps.max(2.0 / f64::from(self.cluster.groups));
+        self.costs.hang_s.max(steps * self.period_s())
     }
 
     pub(crate) fn slow_by_s(&self, factor: f64) -> f64 {
@@ -96,7 +100,7 @@ impl Plan {
 
     /// Whether a slow host costs the others less than its group is worth, and so stays.
     pub(crate) fn bears_with(&self, factor: f64) -> bool {
-        let worth = (1.0 / f64::from(self.cluster.groups.max(2) - 1)).max(self.costs.hang_steps);
+        let worth = (1.0 / f64::from(self.cluster.groups.max(2) - 1)).max(BEARABLE_STEPS);
         self.slow_by_s(factor) <= (worth * self.period_s()).min(self.allowance_s())
     }
 
