@@ -17,6 +17,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | **The log** | |
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
 | [The rejoin gate](rejoin-gate.md) | Raft on disks that forget. |
+| [A round in doubt is committed as it is](a-round-in-doubt.md) | The commit that an old disk forgot, and no host heard of. |
 | [Hosts stay connected to every coordinator](standing-connections.md) | Failover without reconnects, and captains. |
 | [One thread reads the sockets and decides](one-thread-decides.md) | The coordinator's runtime. |
 | **Checkpoints** | |
@@ -31,7 +32,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [A checker that shares nothing](independent-checker.md) | Judging a run's record. |
 | [Striking at a moment](striking-at-a-moment.md) | Faults that land mid-commit. |
-| [The independent audit](independent-audit.md) | A thousand drills from outside. |
+| [The independent audit](independent-audit.md) | Two thousand drills from outside. |
 | [Separate machines](separate-machines.md) | What real networks and power cuts showed. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |

@@ -85,6 +85,7 @@ on argument alone.
    log, which looks sound, unlike an empty one) and its other
    copies are out of reach for over a second. The majority goes on without it. Wiped hosts remember
    nothing, so with them only sound disks, or one bad disk with every replica present, are safe.
+   The layer above [narrows this](a-round-in-doubt.md) for the step in flight.
 2. **News that reaches a host after it testified.** The leader that made such a commit may be cut
    off or paused, and tell hosts later. The replicas keep one log, but those hosts are ahead of it,
    and only the layer above can turn them away.

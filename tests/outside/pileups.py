@@ -194,3 +194,35 @@ def narrow_link(seed: int) -> Case:
         every_steps=draw.choice([2, 10]),
         expect={"restores": 0, "groups_at_end": groups},
     )
+
+
+def slow_recovery(seed: int) -> Case:
+    """A resync or a restore of many pieces takes seconds, and a host fails in it for good."""
+    draw = random.Random(seed)
+    groups, ranks = draw.choice([2, 3, 3, 4]), draw.choice([1, 2])
+    target = draw.choice(["g0r0", "g0r0", "g0r0", "r0", "all-hosts", "everything"])
+    disk = "kept" if target == "everything" else draw.choice(["kept", "empty"])
+    when = "resync" if target == "g0r0" else "restore"
+    victims = ["any-host", "g1r0"] + 2 * ["joiner", "resync-source"] * (when == "resync")
+    do = draw.choice(["hang", "hang", "pause", "isolate", "isolate", "kill", "slow", "disk-full"])
+    more = {"from": ["r0"]} if do == "isolate" and draw.random() < 0.4 else {}
+    loss = blow(draw, 5, do, draw.choice(victims), when=when, for_s=None, **more)
+    return case(
+        f"slow-recovery-{seed}",
+        fault(5, "kill", target, 1, disk=disk),
+        loss,
+        seed=seed,
+        seconds=45,
+        may_miss=True,
+        groups=groups,
+        min_groups=draw.choice([1, groups - 1, groups]),
+        hosts_per_group=ranks,
+        hosts_per_domain=ranks,
+        parameters=draw.choice([300_000, 1_000_000]) * ranks,
+        link_mbit=draw.choice([0, 100, 100, 400]),
+        resync_mbit=draw.choice([0, 50]),
+        store_mbit=draw.choice([0, 100]),
+        compute_ms=draw.choice([100, 500]),
+        every_steps=4,
+        expect={"groups_at_end": groups},
+    )
