@@ -216,3 +216,23 @@ fn a_commit_that_an_old_disk_forgets_is_made_again_with_the_same_groups() {
         assert_eq!(groups.map(|groups| groups.len()), Some(3), "{:#?}", story(&mut world));
     }
 }
+
+#[test]
+fn a_host_that_hangs_in_the_first_step_of_a_replay_is_relieved_at_quorum() {
+    for seed in 0..10 {
+        let mut shape = Shape::plain(3, 1);
+        (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (3, 2);
+        (shape.spares_per_domain, shape.compute_time) = (1, Duration::from_millis(500));
+        let mut world = at_step(shape, seed, 7);
+        for node in world.host_nodes() {
+            kill(&mut world, node, Duration::from_secs(1));
+        }
+        let replays = |world: &World| {
+            world.ledger().is_some_and(|it| it.is_loading() && it.roster().len() == 3)
+        };
+        assert_eq!(world.run_until(LIMIT, replays), Ok(true));
+        assert!(world.ledger().is_some_and(|ledger| ledger.position() > Step(0)));
+        world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true }, FOR_GOOD);
+        assert_reaches(&mut world, 9, LIMIT);
+    }
+}

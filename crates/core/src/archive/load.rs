@@ -37,7 +37,7 @@ impl Directions {
     /// Tells the hosts that need a state what they have not been told.
     fn give(&mut self, restore: RestoreId, scene: &Scene, orders: &mut Vec<Order>) {
         for (host, view) in scene.living() {
-            let rank = view.slot.filter(|_| view.needs_state).map(|slot| slot.rank);
+            let rank = view.place().filter(|_| view.needs_state).map(|slot| slot.rank);
             let Some(lane) = rank.and_then(|rank| self.lanes.get_mut(&rank)) else {
                 continue;
             };

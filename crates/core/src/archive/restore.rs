@@ -107,7 +107,7 @@ impl Archivist {
     ) -> Vec<&'a Placed> {
         let ranks_where = |needs_state: bool| -> BTreeSet<_> {
             let hosts = scene.living().filter(|(_, view)| view.needs_state == needs_state);
-            hosts.filter_map(|(_, view)| Some(view.slot?.rank)).collect()
+            hosts.filter_map(|(_, view)| Some(view.place()?.rank)).collect()
         };
         let is_loading = scene.loading == Some(checkpoint.step);
         let loaded =

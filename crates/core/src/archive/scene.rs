@@ -37,15 +37,23 @@ pub struct HostView {
     pub peer: Peer,
     pub domain: DomainId,
     pub slot: Option<Slot>,
+    /// The slot that it is understudy for. Until a step is settled, it too loads the checkpoint.
+    pub relieves: Option<Slot>,
     pub alive: bool,
     /// Since the leader last heard of it, or took office.
     pub absent_for: Duration,
     /// It is in the roster, or holds the state at [`Scene::position`].
     pub current: bool,
-    /// It has a slot, and not yet the state that goes with it.
+    /// It has a place, and not yet the state that goes with it.
     pub needs_state: bool,
     /// It was told to save this step, and could not take the snapshot.
     pub unsaved: Option<Step>,
+}
+
+impl HostView {
+    pub(super) fn place(&self) -> Option<Slot> {
+        self.slot.or(self.relieves)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

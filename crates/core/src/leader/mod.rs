@@ -345,11 +345,12 @@ impl Leader {
                 peer: record.peer,
                 domain: record.domain,
                 slot,
+                relieves: record.role.place().filter(|_| slot.is_none()),
                 alive: view.is_alive(host) && record.role != Role::Dismissed,
                 absent_for: view.session(host).silent_for(now),
                 current: is_working || slot.is_some() && view.is_current(host),
                 unsaved: view.session(host).report.unsaved,
-                needs_state: slot.is_some() && !is_working && !view.has_copy(host),
+                needs_state: record.role.place().is_some() && !is_working && !view.has_copy(host),
             }
         });
         let scene = Scene {

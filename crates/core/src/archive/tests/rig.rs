@@ -62,6 +62,7 @@ impl Rig {
             alive: true,
             absent_for: Duration::ZERO,
             current: true,
+            relieves: None,
             needs_state: false,
             unsaved: None,
         };
