@@ -34,6 +34,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [Striking at a moment](striking-at-a-moment.md) | Faults that land mid-commit. |
 | [The independent audit](independent-audit.md) | Two thousand drills from outside. |
 | [Separate machines](separate-machines.md) | What real networks and power cuts showed. |
+| [Tests that fit a laptop](tests-that-fit.md) | Half the build, and what crowding them found. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Between two computes](between-two-computes.md) | A step's overhead, millisecond by millisecond. |

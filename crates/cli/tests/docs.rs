@@ -1,6 +1,7 @@
 //! The documents stay true: what they point to exists, and the commands that they show work.
 //!
-//! Commands that need a live run are run by `by_hand`, and the PyTorch ones by `python/tests`.
+//! Commands that need a live run are run by `by_hand`, the demo by `drill`, and the PyTorch
+//! ones by `python/tests`.
 
 use std::{
     fs,
@@ -230,7 +231,7 @@ fn every_help_has_examples_that_parse() {
 #[test]
 fn the_commands_that_need_nothing_else_run() {
     let is_self_contained = |arguments: &Vec<String>| {
-        matches!(arguments[0].as_str(), "completions" | "credentials" | "demo" | "plan")
+        matches!(arguments[0].as_str(), "completions" | "credentials" | "plan")
             && !arguments.contains(&"--trace".into())
     };
     let lines = documents().into_iter().flat_map(|document| document.code_lines);

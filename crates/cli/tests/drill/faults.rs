@@ -1,6 +1,15 @@
+use std::process::Command;
+
 use serde_json::json;
 
 use crate::Drill;
+
+#[test]
+fn a_demo_passes() {
+    let output = Command::new(env!("CARGO_BIN_EXE_spareline")).arg("demo").output().unwrap();
+    let printed = [output.stderr, output.stdout].concat();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&printed));
+}
 
 #[test]
 fn a_run_of_steps_ends_exactly_there_with_odd_sizes() {

@@ -1,0 +1,53 @@
+# Tests that fit a laptop, and what crowding them found
+
+## The problem
+
+From cold, `make test` took about 15 minutes on 4 cores. Timing its parts showed that the tests were
+the smaller half: the Rust tests used two minutes of CPU, and building them used sixteen. Then
+`maturin` built much of it again, since the tests turn on features that the extension must not have.
+
+## Building less
+
+User CPU time of `cargo test --workspace --no-run` from cold, one run each, at c5bfb10. The machine was a
+32-core Xeon VM that was busy with other work, so only the ratios mean much.
+
+| Development profile | CPU minutes |
+|---|---|
+| `opt-level = 2` | 16.2 |
+| `opt-level = 1`, `lto = "off"` | 11.0 |
+| That, and twelve crates on no step's path not optimized at all | 8.2 |
+
+The simulator is about half as fast at the first level, so its longest test now searches its seeds on
+all cores. No optimization at all was not tried: a drill runs fifteen processes, which must fit two
+cores.
+
+Beyond that, the Python environment is set up while Rust compiles, the Python tests run side by side,
+and three test programs became part of a fourth. The Rust and the Python tests still run one after
+the other. Together they would finish sooner, but a drill of so many seconds expects some share of
+the machine.
+
+## Crowding the drills
+
+The tests of real processes were then repeated on cores that other work was fighting for: on two
+cores, and twelve at a time on four.
+
+```sh
+taskset -c 0-3 cargo test -p spareline-cli --test drill --test by_hand -- --test-threads 12
+```
+
+| What failed | Why | The fix |
+|---|---|---|
+| With NaNs on every host, the run swapped hosts for ever and did not halt. | One group had its gradient before the fault struck. The others failed one by one, and each failure ended the round, so no round showed that too few were left. | The leader remembers what has failed at a step, and halts after 20 s. A new drill shows it every time. |
+| A hung spare kept its slot for over 14 s. | It was allowed 100 times the median that its lane took to prepare, which multiplied the scheduler's delays too. | It gets 100 times the quickest. |
+| A run ended with four groups, two of them dead. | The blackout came between the writing of a commit and its report, so that commit was the first after the run's time. That is the rule. | The test runs for a number of steps, and so must train on after the restore. |
+
+## What only looking found
+
+Every test of the status page passed while it told these untruths:
+
+- An outage of sixteen hosts was "a step was late, with no host to blame".
+- Missing coordinators were called c0, c1 and c2, whatever their names. The tests used those names.
+- `status --watch` scrolled its headline away when much was wrong.
+
+And a coordinator never raised its limit on open files. Drills and benchmarks had raised it for their
+children, so only a run started by hand would have stopped at 768 hosts.
