@@ -16,7 +16,7 @@ use crate::{
     cluster::{Cluster, Site, until},
     figures::{mean, row},
     history::{self, check_agreement},
-    usage,
+    usage::{self, Usage},
 };
 
 /// A parameter and its two moments.
@@ -81,11 +81,12 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
         step += CALM_STEPS;
         let phase = f64::from(nth) / f64::from(args.joins);
         tokio::time::sleep(Duration::from_secs_f64(mean(&calm_s) * phase)).await;
-        let rates = join(&mut cluster, name, &args).await?;
+        let (rates, memory_s) = join(&mut cluster, name, &args).await?;
         let committed = history::times(&cluster.history("c0"), "committed").len() as u64;
         busy_s.extend(step_times(&await_commit(&cluster, committed + 1).await?, step));
         step = committed + 1;
         row(&format!("a joiner started {:.0}% into a step", phase * 100.0), rates);
+        row("  it had its memory after", format!("{memory_s:.1} s"));
         resyncs.push(rates);
     }
     cluster.await_line(&survivors[0], "applied", |line| line.step == step).await?;
@@ -105,18 +106,24 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
 }
 
 /// Times a new host until it has a verified slice: cold from the start of its process, and warm
-/// from its first share, by which time it has its memory.
-async fn join(cluster: &mut Cluster, name: &str, args: &Args) -> Result<Rates> {
+/// from its first share, by which time it has its memory. Also returns the seconds that that took.
+async fn join(cluster: &mut Cluster, name: &str, args: &Args) -> Result<(Rates, f64)> {
     let started_t = unix_seconds();
     cluster.start_host(name, args.compute_ms)?;
+    let has_memory = |usage: &Usage| usage.rss_mb >= args.slice_mb as f64;
+    until("the joiner's memory", async || Usage::of(cluster.pid(name)).ok().filter(has_memory))
+        .await?;
+    let memory_s = unix_seconds() - started_t;
     // A report can be a heartbeat old, so the last look that saw nothing is what counts.
-    let mut blank_t = started_t;
+    let reported_t =
+        || started_t.max(unix_seconds() - RunSpec::default().heartbeat().as_secs_f64());
+    let mut blank_t = reported_t();
     until("the first share", async || {
         let status = cluster.status().await.ok()?;
         let has_begun = status.resyncs.iter().any(|it| it.host == name && it.donor.is_some());
         let has_ended = cluster.history(name).iter().any(|line| line.event == "resynced");
         if !(has_begun || has_ended) {
-            blank_t = started_t.max(unix_seconds() - RunSpec::default().heartbeat().as_secs_f64());
+            blank_t = reported_t();
         }
         (has_begun || has_ended).then_some(())
     })
@@ -124,7 +131,7 @@ async fn join(cluster: &mut Cluster, name: &str, args: &Args) -> Result<Rates> {
     let ended_t = cluster.await_line(name, "resynced", |_| true).await?.t;
     cluster.kill(name);
     let bytes = args.slice_mb as f64 * 1e6;
-    Ok(Rates { cold: bytes / (ended_t - started_t), warm: bytes / (ended_t - blank_t) })
+    Ok((Rates { cold: bytes / (ended_t - started_t), warm: bytes / (ended_t - blank_t) }, memory_s))
 }
 
 /// Returns the time of every commit up to this one.
