@@ -3,8 +3,9 @@
 #
 #   experiments/link_share/run.sh [SPARELINE]    from the repository's root
 #
-# Without a program, it builds HEAD with rules.patch. That takes the rule for each kind of traffic
-# from the environment: a percentage of the link, `equal` to a peer's gradients, or `shipped`.
+# Without a program, it builds the commit that results.csv is from, with rules.patch. That takes the
+# rule for each kind of traffic from the environment: a percentage of the link, `equal` to
+# a peer's gradients, or `shipped`.
 set -euo pipefail
 here=$PWD/experiments/link_share
 work=$(mktemp -d)
@@ -12,7 +13,7 @@ trap 'rm -rf "$work"' EXIT
 
 program=${1:-$work/source/target/release/spareline}
 if [ $# = 0 ]; then
-    git archive HEAD --prefix=source/ | tar -x -C "$work"
+    git archive 9693145 --prefix=source/ | tar -x -C "$work"
     (cd "$work/source" && patch -p1 <"$here/rules.patch" && cargo build --release -p spareline-cli)
 fi
 

@@ -1,4 +1,4 @@
-//! A blackout of two hosts, and their way back from their own disks.
+//! A blackout of a lane, and its way back from its own disks.
 
 use std::{
     fs::File,
@@ -19,39 +19,42 @@ use crate::{
     usage,
 };
 
-/// With two, each has a copy of every shard.
-const HOSTS: [&str; 2] = ["h0", "h1"];
 const STEP: u64 = 2;
 const PAGE_BYTES: usize = 4096;
 
 /// Time a restore against plain reads of the same files, each with the page cache emptied
 #[derive(clap::Args)]
 pub struct Args {
-    /// The size of a slice. Twice as much is written, and four times as much memory is needed
+    /// The size of a slice. Twice as much is written, and each host needs twice as much memory
     #[arg(long, value_name = "MB", default_value_t = 6000)]
     slice_mb: u64,
+    /// With two, each has a copy of every shard. More must also fetch shards from each other
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(2..))]
+    hosts: u32,
 }
 
 pub async fn run(site: &Site, args: Args) -> Result<()> {
     row("load before", usage::load());
     let spec = RunSpec {
-        groups: 2,
-        min_groups: 2,
+        groups: args.hosts,
+        min_groups: args.hosts,
         parameters: Some(args.slice_mb * 1_000_000 / STATE_BYTES_PER_PARAMETER),
         checkpoint_every_steps: 0,
         ..RunSpec::default()
     };
     let mut cluster = Cluster::start(site, spec, true)?;
-    save_and_hold(&mut cluster).await?;
-    let shards = HOSTS.map(|name| files_under(&cluster.folder(name).join("shards")));
-    HOSTS.into_iter().for_each(|name| cluster.kill(name));
+    let hosts: Vec<_> = (0..args.hosts).map(|nth| format!("h{nth}")).collect();
+    save_and_hold(&mut cluster, &hosts).await?;
+    let shards: Vec<_> =
+        hosts.iter().map(|name| files_under(&cluster.folder(name).join("shards"))).collect();
+    hosts.iter().for_each(|name| cluster.kill(name));
 
     let (bytes, cached_s) = read_plainly(&shards, false)?;
     ensure!(bytes >= 2 * args.slice_mb * 1_000_000, "the disks hold only {bytes} bytes");
     evict(&shards)?;
-    let (whole_s, loading_s) = restore(&mut cluster).await?;
-    check_agreement(HOSTS.map(|name| cluster.history(name)))?;
-    HOSTS.into_iter().for_each(|name| cluster.kill(name));
+    let (whole_s, loading_s) = restore(&mut cluster, &hosts).await?;
+    check_agreement(hosts.iter().map(|name| cluster.history(name)))?;
+    hosts.iter().for_each(|name| cluster.kill(name));
     let (_, direct_s) = read_plainly(&shards, true)?;
     let read_s = cached_s.min(direct_s);
 
@@ -64,32 +67,32 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn save_and_hold(cluster: &mut Cluster) -> Result<()> {
+async fn save_and_hold(cluster: &mut Cluster, hosts: &[String]) -> Result<()> {
     cluster.status().await?;
     cluster.client.command(Command::Hold { after: Some(Step(STEP)) }).await?;
-    HOSTS.into_iter().try_for_each(|name| cluster.start_host(name, 0))?;
-    for name in HOSTS {
+    hosts.iter().try_for_each(|name| cluster.start_host(name, 0))?;
+    for name in hosts {
         cluster.await_line(name, "applied", |line| line.step == STEP).await?;
     }
     cluster.client.command(Command::Save).await?;
     cluster.await_line("c0", "checkpoint", |line| line.step == STEP).await.map(drop)
 }
 
-/// Returns the seconds until both hosts have the state, from their start and from the decision.
-async fn restore(cluster: &mut Cluster) -> Result<(f64, f64)> {
+/// Returns the seconds until all hosts have the state, from their start and from the decision.
+async fn restore(cluster: &mut Cluster, hosts: &[String]) -> Result<(f64, f64)> {
     let began_t = unix_seconds();
-    HOSTS.into_iter().try_for_each(|name| cluster.start_host(name, 0))?;
+    hosts.iter().try_for_each(|name| cluster.start_host(name, 0))?;
     let decided = cluster.await_line("c0", "restore", |line| line.t > began_t).await?;
     ensure!(decided.step == STEP, "the run fell back to step {}", decided.step);
     let mut ended_t = began_t;
-    for name in HOSTS {
+    for name in hosts {
         ended_t = ended_t.max(cluster.await_line(name, "restored", |it| it.t > began_t).await?.t);
     }
     Ok((ended_t - began_t, ended_t - decided.t))
 }
 
 /// Returns how many bytes that was, and the seconds that it took.
-fn read_plainly(shards: &[Vec<PathBuf>; 2], is_direct: bool) -> Result<(u64, f64)> {
+fn read_plainly(shards: &[Vec<PathBuf>], is_direct: bool) -> Result<(u64, f64)> {
     let read = |files: &[PathBuf]| {
         let (mut room, mut bytes) = (vec![0; (16 << 20) + PAGE_BYTES], 0);
         let start = room.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
@@ -112,9 +115,10 @@ fn read_plainly(shards: &[Vec<PathBuf>; 2], is_direct: bool) -> Result<(u64, f64
     evict(shards)?;
     let began = Instant::now();
     let bytes = std::thread::scope(|scope| {
-        let readers = shards.each_ref().map(|files| scope.spawn(|| read(files)));
-        let counts = readers.map(|reader| reader.join().expect("reading does not panic"));
-        counts.into_iter().sum::<io::Result<u64>>()
+        let readers: Vec<_> = shards.iter().map(|files| scope.spawn(|| read(files))).collect();
+        let counts =
+            readers.into_iter().map(|reader| reader.join().expect("reading does not panic"));
+        counts.sum::<io::Result<u64>>()
     })?;
     Ok((bytes, began.elapsed().as_secs_f64()))
 }
