@@ -8,11 +8,13 @@ use spareline_net::{Connection, Network, Purpose};
 use spareline_protocol::Shard;
 use tokio::time::timeout;
 
-use crate::{buffer_for, is_sound};
+use crate::{blocking, buffer_for};
 
 /// While another holder is left to try, one that is paused must not hold up a restore.
 const SILENCE_BRIEF: Duration = Duration::from_secs(2);
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(20);
+/// Frames are gathered up to this size, so that few of them cost a trip to another thread.
+const BATCH_BYTES: u64 = 2 << 20;
 /// The rate at which a keeper is at least expected to read a shard back.
 const CHECK_BYTES_PER_S_MIN: u64 = 8 << 20;
 
@@ -89,12 +91,21 @@ async fn fetch_from(
     silence_max: Duration,
 ) -> io::Result<Bytes> {
     let mut incoming = Incoming::open(network, shard, holder, silence_max).await?;
-    let mut bytes = buffer_for(&shard)?;
-    while let Some(frame) = incoming.frame().await? {
-        bytes.extend_from_slice(&frame);
+    let (mut bytes, mut hasher) = (buffer_for(&shard)?, Box::new(blake3::Hasher::new()));
+    let mut frames = incoming.frames().await?;
+    while !frames.is_empty() {
+        // Fresh pages and hashing cost more than the socket does, so they go to another thread.
+        let appending = blocking(move || {
+            for frame in frames {
+                hasher.update(&frame);
+                bytes.extend_from_slice(&frame);
+            }
+            (bytes, hasher)
+        });
+        let (appended, next) = tokio::join!(appending, incoming.frames());
+        ((bytes, hasher), frames) = (appended, next?);
     }
-    let bytes = Bytes::from(bytes);
-    if is_sound(&shard, &bytes).await { Ok(bytes) } else { Err(incoming.denounce()) }
+    if hasher.finalize() == shard.checksum { Ok(bytes.into()) } else { Err(incoming.denounce()) }
 }
 
 /// A shard on its way from one holder, not yet verified.
@@ -138,9 +149,9 @@ impl Incoming {
         }
     }
 
-    /// The next frames, up to about `bytes_max`. None at all when the shard is whole.
-    pub async fn frames(&mut self, bytes_max: usize) -> io::Result<Vec<Bytes>> {
-        let (mut frames, until) = (Vec::new(), self.received_bytes + bytes_max as u64);
+    /// The next frames, up to about [`BATCH_BYTES`]. None at all when the shard is whole.
+    pub async fn frames(&mut self) -> io::Result<Vec<Bytes>> {
+        let (mut frames, until) = (Vec::new(), self.received_bytes + BATCH_BYTES);
         while self.received_bytes < until
             && let Some(frame) = self.frame().await?
         {

@@ -20,9 +20,6 @@ use crate::{
     transfer::{Incoming, from_holders},
 };
 
-/// Frames are gathered up to this size, so that few of them cost a trip to another thread.
-const BATCH_BYTES: usize = 2 << 20;
-
 impl Keeper {
     /// Makes a durable copy of a shard, from the first holder that has a sound one.
     pub(super) async fn copy_in(&self, source: &Source) -> io::Result<()> {
@@ -44,14 +41,14 @@ impl Keeper {
             Incoming::open(&self.0.config.network, shard, holder, silence_max).await?;
         let keeper = self.clone();
         let mut partial = blocking(move || keeper.create_partial()).await;
-        let mut frames = incoming.frames(BATCH_BYTES).await?;
+        let mut frames = incoming.frames().await?;
         while let Ok(unfinished) = partial {
             if frames.is_empty() {
                 let is_sound = unfinished.checksum() == shard.checksum;
                 return if is_sound { Ok(Ok(unfinished)) } else { Err(incoming.denounce()) };
             }
             let writing = blocking(move || unfinished.append(&frames));
-            let (written, next) = tokio::join!(writing, incoming.frames(BATCH_BYTES));
+            let (written, next) = tokio::join!(writing, incoming.frames());
             (partial, frames) = (written, next?);
         }
         Ok(partial)
