@@ -1,4 +1,4 @@
-//! A restore reads large shards straight from the disk, past the page cache.
+//! A restore reads large shards that nobody else needs straight from the disk, past the page cache.
 //!
 //! Through the cache, each byte would take fresh memory twice. Where the system offers no direct
 //! transfers, all of this falls back to ordinary ones. Writes always go through the cache:
@@ -7,6 +7,7 @@
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 
 use bytes::{Buf, Bytes, BytesMut};
+use spareline_protocol::Shard;
 
 /// A smaller file costs the cache little, and is read from it without troubling the disk.
 const FILE_BYTES_MIN: u64 = 16 << 20;
@@ -18,6 +19,14 @@ pub(super) enum Via {
     /// For a shard that was just written, or that others will want too.
     Cache,
     Disk,
+}
+
+impl Via {
+    /// For a restore's first reading. A slice in more shares than it has copies has hosts that
+    /// will ask for this one, and the disk must not have to give it twice.
+    pub fn first_reading(shard: &Shard) -> Self {
+        if shard.id.share.of > 2 { Self::Cache } else { Self::Disk }
+    }
 }
 
 /// Reads a range of a file of `size_bytes`.
@@ -32,8 +41,8 @@ pub(super) fn read(file: &File, size_bytes: u64, range: Range<u64>, via: Via) ->
 }
 
 /// Memory that a whole file can be read into by [`fill`], in parts of whole mebibytes.
-pub(super) fn room_for(file: &File, size_bytes: u64) -> io::Result<BytesMut> {
-    let alignment = if bypass_cache(file, size_bytes) { ALIGNMENT } else { 1 };
+pub(super) fn room_for(file: &File, size_bytes: u64, via: Via) -> io::Result<BytesMut> {
+    let alignment = if via == Via::Disk && bypass_cache(file, size_bytes) { ALIGNMENT } else { 1 };
     aligned(usize::try_from(size_bytes).map_err(io::Error::other)?, alignment)
 }
 

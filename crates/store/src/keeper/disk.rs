@@ -153,7 +153,7 @@ impl Keeper {
     }
 
     async fn read_back(&self, shard: Shard, haste: Haste) -> io::Result<()> {
-        let via = if haste == Haste::Start { Via::Disk } else { Via::Cache };
+        let via = if haste == Haste::Start { Via::first_reading(&shard) } else { Via::Cache };
         let mut hasher = Box::new(blake3::Hasher::new());
         while hasher.count() < shard.size_bytes {
             if haste == Haste::Start && self.0.loaded.lock().await.contains(&shard) {

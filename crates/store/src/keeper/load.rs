@@ -9,7 +9,11 @@ use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, stream};
 use spareline_protocol::{Shard, Source};
 
-use super::{Keeper, KeeperEvent, direct, disk::Haste};
+use super::{
+    Keeper, KeeperEvent,
+    direct::{self, Via},
+    disk::Haste,
+};
 use crate::{blocking, fetch_remote};
 
 /// A thread is given up after this much, since other hosts are loading from this disk too.
@@ -56,7 +60,7 @@ impl Keeper {
     async fn read_whole(&self, shard: Shard) -> io::Result<Option<Bytes>> {
         let keeper = self.clone();
         let file = Arc::new(blocking(move || keeper.open(&shard)).await?);
-        let mut room = direct::room_for(&file, shard.size_bytes)?;
+        let mut room = direct::room_for(&file, shard.size_bytes, Via::first_reading(&shard))?;
         let mut whole = room.split_to(0);
         let reads = (0..shard.size_bytes).step_by(PART_BYTES).map(move |offset| {
             let (file, mut part) = (file.clone(), room.split_to(room.len().min(PART_BYTES)));
