@@ -19,7 +19,8 @@ PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
 
 test: build extension
 	$(CARGO_TEST) --no-fail-fast
-	$(PYTEST) python/tests deploy/tests
+	$(PYTEST) python/tests
+	$(PYTEST) deploy/tests
 
 # The Rust tests start an S3 server from the environment.
 test-rust: build $(VENV)/.ready

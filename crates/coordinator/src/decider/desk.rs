@@ -75,12 +75,12 @@ impl Desk {
         }
     }
 
-    /// A command that fails because its leader was deposed is worth trying on the next.
     pub fn next_command_id(&mut self) -> CommandId {
         self.commands_issued += 1;
         CommandId(self.commands_issued)
     }
 
+    /// A command that fails because its leader was deposed is worth trying on the next.
     pub fn settle(&mut self, id: CommandId, outcome: Result<(), Refusal>) {
         let reply = match outcome {
             Ok(()) => Reply::Done,
