@@ -22,6 +22,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [One thread reads the sockets and decides](one-thread-decides.md) | The coordinator's runtime. |
 | **Checkpoints** | |
 | [The checkpoint storm](checkpoint-storm.md) | Everyone flushing at once, against pacing the store. |
+| [What a save costs](what-a-save-costs.md) | A noisy benchmark, fresh memory, and why direct writes lost. |
 | [Choosing a restore only when it is sure](choosing-a-restore.md) | Which checkpoint, and how long to wait for it. |
 | [A replayed step is an ordinary round](replay-is-a-round.md) | No second protocol. |
 | **PyTorch** | |

@@ -23,7 +23,22 @@ in again. Raising `M_TOP_PAD` prevents that, but every thread then keeps its own
 including the 8 MiB parts of an upload. The simulated host uses one heap instead. PyTorch has too
 many threads for that, and keeps the pad (`host/src/allocator.rs`).
 
-**What remains.** A host's own snapshot is whole in memory until it is on disk, so that the next
-update never waits for a disk. With fewer than three groups in the lane, that alone exceeds the
-budget during a save. So can a save that coincides with a frozen peer, whose connection keeps one
-old gradient alive for some seconds.
+**A host's own snapshot** was still whole in memory until it was on disk, and with fewer than three
+groups that alone broke the budget. It now [streams to the disk](what-a-save-costs.md). And a frame that
+was half sent to a frozen peer kept the whole gradient alive of which it was a block. A frame that has
+stalled for 50 ms now gets a copy of its block.
+
+| Peak, in MB | Before (`c5bfb10`) | After (`68b35e2`) | After, with writes slowed to 50 MB/s |
+|---|---|---|---|
+| One group and a spare | 817 | 671 | 817 |
+| Two groups | 776 | 630 | 752 |
+| Four groups, two of which freeze in an exchange | 895 | 643 | 761 |
+
+**The bound.** With S hosts of a lane saving, a share is 3/S gradients. Saves keep to the budget on any
+disk if S is three or more. With two, the page cache must take a third of the share by the time of the
+exchange; a lone host must get rid of a third before its snapshot ends. If it cannot, the host exceeds the
+budget by up to half a gradient, or by one, so that no commit waits for a disk.
+
+**What remains.** A follower or a joiner that freezes keeps alive the sums or shares that it had asked
+for, until its connection breaks. The budget is that of the simulated host. PyTorch's own memory comes on
+top, and the page cache is not counted.
