@@ -6,10 +6,13 @@
 //! counts only if the log then names that very checkpoint. Meanwhile the host goes on asking its
 //! lane for a live copy, and the first share of one ends the head start.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use spareline_protocol::{Digest, Now, Round, ShardId, Source, StateId};
+use spareline_protocol::{Digest, Now, Peer, Round, ShardId, Source, StateId};
 
 use super::{Effect, Host, State};
 
@@ -21,7 +24,10 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub(super) struct Load {
     pub of: StateId,
-    fetching: BTreeSet<ShardId>,
+    /// Each with the holders that the leader vouched for when it began. In a head start, none.
+    fetching: BTreeMap<ShardId, Vec<Peer>>,
+    /// The log has named this checkpoint.
+    is_chosen: bool,
     arrived: Vec<Bytes>,
     /// Arrived or installed.
     done: BTreeSet<ShardId>,
@@ -31,11 +37,18 @@ pub(super) struct Load {
 impl Load {
     pub fn new(of: StateId) -> Self {
         let (fetching, arrived, done) = Default::default();
-        Self { of, fetching, arrived, done, retry_at: Now::ZERO }
+        Self { of, fetching, is_chosen: false, arrived, done, retry_at: Now::ZERO }
     }
 
     /// Hosts of a lane begin at different shards, by `turn`, so that all holders serve at once.
     fn fetch(&mut self, now: Now, sources: &[Source], turn: usize, out: &mut Vec<Effect>) {
+        // The leader gives up on a holder that fell silent long before a connection does.
+        for Source { shard, holders } in sources.iter().filter(|it| !it.holders.is_empty()) {
+            let is_outdated = |asked: &Vec<_>| asked.iter().any(|peer| !holders.contains(peer));
+            if self.fetching.get(&shard.id).is_some_and(is_outdated) {
+                self.fetching.remove(&shard.id);
+            }
+        }
         let (early, late) = sources.split_at(turn % sources.len().max(1));
         for source in late.iter().chain(early) {
             let window = (WINDOW_BYTES / source.shard.size_bytes.max(1)) as usize;
@@ -44,14 +57,17 @@ impl Load {
                 return;
             }
             let id = source.shard.id;
-            if !source.holders.is_empty() && !self.done.contains(&id) && self.fetching.insert(id) {
+            let is_wanted = !self.done.contains(&id) && !self.fetching.contains_key(&id);
+            if is_wanted && !source.holders.is_empty() {
+                let vouched = if self.is_chosen { source.holders.clone() } else { Vec::new() };
+                self.fetching.insert(id, vouched);
                 out.push(Effect::Fetch(source.clone()));
             }
         }
     }
 
     fn on_fetched(&mut self, now: Now, id: ShardId, bytes: Option<Bytes>) {
-        if !self.fetching.remove(&id) {
+        if self.fetching.remove(&id).is_none() {
             return;
         }
         if let Some(bytes) = bytes {
@@ -106,7 +122,11 @@ impl Host {
         let Some(of) = self.load().map(|load| load.of) else { return };
         let turn = self.seat.as_ref().map_or(0, |seat| seat.slot.group.index());
         let (sources, mut fetches) = (self.sources(of).to_vec(), Vec::new());
-        self.load().into_iter().for_each(|load| load.fetch(now, &sources, turn, &mut fetches));
+        let is_chosen = self.round.loading;
+        if let Some(load) = self.load() {
+            load.is_chosen = is_chosen;
+            load.fetch(now, &sources, turn, &mut fetches);
+        }
         self.out.append(&mut fetches);
     }
 
@@ -210,6 +230,21 @@ mod tests {
             host.handle(Now::ZERO, Event::Done(Done::Digest(digest)));
             assert_eq!(host.holds().is_some(), digest == DIGEST);
         }
+    }
+
+    #[test]
+    fn a_shard_is_fetched_anew_when_a_holder_is_given_up() {
+        let mut host = with_head_start();
+        let (_, mut sources) = host.directions.take().unwrap();
+        let mut load = super::Load::new(host.head_start.unwrap().of);
+        load.is_chosen = true;
+        let mut fetches = |holders: &[u64]| {
+            sources[0].holders = holders.iter().copied().map(peer).collect();
+            let mut out = Vec::new();
+            load.fetch(Now::ZERO, &sources, 0, &mut out);
+            out.len()
+        };
+        assert_eq!([&[1][..], &[1, 2], &[2], &[2]].map(&mut fetches), [1, 0, 1, 0]);
     }
 
     #[test]
