@@ -129,6 +129,8 @@ five cost time and not state. So did all that later ranges found, at about one s
 | 27574 | A group stayed out for good | A latecomer got the slot that it wished for, in a block that had been repacked |
 | 955388 | The same | An understudy took its slot after the block had gone to another domain |
 | 931380 | A stop waited two minutes | It wanted a second copy, and the only other host had been drained |
+| 1074472 | A broken link cost two groups, and the next fault a restore | Each end had a bystander that answered. One that does not now counts too |
+| 1161914 | A healthy donor was evicted, just after hangs were made quicker to notice | Its update had waited for a joiner's share. Hosts now say for how long |
 
 A seed does not outlive a change, so the first seven are staged by hand in `crates/sim/tests/corners.rs`.
 Two of those tests passed on the unfixed code at first, and had to be sharpened. One of them showed

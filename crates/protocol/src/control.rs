@@ -129,6 +129,8 @@ pub struct Report {
     pub preparing: bool,
     /// The longest that this has taken it so far.
     pub prepared_in: Duration,
+    /// How long its work on the step in flight had to wait for copies of its state.
+    pub held_up: Duration,
     /// The version of the crew that it is warming up with at this moment.
     pub warming_for: Option<u64>,
     /// How long it last took to do that.
@@ -192,6 +194,7 @@ pub enum TroubleKind {
 pub enum Reception {
     Good,
     Unknown,
+    Patchy,
     None,
 }
 

@@ -172,6 +172,19 @@ fn a_spare_that_hangs_in_building_a_slow_model_is_outrun_by_another() {
 }
 
 #[test]
+fn a_donor_is_not_late_by_the_time_that_its_copies_take() {
+    let mut shape = Shape::plain(8, 1);
+    (shape.compute_time, shape.share_time) = (Duration::from_millis(400), Duration::from_secs(1));
+    shape.shares_max = 24;
+    for seed in 0..10 {
+        let mut world = at_step(shape.clone(), seed, 12);
+        world.inflict(Fault::Drain(holder(&world, "g3r0")), Duration::ZERO);
+        assert_reaches(&mut world, 30, LIMIT);
+        assert_never(&mut world, "blame");
+    }
+}
+
+#[test]
 fn a_joiner_that_cannot_reach_one_donor_keeps_up_with_short_steps() {
     for seed in 0..10 {
         let mut shape = Shape::plain(3, 1);

@@ -14,6 +14,7 @@ const OF_A_KIND_MAX: usize = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Bystanders {
+    /// Those that have not answered.
     peers: Vec<Peer>,
     asked_at: Option<Now>,
     has_answer: bool,
@@ -27,25 +28,28 @@ impl Bystanders {
         Self { peers: mates.chain(others).copied().collect(), ..Self::default() }
     }
 
-    /// Pings them, until one that is not `in_question` has answered.
+    /// Pings those that have not answered, and are not themselves `in_question`.
     pub fn ask(&mut self, now: Now, in_question: &[Incarnation], out: &mut Vec<Effect>) {
         self.peers.retain(|peer| !in_question.contains(&peer.incarnation));
-        for &peer in self.peers.iter().filter(|_| !self.has_answer) {
+        for &peer in &self.peers {
             self.asked_at.get_or_insert(now);
             out.push(Effect::ToPeer { peer, message: PeerMessage::Ping, payload: Bytes::new() });
         }
     }
 
     pub fn on_heard(&mut self, from: Incarnation) {
-        self.has_answer |=
-            self.asked_at.is_some() && self.peers.iter().any(|peer| peer.incarnation == from);
+        if self.asked_at.is_some() {
+            self.has_answer |= self.peers.extract_if(.., |it| it.incarnation == from).count() > 0;
+        }
     }
 
     pub fn reception(&self, now: Now, reply_time: Duration) -> Reception {
-        match self.asked_at {
-            _ if self.has_answer => Reception::Good,
-            Some(at) if now >= at + reply_time => Reception::None,
-            _ => Reception::Unknown,
+        let is_overdue = self.asked_at.is_some_and(|at| now >= at + reply_time);
+        match (self.has_answer, is_overdue && !self.peers.is_empty()) {
+            (true, false) => Reception::Good,
+            (false, false) => Reception::Unknown,
+            (true, true) => Reception::Patchy,
+            (false, true) => Reception::None,
         }
     }
 }

@@ -62,8 +62,13 @@ impl Host {
         let is_paused = self.round.roster.is_empty();
         self.work.take_if(|work| Some(work.shift) != shift || !(is_working || is_paused));
         if let Some(shift) = shift.filter(|_| is_working && self.work.is_none()) {
-            self.work =
-                Some(Work { shift, asked_at: now, gradients: Vec::new(), loss: None, took: None });
+            self.work = Some(Work { shift, asked_at: now, ..Work::default() });
+        }
+        if let (Some(work), State::Whole { step, .. }) = (&mut self.work, &self.state) {
+            let is_held_up = self.donor.is_copying() && step.next() < work.shift.step;
+            if std::mem::replace(&mut work.is_held_up, is_held_up) {
+                work.held_up = now.saturating_sub(work.asked_at);
+            }
         }
         // It lost its state and got it back before the leader noticed, but not its part in the round.
         let is_left_out = is_working && self.exchange.is_none() && self.holds().is_some();

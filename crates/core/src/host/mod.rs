@@ -56,17 +56,20 @@ enum State {
 }
 
 /// Gradients are good for one step and one crew. They outlive an abort.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Shift {
     restore: RestoreId,
     step: Step,
     crew_version: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Work {
     shift: Shift,
     asked_at: Now,
+    /// The last update waits for a copy, and has done so for this long.
+    is_held_up: bool,
+    held_up: Duration,
     gradients: Vec<(GroupId, Bytes)>,
     loss: Option<f32>,
     took: Option<Duration>,

@@ -106,6 +106,9 @@ impl Lateness {
         for group in view.ledger.roster().iter() {
             let (asked_at, is_new) = (self.asked_at[group.index()], self.newcomers.contains(group));
             let late = view.crew(group).filter(|&host| took(view, host).is_none());
+            // Serving a joiner or a checkpoint is no fault, unless that is where the host hangs.
+            let held_up = view.crew(group).map(|host| view.session(host).report.held_up).max();
+            let asked_at = asked_at + held_up.unwrap_or_default().min(due.lenient);
             // The first guess is a cheap one: the host keeps its seat unless it proves stuck.
             let is_habit = |host| view.ledger.seating().host(host).strikes > 0;
             let admits_it = |host| {
