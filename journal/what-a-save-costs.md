@@ -54,8 +54,8 @@ That left a choice of how to write, and we built both. Shards can go through the
 |---|---|---|---|
 | Idle: cost within the run | 5.0%, 0.5% | −1.1% | 0.1%, 1.5% |
 | Idle: longest holdup | 961 ms, 0 | 0 | 0, 0 |
-| Shared: cost within the run | | −0.2%, 1.9% | 0.7% |
-| Shared: a checkpoint is complete after | 4.5 s | 3.0, 2.9 s | 2.1 s |
+| Shared: cost within the run | | −0.2%, 1.9% | 0.7%, 0.7% |
+| Shared: a checkpoint is complete after | 4.5 s | 3.0, 2.9 s | 2.1, 2.5 s |
 | Drills: worst checkpoint age, in steps | 6 to 11 | 9 to 19 | 5 to 7 |
 | Drills: a host's peak with 1 group, in MB | 817 | 773 to 804 | 671, 739 |
 | with 2 groups | 776 | 681 to 711 | 624, 630 |
@@ -68,6 +68,12 @@ third step. The three ran at once, on one disk and on the overloaded cores.
 wait for the disk itself, and the second copy and the upload must then read the disk too. Direct writes do
 spare the processor: in those drills, where cores were short, their goodput was usually higher, though with
 fewer saves. Only a restore reads directly.
+
+**What is left.** The step beside a snapshot is some 60 ms longer after its update, when the disks are syncing. To look
+once more for a cost that never stops, we ran `scenarios/big-saves.toml` with two groups and 600 ms, with and without
+saves *at the same time*, so that both drifted alike. With saves a step took 1,154, 1,158 and 1,120 ms; without, 1,157,
+1,177 and 1,123. So the saving process does not slow itself. What it takes from the whole machine, such as memory
+bandwidth, would slow both, and that test cannot see it.
 
 ## When the disk is too slow
 
