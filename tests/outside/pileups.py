@@ -226,3 +226,36 @@ def slow_recovery(seed: int) -> Case:
         every_steps=4,
         expect={"groups_at_end": groups},
     )
+
+
+def lasting(seed: int) -> Case:
+    """Hosts fail in different ways, nearly at once and for good. The spares are enough."""
+    draw = random.Random(seed)
+    groups, ranks = draw.choice([2, 2, 3]), draw.choice([1, 2, 2])
+    slots = [f"g{group}r{rank}" for group in range(groups) for rank in range(ranks)]
+    faults = []
+    for slot in draw.sample(slots, 2):
+        do = draw.choice(
+            ["hang", "hang", "hang", "kill", "kill", "isolate", "nan", "flip", "drain"]
+        )
+        at_s = 2 + draw.choice([0, 0.05, 0.3, 1.2, 4])
+        faults.append(blow(draw, at_s, do, slot, for_s=None))
+    if draw.random() < 0.5:
+        target = draw.choice(["leader", "all-coordinators", "any-spare", "r0"])
+        faults.append(fault(2 + draw.choice([0, 0.5, 2]), "kill", target, draw.choice([0.5, 4])))
+    return case(
+        f"lasting-{seed}",
+        *faults,
+        seed=seed,
+        seconds=26,
+        may_miss=True,
+        groups=groups,
+        min_groups=draw.choice([groups - 1, groups, groups]),
+        hosts_per_group=ranks,
+        hosts_per_domain=ranks,
+        spares_per_domain=2,
+        spare_warmup_s=draw.choice([0, 0, 4]),
+        parameters=101,
+        compute_ms=draw.choice([50, 300]),
+        expect={"groups_at_end": groups},
+    )

@@ -4,7 +4,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{HostId, Rank, Slot, Wish};
 
-use super::{Presence, View, copies::Copies, recovery::OUTAGE_GRACE, stalls::Stalls};
+use super::{
+    Presence, View,
+    copies::Copies,
+    recovery::OUTAGE_GRACE,
+    stalls::{Stalls, is_held_up},
+};
 use crate::{
     ledger::{Cause, Fault, HostRecord, Lineup, Phase, Role},
     placement::{Floor, Health, Move, Occupant, Spare},
@@ -241,6 +246,7 @@ impl Staffing<'_> {
             && view.crew(slot.group).next().is_some_and(|captain| !view.is_alive(captain));
         let grace = if is_muted { grace * 3 } else { grace };
         let has_to_resync = view.seated_holding(host).is_none() && !view.ledger.is_loading();
+        let is_behind = !view.is_current(host) || is_held_up(&session.report);
         match view.presence(host) {
             _ if self.is_working(slot) => Health::Sound,
             // A connection that an outage has worn out may deliver its backlog and then close.
@@ -256,9 +262,7 @@ impl Staffing<'_> {
             Presence::Alive if session.report.stuck && (is_unfit() || has_to_resync) => {
                 Health::Failed
             }
-            Presence::Alive if record.blamed == Some(Cause::Hung) && !view.is_current(host) => {
-                Health::Failed
-            }
+            Presence::Alive if record.blamed == Some(Cause::Hung) && is_behind => Health::Failed,
             Presence::Alive => Health::Sound,
         }
     }

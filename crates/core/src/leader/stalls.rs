@@ -50,10 +50,18 @@ impl Stalls<'_> {
         seated.filter(|&(host, rank)| dawdles(host, rank)).map(|(host, _)| host).collect()
     }
 
+    /// In a pause even a hung host stays current. It is judged once a peer has done the same task.
+    fn lags(&self, host: HostId, rank: Rank) -> bool {
+        let has_peer_finished = || self.lane_reports(rank).any(|peer| peer.warm_for.is_some());
+        !self.view.is_current(host)
+            || is_held_up(&self.view.session(host).report) && has_peer_finished()
+    }
+
+    /// Of the lane's hosts that can tell how long a start takes.
     fn lane_reports(&self, rank: Rank) -> impl Iterator<Item = &Report> {
         let view = self.view;
         let lane = view.ledger.seating().lane_hosts(rank).filter(move |&host| view.has_copy(host));
-        lane.map(move |host| &view.session(host).report)
+        lane.map(move |host| &view.session(host).report).filter(|report| !is_held_up(report))
     }
 
     pub fn is_stalled(&self, host: HostId, rank: Rank) -> bool {
@@ -62,7 +70,7 @@ impl Stalls<'_> {
         let least = STALL_MIN + self.step_time * 3;
         idle_for(host) > least
             && view.is_alive(host)
-            && !view.is_current(host)
+            && self.lags(host, rank)
             && self.copies.has_other(rank, host)
             && self.company(host).map(idle_for).fold(idle_for(host), Duration::min)
                 > self.allowance(host, rank, least)
@@ -112,4 +120,9 @@ impl Stalls<'_> {
         };
         self.company(stalled).min_by_key(turn).unwrap_or(stalled)
     }
+}
+
+/// Whether the host is at a task that keeps its group from being ready.
+pub(super) fn is_held_up(report: &Report) -> bool {
+    report.preparing || report.warming_for.is_some() || report.stuck
 }
