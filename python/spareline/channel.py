@@ -1,5 +1,6 @@
 """A torch.distributed process group that can be walked away from."""
 
+import atexit
 import logging
 import socket
 import threading
@@ -8,6 +9,7 @@ from concurrent.futures import Future, wait
 from datetime import timedelta
 from queue import Empty, SimpleQueue
 from typing import Any
+from weakref import WeakSet
 
 import torch
 import torch.distributed as dist
@@ -20,8 +22,10 @@ _POLL_S = 0.01
 _CONNECT_TIMEOUT = timedelta(seconds=60)
 # The leader decides who is late. This only ends the thread of a channel that was abandoned.
 _COLLECTIVE_TIMEOUT = timedelta(minutes=30)
+_EXIT_PATIENCE_S = 2.0
 
 _log = logging.getLogger(__name__)
+_channels: "WeakSet[Channel]" = WeakSet()
 
 
 class Rendezvous:
@@ -68,6 +72,7 @@ class Channel:
             target=self._serve, args=(peers, rank, backend), name=f"spareline {name}", daemon=True
         )
         self._thread.start()
+        _channels.add(self)
 
     def connect(self) -> bool:
         """Waits for all ranks to meet, and returns whether they have."""
@@ -152,3 +157,10 @@ class Channel:
         group._register_backend(torch.device("cuda"), kind, inner)
         group._set_default_backend(kind)
         return group
+
+
+@atexit.register
+def _close_all() -> None:
+    """A thread that frees a tensor while the interpreter shuts down aborts the process."""
+    for channel in list(_channels):
+        channel.close(_EXIT_PATIENCE_S)

@@ -1,5 +1,7 @@
 """The exchange over torch.distributed, with threads for hosts."""
 
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
@@ -76,3 +78,16 @@ def test_a_cancel_frees_a_host_whose_peer_stands_still(peer):
     assert isinstance(ours.add_up(tasks[0]), Done.Failed)
     theirs.close(patience_s=10)
     ours.close(patience_s=10)
+
+
+def test_no_channel_is_at_work_while_the_interpreter_shuts_down(peer):
+    script = f"""
+import atexit, os, threading
+atexit.register(lambda: os._exit(threading.active_count() - 1))  # The first runs last.
+import torch
+from spareline.channel import Channel, _native
+peers = [_native.Peer("127.0.0.1", {peer.trainer_port})]
+assert Channel("left open", peers, 0, "gloo", torch.device("cpu"), lambda: False).connect()
+print("met", flush=True)
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "met\n"
