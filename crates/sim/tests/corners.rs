@@ -255,7 +255,9 @@ fn a_host_that_hangs_with_the_state_of_a_paused_run_is_replaced() {
     for seed in 0..10 {
         let mut shape = Shape::plain(2, 2);
         (shape.spec.min_groups, shape.spares_per_domain) = (2, 2);
+        shape.compute_time = Duration::from_millis(500);
         let mut world = at_step(shape, seed, 3);
+        assert_eq!(world.run_for(Duration::from_millis(200)), Ok(()));
         world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: true }, FOR_GOOD);
         // This pauses the run before the hang is noticed, and no step ever leaves the host behind.
         let mate = holder(&world, "g0r1");
