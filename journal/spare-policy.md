@@ -33,7 +33,7 @@ group, since Kestrel nearly always has a broken domain and seldom more than eigh
   stalls, as they stop every group and grow with the number of faults.
 - *A restore in 5 minutes: met from the disks*, in 2.7 minutes at worst with a save every 10 steps.
   With a run's default of 100 steps it is over 10, nearly all replay. *Missed from the store alone*:
-  8.7 minutes at an assumed 50 GB/s.
+  8.7 minutes at an assumed 50 GB/s. It takes [a store of 120 GB/s](../docs/PLANNING.md).
 - None of this counts the overhead of a step without faults. The 110 ms measured with all
   3,072 hosts on one machine would cost 2.2 points: nearly 30 times what the faults do.
 

@@ -36,4 +36,41 @@ latency came out at 253 ms in the median and 546 ms at worst, with the leader un
 carries 1,235 hosts, which all beat, voted and began their next step in the same instant. They now
 start up to 250 ms apart, compute with the 5% jitter of the scenarios, and wait 100 ms between reading
 a commit and acting on it. That brought the median to 97 ms, and left the worst step where it was.
-`docs/BENCHMARKS.md` has all figures.
+
+## The tail
+
+That left 557 ms at worst, and 127 ms even to the commit. We ran it on an idle machine (32 AMD EPYC
+cores) and timed each stage. One crew got threads of its own, as a control: its hosts share the leader with
+all others, but do not wait for a thousand neighbours to be served. Milliseconds, median and worst:
+
+| From the last vote to | As it was, 24 steps | With 1, and 2 only for the commit, 24 steps | With 1 to 3, 80 steps |
+|---|---|---|---|
+| the commit | 12, 45 | 9, 41 | 7, 11 |
+| the last host of that crew | 18, 55 | 16, 47 | 15, 23 |
+| the last captain | 51, 84 | 44, 69 | 36, 85 |
+| the last of all hosts | 93, 126 | 85, 116 | 78, 202 |
+
+So most of the old tail was other work on the machine. The last column also has the leader's
+[writer threads](between-two-computes.md), which came in between and do not act before the commit.
+
+**The product's share** was the leader's one thread being busy when the last vote came.
+
+1. *Captains passed on votes within a millisecond*, so nearly one by one. They now hold them like reports
+   until their crew's last, which leaves at once. We took this for the cause, and it was worth little.
+2. *The leader walks over all hosts* a dozen times a second, to look for faults and mind checkpoints. That was
+   about 45% of its CPU in a profile at 200 groups. A last vote that came during a walk waited for it, and so did the
+   followers' answers. Walks are now put off while votes stream in and until the commit is applied. A closed
+   connection or a host's complaint is still acted on at once.
+3. *The archivist heard of a step before the hosts did*, and that is a walk too. It now hears afterwards.
+
+Our first version of 2 had no limit. With steps of a millisecond the leader was always committing, and
+never told a returning crew to warm up. The simulator passed it; `long-log` showed it, with one fault where
+there should have been 46. Walks now wait for at most 16 µs a host, and `long-log` fails if groups stay away.
+
+**The benchmark's share** is the other 60 ms and the whole tail. The hosts use 10 cores for 276,000 reports
+and beats a second: 36 µs a message, written and read. Telling 34,560 hosts is then 1.25 s of CPU, on 28
+threads that are a third busy already, which makes 70 ms. A captain alone takes 4 ms. In the step of 202 ms, the
+commit took 7 and the lone crew at most 23; a thread of hosts stood still, probably for the hypervisor, which
+withheld 108 core-seconds in that run. We could meet the target as measured with rarer heartbeats, or by counting
+a host as told when its kernel has the bytes. The first would notice faults later and the second would change
+the question, so we did neither.
