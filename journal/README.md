@@ -14,7 +14,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [A host's memory](host-memory.md) | Where the budget of four gradients went. |
 | [One rule for a lane's last copy](the-last-copy.md) | Four guards became one, once spares could lend. |
 | [Borrow spares by default](spare-policy.md) | What decides six weeks. |
-| [What the planner lacked](what-the-planner-lacked.md) | From 8 points off a drill to within 2. |
+| [What the planner lacked](what-the-planner-lacked.md) | Why it was up to 8 points off a drill. |
 | **The log** | |
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
 | [The rejoin gate](rejoin-gate.md) | Raft on disks that forget. |
