@@ -266,3 +266,19 @@ fn a_host_that_hangs_with_the_state_of_a_paused_run_is_replaced() {
         assert_reaches(&mut world, 6, LIMIT);
     }
 }
+
+#[test]
+fn a_last_copy_that_hangs_short_of_the_last_step_is_given_up() {
+    let mut shape = Shape::plain(2, 1);
+    (shape.spec.min_groups, shape.spares_per_domain) = (1, 2);
+    shape.compute_time = Duration::from_millis(500);
+    let mut world = at_step(shape, 0, 3);
+    let [hung, other] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+    assert_eq!(world.run_for(Duration::from_millis(200)), Ok(()));
+    world.inflict(Fault::Hang { node: hung, is_deaf: true }, FOR_GOOD);
+    // It is fenced, and still fetches the sum.
+    assert_reaches(&mut world, 4, LIMIT);
+    assert_eq!(world.run_for(Duration::from_millis(100)), Ok(()));
+    kill(&mut world, other, FOR_GOOD);
+    assert_reaches(&mut world, 6, LIMIT * 2);
+}

@@ -125,7 +125,7 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
         let silent_for = view.session(host).silent_for(view.now);
         let has_copy = view.copy(host).is_some();
         match view.presence(host) {
-            Presence::Alive => has_copy,
+            Presence::Alive => has_copy && !hangs_short_of_state(view, host),
             Presence::Closed => silent_for < RECONNECT_GRACE && has_copy,
             Presence::Awaited | Presence::Silent => {
                 let is_unknown = view.session(host).told_seat.is_none()
@@ -139,6 +139,13 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
         .filter_map(|(host, record)| record.role.place().map(|slot| slot.rank).or(view.copy(host)))
         .collect();
     view.ledger.spec().ranks().find(|rank| !hopes.contains(rank))
+}
+
+/// Whether the host has the last sum, but has not applied it for as long as an outage is waited out.
+fn hangs_short_of_state(view: View, host: HostId) -> bool {
+    let grace = OUTAGE_GRACE + view.ledger.step_time() * 3;
+    view.holding(host).is_some_and(|held| held.step < view.ledger.position())
+        && view.now > view.session(host).progressed_at + grace
 }
 
 /// By rank, the digests of a held run's state, once its hosts have caught up and agree.
