@@ -8,7 +8,7 @@ export VIRTUAL_ENV := $(CURDIR)/$(VENV)
 
 # The environment is downloaded while Rust compiles. Cargo must not take this limit for its own.
 MAKEFLAGS += --jobs=2
-unexport MAKEFLAGS
+unexport MAKEFLAGS MFLAGS
 
 CARGO_TEST := cargo test --workspace --locked
 # Most of a test's time goes into waiting for the processes that it has started.

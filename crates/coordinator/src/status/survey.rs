@@ -122,7 +122,9 @@ impl Survey<'_> {
         let me = &status.coordinator;
         let is_new = replica.is_some_and(|replica| replica.last.index == 0);
         let gated = replica.and_then(|replica| replica.gated.as_ref());
-        let cut_off = self.peers.others().filter(|&peer| !self.connected[peer]);
+        let cut_off: Vec<_> = self.peers.others().filter(|&peer| !self.connected[peer]).collect();
+        // The first election is no loss of the majority.
+        let is_unbegun = replica.is_some_and(|replica| replica.commit.index <= 1);
         let (summary, hint) = match (self.coordinator, gated, &status.leader) {
             (Err(why), ..) => {
                 (format!("{me} {why}"), "free some space; it then rejoins by itself".into())
@@ -134,13 +136,18 @@ impl Survey<'_> {
                 let summary = format!("{me} cannot serve yet: {gated}{}", self.missing(absent));
                 (summary, format!("{}{how}", gated.hint()))
             }
-            _ if self.current => return (State::Starting, "the log is beginning".into(), None),
+            _ if self.current || (is_unbegun && cut_off.is_empty()) => {
+                return (State::Starting, "the log is beginning".into(), None);
+            }
             (_, _, Some(leader)) if leader != me => (
                 format!("{me} follows {leader}, which gave no answer; the run may be going on"),
                 format!("check the way to {leader}"),
             ),
             _ => (
-                format!("no coordinator has a majority behind it{}", self.missing(cut_off)),
+                format!(
+                    "no coordinator has a majority behind it{}",
+                    self.missing(cut_off.into_iter())
+                ),
                 "start or reconnect the missing coordinators; training then resumes by itself"
                     .into(),
             ),
@@ -220,8 +227,9 @@ fn restore_progress(ledger: &Ledger, view: Option<View>) -> Option<RestoreProgre
 fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
     let Status { step, groups, min_groups, census, .. } = *status;
     let ready = format!(
-        "{} of {groups} groups are ready, and {min_groups} are needed",
-        census.ready_groups
+        "{} of {groups} groups are ready, and {min_groups} {} needed",
+        census.ready_groups,
+        if min_groups == 1 { "is" } else { "are" }
     );
     // A spare that may take a vacant slot does so within a second or two.
     let will_be_filled = ledger.spec().borrow_spares && census.spare >= census.vacant_slots;
