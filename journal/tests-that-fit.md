@@ -26,10 +26,16 @@ and three test programs became part of a fourth. The Rust and the Python tests s
 the other. Together they would finish sooner, but a drill of so many seconds expects some share of
 the machine.
 
+From cold, downloads included, on four cores that were shared with other work, the whole then took
+12 min 18 s: 5.5 minutes to build, 3.8 for the Rust tests and 2.9 for the Python ones. That run
+skipped Slurm and lacked three of the Python files, and no idle machine was timed.
+
 ## Crowding the drills
 
 The tests of real processes were then repeated on cores that other work was fighting for: on two
-cores, and twelve at a time on four.
+cores, and twelve at a time on four. In 39 rounds of some 60 tests, four failed. In one, two paused
+coordinators vanished at the same instant, which takes a SIGKILL that the test does not send. The
+others are below.
 
 ```sh
 taskset -c 0-3 cargo test -p spareline-cli --test drill --test by_hand -- --test-threads 12
