@@ -60,7 +60,9 @@ class Run:
         self.folder, self.groups = folder, groups
         command = [SPARELINE, "run", f"--dir={folder}", f"--groups={groups}", "--spares=1"]
         command += ["--checkpoint-every=0", EXAMPLES / "gpt.py", "--steps=1000000", *script_options]
-        self.launcher = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        self.launcher = subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, stderr=subprocess.STDOUT
+        )
 
     def commits(self, since: float) -> list[dict]:
         history = self.folder / "history/c0.jsonl"
