@@ -131,6 +131,7 @@ five cost time and not state. So did all that later ranges found, at about one s
 | 931380 | A stop waited two minutes | It wanted a second copy, and the only other host had been drained |
 | 1074472 | A broken link cost two groups, and the next fault a restore | Each end had a bystander that answered. One that does not now counts too |
 | 1161914 | A healthy donor was evicted, just after hangs were made quicker to notice | Its update had waited for a joiner's share. Hosts now say for how long |
+| 1252603 | A restore never ended, after its checkpoint was lost halfway | Downloads for that one and for the one before cancelled each other |
 
 A seed does not outlive a change, so the first seven are staged by hand in `crates/sim/tests/corners.rs`.
 Two of those tests passed on the unfixed code at first, and had to be sharpened. One of them showed

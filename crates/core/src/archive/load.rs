@@ -60,7 +60,9 @@ impl Archivist {
         let Some(checkpoint) = scene.loading.and_then(|step| scene.catalog.get(step)) else {
             return;
         };
-        if checkpoint.in_store {
+        // Once it is found lost, its downloads and those of the one before would cancel each other.
+        let expected = self.inquiry.as_ref().and_then(|inquiry| inquiry.expected);
+        if checkpoint.in_store && expected.is_none_or(|step| step == checkpoint.step) {
             self.download(now, scene, &self.missing_for_restore(scene, checkpoint));
         }
         self.directions.aim(scene.restore, checkpoint.step);

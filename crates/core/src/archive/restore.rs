@@ -21,7 +21,7 @@ pub struct Inquiry {
     last_asked: Now,
     /// Checkpoints whose holders have been told to read them back.
     verified: BTreeSet<Step>,
-    /// The checkpoint that the choice is waiting to be sure of.
+    /// The step that has been chosen, or that the choice is waiting to be sure of.
     pub expected: Option<Step>,
 }
 
@@ -49,18 +49,17 @@ impl Archivist {
         }
         let ceiling = scene.loading.unwrap_or(Step(u64::MAX));
         for checkpoint in scene.catalog.iter().rev().filter(|c| c.step <= ceiling) {
+            self.inquiry.iter_mut().for_each(|it| it.expected = Some(checkpoint.step));
             match self.prospect(now, scene, checkpoint) {
                 Prospect::Usable => return Some(checkpoint.step),
-                Prospect::Undecided => {
-                    self.inquiry.iter_mut().for_each(|it| it.expected = Some(checkpoint.step));
-                    return None;
-                }
+                Prospect::Undecided => return None,
                 Prospect::Lost => {
                     let step = checkpoint.step;
                     self.report(now, format!("checkpoint {step} could not be had for a restore"));
                 }
             }
         }
+        self.inquiry.iter_mut().for_each(|it| it.expected = Some(Step(0)));
         self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
         Some(Step(0))
     }

@@ -121,6 +121,31 @@ fn a_checkpoint_that_is_lost_while_loading_gives_way_to_an_older_one() {
     assert_eq!(rig.choose(5), Some((10, 0)));
 }
 
+#[test]
+fn downloads_for_a_lost_checkpoint_do_not_displace_those_for_the_one_before() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(29);
+    rig.load(20);
+    rig.loading = Some(Step(20));
+    rig.store.shards.remove(&rig.first_shard(20).shard);
+    rig.restart(0..12, false);
+    rig.hosts.iter_mut().for_each(|view| view.needs_state = true);
+    // These downloads of 20 stay open, so that there is always one to ask for again.
+    rig.stuck = vec![1, 2];
+    rig.wait(1);
+    assert_eq!(rig.choose(1), None);
+    let open_jobs = |rig: &Rig| -> Vec<_> {
+        rig.keepers.iter().flat_map(|keeper| keeper.open_jobs()).map(|(ticket, _)| ticket).collect()
+    };
+    rig.stuck = (0..12).collect();
+    assert_eq!(rig.choose(1), None);
+    let before = open_jobs(&rig);
+    assert_eq!(rig.choose(1), None);
+    assert_eq!(open_jobs(&rig), before);
+    rig.stuck.clear();
+    assert_eq!(rig.choose(5), Some((10, 0)));
+}
+
 #[derive(Clone, Debug)]
 enum Fault {
     Steps(u64),
