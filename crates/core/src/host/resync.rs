@@ -71,9 +71,9 @@ pub(super) struct Resync {
     /// The time that one share takes under the cap on resyncs.
     pace: Duration,
     next_at: Now,
-    /// With fewer shares than this, it is cheaper to fetch them again than to fetch a sum.
     shares_per_sum: u64,
-    has_reconsidered: bool,
+    /// With fewer shares than this, it is cheaper to fetch them again than to roll them forward.
+    shares_worth_keeping: u64,
 }
 
 impl Resync {
@@ -90,6 +90,11 @@ impl Resync {
         let share_bytes = layout.state_bytes.div_ceil(count).max(1);
         let pace =
             Duration::from_nanos((share_bytes * 8_000).checked_div(spec.resync_mbit).unwrap_or(0));
+        // Sums are not under the cap on resyncs, so there they are always the cheaper.
+        let shares_per_sum =
+            if pace.is_zero() { layout.gradient_bytes() as u64 / share_bytes } else { 0 };
+        // Unless the link is known to be slow, the update holds shares up as long as the sum does.
+        let shares_worth_keeping = shares_per_sum * if spec.link_mbit == 0 { 2 } else { 1 };
         Self {
             step,
             count: count as u32,
@@ -108,13 +113,8 @@ impl Resync {
             timeouts: 0,
             pace,
             next_at: now + pace,
-            // Sums are not under the cap on resyncs, so there they are always the cheaper.
-            shares_per_sum: if pace.is_zero() {
-                layout.gradient_bytes() as u64 / share_bytes
-            } else {
-                0
-            },
-            has_reconsidered: false,
+            shares_per_sum,
+            shares_worth_keeping,
         }
     }
 
@@ -264,8 +264,7 @@ impl Resync {
     pub fn reconsider(&mut self, head: Step) {
         if head > self.step
             && !self.is_blank()
-            && !std::mem::replace(&mut self.has_reconsidered, true)
-            && u64::from(self.installed) < self.shares_per_sum
+            && u64::from(self.installed) < std::mem::take(&mut self.shares_worth_keeping)
             && !self.is_complete()
         {
             (self.step, self.installed, self.wanted) = (head, 0, (0..self.count).collect());
