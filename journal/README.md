@@ -42,5 +42,6 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Between two computes](between-two-computes.md) | A step's overhead, millisecond by millisecond. |
 | [Ten times Kestrel on the control plane](ten-times-kestrel.md) | 34,560 hosts at one door. |
+| [Loading a checkpoint before it is chosen](a-head-start.md) | One pass over the disk, with every check kept. |
 | [Resyncs and restores are bound by fresh memory](page-faults.md) | Page faults, not links. |
 | [Beside torchft](beside-torchft.md) | Where we win, and where we lose. |

@@ -26,6 +26,8 @@ minute, and the first hosts to return would send the run back to step 0.
 **What it costs.** When two whole lanes are lost for good, the run waits those ten seconds for
 nothing, even if the replay is shorter.
 
+Hosts with empty memories do not wait for the choice: they take [a head start](a-head-start.md).
+
 **What it missed at first.** Downloads were ordered only while the leader was choosing. If the one
 host that had downloaded a shard died during the load, after another host of its lane had finished,
 nobody asked again. The search now goes on for as long as a checkpoint is loading.

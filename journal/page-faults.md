@@ -1,6 +1,6 @@
 # Resyncs and restores are bound by fresh memory
 
-All figures are from one 32-core virtual machine, with `spareline-bench resync` and `restore`.
+All figures are from 32-core virtual machines, with `spareline-bench resync` and `restore`.
 
 **Problem.** An 8 GB slice took 36 and 49 s to resync. We suspected the window of shares, or the
 checksums. A sample of the joiner's progress every half second showed otherwise: it stood at 30% for
@@ -25,9 +25,17 @@ allocator out, because we could not show that.
   a sum now drops it and begins at the new step. It does so once, or a slow one would never finish.
   That gave 10 to 13 s, of which 3 to 6 s come after the first share.
 
-**Restores** read each shard three times: when a keeper starts, when the leader has the holders verify, and
-to load it. A keeper now lets its first reading stand for as long as that reading took, and hashes a shard
-while it reads it. Taking the pages early also moves the faults beside the first reading. Loading cannot
-overlap that reading, since the leader chooses a checkpoint only from shards that are known to be sound.
+**Where the time goes now.** The shares of 8 GB and their digest take about 3 s, which is as fast as a plain
+copy; a profile shows the kernel's copying on both network threads. The rest is of two kinds.
 
-`docs/BENCHMARKS.md` has the figures after these changes, and what still stands between them and the link.
+- The joiner's memory comes in 1.5 s if the hypervisor has the pages at hand, and otherwise in 6 to 10 s.
+  The plain copy that we compare with is subject to the same luck, so one run's share means little.
+- Donors give only while they compute, 5 s of a 9 s step. A joiner that misses the end waits 4 s.
+
+One joiner that had less than two thirds of its slice by then, we infer, rolled that forward and missed the next gap
+too: it took 22 s. So on a link without a cap, a start is now dropped up to the size of two sums, the second
+standing for the update. Reading shares on two more threads gained nothing (2.3 and 2.4 GB/s without,
+1.8 and 2.4 with; three donors, eight cores, no TLS), and was not kept. Giving during the exchange would cost
+two donors far more than their 5%.
+
+**Restores** had the same trouble, and [another](a-head-start.md). `docs/BENCHMARKS.md` has the figures.
