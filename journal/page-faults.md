@@ -28,13 +28,14 @@ allocator out, because we could not show that.
 **Where the time goes now.** The shares of 8 GB and their digest take about 3 s, which is as fast as a plain
 copy; a profile shows the kernel's copying on both network threads. The rest is of two kinds.
 
-- The joiner's memory comes in 1.5 s if the hypervisor has the pages at hand, and otherwise in 6 to 10 s.
+- The joiner's memory comes in 1.5 s if the hypervisor has the pages at hand, and otherwise in up to 10 s.
   The plain copy that we compare with is subject to the same luck, so one run's share means little.
 - Donors give only while they compute, 5 s of a 9 s step. A joiner that misses the end waits 4 s.
 
 One joiner that had less than two thirds of its slice by then, we infer, rolled that forward and missed the next gap
 too: it took 22 s. So on a link without a cap, a start is now dropped up to the size of two sums, the second
-standing for the update. Reading shares on two more threads gained nothing (2.3 and 2.4 GB/s without,
+standing for the update. Our runs vary too much to show what that gains, and a later joiner still took 15 s.
+Reading shares on two more threads gained nothing (2.3 and 2.4 GB/s without,
 1.8 and 2.4 with; three donors, eight cores, no TLS), and was not kept. Giving during the exchange would cost
 two donors far more than their 5%.
 
