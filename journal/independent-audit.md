@@ -62,7 +62,8 @@ These are in [GUARANTEES.md](../docs/GUARANTEES.md).
 - With the exchange five times as long as the compute, on 8 Mbit/s, a resync had not ended after 33 s,
   and no checkpoint had completed in 58 steps. Both get 4% of a full link, so that steps stay within 5%.
   The same case does return to full strength within 70 s.
-- With steps of 40 ms on a loaded machine, one or two more committed after a run's time was up.
+- With steps of 40 ms on a loaded machine, one or two more committed after a run's time was up. The
+  third audit ended that.
 
 ## What the audit got wrong
 
@@ -119,4 +120,54 @@ see `the_hosts_of_a_lane_do_not_all_leave_on_each_others_word`.
 
 After that fix, 265 drills (`--random 810..850`) had one finding, and no breach. In `random-836`, a host hung
 in a run that was at its quorum, had no spare, and whose hosts were being drained again and again. It
-stalled for 8 s, the last 6 of them after the last restart. We have not traced why.
+stalled for 8 s, the last 6 of them after the last restart. The third audit traced it.
+
+## A third audit
+
+By a third auditor, while others were changing the code, so the rounds ran on a dozen successive builds. The same
+machine, at a load of up to about 100, with 12 to 20 drills at a time and their folders in memory.
+
+The judge now also reads the store (manifests, shards, retention, an export), and checks that compute, caps
+and warm-ups are really paid for. It had drawn only faults that came at any time and were mostly undone, on
+tiny states. Six [families of seeds](../tests/outside/README.md) were added.
+
+| Round | Drills | Real findings |
+|---|---|---|
+| The old storms, small and large | 144 | None. |
+| Faults in the recovery from other faults, all undone | 270 | None. |
+| Damaged files, and commands meanwhile | 72 | None. |
+| Extreme steps and gradients | 132 | Two. |
+| Narrow links | 130 | Two. |
+| A loss for good in a slow recovery | 252 | Three. |
+| Two losses for good, nearly at once | 200 | Two. |
+
+Nastier *timing* found nothing. What found things was a fault that is never undone, in a run that cannot
+go on without a repair, and links so narrow that a transfer outlasts a deadline. The simulator heals
+its world before it demands progress, and its links have no bandwidth, so it had seen none of these.
+
+| What was seen | Cause | Now |
+|---|---|---|
+| A step committed twice, with other groups, in a drill written for it. | The gate's first limit. | [Narrowed](a-round-in-doubt.md), not gone. |
+| A history in which a host applied a step in one group after it had moved to another. Its state was right. | It hung in an update that it had voted for, and recorded the move first. | The move is recorded after that update. `hang-lane-in-turn`. |
+| `random-836`: 1.2 MB took 3.7 s over an idle link of 50 Mbit/s. | Donors held bulk traffic back while an exchange was open, and it was waiting for the hung host. | An exchange that only waits frees the link. |
+| A hang at quorum stalled the run for good, with the relief at 50%. | Half of its requests were with the hung donor. Each timeout took back a few, narrowed the window and doubled the wait. | An overdue donor loses them all. `hang-at-quorum-slow-link` stalls 5 s. |
+| A run at quorum never got past the first step of a replay. | Understudies were not told where the checkpoint is. | They are. |
+| A hang, and the death of a mate, stalled a run at quorum for good, with spares at hand. | Only hosts that had fallen behind were given up, and in a pause nobody does. | One that is stuck at a task that its peers have done is too. |
+| A run waited for ever for a hung host with the last copy. | It had the last sum, and so counted as a copy, but never applied it. | It is waited for as a silent one is. |
+| The second of two groups was fenced each time that it returned. | Fetching the last sum took longer than a newcomer was allowed. | Its time starts when it has the sum. |
+| It was never let back in at all. | It was told to warm up only if a poll found it current, which it was for a millisecond a step. | One step behind will do. |
+| One group's fault stalled a run for 26 s at 1 Mbit/s. | A follower asked for 2 MB of old sums, and the lone group waited for all of them. | At most 2 s of the link is kept. `tight-link-lone-group` stalls 5 s. |
+| A holder that was cut off held a restore up for 10 s, and healthy hosts were blamed. | Fetches went on waiting for it. | They begin anew when the leader drops it. |
+| With a save every few milliseconds, the store was not cleared for seconds. | The sweep waited for a moment with no catalog entry on its way. | It does not. Only the audit's check of retention holds this. |
+| Runs ended up to three steps late. | The drill's request to hold raced with the steps. | The leader knows the time beforehand. The audit's allowance went from 250 ms to 1. |
+| Scenarios with 2, 4 or 7 coordinators were refused. | Validation. | Up to 9 run. |
+
+**Left as it is.** The other findings of `service.py` were stated limits: 15 s for a silent last copy, 6 s and three
+steps for a joiner that hangs or is cut off from its lane, and a lone coordinator that waits for a paused group as a
+witness. `witness-paused-one` had hidden that wait behind a late commit; its pause now ends. Still open, and seen only by
+reading: a host that hangs in the idle check of its state, before its crew is told to warm up, shows no sign that
+would have it replaced while the run is paused.
+
+**What the audit got wrong.** It took the store's sweeps for instant. It deleted the marker files of data
+folders, which hosts then rightly refused, and it damaged every copy of a checkpoint behind the back of the
+drill's checker, which then rightly complained.

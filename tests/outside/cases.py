@@ -196,6 +196,16 @@ QUIET = [
     ),
     case("hang-at-quorum-for-good", fault(2, "hang", "g0r0"), **TIGHT, **NO_RESTORE),
     case("hang-lane", fault(2, "hang", "r1", 12), **NO_RESTORE),
+    # The second hangs in an update that it voted for, and is moved to the other group meanwhile.
+    case(
+        "hang-lane-in-turn",
+        fault(2.05, "hang", "g0r0"),
+        fault(2.3, "hang", "g1r0"),
+        compute_ms=300,
+        spares_per_domain=2,
+        seconds=26,
+        **TWO,
+    ),
     case("hang-everyone", fault(2, "hang", "all-hosts", 12), **NO_RESTORE),
     case("hang-half", fault(2, "hang", "g0r0"), **TWO, **NO_RESTORE),
     case("hang-joiner", KILL, fault(2, "hang", "joiner"), seconds=28, **SLOW_RESYNC),

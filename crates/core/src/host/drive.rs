@@ -18,6 +18,7 @@ impl Host {
         if self.has_ended {
             return;
         }
+        self.record_move();
         self.review_work(now);
         self.fetch_shards(now);
         self.gather(now);

@@ -131,6 +131,8 @@ pub struct Host {
     state: State,
     /// Shards on their way into a memory that holds nothing, before the state is `Loading`.
     head_start: Option<Load>,
+    /// It has taken its state to another group, and its history does not say so yet.
+    has_moved: bool,
     verified_at: Now,
     sums: Sums,
     donor: Donor,
@@ -185,6 +187,7 @@ impl Host {
             warmed_in: Duration::ZERO,
             state: State::Nothing,
             head_start: None,
+            has_moved: false,
             verified_at: Now::ZERO,
             sums: Sums::default(),
             donor: Donor::default(),
@@ -335,7 +338,7 @@ impl Host {
         if let State::Whole { step, .. } = std::mem::replace(&mut self.state, State::Nothing) {
             self.record(Record::Discarded { step, why });
         }
-        (self.work, self.exchange, self.vote) = (None, None, None);
+        (self.work, self.exchange, self.vote, self.has_moved) = (None, None, None, false);
         self.sums.clear();
         self.running.iter_mut().for_each(|running| running.is_void = true);
     }

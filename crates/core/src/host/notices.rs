@@ -67,9 +67,22 @@ impl Host {
         if slot.rank != held.rank {
             self.drop_state("it was given another rank");
             self.prepared = None;
-        } else if std::mem::replace(held, slot) != slot
-            && let State::Whole { step, digest } = self.state
-        {
+        } else if std::mem::replace(held, slot) != slot {
+            self.has_moved = matches!(self.state, State::Whole { .. });
+            self.record_move();
+        }
+    }
+
+    /// A step that the host voted for is applied in its former slot, so the move must come after.
+    pub(super) fn record_move(&mut self) {
+        let (true, &State::Whole { step, digest }, Some((slot, _))) =
+            (self.has_moved, &self.state, self.prepared)
+        else {
+            return;
+        };
+        let is_voted = self.sums.get(step.next()).is_some_and(|next| next.voted_as.is_some());
+        if !is_voted && self.vote.is_none() {
+            self.has_moved = false;
             self.record(Record::Resynced { step, slot, digest, bytes: 0 });
         }
     }
