@@ -168,6 +168,6 @@ witness. `witness-paused-one` had hidden that wait behind a late commit; its pau
 reading: a host that hangs in the idle check of its state, before its crew is told to warm up, shows no sign that
 would have it replaced while the run is paused.
 
-**What the audit got wrong.** It took the store's sweeps for instant. It deleted the marker files of data
+**What the audit got wrong.** It deleted the marker files of data
 folders, which hosts then rightly refused, and it damaged every copy of a checkpoint behind the back of the
 drill's checker, which then rightly complained.
