@@ -34,6 +34,28 @@ The second and fourth were switched on and off from step to step, in two runs of
 come from separate runs of 12 s, which differ by 2 ms or so among themselves. The simulated worker is
 as it was. `sendfile` does nothing for a run with credentials, since TLS gives each receiver other bytes.
 
+**A mistake on the way.** The sum first grew in the buffer that the lowest part had arrived in, which
+saved a copy. But a PyTorch host reads on four threads, each with a heap of its own, and every heap
+grew to hold the sums. With the simulated worker set up that way and two groups of 160 MB gradients, the
+second host peaked at 1.63 to 1.85 GB in three runs, and with the copy at 1.27 to 1.41. The copy is back.
+
+## The result
+
+Goodput in percent, with c5bfb10 and 0876b04 taking turns on the same VM. The later commit has other
+changes too, nine reducers among them, and lacks that copy. These are `steady.toml` for 44 s, and then
+for 5 or 6 s with the keys shown, through `spareline bench`.
+
+| Groups × ranks | Parameters | Compute | Before | After |
+|---|--:|--:|---|---|
+| 48 × 8 | 1,000,000 | 1,000 ms | 96.7, 96.7, 96.6 | 97.6, 97.6, 97.7 |
+| 48 × 1 | 100,000 | 200 ms | 94.1, 94.0, 93.9 | 95.4, 95.4, 95.6 |
+| 8 × 4 | 1,000,000 | 50 ms | 85.1, 83.9, 84.8 | 84.2, 84.6, 85.4 |
+| 2 × 1 | 1,000,000 | 50 ms | 85.0, 84.1, 84.8 | 85.1, 85.0, 85.4 |
+| 8 × 1 | 8,000,000 | 500 ms | 86.1, 86.5, 85.1 | 84.3, 84.1, 85.9 |
+
+So the gain is for many groups. Small runs gain nothing, and the last row may have lost a point; we
+have not found out whether it has. The steps that take a checkpoint do not stand out from the rest.
+
 ## What did not help
 
 - **Another congestion control, or larger socket buffers.** The machine uses BBR, which paces, and we

@@ -38,8 +38,9 @@ impl Adder {
         let is_next_here = rest.first().is_some_and(Option::is_some);
         let Some(sum) = done[0].take_if(|_| is_next_here) else { return };
         let next: Vec<_> = rest.iter_mut().map_while(Option::take).collect();
-        // This copies only a part that is still needed elsewhere: the host's own.
-        let mut sum = BytesMut::from(sum);
+        // The first part is copied even if nobody else needs it. Sums live long, and in the heaps
+        // of the threads that read the sockets they would let each of those grow to hold them all.
+        let mut sum = if self.added == 1 { BytesMut::from(&sum[..]) } else { BytesMut::from(sum) };
         let (passes, singles) = next.as_chunks::<PARTS_PER_PASS>();
         passes.iter().for_each(|parts| add(&mut sum, parts.each_ref()));
         singles.iter().for_each(|part| add(&mut sum, [part]));
