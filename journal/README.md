@@ -36,7 +36,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [A checker that shares nothing](independent-checker.md) | Judging a run's record. |
 | [Striking at a moment](striking-at-a-moment.md) | Faults that land mid-commit. |
 | [The independent audit](independent-audit.md) | Two thousand drills from outside. |
-| [Separate machines](separate-machines.md) | What real networks and power cuts showed. |
+| [Separate machines](separate-machines.md) | What real networks and power cuts showed, and where a step goes on 211 machines. |
 | [Tests that fit a laptop](tests-that-fit.md) | Half the build, and what crowding them found. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |

@@ -118,12 +118,12 @@ came figures from separate machines (32 groups, one core each, TLS, links of 141
 steps of 1 s with 5% jitter). The median step with 500 KB was 1,081 ms untold and 1,084 ms with
 `link_mbit = 1200`, and untold was no worse at any size from 128 KB to 4 MB. The gain that the
 model promised was not there, probably because a message costs far more on such a machine than on
-loopback. We dropped the change. Eight reducers, the best here without a cap, remain untried on
-real links.
+loopback. We dropped the change, and that was the real mistake: we had compared the two extremes.
+On [211 machines](separate-machines.md#where-a-step-goes), eight reducers beat three by 20 ms.
 
 ## The choice
 
-Direct, with few reducers for small gradients, and `Blocks` as it was. In no case above is another
+Direct, with few reducers for small gradients. (The tables have `Blocks` as it was then.) In no case above is another
 design ahead by more than 10 ms, but for two with 64 MiB (by 12 and 15 ms). It also keeps failure
 simple: a host waits only for a reducer or for a part, and so can name who is missing, whereas in a
 chain or a tree everyone waits for a neighbour who may be innocent.

@@ -3,10 +3,12 @@
 **Problem.** Drills share one kernel, one clock and one page cache. They cannot show what TCP does in
 a real partition, or what a disk forgets without power.
 
-**What we did.** 39 one-core VMs, one process each, with TLS: three coordinators and 8 groups of 4
+## 39 machines: faults
+
+39 one-core VMs, one process each, with TLS: three coordinators and 8 groups of 4
 hosts with 4 spares. Steps took 300 ms, with a checkpoint every two or three of them, and in three
-of the four runs an S3 server on a fortieth machine. Faults came from outside the VMs. The faults,
-the figures and the commands are in [BENCHMARKS.md](../docs/BENCHMARKS.md#on-separate-machines).
+of the four runs an S3 server on a fortieth machine. Faults came from outside the VMs. The
+figures of all runs, and the commands, are in [BENCHMARKS.md](../docs/BENCHMARKS.md#on-separate-machines).
 
 No check of `spareline audit` failed, and every run came back to full strength unattended. Power
 loss, which we had expected to be the hard part, found nothing. The network found all of this:
@@ -27,21 +29,75 @@ outage ends made the first mistake anew; this last fix has run only in the simul
 
 - *Slow links want every host to be a reducer.* A model of the link said so, by a factor of four or
   more. Measured, the default's few reducers were 3 to 21 ms a step faster at each of four sizes: on
-  one core, a message costs more than its bytes. The default stayed.
+  one core, a message costs more than its bytes. The default stayed, until we tried the middle (below).
 - *Slow disks make hosts fall silent.* Two were evicted at 20 operations a second. With `--history`
   and the log in memory, the same fault evicted nobody. A history is written before each vote, so
   keep it off a disk that may stall.
 - *The first step only needs more patience with silence.* The same hosts were then evicted as
   unreachable, which cost them their seats too.
 
-**Left as it is.**
+## Where a step goes
 
-- 2% packet loss everywhere stretched steps from 0.36 to 0.65 s, and evicted one healthy host in the
-  first of two trials. It had a strike from the second bug above.
+On 211 machines (48 groups of 4, 1 MB of gradient a host), the mix of `scenarios/main.toml` gave 87.0%.
+Steps took 1,156 ms in the median, against an ideal of 1,050. We had each host stamp its phases in a
+throwaway build, and set the clocks against one machine's. The last host heard of a commit after 19 ms and
+had its gradient at 1,065. The last part reached its reducer at 1,086, and the last sum its host at 1,139.
+Votes and the commit took the rest. The mean step was another 42 ms longer, mostly around faults.
+
+**1. Seven reducers each sent their block to 47 hosts, through one core.** The median step in ms, of a
+dozen or more, by the number of reducers:
+
+| Gradient | The old rule | Others | The new rule |
+|---|---|---|---|
+| 1 MB | 7: 1,156 | 14: 1,115; 20: 1,106; 30: 1,114; 48: 1,116 | 13 |
+| 500 kB | 3: 1,126 | 8: 1,105; 15: 1,110; 30: 1,112 | 9 |
+| 128 kB | 1: 1,109 | 4: 1,111; 8: 1,111 | 4 |
+
+The rule is now the root of groups × bytes ÷ 256 KiB, where a reducer's bytes and everyone's messages
+cost about the same.
+
+**2. That alone gained nothing.** With faults, goodput was 86.6%. Connections were opened by their first
+frame, so a spare that entered the roster made dozens of TLS handshakes while everyone waited, and more
+reducers meant more of them. Such steps took 1.4 to 1.7 s. Now a host connects as soon as it knows its
+lane: to the reducers of the present roster, of the full one, and of any roster with one group less. A
+follower asks those same hosts for its sums.
+
+**3. Many delays were 200 ms, which is TCP's shortest timeout.** Sockets now ask for 50 ms, and for a
+backoff of a second at most. Kernels before 6.15 cannot do this, and keep their defaults.
+
+The first 90 s of one seed, in the order in which they were run. Each is a single run, and the machines'
+noise is worth two or three points, so only the whole is proved:
+
+| | Goodput | With captains |
+|---|---|---|
+| More reducers | 86.6% | 88.2% |
+| and connections ahead of need, for the present and the full roster | | 89.3% |
+| and the shorter timeout | 89.7% | 91.0% |
+| and connections for the next fault too | 91.1% | |
+| All that, but with seven reducers again | 88.4% | |
+
+The published runs came ten minutes later and gave 87 to 89%, no better than our first. By then the
+hypervisor took up to 2.2% of a median host's time, against 0.5% at first. So we ran old and new in
+turns: 83.9 against 85.7%, and 84.9 against 89.1%.
+
+**Tried and dropped.** CUBIC in place of BBR, and a first receive buffer of 1 MiB, made no difference that
+we could tell from noise. Some delays of 200 ms remain, and we have not shown their cause.
+
+**Captains stay off below 1,024 slots.** They take 40% off the load of the leader's machine, and were
+ahead in four pairs of runs out of five, by 0.2 to 4 points. But that load is mostly these tunnels' price
+for a packet: the process itself uses a tenth of a core. On one machine they
+[gain nothing](baseline.md).
+
+## Left as it is
+
+- 2% packet loss once evicted a healthy host of the 39. In two trials of 30 s with 208 hosts and the
+  shorter timeout, it evicted nobody.
+- The first step after a restore has no allowance for opening connections, as the run's first step has.
+  Those now open before the exchange, and no restore on the large cluster evicted anybody. An allowance would
+  make a real fault in that step cost 5 s.
+- One healthy host fell silent for long enough to be evicted, in three runs of three minutes.
 - When the hosts are split so that neither side has a quorum, the leader keeps trying spares until
-  the network heals. Full strength came 2 s after that.
+  the network heals. Full strength came 2 s after that. Likewise, it reseats dozens of hosts in the
+  instant in which all of them lose power.
 - A slow link is not found with two groups, if its host is the only reducer, or if the trainer makes
   its own exchange.
-- The first step after a restore opens the same connections, and has no such allowance.
-- We wanted 200 machines and could get 40. The runs of 48 groups share machines, which says
-  something of the coordinators and little of goodput.
