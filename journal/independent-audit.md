@@ -140,6 +140,9 @@ tiny states. Six [families of seeds](../tests/outside/README.md) were added.
 | Narrow links | 130 | Two. |
 | A loss for good in a slow recovery | 252 | Three. |
 | Two losses for good, nearly at once | 200 | Two. |
+| The hand-written cases, early on | 229 | One, in a case written for `random-836`. |
+| The hand-written cases, before the last fix | 231 | None. |
+| After the last fix, at ebdfd19: `hang-lane-in-turn` and new seeds of four families | 88 | None. |
 
 Nastier *timing* found nothing. What found things was a fault that is never undone, in a run that cannot
 go on without a repair, and links so narrow that a transfer outlasts a deadline. The simulator heals
