@@ -143,6 +143,13 @@ its lane while its trainer's own exchange is overdue, and asks *bystanders* when
 one that they answer speaks against that peer, and one that they do not is itself at fault.
 [Slow meetings](crews-that-are-slow-to-meet.md) came out of the same traces.
 
+**Still open: finding the bad host in a crew with collectives.** Seeds 1469869, 1563791, 1584325 and
+1660140, of 300,000, did not return to full strength within the bound. The rest of the run trained on. In
+each, a crew was late or stalled as one, and its hosts were being tried in turn, at 9 to 17 s a try; in
+1584325, two hung hosts kept coming back as spares. Trying half of a crew at once would be quicker, but
+can stall for good where spares are short, and we have not built it. The cure is a trainer that says which
+mate it is waiting for.
+
 ## Where the checks were wrong
 
 Plain mistakes in the judge aside, these demands went beyond what the design can give. Each is now an
