@@ -174,3 +174,34 @@ would have it replaced while the run is paused.
 **What the audit got wrong.** It deleted the marker files of data
 folders, which hosts then rightly refused, and it damaged every copy of a checkpoint behind the back of the
 drill's checker, which then rightly complained.
+
+## A fourth audit, at commit 1e48a1b
+
+By a fourth auditor, on one build. The same machine, at a load of 10 to 37, with 35 drills at a time, each run once.
+
+    python tests/outside/audit.py '*' --random 9000..9068 --jobs 35    # and 109000..109068, up to 709000..709068
+
+First, one passing record was doctored in 20 ways that span the five promises, from a flipped bit to a
+stall of 31 s. The judge noticed each, by the check that is meant for it. Then the 232 hand-written cases had no
+finding, and 544 new seeds, 68 of each family, had eight. None was a wrong state, a step committed twice or
+a bad checkpoint. Nothing was changed, so **the first two are open**, and GUARANTEES.md is too kind about both.
+
+| Seed | What was seen | Cause |
+|---|---|---|
+| 709034 | One group was fenced for a hang, and the other hung before its last update. Nothing committed again, with a checkpoint and four spares at hand. Two longer runs each stalled for 170 s, to their end. | The hung host stays in the roster, having no peer to lag behind, and a restore needs an empty roster. So the 15 s of promise 5 never apply. Healthy joiners are blamed in turn. |
+| 709055 | One group was cut off, the other died, and all coordinators restarted with sound disks. They stayed gated to the end, 53 s, with four spares. The status named `accept-loss`. | Only seated hosts are witnesses, and a quorum of them must answer even when every coordinator is back. The guarantees state that wait only for a missing or single coordinator. |
+| 609038, 609039 | Stalls of 7 to 8 s at quorum. | A joiner hung or was cut off: the stated 6 s and three steps. |
+| 209000 | A slow group held up a replay for 6 s. | The first step after a restore is allowed 5 s more. |
+| 209026 | A stall of 23 s. | The only group began a step while slowed 30 times, and that step outlasted the fault. |
+| 509016 | A stall of 23 s. | Five joiners shared one donor's 1 Mbit/s, which takes 20 s. The audit allows for one. |
+| 9014 | A spare paid no warm-up. | It went back to the slot that it had last held, which the workload does not count as new. |
+
+### The simulator's checks, since c5bfb10
+
+| Change | Verdict |
+|---|---|
+| In a round in doubt, one vote in each lane will do | Looser, and justified: it is the stated design, and a wrong vote is still a breach. But the judge asks the product's own `has_leapt`, and so would share a mistake in it. Nor is the case rare: 60,000 seeds excused a missing vote 397 times, 344 of them with no log set back or lost. |
+| Full strength is not demanded if two hosts hang while any builds a model | Stricter for one hang, but looser than it need be for two, as the builder may be healthy. Neither this exemption nor the old one applied in those seeds. |
+| The rest | Stricter or the same: more kinds of fault, slow meetings, and links that a whole crew needs. |
+
+Those seeds, 2,000,000 to 2,059,999, all passed.
