@@ -111,10 +111,13 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--groups", type=int, nargs="+", default=[1, 3])
     parser.add_argument("--kills", type=int, choices=range(3), default=2)
+    parser.add_argument("--fast-cuda", action="store_true")
     args = parser.parse_args()
+    options = [f"--{name}={getattr(args, name)}" for name in shared]
+    options += ["--fast-cuda"] if args.fast_cuda else []
     print(f"plain PyTorch: {plain_step_s(args) * 1000:.1f} ms a step")
     for groups in args.groups:
-        measure(groups, [f"--{name}={getattr(args, name)}" for name in shared], args.kills)
+        measure(groups, options, args.kills)
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ parser.add_argument("--layers", type=int, default=2)
 parser.add_argument("--context", type=int, default=64)
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--exchange", default="spareline", choices=["spareline", "gloo", "nccl"])
+parser.add_argument("--fast-cuda", action="store_true", help="not yet run on a GPU")
 args = parser.parse_args()
 
 # After a restore, Spareline replays the steps since the checkpoint. They must come out the same.
@@ -34,7 +35,12 @@ scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, start_factor=0.1, total
 loader = DataLoader(Text(args.context), batch_size=args.batch_size, shuffle=True)
 
 run = spareline.Run(
-    model, optimizer, state={"scheduler": scheduler}, clip_norm=1.0, exchange=args.exchange
+    model,
+    optimizer,
+    state={"scheduler": scheduler},
+    clip_norm=1.0,
+    exchange=args.exchange,
+    fast_cuda=args.fast_cuda,
 )
 for inputs, targets in run.batches(loader, steps=args.steps):
     logits = model(inputs.to(args.device))

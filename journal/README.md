@@ -29,7 +29,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | FSDP2 without restarting healthy processes. |
-| [Taking Spareline's work off a GPU's critical path](off-the-critical-path.md) | Copies as checked guesses, and one kernel. |
+| [Taking Spareline's work off a GPU's critical path](off-the-critical-path.md) | Copies as checked guesses, and one kernel; off until a GPU has run them. |
 | [Crews that are slow to meet](crews-that-are-slow-to-meet.md) | Two livelocks that a fast process group hides. |
 | **Proof** | |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |

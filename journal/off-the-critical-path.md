@@ -18,9 +18,16 @@ there is neither a profile of the old code nor a run of the new. `experiments/st
 `benchmarks/gpt_overhead.py` are ready for both. [The guide](../docs/PYTORCH.md#what-has-been-tested)
 says how far the new code was tested without one.
 
+**So it is off by default.** The two sections below describe `Run(fast_cuda=True)`. At first it was
+the only way on a GPU. A second reader found no race in it, but streams that do nothing cannot show
+one, and a race here is a wrong but finite gradient, which no vote catches. The default is
+again what ran on the H200: one copy each way, division on the host, and digests by torch's operations.
+It waits for each copy, where `c5bfb10` digested meanwhile. `fast_cuda` should become the default once
+`FAST_CUDA=1 pytest python/tests` has passed on a GPU and the benchmark shows a gain.
+
 ## Copying early is a guess, so it is checked
 
-Gradients now leave in buckets of 16 MiB or more, on a side stream, from autograd's hooks. But a hook
+Gradients leave in buckets of 16 MiB or more, on a side stream, from autograd's hooks. But a hook
 cannot know that a gradient is final. The loop may call `backward` again, or edit `grad`.
 
 | Option | |

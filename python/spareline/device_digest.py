@@ -22,9 +22,9 @@ _BATCH_WORDS_MAX = 1 << 23
 _log = logging.getLogger(__name__)
 
 
-def prepare(runs: Sequence[Run]) -> Launch:
+def prepare(runs: Sequence[Run], *, use_kernel: bool) -> Launch:
     """The runs are on one device, and must stay where they are."""
-    return (with_kernel if _has_kernel(runs[0][1].device) else with_torch)(runs)
+    return (with_kernel if use_kernel and _has_kernel(runs[0][1].device) else with_torch)(runs)
 
 
 def with_kernel(runs: Sequence[Run]) -> Launch:
@@ -45,7 +45,7 @@ def with_kernel(runs: Sequence[Run]) -> Launch:
 
 
 def with_torch(runs: Sequence[Run]) -> Launch:
-    """The same from torch's own operations, which need no compiler but are many times slower."""
+    """The same from torch's own operations, which need no compiler but move many more bytes."""
     return partial(_add_batches, list(_batches(runs)), runs[0][1].device)
 
 

@@ -42,9 +42,10 @@ class Pending:
 class Reader:
     """Digests the same tensors in step after step, and prepares anew only when one has moved."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, use_kernel: bool = False) -> None:
+        self._use_kernel = use_kernel
         self._places: list[object] = []
-        self._runs = _Runs({})
+        self._runs = _Runs({}, use_kernel)
 
     def start(self, tensors: Mapping[str, Tensor]) -> Pending:
         """Of the tensors as the work that is queued so far will leave them."""
@@ -55,15 +56,15 @@ class Reader:
             (dense if piece.is_contiguous() else strided)[name] = piece
         places: list[object] = [(k, t.data_ptr(), t.nbytes, t.dtype) for k, t in dense.items()]
         if places != self._places:
-            self._runs, self._places = _Runs(dense), places
+            self._runs, self._places = _Runs(dense, self._use_kernel), places
         # The others are read from copies in row-major order, which are good for one digest.
-        return self._runs.start() + _Runs(strided).start()
+        return self._runs.start() + _Runs(strided, self._use_kernel).start()
 
 
 class _Runs:
     """Tensors as runs of words. It keeps their memory, so no other can take their addresses."""
 
-    def __init__(self, tensors: Mapping[str, Tensor]) -> None:
+    def __init__(self, tensors: Mapping[str, Tensor], use_kernel: bool) -> None:
         self._here = []
         elsewhere = defaultdict(list)
         for name, tensor in tensors.items():
@@ -73,7 +74,9 @@ class _Runs:
             else:
                 words = as_bytes(tensor.detach()).view(_WORDS[width])
                 elsewhere[tensor.device].append((key, words))
-        self._launches = [device_digest.prepare(runs) for runs in elsewhere.values()]
+        self._launches = [
+            device_digest.prepare(runs, use_kernel=use_kernel) for runs in elsewhere.values()
+        ]
 
     def start(self) -> Pending:
         queued = tuple(launch() for launch in self._launches)

@@ -28,21 +28,26 @@ class Exchange:
     """
 
     def __init__(
-        self, layout: Layout, mirror: Mirror | None, cancelled: Callable[[], bool]
+        self,
+        layout: Layout,
+        device: torch.device,
+        cancelled: Callable[[], bool],
+        mirror: Mirror | None = None,
     ) -> None:
-        """With a `mirror` the parts move between GPUs over NCCL, and without one over Gloo."""
+        """Over NCCL if `device` is a GPU, where a `mirror` saves uploads. Otherwise over Gloo."""
         self._layout = layout
         self._mirror = mirror
-        self._device = torch.device("cpu") if mirror is None else mirror.flat.device
+        self._device = device
+        self._on_gpu = device.type == "cuda"
         self._cancelled = cancelled
-        self._pool = Pool(layout.size_bytes)
+        self._pool = Pool(layout.size_bytes, pinned=self._on_gpu)
         self._channel: Channel | None = None
 
     def add_up(self, task: Task.Exchange) -> Done:
         """Fails if the round was aborted or a peer is lost."""
         parts = [self._to_tensor(part) for part in task.parts]
         # If the exchange fails this is not used again: the collective may yet write to it.
-        total = self._pool.take() if self._mirror is None else torch.empty_like(self._mirror.flat)
+        total = self._empty_total()
         finite: list[bool] = []
 
         def collective(group: dist.ProcessGroup) -> None:
@@ -65,21 +70,26 @@ class Exchange:
         name = f"lane/{task.restore}/{task.epoch}"
         if self._channel is None or self._channel.name != name:
             self.close()
-            backend = "gloo" if self._mirror is None else "nccl"
+            backend = "nccl" if self._on_gpu else "gloo"
             self._channel = Channel(
                 name, task.peers, task.place, backend, self._device, self._cancelled
             )
         return self._channel
 
+    def _empty_total(self) -> Tensor:
+        if self._on_gpu:
+            return torch.empty(self._layout.size_bytes, dtype=torch.uint8, device=self._device)
+        return self._pool.take()
+
     def _to_tensor(self, part: Bytes) -> Tensor:
         if self._mirror is None:
-            return torch.from_numpy(as_memory(part).copy())
+            return torch.from_numpy(as_memory(part).copy()).to(self._device)
         return self._mirror.upload(Sum([part], 1)).clone()
 
     def _to_bytes(self, total: Tensor) -> Bytes:
         """The host keeps each sum for followers to fetch."""
         if self._mirror is None:
-            return self._pool.lend(total)
+            return self._pool.lend(self._pool.take().copy_(total) if self._on_gpu else total)
         self._mirror.will_change()
         self._mirror.flat.copy_(total)
         self._mirror.download(0, len(total))

@@ -12,7 +12,7 @@ from spareline import _native
 from spareline.layout import Layout
 from spareline.pool import Pool
 from spareline.state import State
-from spareline.tensors import Memory, is_sharded, local, memory
+from spareline.tensors import Memory, all_finite, is_sharded, local, memory
 
 Loss = Tensor | float | None
 
@@ -56,13 +56,14 @@ class Gradients(ABC):
     def close(self) -> None:
         self.clear()
 
-    def _pack_rest(self, flat: Tensor, loss: Loss) -> None:
-        """All that follows the gradients. Nothing here waits for a GPU."""
+    def _pack_rest(self, flat: Tensor, loss: Loss, *, non_blocking: bool = False) -> None:
+        """All that follows the gradients."""
         flags = [float(parameter.grad is not None) for parameter in self.parameters]
         plain_loss = 0.0 if loss is None or isinstance(loss, Tensor) else float(loss)
         notes = self.layout.notes(flat)
-        values = torch.tensor([*flags, plain_loss], device="cpu", pin_memory=flat.is_cuda)
-        notes.copy_(values, non_blocking=True)
+        pinned = non_blocking and flat.is_cuda
+        values = torch.tensor([*flags, plain_loss], device="cpu", pin_memory=pinned)
+        notes.copy_(values, non_blocking=non_blocking)
         if isinstance(loss, Tensor):
             notes[-1] = local(loss).mean()
         self._buffers.pack(self.layout.carried(flat))
@@ -104,6 +105,34 @@ class CpuGradients(Gradients):
         yield loss
         self.clear()
         self._pool.give_back(block)
+
+
+class CudaGradients(Gradients):
+    """Goes to the host and back in one piece, on the current stream, and waits for each copy."""
+
+    def __init__(self, state: State) -> None:
+        super().__init__(state)
+        self._flat = torch.zeros(self.layout.size_bytes, dtype=torch.uint8, device=state.device)
+        self._views = self.layout.views(self._flat)
+        self._pool = Pool(self.layout.size_bytes, pinned=True)
+
+    def collect(self, loss: Loss) -> Gradient:
+        pack(list(zip(self._views, self.parameters, strict=True)))
+        self._pack_rest(self._flat, loss)
+        self.clear()
+        finite = bool(all_finite(self.layout.floats(self._flat)))
+        block = self._pool.take().copy_(self._flat)
+        return Gradient(self._pool.lend(block), finite, float(self.layout.notes(block)[-1]))
+
+    @contextmanager
+    def averaged(self, total: _native.Sum) -> Iterator[float]:
+        block = self._pool.take()
+        total.average_into(block.numpy(), self.layout.summed_bytes)
+        *flags, loss = self.layout.notes(block).tolist()
+        self._unpack(self._flat.copy_(block), self._views, flags)
+        self._pool.give_back(block)
+        yield loss
+        self.clear()
 
 
 def pack(places: Sequence[tuple[Tensor, nn.Parameter]]) -> None:

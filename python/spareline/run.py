@@ -3,20 +3,19 @@
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, get_args
 
+import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
 from spareline._native import Done, Task
 from spareline.connection import Connection, host_folder
-from spareline.cuda_gradients import CudaGradients
 from spareline.data import Part, seed_everything
 from spareline.errors import refusal
 from spareline.exchange import Exchange
 from spareline.feed import Feed
-from spareline.gradients import Gradients
-from spareline.mirror import Mirror
 from spareline.model import facts
+from spareline.overlap import OverlappedGradients
 from spareline.trainer import Recipe, Trainer, Transport
 from spareline.update import Commit
 
@@ -48,6 +47,8 @@ class Run:
         exchange: How gradients travel between groups: by Spareline's own connections, or over a
             torch.distributed backend.
         crew: For a model that is sharded with FSDP2.
+        fast_cuda: Experimental, and **not yet run on a GPU**. Copies gradients to the host during
+            the backward pass, and takes digests with a Triton kernel. A CPU model ignores it.
     """
 
     def __init__(
@@ -60,13 +61,20 @@ class Run:
         on_step: Callable[[Commit], object] | None = None,
         exchange: Transport = "spareline",
         crew: "Crew | None" = None,
+        fast_cuda: bool = False,
     ) -> None:
         if exchange not in get_args(Transport):
             raise refusal(f"exchange is {exchange!r}", f"choose one of {get_args(Transport)}")
         optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
-        self._recipe = Recipe(model, optimizers, state or {}, clip_norm, on_step, exchange, crew)
+        self._recipe = Recipe(
+            model, optimizers, state or {}, clip_norm, on_step, exchange, crew, fast_cuda
+        )
         self._trainer = Trainer(self._recipe, host_folder())
-        self._nccl_mirror = _mirror_of(self._trainer.gradients) if exchange == "nccl" else None
+        if exchange == "nccl" and self._trainer.state.device.type == "cpu":
+            raise refusal(
+                'exchange is "nccl", but the model is on the CPU',
+                'move the model to a GPU, or choose "gloo"',
+            )
         self._connection: Connection | None = None
         self._exchange: Exchange | None = None
         self._waiting: Task | None = None
@@ -160,12 +168,17 @@ class Run:
             shared += feed.facts() if isinstance(feed, Feed) else []
             connection = Connection(recipe.model, shared, steps, rendezvous=own_exchange)
         if own_exchange:
-            self._exchange = Exchange(
-                trainer.gradients.layout, self._nccl_mirror, connection.host.cancelled
-            )
+            self._exchange = self._open_exchange(connection.host.cancelled)
         connection.host.serve_snapshots(trainer.state.view)
         self._connection = connection
         return connection
+
+    def _open_exchange(self, cancelled: Callable[[], bool]) -> Exchange:
+        gradients = self._trainer.gradients
+        if self._recipe.exchange == "gloo":
+            return Exchange(gradients.layout, torch.device("cpu"), cancelled)
+        mirror = gradients.mirror if isinstance(gradients, OverlappedGradients) else None
+        return Exchange(gradients.layout, self._trainer.state.device, cancelled, mirror)
 
     def _serve(self, connection: Connection, *, until_applied: bool = False) -> Task:
         """Answers tasks up to one that is the loop's: `Compute` or `End`. That is kept waiting."""
@@ -201,12 +214,3 @@ class Run:
         if self._recipe.crew is not None:
             self._recipe.crew.group.finished = True
         self._trainer.close()
-
-
-def _mirror_of(gradients: Gradients) -> Mirror:
-    if not isinstance(gradients, CudaGradients):
-        raise refusal(
-            'exchange is "nccl", but the model is on the CPU',
-            'move the model to a GPU, or choose "gloo"',
-        )
-    return gradients.mirror

@@ -10,11 +10,11 @@ from torch import nn
 from torch.optim import Optimizer
 
 from spareline._native import Done, Origin, Task
-from spareline.cuda_gradients import CudaGradients
 from spareline.data import Part
 from spareline.digest import Pending
 from spareline.errors import refusal
-from spareline.gradients import CpuGradients, Loss
+from spareline.gradients import CpuGradients, CudaGradients, Gradients, Loss
+from spareline.overlap import OverlappedGradients
 from spareline.seed import Seed
 from spareline.state import State
 from spareline.tensors import is_sharded
@@ -37,14 +37,16 @@ class Recipe:
     on_step: Callable[[Commit], object] | None = None
     exchange: Transport = "spareline"
     crew: "Crew | None" = None
+    fast_cuda: bool = False
 
 
 class Trainer:
     def __init__(self, recipe: Recipe, folder: Path) -> None:
-        self.state = State(recipe.model, recipe.optimizers, recipe.state)
+        self.state = State(
+            recipe.model, recipe.optimizers, recipe.state, use_kernel=recipe.fast_cuda
+        )
         _check_sharding(self.state, recipe.crew)
-        on_gpu = self.state.device.type == "cuda"
-        self.gradients = CudaGradients(self.state) if on_gpu else CpuGradients(self.state)
+        self.gradients = _gradients_of(self.state, recipe)
         self._recipe = recipe
         self._crew = recipe.crew
         self._update = Update(
@@ -215,6 +217,12 @@ class Trainer:
                 "run.step() advances the schedulers; make other changes in Run(on_step=...), "
                 "which every host calls once for each step",
             )
+
+
+def _gradients_of(state: State, recipe: Recipe) -> Gradients:
+    if state.device.type == "cpu":
+        return CpuGradients(state)
+    return OverlappedGradients(state) if recipe.fast_cuda else CudaGradients(state)
 
 
 def _check_sharding(state: State, crew: "Crew | None") -> None:

@@ -11,7 +11,8 @@ from torch.utils.data import DataLoader
 
 import spareline
 import workload
-from spareline import cuda_gradients, mirror
+from cluster import FAST_CUDA
+from spareline import mirror, overlap
 
 parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)
@@ -25,8 +26,8 @@ parser.add_argument("--crash-at", type=int, help="the batch that no host gets pa
 parser.add_argument("--odd-host", help="the host whose model differs")
 args = parser.parse_args()
 name = os.environ.get("SPARELINE_NAME", "far")
-# So that even this model's gradient leaves a GPU in several buckets, and returns in several chunks.
-cuda_gradients._BUCKET_BYTES, mirror._CHUNK_BYTES = 256, 1 << 18
+# So that `fast_cuda` cuts even this model's gradient into several buckets and chunks.
+overlap._BUCKET_BYTES, mirror._CHUNK_BYTES = 256, 1 << 18
 
 model = workload.build_model(args.fsdp).to(args.device)
 if name == args.odd_host:
@@ -63,6 +64,7 @@ run = spareline.Run(
     on_step=count,
     exchange=args.exchange,
     crew=crew,
+    fast_cuda=FAST_CUDA,
 )
 seen = open(args.out / f"{name}.seen.jsonl", "a", buffering=1)  # noqa: SIM115
 for indices, points, labels in run.batches(loader, steps=None if crew else args.steps):

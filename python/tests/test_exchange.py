@@ -9,6 +9,7 @@ from functools import reduce
 import pytest
 import torch
 
+from cluster import FAST_CUDA
 from conftest import NEEDS_GPU
 from spareline._native import Bytes, Done, Peer, Task
 from spareline.channel import Rendezvous
@@ -27,8 +28,9 @@ def peer(monkeypatch):
 def exchange(floats: int, backend: str = "gloo", cancelled=lambda: False) -> Exchange:
     layout = Layout([], carried_bytes=3)
     layout.summed_bytes, layout.size_bytes = 4 * floats, 4 * floats + 3
-    mirror = Mirror(layout.size_bytes, torch.device("cuda:0")) if backend == "nccl" else None
-    return Exchange(layout, mirror, cancelled)
+    device = torch.device("cpu" if backend == "gloo" else "cuda:0")
+    mirror = Mirror(layout.size_bytes, device) if backend == "nccl" and FAST_CUDA else None
+    return Exchange(layout, device, cancelled, mirror)
 
 
 @pytest.mark.parametrize("floats", [2, 1001])

@@ -10,22 +10,27 @@ import torch
 from torch import nn
 
 from conftest import NEEDS_GPU
-from spareline import cuda_gradients, mirror
+from spareline import gradients, mirror, overlap
 from spareline._native import Bytes, Sum
-from spareline.gradients import CpuGradients
+from spareline.gradients import CpuGradients, CudaGradients
+from spareline.overlap import OverlappedGradients
 from spareline.pool import Pool
 from spareline.state import State
 
-GPU_PATHS = ["cuda without a GPU", pytest.param("cuda", marks=NEEDS_GPU)]
+KINDS = {"cpu": CpuGradients, "cuda": CudaGradients, "fast_cuda": OverlappedGradients}
+NO_GPU = " without a GPU"
+
+
+def with_a_gpu_and_without(path: str) -> list:
+    return [pytest.param(path, marks=NEEDS_GPU), path + NO_GPU]
 
 
 class Loop:
     def __init__(self, path: str) -> None:
-        device = "cuda" if path == "cuda" else "cpu"
+        device = "cpu" if path == "cpu" or path.endswith(NO_GPU) else "cuda"
         self.model = nn.Sequential(*(nn.Linear(200, 200) for _ in range(4))).to(device)
         self.last = self.model[-1].weight
-        kind = CpuGradients if path == "cpu" else cuda_gradients.CudaGradients
-        self.gradients = kind(State(self.model, [], {}))
+        self.gradients = KINDS[path.removesuffix(NO_GPU)](State(self.model, [], {}))
 
     def backward(self, layers: int = 4) -> None:
         self.model[:layers](torch.randn(3, 200, device=self.last.device)).square().sum().backward()
@@ -51,18 +56,21 @@ def bits(tensor: torch.Tensor) -> bytes:
 
 @pytest.fixture(autouse=True)
 def several_buckets_and_chunks(monkeypatch):
-    monkeypatch.setattr(cuda_gradients, "_BUCKET_BYTES", 100_000)
+    monkeypatch.setattr(overlap, "_BUCKET_BYTES", 100_000)
     monkeypatch.setattr(mirror, "_CHUNK_BYTES", 50_000)
 
 
-@pytest.fixture(params=["cpu", *GPU_PATHS])
+@pytest.fixture(
+    params=["cpu", *with_a_gpu_and_without("cuda"), *with_a_gpu_and_without("fast_cuda")]
+)
 def path(request, monkeypatch) -> str:
     """Without a GPU the logic is the same, on a device that does all at once."""
-    if request.param == "cuda without a GPU":
+    if request.param.endswith(NO_GPU):
         for name in ("Stream", "Event", "current_stream"):
             monkeypatch.setattr(torch.cuda, name, Mock())
         monkeypatch.setattr(torch.cuda, "stream", nullcontext)
-        monkeypatch.setattr(mirror, "Pool", lambda size_bytes, pinned: Pool(size_bytes))
+        for module in (gradients, mirror):
+            monkeypatch.setattr(module, "Pool", lambda size_bytes, pinned: Pool(size_bytes))
     return request.param
 
 
@@ -88,7 +96,7 @@ def test_whatever_follows_a_backward_pass_is_sent(path, surprise):
     loop.collect(lambda loop: loop.backward(2))
 
 
-@pytest.mark.parametrize("path", GPU_PATHS, indirect=True)
+@pytest.mark.parametrize("path", with_a_gpu_and_without("fast_cuda"), indirect=True)
 @pytest.mark.parametrize("passes", [1, 3])
 def test_a_steady_loop_copies_each_bucket_once_and_all_but_one_early(path, passes, monkeypatch):
     loop, copies, download = Loop(path), [], mirror.Mirror.download
@@ -107,8 +115,9 @@ def test_a_steady_loop_copies_each_bucket_once_and_all_but_one_early(path, passe
 
 
 @NEEDS_GPU
-def test_an_early_copy_waits_for_a_device_that_lags():
-    loop = Loop("cuda")
+@pytest.mark.parametrize("path", ["cuda", "fast_cuda"])
+def test_a_copy_waits_for_a_device_that_lags(path):
+    loop = Loop(path)
     loop.last.register_hook(lambda _: torch.cuda._sleep(100_000_000))
     for _ in range(3):
         loop.collect(Loop.backward)

@@ -9,6 +9,7 @@ from torch.optim.swa_utils import AveragedModel
 
 import spareline
 import workload
+from cluster import FAST_CUDA
 from spareline import SparelineError, digest
 from spareline._native import Bytes, Sum, Task
 from spareline.data import seed_everything
@@ -33,6 +34,7 @@ class Host:
         self.optimizer = OPTIMIZERS[optimizer](self.model.parameters())
         scheduler = torch.optim.lr_scheduler.MultiStepLR(self.optimizer, [2, 4])
         self.extras = {"scheduler": scheduler, **options.pop("state", {})}
+        options["fast_cuda"] = FAST_CUDA
         recipe = Recipe(self.model, [self.optimizer], self.extras, 0.5, **options)
         self.trainer = Trainer(recipe, folder)
         self.state = self.trainer.state
@@ -116,7 +118,9 @@ def test_a_flip_in_any_tensor_shows_in_the_next_vote_and_in_a_copy(tmp_path, dev
 
 def test_a_flip_between_the_vote_and_the_update_is_not_taken_for_part_of_it(tmp_path, device):
     host = Host(tmp_path, device)
-    host.apply(1, host.compute(1))
+    done = host.compute(1)
+    applied = host.trainer.serve(Task.Apply(1, Sum([done.gradient], 1), 0.0, True))
+    assert applied.before == done.digest
     for index in range(len(host.tensors())):
         done, tensor = host.compute(2), host.tensors()[index]
         workload.flip(tensor)

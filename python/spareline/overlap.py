@@ -1,4 +1,4 @@
-"""Gradients that leave a GPU while its backward pass is still running.
+"""Gradients that leave a GPU while its backward pass is still running, under `fast_cuda`.
 
 Nothing says when a gradient is final: the loop may call `backward` again, or edit `grad` in ways
 that autograd does not count. So an early copy is only a guess. `collect` packs every bucket again,
@@ -39,7 +39,7 @@ class _Bucket:
     packed: torch.cuda.Event | None = None
 
 
-class CudaGradients(Gradients):
+class OverlappedGradients(Gradients):
     def __init__(self, state: State) -> None:
         super().__init__(state)
         self.mirror = Mirror(self.layout.size_bytes, state.device)
@@ -67,7 +67,7 @@ class CudaGradients(Gradients):
             if bucket.packed is None:
                 self._send(bucket)
             bucket.expected, bucket.arrivals = bucket.arrivals, 0
-        self._pack_rest(mirror.flat, loss)
+        self._pack_rest(mirror.flat, loss, non_blocking=True)
         mirror.download(layout.offsets[-1], layout.size_bytes)
         verdicts = [*map(self._repack, early), all_finite(layout.floats(mirror.flat))]
         self.clear()
