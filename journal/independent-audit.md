@@ -184,7 +184,7 @@ By a fourth auditor, on one build. The same machine, at a load of 10 to 37, with
 First, one passing record was doctored in 20 ways that span the five promises, from a flipped bit to a
 stall of 31 s. The judge noticed each, by the check that is meant for it. Then the 232 hand-written cases had no
 finding, and 544 new seeds, 68 of each family, had eight. None was a wrong state, a step committed twice or
-a bad checkpoint. Nothing was changed, so **the first two are open**, and GUARANTEES.md is too kind about both.
+a bad checkpoint. The first two were then fixed: a lone group that hangs in its update is fenced, and spares count as witnesses.
 
 | Seed | What was seen | Cause |
 |---|---|---|

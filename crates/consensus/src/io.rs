@@ -65,7 +65,7 @@ impl Config {
 pub struct Testimony {
     /// Hosts of enough groups to intersect any roster have answered, or the run has no seats yet.
     pub enough: bool,
-    /// Hosts of enough groups to train have answered. The absent ones may be enough too.
+    /// Enough hosts to train have answered, seated or not. The absent ones may be enough too.
     pub can_train: bool,
     /// The highest entry that any of them has acted on.
     pub highest: Mark,

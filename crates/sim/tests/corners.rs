@@ -268,6 +268,33 @@ fn a_host_that_hangs_with_the_state_of_a_paused_run_is_replaced() {
 }
 
 #[test]
+fn a_lone_group_that_hangs_in_its_update_is_given_up() {
+    let mut shape = Shape::plain(2, 1);
+    (shape.spec.min_groups, shape.spares_per_domain, shape.share_time) = (1, 2, LIMIT / 100);
+    let mut world = at_step(shape, 0, 3);
+    let [first, last] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+    assert_eq!(world.run_for(Duration::from_millis(950)), Ok(()));
+    kill(&mut world, first, FOR_GOOD);
+    assert_reaches(&mut world, 4, LIMIT);
+    world.inflict(Fault::Hang { node: last, is_deaf: true }, FOR_GOOD);
+    assert_reaches(&mut world, 6, LIMIT);
+}
+
+#[test]
+fn spares_are_witnesses_when_every_coordinator_is_back_and_no_worker_is() {
+    let mut shape = Shape::plain(2, 1);
+    (shape.spec.min_groups, shape.spares_per_domain) = (1, 1);
+    let mut world = at_step(shape, 0, 3);
+    for node in ["g0r0", "g1r0"].map(|slot| holder(&world, slot)) {
+        kill(&mut world, node, FOR_GOOD);
+    }
+    for node in world.coordinator_nodes() {
+        kill(&mut world, node, Duration::from_secs(2));
+    }
+    assert_reaches(&mut world, 5, LIMIT);
+}
+
+#[test]
 fn a_last_copy_that_hangs_short_of_the_last_step_is_given_up() {
     let mut shape = Shape::plain(2, 1);
     (shape.spec.min_groups, shape.spares_per_domain) = (1, 2);

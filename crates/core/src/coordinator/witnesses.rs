@@ -1,6 +1,9 @@
 //! What the connected hosts say: of the log's end, and of whether they hear a leader.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{GroupSet, Now, Testimony};
 
@@ -76,7 +79,8 @@ impl Witnesses {
         };
         let (seating, quorum) = (ledger.seating(), ledger.spec().min_groups as usize);
         let fresh = ours.filter(|(at, _)| now < *at + TESTIMONY_LASTS);
-        let slots = fresh.filter_map(|(_, said)| seating.host(seating.named(&said.name)?).slot());
+        let hosts: BTreeSet<_> = fresh.filter_map(|(_, said)| seating.named(&said.name)).collect();
+        let slots = hosts.iter().filter_map(|&host| seating.host(host).slot());
         let groups: GroupSet = slots.map(|slot| slot.group).collect();
         // A group without a single host has none that could have heard more. One with a host that
         // the log knows for dead needed the others in order to come back, and they would know.
@@ -87,6 +91,9 @@ impl Witnesses {
         };
         let missing = ledger.spec().group_ids().filter(|&group| !groups.contains(group));
         let enough = missing.filter(could_have_trained).count() < quorum;
-        spareline_consensus::Testimony { enough, can_train: groups.len() >= quorum, highest }
+        // Spares hear of every step too, and may be all that is left to train with.
+        let hands = quorum * ledger.spec().hosts_per_group as usize;
+        let can_train = groups.len() >= quorum || hosts.len() >= hands;
+        spareline_consensus::Testimony { enough, can_train, highest }
     }
 }

@@ -10,7 +10,7 @@ use super::{
     doubt::Doubt,
     lateness::took,
     links::deaf,
-    recovery::{lost_lane, settled_digests},
+    recovery::{hung_alone, lost_lane, settled_digests},
     staffing::Staffing,
     trouble::casualties,
 };
@@ -117,6 +117,9 @@ impl Leader {
         let view = self.sessions.view(now, ledger);
         let mut lineup = unchanged(ledger);
         let mut faults = casualties(view, self.lateness.is_overdue(view, &self.tempo));
+        if faults.is_empty() {
+            faults = hung_alone(view);
+        }
         match self.non_finite.judge(view) {
             Ok(mut found) => faults.append(&mut found),
             Err(refusal) => return Some(Entry::End(Ending::Failed(refusal))),

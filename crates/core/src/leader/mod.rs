@@ -305,7 +305,8 @@ impl Leader {
         let bench = staffing::bench_time(fault.cause, strikes, self.tempo.step.get());
         self.sessions[fault.host].benched_until = now + bench;
         // Its crew starts over, and may have been waiting for it until now.
-        for &mate in slot.iter().flat_map(|slot| ledger.seating().crew(slot.group)).flatten() {
+        let crew = slot.iter().flat_map(|slot| ledger.seating().crew(slot.group)).flatten();
+        for &mate in crew.filter(|&&mate| mate != fault.host) {
             self.sessions[mate].progressed_at = now;
         }
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank};
 
 use super::{Presence, View, ballot::majority};
-use crate::ledger::{Cause, Ledger};
+use crate::ledger::{Cause, Fault, Ledger};
 
 /// How long hosts may be cut off before their state is given up. A restore costs minutes.
 pub(super) const OUTAGE_GRACE: Duration = Duration::from_secs(15);
@@ -139,6 +139,17 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
         .filter_map(|(host, record)| record.role.place().map(|slot| slot.rank).or(view.copy(host)))
         .collect();
     view.ledger.spec().ranks().find(|rank| !hopes.contains(rank))
+}
+
+/// The hosts of a lone group that hang in an update, which nobody else can then make. Until they
+/// are fenced, the run does not count as paused. The first update may be compiling, so it is spared.
+pub(super) fn hung_alone(view: View) -> Vec<Fault> {
+    if view.ledger.roster().len() != 1 || view.ledger.step_time().is_zero() {
+        return Vec::new();
+    }
+    let hangs = |host| view.has_copy(host) && hangs_short_of_state(view, host);
+    let hung = view.workers().filter(|&(_, host)| hangs(host) && lost_lane(view).is_some());
+    hung.map(|(_, host)| Fault { host, cause: Cause::Hung }).collect()
 }
 
 /// Whether the host has the last sum, but has not applied it for as long as an outage is waited out.
