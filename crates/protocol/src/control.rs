@@ -129,6 +129,8 @@ pub struct Report {
     pub preparing: bool,
     /// The longest that this has taken it so far.
     pub prepared_in: Duration,
+    /// How long it has had the sum for its next update, without finishing that update.
+    pub update_due_for: Duration,
     /// How long its work on the step in flight had to wait for copies of its state.
     pub held_up: Duration,
     /// The version of the crew that it is warming up with at this moment.

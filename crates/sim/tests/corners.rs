@@ -281,6 +281,18 @@ fn a_lone_group_that_hangs_in_its_update_is_given_up() {
 }
 
 #[test]
+fn a_host_that_waited_long_for_its_crew_is_not_taken_to_hang_in_its_update() {
+    let mut shape = Shape::plain(1, 2);
+    (shape.compute_time, shape.spares_per_domain) = (Duration::from_millis(300), 0);
+    for seed in 0..20 {
+        let mut world = at_step(shape.clone(), seed, 5);
+        world.inflict(Fault::Slow(holder(&world, "g0r1"), 100), LIMIT * 2);
+        assert_reaches(&mut world, 9, LIMIT * 4);
+        assert_never(&mut world, "did not finish");
+    }
+}
+
+#[test]
 fn spares_are_witnesses_when_every_coordinator_is_back_and_no_worker_is() {
     let mut shape = Shape::plain(2, 1);
     (shape.spec.min_groups, shape.spares_per_domain) = (1, 1);

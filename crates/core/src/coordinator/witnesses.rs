@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{GroupSet, Now, Testimony};
+use spareline_protocol::{GroupSet, Mark, Now, Testimony};
 
 use super::LinkId;
 use crate::ledger::{Cause, Ledger};
@@ -79,8 +79,8 @@ impl Witnesses {
         };
         let (seating, quorum) = (ledger.seating(), ledger.spec().min_groups as usize);
         let fresh = ours.filter(|(at, _)| now < *at + TESTIMONY_LASTS);
-        let hosts: BTreeSet<_> = fresh.filter_map(|(_, said)| seating.named(&said.name)).collect();
-        let slots = hosts.iter().filter_map(|&host| seating.host(host).slot());
+        let named = |(_, said): &(Now, Testimony)| seating.named(&said.name);
+        let slots = fresh.clone().filter_map(|witness| seating.host(named(witness)?).slot());
         let groups: GroupSet = slots.map(|slot| slot.group).collect();
         // A group without a single host has none that could have heard more. One with a host that
         // the log knows for dead needed the others in order to come back, and they would know.
@@ -91,7 +91,10 @@ impl Witnesses {
         };
         let missing = ledger.spec().group_ids().filter(|&group| !groups.contains(group));
         let enough = missing.filter(could_have_trained).count() < quorum;
-        // Spares hear of every step too, and may be all that is left to train with.
+        // Spares hear of every step too, and may be all that is left to train with. One that
+        // remembers nothing is no witness.
+        let informed = fresh.filter(|(_, said)| said.mark != Mark::default());
+        let hosts: BTreeSet<_> = informed.filter_map(named).collect();
         let hands = quorum * ledger.spec().hosts_per_group as usize;
         let can_train = groups.len() >= quorum || hosts.len() >= hands;
         spareline_consensus::Testimony { enough, can_train, highest }

@@ -22,6 +22,12 @@ impl Host {
         self.review_work(now);
         self.fetch_shards(now);
         self.gather(now);
+        self.update_due = match self.state {
+            State::Whole { step, .. } if self.sums.reach(step) > step => {
+                self.update_due.filter(|&(due, _)| due == step).or(Some((step, now)))
+            }
+            _ => None,
+        };
         self.exchange_gradients(now);
         if let Some((at, _)) = self.holds() {
             self.donor.save(at, self.leeway(now), &mut self.out);

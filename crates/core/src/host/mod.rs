@@ -134,6 +134,8 @@ pub struct Host {
     /// It has taken its state to another group, and its history does not say so yet.
     has_moved: bool,
     verified_at: Now,
+    /// The step that the state has been at since it got the next sum, and when that was.
+    update_due: Option<(Step, Now)>,
     sums: Sums,
     donor: Donor,
     lag: Lag,
@@ -189,6 +191,7 @@ impl Host {
             head_start: None,
             has_moved: false,
             verified_at: Now::ZERO,
+            update_due: None,
             sums: Sums::default(),
             donor: Donor::default(),
             lag: Lag::default(),

@@ -70,6 +70,7 @@ impl Host {
             progress: self.progress,
             preparing: self.running.as_ref().is_some_and(|running| running.job.is_preparation()),
             prepared_in: self.prepared_in,
+            update_due_for: now.saturating_sub(self.update_due.map_or(now, |(_, since)| since)),
             held_up: self.work.as_ref().map(|work| work.held_up).unwrap_or_default(),
             warming_for: self.running.as_ref().and_then(|running| match running.job {
                 Job::WarmCrew(version) => Some(version),

@@ -156,7 +156,7 @@ pub(super) fn hung_alone(view: View) -> Vec<Fault> {
 fn hangs_short_of_state(view: View, host: HostId) -> bool {
     let grace = OUTAGE_GRACE + view.ledger.step_time() * 3;
     view.holding(host).is_some_and(|held| held.step < view.ledger.position())
-        && view.now > view.session(host).progressed_at + grace
+        && view.session(host).report.update_due_for > grace
 }
 
 /// By rank, the digests of a held run's state, once its hosts have caught up and agree.
