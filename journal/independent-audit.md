@@ -205,3 +205,16 @@ a bad checkpoint. The first two were then fixed: a lone group that hangs in its 
 | The rest | Stricter or the same: more kinds of fault, slow meetings, and links that a whole crew needs. |
 
 Those seeds, 2,000,000 to 2,059,999, all passed.
+
+## The fixes, audited in their turn
+
+A fifth auditor ran 378 drills on the two fixes (f186648), and found no wrong state. But the first fix was
+wrong twice over, although its own test and 100,000 simulator seeds had passed:
+
+- The leader timed the hung update by the host's last progress, which each change of seat resets. The restore
+  came after 33 to 73 s.
+- That clock also ran while a healthy host waited for a slow mate. It was fenced the moment that the step committed.
+
+The host now times its own update (bc887bc). With the auditor's scenarios, the stall was 18.3 s in three runs of
+three, and no healthy host was fenced in eight. The auditor also saw that a wiped spare could count as a witness; it
+no longer does. Left untraced: in seed 210002, two steps committed up to 111 ms after the drill's time was up.

@@ -32,16 +32,17 @@ Seeds 0 to 99,999 pass at commit 119e37b. They took 27 minutes of processor time
 shared Xeon. They are also the seeds that the bugs below were found with, and the last round of them
 still found one, so expect fresh seeds to find more. `cargo test` runs the first 1,000.
 
-At commit ffc400b, seeds 0 to 159,999 were run. All passed but 101880, which is described below.
+Over a million more have run since, in ranges that were new at the time, and found the rest of what
+is below. The last were 2,200,000 to 2,299,999, at bc887bc, and all passed. Those 100,000 had:
 
 | | | | |
 |---|--:|---|--:|
-| Simulated time | 23.7 days | Events | 1.66 billion |
-| Faults | 1,591,969 | Hosts blamed | 238,928 |
-| Steps committed | 2,999,769 | Steps replayed | 108,132 |
-| Resyncs | 156,313 | Restores | 30,181 |
-| Checkpoints | 752,606 | Elections | 186,041 |
-| Breaches | 0 | Forgotten commits (see below) | 2 |
+| Simulated time | 23.8 days | Events | 1.68 billion |
+| Faults | 1,573,494 | Hosts blamed | 228,923 |
+| Steps committed | 3,024,556 | Steps replayed | 106,411 |
+| Resyncs | 149,127 | Restores | 29,698 |
+| Checkpoints | 738,697 | Elections | 184,750 |
+| Breaches | 0 | Forgotten commits (see below) | 0 |
 
 ## The checks can fail
 
