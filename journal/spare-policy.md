@@ -21,7 +21,8 @@ lasts (its low point was 311 of 384, and 48 with repairs of a week). Repacking l
 group, since Kestrel nearly always has a broken domain and seldom more than eight. It is what
 `borrow_spares = false` does; not repacking is never better, so a run cannot choose it.
 
-**Against the aims.**
+**Against the aims**, as of that table. With the later rule for hangs and a fuller model, the default seed
+now gives 99.93% for Kestrel, and 99.76% at ten times its size.
 
 - *99.9% for Kestrel: met, narrowly*, at 99.92%. Resyncs cost 0.055 points (49 s for 94 GB at
   1.9 GB/s), and stalls 0.023. The planner first said 99.86%. Two things changed since, and only
