@@ -218,3 +218,7 @@ wrong twice over, although its own test and 100,000 simulator seeds had passed:
 The host now times its own update (bc887bc). With the auditor's scenarios, the stall was 18.3 s in three runs of
 three, and no healthy host was fenced in eight. The auditor also saw that a wiped spare could count as a witness; it
 no longer does. Left untraced: in seed 210002, two steps committed up to 111 ms after the drill's time was up.
+
+A sixth auditor then ran 387 drills at bc887bc, beside the whole test suite, with no breach. Of two findings, one was
+the audit's own (411007: it had truncated every copy of the checkpoint that it then missed), and one the stated limit
+on checkpoints over a full link (511013).
