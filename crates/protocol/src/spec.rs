@@ -151,6 +151,10 @@ impl RunSpec {
             .map(move |i| Slot { group: GroupId(i / ranks), rank: Rank(i % ranks) })
     }
 
+    pub fn quorum_hosts(&self) -> usize {
+        self.min_groups as usize * self.hosts_per_group as usize
+    }
+
     pub fn slot_count(&self) -> usize {
         self.groups as usize * self.hosts_per_group as usize
     }

@@ -232,8 +232,7 @@ impl Archivist {
 
     fn look(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
         self.last_look = Some(now);
-        let quorum = scene.spec.min_groups as usize * scene.spec.hosts_per_group as usize;
-        let is_quorate = scene.living().count() >= quorum;
+        let is_quorate = scene.living().count() >= scene.spec.quorum_hosts();
         self.quorate_since = is_quorate.then(|| self.quorate_since.unwrap_or(now));
         self.incidents.retain(|(at, _)| now < *at + INCIDENT_SHOWN_FOR);
         for ended in self.jobs.take_ended(now, scene) {

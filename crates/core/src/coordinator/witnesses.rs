@@ -95,8 +95,7 @@ impl Witnesses {
         // remembers nothing is no witness.
         let informed = fresh.filter(|(_, said)| said.mark != Mark::default());
         let hosts: BTreeSet<_> = informed.filter_map(named).collect();
-        let hands = quorum * ledger.spec().hosts_per_group as usize;
-        let can_train = groups.len() >= quorum || hosts.len() >= hands;
+        let can_train = groups.len() >= quorum || hosts.len() >= ledger.spec().quorum_hosts();
         spareline_consensus::Testimony { enough, can_train, highest }
     }
 }

@@ -339,5 +339,5 @@ fn is_everyone_leaving(view: View) -> bool {
             (true, slot) => has_leavers |= slot.is_some(),
         }
     }
-    has_leavers && staying < view.quorum() * view.ledger.spec().hosts_per_group as usize
+    has_leavers && staying < view.ledger.spec().quorum_hosts()
 }

@@ -114,7 +114,7 @@ fn is_blackout(view: View) -> bool {
     let (spec, seating) = (view.ledger.spec(), view.ledger.seating());
     let emptied =
         spec.slots().filter(|&slot| seating.holder(slot).is_none_or(|host| view.is_alive(host)));
-    emptied.count() >= view.quorum() * spec.hosts_per_group as usize
+    emptied.count() >= spec.quorum_hosts()
         && seating.hosts().all(|(host, _)| view.holding(host).is_none())
 }
 

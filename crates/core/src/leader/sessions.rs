@@ -145,9 +145,9 @@ impl<'a> View<'a> {
         self.holding(host).filter(|holding| holding.rank == slot.rank)
     }
 
-    /// Whether the host has, or is about to have, the run's state without anyone's help.
+    /// Whether the host has a [copy](Self::copy) for the slot that it has, or is understudy for.
     pub fn has_copy(&self, host: HostId) -> bool {
-        self.seated_holding(host).is_some_and(|holding| holding.reach >= self.ledger.position())
+        self.ledger.seating().host(host).role.place().is_some() && self.copy(host).is_some()
     }
 
     pub fn is_current(&self, host: HostId) -> bool {
@@ -218,6 +218,6 @@ impl<'a> View<'a> {
     /// Whether enough hosts are alive to make up a quorum, were they seated well.
     pub(super) fn has_hands_for_quorum(&self) -> bool {
         let alive = self.ledger.seating().hosts().filter(|&(host, _)| self.is_alive(host)).count();
-        alive >= self.quorum() * self.ledger.spec().hosts_per_group as usize
+        alive >= self.ledger.spec().quorum_hosts()
     }
 }
