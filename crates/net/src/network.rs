@@ -217,8 +217,10 @@ impl Network {
             }
         };
         writer.send_frames(vec![Greeting { name: self.0.name.clone(), purpose }.encode()]).await?;
-        let at =
-            |Refusal { cause, hint }| Refusal::new(format!("{address} refused: {cause}"), hint);
+        let at = |refusal: Refusal| Refusal {
+            cause: format!("{address} refused: {}", refusal.cause),
+            ..refusal
+        };
         let peer_name = match reader.recv().await.map_err(explain)? {
             Answer::Welcome { name } => name,
             Answer::Refused(refusal) => return Err(DialError::Refused(at(refusal))),

@@ -23,7 +23,7 @@ pub use round::*;
 pub use spec::*;
 
 /// Nodes that differ in this number refuse each other.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

@@ -116,7 +116,7 @@ impl RunSpec {
         } else {
             return Ok(());
         };
-        Err(Refusal { cause, hint })
+        Err(Refusal::new(cause, hint))
     }
 
     /// This spec, with those keys of `wanted` that may change during a run.

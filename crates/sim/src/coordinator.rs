@@ -89,8 +89,10 @@ impl World {
         self.tell_coordinator(node, Event::Wake);
         let coordinator = self.coordinator_mut(node);
         let machine = coordinator.machine.as_ref()?;
-        coordinator.has_amnesia = coordinator.has_amnesia && machine.replica().gated().is_some();
-        Some(machine.wake_at())
+        let (is_gated, wake_at) = (machine.replica().gated().is_some(), machine.wake_at());
+        coordinator.has_amnesia &= is_gated;
+        self.judge.has_seen_rejoin |= is_gated;
+        Some(wake_at)
     }
 
     pub(crate) fn coordinator_receives(&mut self, node: Node, id: ConnectionId, packet: Packet) {

@@ -40,11 +40,12 @@ impl fmt::Display for Line {
 pub struct Trace {
     detail: Detail,
     lines: Vec<Line>,
+    changes: Vec<Change>,
 }
 
 impl Trace {
     pub fn new(detail: Detail) -> Self {
-        Self { detail, lines: Vec::new() }
+        Self { detail, lines: Vec::new(), changes: Vec::new() }
     }
 }
 
@@ -62,6 +63,16 @@ impl World {
     /// The lines since the last call.
     pub fn take_trace(&mut self) -> Vec<Line> {
         std::mem::take(&mut self.trace.lines)
+    }
+
+    /// Every change that the log has brought about since the last call, for tests to match on.
+    ///
+    /// # Panics
+    ///
+    /// If the world keeps no trace, so that a test cannot pass by finding nothing in it.
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        assert!(self.trace.detail >= Detail::Log, "changes are kept only from `Detail::Log` up");
+        std::mem::take(&mut self.trace.changes)
     }
 
     fn note(&mut self, detail: Detail, text: impl FnOnce(&Self) -> String) {
@@ -96,6 +107,9 @@ impl World {
     }
 
     pub(crate) fn trace_change(&mut self, by: Node, change: &Change) {
+        if self.trace.detail >= Detail::Log {
+            self.trace.changes.push(change.clone());
+        }
         self.note(Detail::Log, |world| {
             let name = |host| world.host_name(by, host);
             match *change {

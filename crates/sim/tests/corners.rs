@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use spareline_core::ledger::{Cause, Change};
 use spareline_protocol::Step;
 use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 
@@ -13,6 +14,7 @@ fn at_step(shape: Shape, seed: u64, step: u64) -> World {
     let mut world = World::new(shape, seed, Detail::Story);
     assert_eq!(world.run_until(FOR_GOOD, |world| world.committed() >= Step(step)), Ok(true));
     world.take_trace();
+    world.take_changes();
     world
 }
 
@@ -31,9 +33,21 @@ fn assert_reaches(world: &mut World, step: u64, limit: Duration) {
 }
 
 #[track_caller]
-fn assert_never(world: &mut World, what: &str) {
-    let story = story(world);
-    assert!(!story.iter().any(|line| line.contains(what)), "{story:#?}");
+fn assert_never(world: &mut World, is_forbidden: impl Fn(&Change) -> bool) {
+    let found = world.take_changes().into_iter().find(is_forbidden);
+    assert!(found.is_none(), "{found:?} in {:#?}", story(world));
+}
+
+fn is_restore(change: &Change) -> bool {
+    matches!(change, Change::Restore { .. })
+}
+
+fn is_blame(change: &Change) -> bool {
+    matches!(change, Change::Fault { .. })
+}
+
+fn is_blame_for_hanging(change: &Change) -> bool {
+    matches!(change, Change::Fault { fault, .. } if fault.cause == Cause::Hung)
 }
 
 fn story(world: &mut World) -> Vec<String> {
@@ -73,7 +87,7 @@ fn a_spare_that_cannot_be_seated_lends_the_last_copy() {
     let seated = [third, holder(&world, "g0r3"), holder(&world, "g1r3")];
     seated.into_iter().for_each(|node| kill(&mut world, node, Duration::from_secs(3)));
     assert_reaches(&mut world, 5, LIMIT);
-    assert_never(&mut world, "restore");
+    assert_never(&mut world, is_restore);
 }
 
 #[test]
@@ -90,7 +104,7 @@ fn a_crew_that_must_begin_a_replayed_step_again_gets_the_time_again() {
         kill(&mut world, hosts[1], step);
         world.inflict(Fault::Slow(hosts[0], 3), step);
         assert_reaches(&mut world, 4, step * 20);
-        assert_never(&mut world, "did not finish");
+        assert_never(&mut world, is_blame_for_hanging);
     }
 }
 
@@ -101,7 +115,7 @@ fn a_long_first_step_is_not_taken_for_a_hang_when_the_run_stops_after_it() {
     for seed in 0..50 {
         let mut world = at_step(shape.clone(), seed, 1);
         assert_eq!(world.run_for(Duration::from_secs(1)), Ok(()));
-        assert_never(&mut world, "blame");
+        assert_never(&mut world, is_blame);
     }
 }
 
@@ -180,7 +194,7 @@ fn a_donor_is_not_late_by_the_time_that_its_copies_take() {
         let mut world = at_step(shape.clone(), seed, 12);
         world.inflict(Fault::Drain(holder(&world, "g3r0")), Duration::ZERO);
         assert_reaches(&mut world, 30, LIMIT);
-        assert_never(&mut world, "blame");
+        assert_never(&mut world, is_blame);
     }
 }
 
@@ -288,7 +302,7 @@ fn a_host_that_waited_long_for_its_crew_is_not_taken_to_hang_in_its_update() {
         let mut world = at_step(shape.clone(), seed, 5);
         world.inflict(Fault::Slow(holder(&world, "g0r1"), 100), LIMIT * 2);
         assert_reaches(&mut world, 9, LIMIT * 4);
-        assert_never(&mut world, "did not finish");
+        assert_never(&mut world, is_blame_for_hanging);
     }
 }
 

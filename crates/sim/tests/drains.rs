@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use spareline_core::ledger::Change;
 use spareline_protocol::{Command, Step};
 use spareline_sim::{Detail, Shape, World};
 
@@ -19,6 +20,7 @@ fn the_hosts_of_a_lane_do_not_all_leave_on_each_others_word() {
     // Out of the roster, either may go. The other then has the last copy.
     world.command(Command::Hold { after: Some(Step(8)) });
     assert_eq!(world.run_for(Duration::from_secs(10)), Ok(()));
-    let log: Vec<_> = world.take_trace().into_iter().map(|line| line.text).collect();
-    assert_eq!(log.iter().filter(|line| line.starts_with("dismiss")).count(), 1, "{log:#?}");
+    let log = world.take_changes();
+    let dismissals = log.iter().filter(|change| matches!(change, Change::Dismissed(_)));
+    assert_eq!(dismissals.count(), 1, "{log:#?}");
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use spareline_core::ledger::Change;
 use spareline_protocol::Step;
 use spareline_sim::{Detail, Fault, Shape, World};
 
@@ -9,7 +10,7 @@ const LIMIT: Duration = Duration::from_secs(60);
 
 /// Cuts every host off from the coordinators, and lets them back one by one, as TCP's backoff
 /// does. Returns what the log brought about.
-fn outage(seed: u64, lasting: Duration) -> Vec<String> {
+fn outage(seed: u64, lasting: Duration) -> Vec<Change> {
     let mut shape = Shape::plain(8, 2);
     shape.spec.min_groups = 5;
     shape.compute_time = Duration::from_millis(300);
@@ -17,7 +18,7 @@ fn outage(seed: u64, lasting: Duration) -> Vec<String> {
     let mut world = World::new(shape, seed, Detail::Log);
     assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(15)), Ok(true));
     assert_eq!(world.run_for(Duration::from_millis(37 * seed)), Ok(()));
-    world.take_trace();
+    world.take_changes();
 
     for (slot, nth) in slots.into_iter().zip(0..) {
         let (host, turn) = (world.holder(slot).unwrap(), (nth * 7 + seed as u32) % 16);
@@ -26,16 +27,17 @@ fn outage(seed: u64, lasting: Duration) -> Vec<String> {
         world.inflict(cut, lasting + Duration::from_millis(130) * turn);
     }
     assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(30)), Ok(true));
-    world.take_trace().into_iter().map(|line| line.text).collect()
+    world.take_changes()
 }
 
 #[test]
 fn an_outage_blames_nobody_and_moves_nobody() {
     for seed in 0..40 {
         let log = outage(seed, Duration::from_secs(7));
-        let is_harm =
-            |line: &&String| ["blame", "seat", "restore"].iter().any(|w| line.contains(w));
-        assert_eq!(log.iter().find(is_harm), None, "seed {seed}: {log:#?}");
+        let is_harm = |change: &Change| {
+            matches!(change, Change::Fault { .. } | Change::Seated { .. } | Change::Restore { .. })
+        };
+        assert!(!log.iter().any(is_harm), "seed {seed}: {log:#?}");
     }
 }
 
@@ -60,5 +62,6 @@ fn a_host_that_is_busy_with_its_first_connections_is_not_evicted() {
     let busy = world.holder("g0r0".parse().unwrap()).unwrap();
     world.inflict(Fault::Pause(busy), Duration::from_secs(2));
     assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(3)), Ok(true));
-    assert_eq!(world.take_trace().iter().find(|line| line.text.contains("blame")), None);
+    let log = world.take_changes();
+    assert!(!log.iter().any(|change| matches!(change, Change::Fault { .. })), "{log:#?}");
 }

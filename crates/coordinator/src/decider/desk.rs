@@ -12,10 +12,10 @@ use std::{
 };
 
 use spareline_core::{
-    coordinator::{CommandId, Event, not_leading},
+    coordinator::{CommandId, Event},
     ledger::Ledger,
 };
-use spareline_protocol::Refusal;
+use spareline_protocol::{Refusal, RefusalKind};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::Decider;
@@ -84,7 +84,7 @@ impl Desk {
     pub fn settle(&mut self, id: CommandId, outcome: Result<(), Refusal>) {
         let reply = match outcome {
             Ok(()) => Reply::Done,
-            Err(refusal) if refusal == not_leading() => Reply::NotLeader,
+            Err(refusal) if refusal.kind == RefusalKind::NotLeader => Reply::NotLeader,
             Err(refusal) => Reply::Refused(refusal),
         };
         self.commands.remove(&id).map(|asker| asker.send(reply));

@@ -229,7 +229,7 @@ impl Decider {
         let coordinator = &self.peers.names[peer];
         match (&self.peer_links[peer], &link) {
             (Ok(_), Err(_)) => tracing::warn!(coordinator, "lost the connection to a coordinator"),
-            (Err(None), Err(Some(Refusal { cause, hint }))) => tracing::warn!(hint, "{cause}"),
+            (Err(None), Err(Some(Refusal { cause, hint, .. }))) => tracing::warn!(hint, "{cause}"),
             _ => {}
         }
         self.has_met_a_peer |= link.is_ok();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spareline_consensus::{Output, Replica, ReplicaId};
-use spareline_protocol::{Down, Mark, Now, Refusal, Up};
+use spareline_protocol::{Down, Mark, Now, Refusal, RefusalKind, Up};
 
 pub use self::io::*;
 use self::witnesses::Witnesses;
@@ -324,6 +324,7 @@ impl Coordinator {
 }
 
 /// The one refusal that is worth trying again elsewhere.
-pub fn not_leading() -> Refusal {
+fn not_leading() -> Refusal {
     Refusal::new("this coordinator is not the leader", "try again in a moment")
+        .of_kind(RefusalKind::NotLeader)
 }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    Down, Ending, Hello, Holding, HostId, Incarnation, Notice, Now, Refusal, is_valid_name,
+    Down, Ending, Hello, Holding, HostId, Incarnation, Notice, Now, Refusal, RefusalKind,
+    is_valid_name,
 };
 
 use super::{Action, Leader, Presence, Session};
@@ -54,7 +55,7 @@ impl Leader {
                 ),
                 "coordinators have come back with old disks; bring back the one with the newest \
                  disk, or run `spareline resume` to go on without the lost steps",
-            ));
+            ).of_kind(RefusalKind::LogBehind));
         } else if let Some(host) = ledger.seating().incarnated(incarnation) {
             self.welcome(now, ledger, host, link, *hello);
         } else if hello.model.is_none() {
@@ -281,13 +282,14 @@ fn vet(ledger: &Ledger, hello: &Hello) -> Result<(), Refusal> {
     if let Some(name) = identity.run_name.as_ref().filter(|&name| *name != spec.name) {
         let cause =
             format!("this host is for run `{name}`, but the coordinators run `{}`", spec.name);
-        return Err(Refusal::new(cause, "check the coordinators' addresses and the run's name"));
+        return Err(Refusal::new(cause, "check the coordinators' addresses and the run's name")
+            .of_kind(RefusalKind::OtherRun));
     }
     if let Some(run) = hello.testimony.run.filter(|&run| run != ledger.run()) {
         let cause =
             format!("this host's folder is from run {run}, but this is run {}", ledger.run());
         let hint = "give the host an empty folder, or the coordinators the folders of that run";
-        return Err(Refusal::new(cause, hint));
+        return Err(Refusal::new(cause, hint).of_kind(RefusalKind::OtherRun));
     }
     match (spec.parameters, &hello.model) {
         (Some(wanted), Some(model)) if model.parameters != wanted => Err(Refusal::new(
@@ -318,4 +320,5 @@ fn forgotten(hello: &Hello) -> Refusal {
         format!("this process is no longer in the run as `{}`", hello.identity.name),
         "if another host has that name, give each a name of its own; else start this one again",
     )
+    .of_kind(RefusalKind::Replaced)
 }

@@ -5,7 +5,9 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{GroupId, GroupSet, HostId, Now, Refusal, Slot, Step, TroubleKind};
+use spareline_protocol::{
+    GroupId, GroupSet, HostId, Now, Refusal, RefusalKind, Slot, Step, TroubleKind,
+};
 
 use super::{View, lateness::took, trouble::fresh_trouble};
 use crate::ledger::{Cause, Fault};
@@ -138,4 +140,5 @@ fn blown_up(cause: String) -> Refusal {
          committed; fix the cause (a lower learning rate or clipping may do) and start the run \
          again on the same folders",
     )
+    .of_kind(RefusalKind::NonFinite)
 }

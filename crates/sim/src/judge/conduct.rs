@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use spareline_core::ledger::{Cause, Fault};
-use spareline_protocol::{Ending, GroupSet, Mark};
+use spareline_protocol::{Ending, GroupSet, Mark, RefusalKind};
 
 use super::Expect;
 use crate::{Breach, Node, Rule, World, dice::secs};
@@ -30,7 +30,7 @@ impl World {
 
     /// An epoch that begins other than with a commit makes hosts redo a round.
     pub(super) fn judge_roster(&mut self, mark: Mark, left: &GroupSet) {
-        self.judge.opened_by = mark;
+        (self.judge.opened_by, self.judge.has_seen_rejoin) = (mark, false);
         if self.judge.expect == Expect::NoLoss
             && (mark != self.judge.settled_by || !left.is_empty())
         {
@@ -41,15 +41,15 @@ impl World {
     pub(crate) fn judge_ending(&mut self, node: Node, ending: &Ending) {
         self.trace_story(|world| format!("{} ends: {ending:?}", world.name(node)));
         let Ending::Failed(refusal) = ending else { return };
-        let is_excused = if refusal.cause.contains("not finite") {
-            self.judge.has_seen_nans && self.judge.expect == Expect::Anything
-        } else {
+        let is_excused = match refusal.kind {
+            RefusalKind::NonFinite => {
+                self.judge.has_seen_nans && self.judge.expect == Expect::Anything
+            }
             // The hosts are the last line of defence when coordinators have lost their disks.
-            let is_guarding =
-                ["has acted on log entry", "folder is from run", "no longer in the run"]
-                    .iter()
-                    .any(|why| refusal.cause.contains(why));
-            is_guarding && self.judge.lost_up_to > Mark::default()
+            RefusalKind::LogBehind | RefusalKind::OtherRun | RefusalKind::Replaced => {
+                self.judge.lost_up_to > Mark::default()
+            }
+            _ => false,
         };
         if !is_excused {
             self.breach(Rule::NeedlessBlame, format!("a host is sent away: {}", refusal.cause));

@@ -132,6 +132,8 @@ pub struct Judge {
     /// How many steps have had every group since a host died or lost its state to a fault.
     pub steps_since_loss: u64,
     has_seen_nans: bool,
+    /// A coordinator has been waiting at the rejoin gate since the round in flight began.
+    pub has_seen_rejoin: bool,
     /// The latest entry that was lost with an old disk, or with a majority of the disks.
     lost_up_to: Mark,
 

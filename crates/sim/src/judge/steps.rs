@@ -118,10 +118,12 @@ impl World {
     }
 
     /// A step is settled only if every slot of the roster voted in this round, from the right state.
-    /// In a round that a lost log may have settled already, one vote in each lane will do.
+    /// If a new leader inherits the round after a coordinator has restarted, a lost log may have
+    /// settled it already, and one vote in each lane is enough.
     pub(super) fn judge_round(&mut self, by: Node, mark: Mark, step: Step) {
         let opened_by = std::mem::replace(&mut self.judge.opened_by, mark);
-        let is_in_doubt = spareline_consensus::has_leapt(opened_by.term, mark.term);
+        let is_in_doubt =
+            std::mem::take(&mut self.judge.has_seen_rejoin) && opened_by.term < mark.term;
         let is_replay = self.judge.replay.entry(step).is_some_and(|(first, _)| *first != mark);
         self.judge.counts.replayed_steps += u64::from(is_replay);
         (self.judge.position, self.judge.settled_by) = (step, mark);
