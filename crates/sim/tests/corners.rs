@@ -335,3 +335,50 @@ fn a_last_copy_that_hangs_short_of_the_last_step_is_given_up() {
     kill(&mut world, other, FOR_GOOD);
     assert_reaches(&mut world, 6, LIMIT * 2);
 }
+
+#[test]
+fn a_lone_group_whose_update_fails_still_gives_its_followers_the_sum() {
+    for seed in 0..20 {
+        let mut shape = Shape::plain(2, 1);
+        (shape.spec.min_groups, shape.spares_per_domain) = (1, 0);
+        let mut world = at_step(shape, seed, 3);
+        let [lone, follower] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+        // The hang takes g1 out of step 4, so only g0 has that step's sum.
+        world.inflict(Fault::Hang { node: follower, is_deaf: false }, FOR_GOOD);
+        assert_reaches(&mut world, 4, LIMIT);
+        world.heal();
+        // It asks for the sum only after g0's update has failed, in about half of the seeds.
+        world.inflict(Fault::Pause(follower), Duration::from_millis(60));
+        world.inflict(Fault::Flaky(lone), Duration::from_millis(100));
+        assert_reaches(&mut world, 7, LIMIT);
+        assert_never(&mut world, is_restore);
+    }
+}
+
+#[test]
+fn a_leader_that_stops_hearing_the_hosts_does_not_resume_with_the_group_it_heard_last() {
+    for seed in 0..20 {
+        let mut shape = Shape::plain(3, 1);
+        (shape.spec.min_groups, shape.spares_per_domain) = (1, 0);
+        (shape.coordinators, shape.compute_time) = (1, Duration::from_millis(300));
+        let mut world = at_step(shape, seed, 10);
+        // g2 is evicted for a hang, and is ready again long before its quarantine ends.
+        let last = holder(&world, "g2r0");
+        world.inflict(Fault::Hang { node: last, is_deaf: false }, FOR_GOOD);
+        assert_reaches(&mut world, 11, LIMIT);
+        world.heal();
+        world.take_changes();
+        let to = Vec::from_iter(world.coordinator_nodes());
+        let others = world.host_nodes().filter(|&node| node != last).collect();
+        for from in [others, vec![last]] {
+            let cut = Fault::Cut { from, to: to.clone(), is_one_way: true, severs: false };
+            world.inflict(cut, FOR_GOOD);
+            assert_eq!(world.run_for(Duration::from_millis(10 * seed)), Ok(()));
+        }
+        assert_eq!(world.run_for(Duration::from_secs(5)), Ok(()));
+        assert_never(
+            &mut world,
+            |change| matches!(change, Change::Roster { entered, .. } if !entered.is_empty()),
+        );
+    }
+}

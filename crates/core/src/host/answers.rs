@@ -64,7 +64,7 @@ impl Host {
                 self.on_applied(now, step, before, after)
             }
             (Job::Seed | Job::Install | Job::Verify | Job::Apply(_), _) => {
-                self.drop_state("the trainer failed while changing it");
+                self.drop_state_keeping_sums("the trainer failed while changing it");
                 self.complain(TroubleKind::Failed);
             }
             _ => self.complain(TroubleKind::Failed),

@@ -346,11 +346,16 @@ impl Host {
         self.running.iter_mut().for_each(|running| running.is_void = true);
     }
 
-    fn drop_corrupt_state(&mut self, why: &'static str) {
-        // Settled sums are as sound as ever, and a follower may have nobody else to ask for them.
+    /// Gives up a state that has gone bad. The committed sums are still sound, and a follower may
+    /// have no other host to ask for them.
+    fn drop_state_keeping_sums(&mut self, why: &'static str) {
         let sums = std::mem::take(&mut self.sums);
         self.drop_state(why);
         self.sums = sums.without_gaps();
+    }
+
+    fn drop_corrupt_state(&mut self, why: &'static str) {
+        self.drop_state_keeping_sums(why);
         self.complain(TroubleKind::Corrupt);
     }
 }

@@ -43,7 +43,7 @@ impl Host {
             Notice::Discard { step, digest } => {
                 if matches!(self.state, State::Whole { step: s, digest: d } if (s, d) == (step, digest))
                 {
-                    self.drop_state("it lost the digest vote");
+                    self.drop_state_keeping_sums("it lost the digest vote");
                 }
             }
             Notice::Duty(Duty::Save(id)) => self.donor.on_save(id),

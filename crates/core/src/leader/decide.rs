@@ -273,6 +273,12 @@ impl Leader {
         }
         let view = self.sessions.view(now, ledger);
         let roster = self.recovery.roster(view)?;
+        // A leader that has stopped hearing the hosts pauses the run, and would then resume it with
+        // whichever group it heard last. So each host must have reported since the pause began.
+        let is_heard = |host| view.session(host).heard_at >= self.opened_at;
+        if !roster.iter().all(|group| view.crew(group).all(is_heard)) {
+            return None;
+        }
         if !self.tell_lanes(ledger) {
             self.hurry();
             return None;
