@@ -41,5 +41,9 @@ mod tests {
         for key in serde_json::to_value(RunSpec::default()).unwrap().as_object().unwrap().keys() {
             assert!(REFERENCE.contains(&format!("| `{key}` |")), "{key} is not described");
         }
+        for (key, default) in RunSpec::default().timeouts.entries() {
+            let row = format!("| `{key}` | {} |", default.as_secs_f64());
+            assert!(REFERENCE.contains(&row), "the row {row} is missing");
+        }
     }
 }

@@ -9,8 +9,8 @@ use std::{net::SocketAddr, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Duty, Epoch, GroupId, Incarnation, Inventory, Mark, Model, Rank, Refusal, RestoreId,
-    Round, RunId, RunSpec, Slot, Step, StepRecord,
+    Activity, Digest, Duty, Epoch, GroupId, Incarnation, Inventory, Mark, Model, Rank, Refusal,
+    RestoreId, Round, RunId, RunSpec, Slot, Step, StepRecord,
 };
 
 /// Sent towards a coordinator.
@@ -119,6 +119,8 @@ pub struct Report {
     /// The [`Seat::crew_version`] that the host is ready to compute with.
     pub warm_for: Option<u64>,
     pub computed: Option<Computed>,
+    /// What the host is doing, for the failure detector.
+    pub activity: Activity,
     /// How much of its slice a host without `holding` has gathered, in thousandths.
     pub gathered_permille: u16,
     /// The donor of the latest piece of a resync.
@@ -210,7 +212,13 @@ pub struct Vote {
     pub norm_squared: f64,
     /// For display only.
     pub loss: Option<f32>,
+    /// From hearing of the step until having the gradient.
     pub took: Duration,
+    /// The part of `took` that says nothing about the machine's speed: the time in the phases
+    /// `Snapshot`, `UserCode` and `LoadBatch`.
+    pub excused: Duration,
+    /// The part of `took` for which the trainer was blocked in collectives.
+    pub blocked: Duration,
     /// From a reducer: the group whose parts came last, and how long after all the others.
     pub waited: Option<(GroupId, Duration)>,
 }

@@ -2,6 +2,7 @@
 //!
 //! This crate decides nothing and does no I/O. `docs/ARCHITECTURE.md` explains the words.
 
+mod activity;
 mod archive;
 mod control;
 mod group_set;
@@ -11,7 +12,9 @@ mod peer;
 mod refusal;
 mod round;
 mod spec;
+mod timeouts;
 
+pub use activity::*;
 pub use archive::*;
 pub use control::*;
 pub use group_set::*;
@@ -21,6 +24,7 @@ pub use peer::*;
 pub use refusal::*;
 pub use round::*;
 pub use spec::*;
+pub use timeouts::*;
 
 /// Nodes that differ in this number refuse each other.
 pub const PROTOCOL_VERSION: u32 = 4;

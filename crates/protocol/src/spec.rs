@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Rank, Refusal, RunId, Slot, Step, is_valid_name};
+use crate::{GroupId, Rank, Refusal, RunId, Slot, Step, Timeouts, is_valid_name};
 
 /// `run.toml`: what all the nodes and operators of one run have in common.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,6 +47,8 @@ pub struct RunSpec {
     pub captains: Option<bool>,
     /// The checkpoint of another run that is this run's step 0.
     pub origin: Option<Origin>,
+    /// How long the leader and the hosts wait before they conclude that something has failed.
+    pub timeouts: Timeouts,
 }
 
 /// A checkpoint in the store that a new run starts from.
@@ -76,6 +78,7 @@ impl Default for RunSpec {
             accept_divergence: false,
             captains: None,
             origin: None,
+            timeouts: Timeouts::default(),
         }
     }
 }
@@ -114,7 +117,7 @@ impl RunSpec {
                 format!("set hosts_per_domain to a divisor of {hosts_per_group}"),
             )
         } else {
-            return Ok(());
+            return self.timeouts.validate(self.heartbeat());
         };
         Err(Refusal::new(cause, hint))
     }
@@ -122,8 +125,9 @@ impl RunSpec {
     /// This spec, with those keys of `wanted` that may change during a run.
     #[must_use]
     pub fn amended(&self, wanted: &Self) -> Self {
-        let Self { accept_divergence, borrow_spares, checkpoint_every_steps, .. } = *wanted;
-        Self { accept_divergence, borrow_spares, checkpoint_every_steps, ..self.clone() }
+        let Self { accept_divergence, borrow_spares, checkpoint_every_steps, timeouts, .. } =
+            *wanted;
+        Self { accept_divergence, borrow_spares, checkpoint_every_steps, timeouts, ..self.clone() }
     }
 
     pub fn group_ids(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {

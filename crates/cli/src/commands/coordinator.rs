@@ -52,7 +52,7 @@ struct SpecFlags {
     /// The durable tier of checkpoints: a folder or an s3:// URL
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// Any other key, as in --set seed=7
+    /// Any other key, as in --set seed=7 or --set timeouts.stall_s=30
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
 }
@@ -107,8 +107,13 @@ fn set(spec: RunSpec, pair: &str) -> Result<RunSpec, Refusal> {
     };
     let (key, value) = pair.split_once('=').ok_or_else(|| refuse(&"it is not KEY=VALUE"))?;
     let mut table = toml::Table::try_from(spec).map_err(|error| refuse(&error))?;
+    let (inner, key) = match key.split_once('.') {
+        None => (Some(&mut table), key),
+        Some((name, key)) => (table.get_mut(name).and_then(toml::Value::as_table_mut), key),
+    };
+    let inner = inner.ok_or_else(|| refuse(&"[run] has no such table"))?;
     // A shell has usually eaten the quotes around a string.
-    table.insert(key.into(), value.parse().unwrap_or_else(|_| value.into()));
+    inner.insert(key.into(), value.parse().unwrap_or_else(|_| value.into()));
     table.try_into().map_err(|error| refuse(&error))
 }
 
@@ -122,5 +127,15 @@ mod tests {
             set(set(RunSpec::default(), "seed=7").unwrap(), "store=s3://bucket/run").unwrap();
         assert_eq!((spec.seed, spec.store.as_deref()), (7, Some("s3://bucket/run")));
         assert!(set(spec, "sead=7").unwrap_err().cause.contains("unknown field `sead`"));
+    }
+
+    #[test]
+    fn one_timeout_can_be_set_without_changing_the_others() {
+        let spec = set(RunSpec::default(), "timeouts.stall_s=30").unwrap();
+        let stall = std::time::Duration::from_secs(30);
+        assert_eq!(spec.timeouts, spareline_protocol::Timeouts { stall, ..Default::default() });
+        for wrong in ["timeouts.stal_s=30", "timeouts.stall_s=-1", "seed.stall_s=30"] {
+            assert!(set(spec.clone(), wrong).is_err(), "{wrong}");
+        }
     }
 }

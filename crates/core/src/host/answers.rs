@@ -126,7 +126,9 @@ impl Host {
             let (epoch, step, took) =
                 (self.round.epoch, self.round.step, work.took.unwrap_or_default());
             let waited = self.exchange.as_ref().and_then(|exchange| exchange.waited());
-            let vote = Vote { epoch, step, digest, norm_squared, loss: work.loss, took, waited };
+            let (loss, excused, blocked) = (work.loss, work.held_up, Default::default());
+            let vote =
+                Vote { epoch, step, digest, norm_squared, loss, took, excused, blocked, waited };
             self.vote = Some((slot, vote));
             self.uplink.send(Request::Vote(vote), &mut self.out);
         }

@@ -65,6 +65,7 @@ impl Host {
             holding,
             warm_for: self.warm_crew.filter(|_| now >= self.warm_at),
             computed,
+            activity: Default::default(),
             gathered_permille,
             donor,
             progress: self.progress,

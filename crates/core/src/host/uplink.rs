@@ -391,6 +391,8 @@ mod tests {
                 norm_squared: 0.0,
                 loss: None,
                 took: Duration::ZERO,
+                excused: Duration::ZERO,
+                blocked: Duration::ZERO,
                 waited: None,
             });
             assert_eq!(linger(2, vote.clone()), ROUTINE_LINGER);

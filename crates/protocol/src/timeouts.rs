@@ -1,0 +1,176 @@
+//! How long the leader and the hosts wait before they conclude that something has failed.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+/// Declares each timeout once: its meaning, its field, its key in `run.toml` and its default.
+macro_rules! timeouts {
+    ($($(#[doc = $doc:literal])+ $field:ident, $key:literal = $millis:literal;)+) => {
+        /// The table `[run.timeouts]`, in which each value is a number of seconds.
+        ///
+        /// Most deadlines follow from what the leader measures, and these values only bound them.
+        /// A wrong value can cost throughput, but never a correct result.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct Timeouts {
+            $($(#[doc = $doc])+ #[serde(rename = $key, with = "seconds")] pub $field: Duration,)+
+        }
+
+        impl Default for Timeouts {
+            fn default() -> Self {
+                Self { $($field: Duration::from_millis($millis),)+ }
+            }
+        }
+
+        impl Timeouts {
+            /// Each key of `[run.timeouts]`, with its value.
+            pub fn entries(&self) -> impl Iterator<Item = (&'static str, Duration)> {
+                [$(($key, self.$field),)+].into_iter()
+            }
+        }
+    };
+}
+
+timeouts! {
+    /// A host is evicted after this long without a heartbeat. The leader raises the timeout while
+    /// most groups have long gaps between their heartbeats.
+    heartbeat_min, "heartbeat_min_s" = 700;
+    /// The leader never raises the heartbeat timeout beyond this.
+    heartbeat_max, "heartbeat_max_s" = 6_000;
+    /// The shorter heartbeat timeout for a host that an overdue step is waiting for. It is raised
+    /// as soon as two groups have had long gaps between their heartbeats.
+    blocking_min, "blocking_min_s" = 350;
+    /// A long gap between heartbeats keeps the timeouts raised for one to two of these windows.
+    noise_window, "noise_window_s" = 15_000;
+
+    /// A host may always take this much longer over a phase of a step than its peers did.
+    late_min, "late_min_s" = 100;
+    /// Once half of the groups have finished, no host may take more than this beyond its peers.
+    late_max, "late_max_s" = 20_000;
+    /// The time that a late host gets on top of ten steps if no whole group has finished the step.
+    no_peers, "no_peers_s" = 60_000;
+    /// The extra time for the first step after a start or a restore, which initializes lazily.
+    first_step, "first_step_s" = 5_000;
+    /// How long a step waits for a group that has just rejoined to fetch the previous step.
+    catch_up, "catch_up_s" = 8_000;
+    /// How long a step waits for a host that runs the script's own code, such as an evaluation.
+    user_code, "user_code_s" = 1_800_000;
+    /// How long a step waits for a host's data loader.
+    load_batch, "load_batch_s" = 300_000;
+    /// A gradient reduction that makes no progress for this long is started again.
+    reduce, "reduce_s" = 4_000;
+    /// A host that is slow in every step is left alone while it is behind by less than this.
+    straggler_min, "straggler_min_s" = 20;
+
+    /// A host that no step waits for is replaced after this long, plus three steps, without progress.
+    stall, "stall_s" = 6_000;
+    /// The longest that a host may take to build its model and to run its warm-up pass.
+    init_max, "init_max_s" = 900_000;
+    /// The shortest quarantine of a host that has failed repeatedly. Further failures double it.
+    quarantine_min, "quarantine_min_s" = 1_000;
+    /// How long the leader remembers a broken link when it looks for the end that is at fault.
+    link_memory, "link_memory_s" = 60_000;
+    /// How long a step with non-finite gradients is tried on other hosts before the run halts.
+    non_finite_retry, "non_finite_retry_s" = 20_000;
+
+    /// How long silent hosts are waited for if most hosts are silent, or if they hold the last
+    /// copy of a rank's state.
+    outage, "outage_s" = 15_000;
+    /// How long a host whose connection has closed is waited for if it holds the last copy.
+    reconnect, "reconnect_s" = 700;
+    /// When a host returns from an outage, the others get this long to follow before any is replaced.
+    outage_return, "outage_return_s" = 3_000;
+    /// Hosts that keep returning cannot put off replacements for longer than this.
+    outage_return_max, "outage_return_max_s" = 8_000;
+    /// A run starts without its missing groups once no host has arrived for this long. The wait
+    /// is longer if the first host was slow to start.
+    start_min, "start_min_s" = 3_000;
+    /// The upper bound of that wait.
+    start_max, "start_max_s" = 20_000;
+    /// A restore goes ahead without further hosts once none has arrived for this long.
+    restore_wait, "restore_wait_s" = 1_000;
+    /// How long a clean stop waits for its last checkpoint.
+    final_save, "final_save_s" = 120_000;
+    /// A new host is refused if another host of its name still sends heartbeats after this long.
+    duplicate_name, "duplicate_name_s" = 8_000;
+
+    /// A host that has not heard a leader for this long asks the coordinators for another.
+    leader_silence, "leader_silence_s" = 1_000;
+    /// A host repeats a hello that the leader has not answered after this long.
+    hello_retry, "hello_retry_s" = 3_000;
+    /// A relay that has no leader for this long sends its group to the coordinators directly.
+    relay_without_leader, "relay_without_leader_s" = 2_500;
+    /// A resyncing host asks another peer for a chunk that has not come after this long.
+    chunk_reply, "chunk_reply_s" = 3_000;
+    /// A host avoids a peer for this long after the peer has failed to send a reduced gradient.
+    peer_backoff, "peer_backoff_s" = 10_000;
+    /// While the run is paused, each host verifies the checksum of its state this often.
+    idle_checksum, "idle_checksum_s" = 3_000;
+    /// A host that was asked to stop exits by itself after this long without a leader.
+    leave, "leave_s" = 5_000;
+}
+
+impl Timeouts {
+    /// Keeps every product of a timeout and a back-off factor far from overflowing.
+    const MAX: Duration = Duration::from_secs(30 * 24 * 3600);
+
+    /// Refuses timeouts under which healthy hosts could not stay in the run.
+    pub(crate) fn validate(&self, heartbeat_interval: Duration) -> Result<(), Refusal> {
+        let is_out_of_range = |value: Duration| value.is_zero() || value > Self::MAX;
+        if let Some((key, value)) = self.entries().find(|&(_, value)| is_out_of_range(value)) {
+            let cause = format!("timeouts.{key} is {}", value.as_secs_f64());
+            return Err(Refusal::new(cause, "choose more than 0 seconds, and at most 30 days"));
+        }
+        let ordered = [
+            ("the heartbeat interval", heartbeat_interval, "blocking_min_s", self.blocking_min),
+            ("the heartbeat interval", heartbeat_interval, "heartbeat_min_s", self.heartbeat_min),
+            ("timeouts.heartbeat_min_s", self.heartbeat_min, "heartbeat_max_s", self.heartbeat_max),
+            ("timeouts.late_min_s", self.late_min, "late_max_s", self.late_max),
+            ("timeouts.start_min_s", self.start_min, "start_max_s", self.start_max),
+        ];
+        match ordered.into_iter().find(|&(_, low, _, high)| low > high) {
+            None => Ok(()),
+            Some((lower, low, key, high)) => Err(Refusal::new(
+                format!("timeouts.{key} is {high:?}, which is less than {lower}, {low:?}"),
+                format!("set timeouts.{key} to at least {}", low.as_secs_f64()),
+            )),
+        }
+    }
+}
+
+/// Writes a duration as a number of seconds.
+mod seconds {
+    use std::time::Duration;
+
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(value: &Duration, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_f64(value.as_secs_f64())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+        Duration::try_from_secs_f64(f64::deserialize(from)?).map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_that_contradict_each_other_are_refused() {
+        let (default, interval) = (Timeouts::default(), Duration::from_millis(250));
+        assert_eq!(default.validate(interval), Ok(()));
+        for wrong in [
+            Timeouts { stall: Duration::ZERO, ..default },
+            Timeouts { stall: Duration::MAX, ..default },
+            Timeouts { blocking_min: interval / 2, ..default },
+            Timeouts { heartbeat_min: default.heartbeat_max * 2, ..default },
+        ] {
+            assert!(wrong.validate(interval).is_err(), "{wrong:?}");
+        }
+    }
+}
