@@ -19,19 +19,17 @@ import torch
 import spareline
 
 EXAMPLES = Path(__file__).resolve().parents[1] / "examples"
-# Earlier versions have other names, and can be measured too.
 PHASES = {
     "run.Run.step": "run.step",
-    "trainer.Trainer.finish": "  hand in the gradient",
-    "exchange.Exchange.add_up": "  exchange over torch.distributed",
-    "trainer.Trainer._apply": "  apply",
-    "update.Update._clip": "    clip",
-    "update.Update.step_optimizers": "    optimizers",
-    "state.State.settle": "    note the state",
-    "mirror.Mirror.upload": "    upload",
-    "digest.Reader.start": "  digests: queue",
-    "digest.Pending.wait": "  digests: wait for the device",
-    "shard.Content.digest": "  digests: queue and wait",
+    "training.trainer.Trainer.finish": "  hand in the gradient",
+    "gradients.exchange.Exchange.add_up": "  exchange over torch.distributed",
+    "training.trainer.Trainer._apply": "  apply",
+    "training.update.Update._clip": "    clip",
+    "training.update.Update.step_optimizers": "    optimizers",
+    "state.state.State.settle": "    note the state",
+    "gradients.mirror.Mirror.upload": "    upload",
+    "state.digest.Reader.start": "  digests: queue",
+    "state.digest.Pending.wait": "  digests: wait for the device",
     "run.Run._serve": "  exchange, vote, commit and apply",
 }
 

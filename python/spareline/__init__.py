@@ -6,14 +6,14 @@ from typing import TYPE_CHECKING
 from spareline._native import SparelineError
 
 if TYPE_CHECKING:
-    from spareline.crew import Crew
-    from spareline.data import Part
+    from spareline.data.batch import Part
+    from spareline.parallel.crew import Crew
     from spareline.run import Run
-    from spareline.update import Commit
+    from spareline.training.update import Commit
 
 __all__ = ["Commit", "Crew", "Part", "Run", "SparelineError"]
 
-_HOMES = {"Commit": "update", "Crew": "crew", "Part": "data", "Run": "run"}
+_HOMES = {"Commit": "training.update", "Crew": "parallel.crew", "Part": "data.batch", "Run": "run"}
 
 
 def __getattr__(name: str) -> object:

@@ -58,7 +58,7 @@ class Connection:
         )
         trainer_port = 0
         if rendezvous:
-            from spareline.channel import Rendezvous
+            from spareline.parallel.channel import Rendezvous
 
             self._rendezvous = Rendezvous(options.listen_ip())
             trainer_port = self._rendezvous.port

@@ -10,17 +10,17 @@ from torch.utils.data import DataLoader
 
 from spareline._native import Done, Task
 from spareline.connection import Connection, host_folder
-from spareline.data import Part, seed_everything
+from spareline.data.batch import Part, seed_everything
+from spareline.data.loader import Feed
 from spareline.errors import refusal
-from spareline.exchange import Exchange
-from spareline.feed import Feed
-from spareline.model import facts
-from spareline.overlap import OverlappedGradients
-from spareline.trainer import Recipe, Trainer, Transport
-from spareline.update import Commit
+from spareline.gradients.exchange import Exchange
+from spareline.gradients.overlap import OverlappedGradients
+from spareline.state.model import facts
+from spareline.training.trainer import Recipe, Trainer, Transport
+from spareline.training.update import Commit
 
 if TYPE_CHECKING:
-    from spareline.crew import Crew
+    from spareline.parallel.crew import Crew
 
 _REHEARSAL = Part(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
 

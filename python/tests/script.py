@@ -12,7 +12,7 @@ from torch.utils.data import DataLoader
 import spareline
 import workload
 from cluster import FAST_CUDA
-from spareline import mirror, overlap
+from spareline.gradients import mirror, overlap
 
 parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)

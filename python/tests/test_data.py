@@ -4,7 +4,7 @@ from torch.utils.data import DataLoader, WeightedRandomSampler
 
 import workload
 from spareline import Part, SparelineError
-from spareline.feed import Feed
+from spareline.data.loader import Feed
 
 
 @pytest.mark.parametrize("samples", [1, 2, 5, 64, 211])

@@ -11,7 +11,7 @@ import torch
 
 from cluster import FAST_CUDA
 from conftest import NEEDS_GPU
-from spareline import device_digest, digest
+from spareline.state import device_digest, digest
 from spareline.tensors import as_bytes
 
 DTYPES = [torch.bool, torch.bfloat16, torch.float32, torch.int64]

@@ -12,10 +12,10 @@ import torch
 from cluster import FAST_CUDA
 from conftest import NEEDS_GPU
 from spareline._native import Bytes, Done, Peer, Task
-from spareline.channel import Rendezvous
-from spareline.exchange import Exchange
-from spareline.layout import Layout
-from spareline.mirror import Mirror
+from spareline.gradients.exchange import Exchange
+from spareline.gradients.layout import Layout
+from spareline.gradients.mirror import Mirror
+from spareline.parallel.channel import Rendezvous
 
 
 @pytest.fixture
@@ -87,7 +87,7 @@ def test_no_channel_is_at_work_while_the_interpreter_shuts_down(peer):
 import atexit, os, threading
 atexit.register(lambda: os._exit(threading.active_count() - 1))  # The first runs last.
 import torch
-from spareline.channel import Channel, _native
+from spareline.parallel.channel import Channel, _native
 peers = [_native.Peer("127.0.0.1", {peer.trainer_port})]
 assert Channel("left open", peers, 0, "gloo", torch.device("cpu"), lambda: False).connect()
 print("met", flush=True)

@@ -10,12 +10,12 @@ import torch
 from torch import nn
 
 from conftest import NEEDS_GPU
-from spareline import gradients, mirror, overlap
 from spareline._native import Bytes, Sum
-from spareline.gradients import CpuGradients, CudaGradients
-from spareline.overlap import OverlappedGradients
-from spareline.pool import Pool
-from spareline.state import State
+from spareline.gradients import mirror, overlap, packing
+from spareline.gradients.overlap import OverlappedGradients
+from spareline.gradients.packing import CpuGradients, CudaGradients
+from spareline.gradients.pool import Pool
+from spareline.state.state import State
 
 KINDS = {"cpu": CpuGradients, "cuda": CudaGradients, "fast_cuda": OverlappedGradients}
 NO_GPU = " without a GPU"
@@ -69,7 +69,7 @@ def path(request, monkeypatch) -> str:
         for name in ("Stream", "Event", "current_stream"):
             monkeypatch.setattr(torch.cuda, name, Mock())
         monkeypatch.setattr(torch.cuda, "stream", nullcontext)
-        for module in (gradients, mirror):
+        for module in (packing, mirror):
             monkeypatch.setattr(module, "Pool", lambda size_bytes, pinned: Pool(size_bytes))
     return request.param
 

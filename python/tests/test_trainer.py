@@ -10,11 +10,12 @@ from torch.optim.swa_utils import AveragedModel
 import spareline
 import workload
 from cluster import FAST_CUDA
-from spareline import SparelineError, digest
+from spareline import SparelineError
 from spareline._native import Bytes, Sum, Task
-from spareline.data import seed_everything
-from spareline.state import State
-from spareline.trainer import Recipe, Trainer
+from spareline.data.batch import seed_everything
+from spareline.state import digest
+from spareline.state.state import State
+from spareline.training.trainer import Recipe, Trainer
 
 OPTIMIZERS = {
     "adamw": lambda p: torch.optim.AdamW(p, lr=0.01),

@@ -15,11 +15,11 @@ from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.fsdp import FSDPModule
 
 from spareline import _native
-from spareline.channel import Channel
 from spareline.connection import Connection
-from spareline.crew_group import CrewGroup
 from spareline.errors import refusal
-from spareline.model import facts
+from spareline.parallel.channel import Channel
+from spareline.parallel.crew_group import CrewGroup
+from spareline.state.model import facts
 
 # A cancel reaches a crew's hosts at different moments. A healthy crew can finish its pass anyway.
 _CANCEL_GRACE_S = 0.5

@@ -16,7 +16,8 @@ from hashlib import blake2b
 import torch
 from torch import Tensor
 
-from spareline import _native, device_digest
+from spareline import _native
+from spareline.state import device_digest
 from spareline.tensors import as_bytes, local, memory
 
 MODULUS = 1 << 64

@@ -9,10 +9,10 @@ import torch.distributed as dist
 from torch import Tensor
 
 from spareline._native import Bytes, Done, Sum, Task
-from spareline.channel import Channel
-from spareline.layout import Layout
-from spareline.mirror import Mirror
-from spareline.pool import Pool
+from spareline.gradients.layout import Layout
+from spareline.gradients.mirror import Mirror
+from spareline.gradients.pool import Pool
+from spareline.parallel.channel import Channel
 from spareline.tensors import all_finite, as_memory
 
 # Every survivor sees a peer's death as a broken collective. To report that at once would have them

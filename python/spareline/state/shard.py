@@ -7,7 +7,8 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
-from spareline import _native, digest
+from spareline import _native
+from spareline.state import digest
 from spareline.tensors import (
     DTYPE_NAMES,
     DTYPES,

@@ -15,10 +15,10 @@ import torch
 from torch import Tensor, nn
 
 from spareline import _native
-from spareline.gradients import Gradient, Gradients, Loss, pack
-from spareline.layout import Layout
-from spareline.mirror import Mirror
-from spareline.state import State
+from spareline.gradients.layout import Layout
+from spareline.gradients.mirror import Mirror
+from spareline.gradients.packing import Gradient, Gradients, Loss, pack
+from spareline.state.state import State
 from spareline.tensors import all_finite, as_memory
 
 # About a millisecond of the bus. The bucket that the backward pass ends with is waited for.

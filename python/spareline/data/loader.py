@@ -9,7 +9,7 @@ from typing import Any, cast
 
 from torch.utils import data
 
-from spareline.data import Part, seed_everything
+from spareline.data.batch import Part, seed_everything
 from spareline.errors import refusal
 
 _PR_SET_PDEATHSIG = 1

@@ -29,7 +29,7 @@ def prepare(runs: Sequence[Run], *, use_kernel: bool) -> Launch:
 
 def with_kernel(runs: Sequence[Run]) -> Launch:
     """One launch that reads each word once, however many tensors there are."""
-    from spareline.digest_kernel import add_tiles
+    from spareline.state.digest_kernel import add_tiles
 
     device = runs[0][1].device
     tiles = torch.from_numpy(_tiles(runs)).pin_memory().to(device, non_blocking=True)

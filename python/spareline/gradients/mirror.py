@@ -6,7 +6,7 @@ import torch
 from torch import Tensor
 
 from spareline import _native
-from spareline.pool import Pool
+from spareline.gradients.pool import Pool
 
 # A sum goes up in chunks, so that one is on the bus while the next is being put together.
 _CHUNK_BYTES = 1 << 24

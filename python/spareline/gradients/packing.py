@@ -9,9 +9,9 @@ import torch
 from torch import Tensor, nn
 
 from spareline import _native
-from spareline.layout import Layout
-from spareline.pool import Pool
-from spareline.state import State
+from spareline.gradients.layout import Layout
+from spareline.gradients.pool import Pool
+from spareline.state.state import State
 from spareline.tensors import Memory, all_finite, is_sharded, local, memory
 
 Loss = Tensor | float | None

@@ -9,13 +9,14 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline import _native, shard, tree
-from spareline.buffers import Buffers
-from spareline.digest import Pending, Reader, of_values
+from spareline import _native
 from spareline.errors import refusal
-from spareline.extras import Extras
-from spareline.model import parameters
-from spareline.shard import Content, Piece, Shard
+from spareline.state import shard, tree
+from spareline.state.buffers import Buffers
+from spareline.state.digest import Pending, Reader, of_values
+from spareline.state.extras import Extras
+from spareline.state.model import parameters
+from spareline.state.shard import Content, Piece, Shard
 from spareline.tensors import Staging, local, local_offset
 
 # Optimizer state appears only with the first step, so its size is guessed: Adam's two moments.

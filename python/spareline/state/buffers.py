@@ -4,7 +4,7 @@ import torch
 from torch import Tensor, nn
 
 from spareline.errors import refusal
-from spareline.model import buffer_places
+from spareline.state.model import buffer_places
 from spareline.tensors import as_bytes
 
 

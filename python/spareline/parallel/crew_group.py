@@ -9,8 +9,8 @@ import torch.distributed as dist
 from torch import Tensor
 from torch._C._distributed_c10d import _create_work_from_future
 
-from spareline.channel import Channel
 from spareline.errors import refusal
+from spareline.parallel.channel import Channel
 
 # These write to their first argument, which holds nothing beforehand.
 _FILLING = (

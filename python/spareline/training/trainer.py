@@ -10,18 +10,18 @@ from torch import nn
 from torch.optim import Optimizer
 
 from spareline._native import Done, Origin, Task
-from spareline.data import Part
-from spareline.digest import Pending
+from spareline.data.batch import Part
 from spareline.errors import refusal
-from spareline.gradients import CpuGradients, CudaGradients, Gradients, Loss
-from spareline.overlap import OverlappedGradients
-from spareline.seed import Seed
-from spareline.state import State
+from spareline.gradients.overlap import OverlappedGradients
+from spareline.gradients.packing import CpuGradients, CudaGradients, Gradients, Loss
+from spareline.state.digest import Pending
+from spareline.state.initial import Seed
+from spareline.state.state import State
 from spareline.tensors import is_sharded
-from spareline.update import Commit, Update
+from spareline.training.update import Commit, Update
 
 if TYPE_CHECKING:
-    from spareline.crew import Crew
+    from spareline.parallel.crew import Crew
 
 Transport = Literal["spareline", "gloo", "nccl"]
 

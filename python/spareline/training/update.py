@@ -9,10 +9,10 @@ from torch import Tensor
 from torch.optim import Optimizer
 
 from spareline import _native
-from spareline.data import derive_seed, seed_everything
+from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import refusal
-from spareline.gradients import Gradients
-from spareline.state import State
+from spareline.gradients.packing import Gradients
+from spareline.state.state import State
 from spareline.tensors import local
 
 

@@ -9,10 +9,10 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-from spareline import tree
 from spareline.errors import refusal
-from spareline.model import modules
-from spareline.shard import Content, Shard
+from spareline.state import tree
+from spareline.state.model import modules
+from spareline.state.shard import Content, Shard
 from spareline.tensors import is_sharded
 
 

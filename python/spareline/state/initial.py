@@ -4,7 +4,7 @@ import tempfile
 from pathlib import Path
 
 from spareline import _native
-from spareline.state import State
+from spareline.state.state import State
 
 _SHARE_BYTES = 1 << 28
 

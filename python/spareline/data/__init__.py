@@ -1,0 +1,1 @@
+"""Which samples each batch has, and how it is loaded."""

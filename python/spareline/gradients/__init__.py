@@ -1,0 +1,1 @@
+"""How gradients leave a host, are summed between groups, and come back."""

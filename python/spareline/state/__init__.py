@@ -1,0 +1,1 @@
+"""The state that a commit changes: how it is read, digested, saved and installed."""
