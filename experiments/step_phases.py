@@ -26,7 +26,7 @@ PHASES = {
     "training.trainer.Trainer._apply": "  apply",
     "training.update.Update._clip": "    clip",
     "training.update.Update.step_optimizers": "    optimizers",
-    "state.state.State.settle": "    note the state",
+    "state.state.State.refresh": "    note the state",
     "gradients.mirror.Mirror.upload": "    upload",
     "state.digest.Reader.start": "  digests: queue",
     "state.digest.Pending.wait": "  digests: wait for the device",

@@ -6,14 +6,19 @@ from typing import TYPE_CHECKING
 from spareline._native import SparelineError
 
 if TYPE_CHECKING:
-    from spareline.data.batch import Part
+    from spareline.data.batch import BatchId
     from spareline.parallel.crew import Crew
     from spareline.run import Run
     from spareline.training.update import Commit
 
-__all__ = ["Commit", "Crew", "Part", "Run", "SparelineError"]
+__all__ = ["BatchId", "Commit", "Crew", "Run", "SparelineError"]
 
-_HOMES = {"Commit": "training.update", "Crew": "parallel.crew", "Part": "data.batch", "Run": "run"}
+_HOMES = {
+    "Commit": "training.update",
+    "Crew": "parallel.crew",
+    "BatchId": "data.batch",
+    "Run": "run",
+}
 
 
 def __getattr__(name: str) -> object:

@@ -55,7 +55,7 @@ class Peer:
     def __new__(cls, ip: str, trainer_port: int) -> Peer: ...
 
 @final
-class Mates:
+class GroupMembers:
     group: int
     version: int
     peers: list[Peer]
@@ -80,15 +80,15 @@ class Task:
 
     class Digest(Task): ...
 
-    class Warm(Task):
-        __match_args__ = ("mates",)
-        mates: Mates
+    class Rendezvous(Task):
+        __match_args__ = ("members",)
+        members: GroupMembers
 
     class Compute(Task):
         step: int
         group: int
         batch: int
-        mates: Mates
+        members: GroupMembers
 
     class Exchange(Task):
         restore: int
@@ -128,7 +128,7 @@ class Done:
     class Digest(Done):
         def __init__(self, digest: int) -> None: ...
 
-    class Warm(Done): ...
+    class Rendezvous(Done): ...
 
     class Computed(Done):
         def __init__(

@@ -10,19 +10,19 @@ from torch.utils.data import DataLoader
 
 from spareline._native import Done, Task
 from spareline.connection import Connection, host_folder
-from spareline.data.batch import Part, seed_everything
-from spareline.data.loader import Feed
+from spareline.data.batch import BatchId, seed_everything
+from spareline.data.loader import BatchLoader
 from spareline.errors import refusal
 from spareline.gradients.exchange import Exchange
 from spareline.gradients.overlap import OverlappedGradients
 from spareline.state.model import facts
-from spareline.training.trainer import Recipe, Trainer, Transport
+from spareline.training.trainer import Setup, Trainer, Transport
 from spareline.training.update import Commit
 
 if TYPE_CHECKING:
     from spareline.parallel.crew import Crew
 
-_REHEARSAL = Part(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
+_WARMUP_BATCH = BatchId(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
 
 
 class Run:
@@ -66,10 +66,10 @@ class Run:
         if exchange not in get_args(Transport):
             raise refusal(f"exchange is {exchange!r}", f"choose one of {get_args(Transport)}")
         optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
-        self._recipe = Recipe(
+        self._setup = Setup(
             model, optimizers, state or {}, clip_norm, on_step, exchange, crew, fast_cuda
         )
-        self._trainer = Trainer(self._recipe, host_folder())
+        self._trainer = Trainer(self._setup, host_folder())
         if exchange == "nccl" and self._trainer.state.device.type == "cpu":
             raise refusal(
                 'exchange is "nccl", but the model is on the CPU',
@@ -78,28 +78,28 @@ class Run:
         self._connection: Connection | None = None
         self._exchange: Exchange | None = None
         self._waiting: Task | None = None
-        self._part: Part | None = None
+        self._batch_id: BatchId | None = None
         self._started = False
         #: The group that this host last computed in. It can change after a fault.
         self.group: int | None = None
 
     @property
-    def part(self) -> Part:
+    def batch_id(self) -> BatchId:
         """What the loop's body is computing, until it calls `step`."""
-        if self._part is None:
+        if self._batch_id is None:
             raise refusal(
                 "no batch is being computed",
                 "call run.step() once for each batch of run.batches(), after all backward passes",
             )
-        return self._part
+        return self._batch_id
 
     @property
-    def rehearsing(self) -> bool:
+    def is_warmup_pass(self) -> bool:
         """Whether this is the loop's first pass, which only warms the host up."""
-        return self._part is _REHEARSAL
+        return self._batch_id is _WARMUP_BATCH
 
     def batches(
-        self, source: DataLoader[Any] | Callable[[Part], Any], *, steps: int | None = None
+        self, source: DataLoader[Any] | Callable[[BatchId], Any], *, steps: int | None = None
     ) -> Iterator[Any]:
         """Yields each batch that this host must compute, with the random generators seeded.
 
@@ -108,23 +108,23 @@ class Run:
 
         Args:
             source: A loader over a map-style dataset, or a function that gives the same batch
-                whenever it is given the same part.
+                whenever it is given the same batch_id.
             steps: The run stops cleanly after this step. With a `Crew`, tell that instead.
         """
         if self._started:
             raise refusal("batches() was called twice", "use one loop: it runs through all epochs")
-        if steps is not None and self._recipe.crew is not None:
+        if steps is not None and self._setup.crew is not None:
             raise refusal("the crew has already joined the run", "pass steps to spareline.Crew")
         self._started = True
-        feed = Feed(source) if isinstance(source, DataLoader) else source
+        loader = BatchLoader(source) if isinstance(source, DataLoader) else source
         try:
             # Compiling and autotuning happen now, while no other group waits for this one.
-            yield from self._offer(feed, _REHEARSAL)
-            connection = self._join(feed, steps)
+            yield from self._offer(loader, _WARMUP_BATCH)
+            connection = self._join(loader, steps)
             while isinstance(task := self._serve(connection), Task.Compute):
-                self._waiting, self.group = None, task.mates.group
-                if part := self._trainer.begin(task):
-                    yield from self._offer(feed, part)
+                self._waiting, self.group = None, task.members.group
+                if batch_id := self._trainer.begin(task):
+                    yield from self._offer(loader, batch_id)
                 else:
                     connection.host.answer(Done.Failed())
         finally:
@@ -135,38 +135,38 @@ class Run:
 
         Returns `None` if there is another batch to compute first, as in a replay.
         """
-        part, self._part = self.part, None
-        if part is _REHEARSAL:
-            self._trainer.finish_rehearsal()
+        batch_id, self._batch_id = self.batch_id, None
+        if batch_id is _WARMUP_BATCH:
+            self._trainer.finish_warmup_pass()
             return None
         assert self._connection is not None
         self._connection.host.answer(self._trainer.finish(loss))
         task = self._serve(self._connection, until_applied=True)
         return self._trainer.commit if isinstance(task, Task.Apply) else None
 
-    def _offer(self, feed: Callable[[Part], Any], part: Part) -> Iterator[Any]:
-        if not isinstance(feed, Feed):
-            seed_everything(part.seed_for("data"))
-        batch = feed(part)
+    def _offer(self, loader: Callable[[BatchId], Any], batch_id: BatchId) -> Iterator[Any]:
+        if not isinstance(loader, BatchLoader):
+            seed_everything(batch_id.seed_for("data"))
+        batch = loader(batch_id)
         self._trainer.clear()
-        seed_everything(part.seed)
-        self._part = part
+        seed_everything(batch_id.seed)
+        self._batch_id = batch_id
         yield batch
-        if self._part is not None:
+        if self._batch_id is not None:
             raise refusal(
                 "the loop went on to the next batch without calling run.step()",
                 "call it once for each batch; to accumulate, split the batch inside the loop",
             )
 
-    def _join(self, feed: object, steps: int | None) -> Connection:
-        recipe, trainer = self._recipe, self._trainer
-        own_exchange = recipe.exchange != "spareline"
-        if recipe.crew is not None:
-            connection, self._waiting = recipe.crew.connection, recipe.crew.seat
+    def _join(self, loader: object, steps: int | None) -> Connection:
+        setup, trainer = self._setup, self._trainer
+        own_exchange = setup.exchange != "spareline"
+        if setup.crew is not None:
+            connection, self._waiting = setup.crew.connection, setup.crew.seat
         else:
-            shared = facts(recipe.model) + trainer.facts()
-            shared += feed.facts() if isinstance(feed, Feed) else []
-            connection = Connection(recipe.model, shared, steps, rendezvous=own_exchange)
+            shared = facts(setup.model) + trainer.facts()
+            shared += loader.facts() if isinstance(loader, BatchLoader) else []
+            connection = Connection(setup.model, shared, steps, rendezvous=own_exchange)
         if own_exchange:
             self._exchange = self._open_exchange(connection.host.cancelled)
         connection.host.serve_snapshots(trainer.state.view)
@@ -175,7 +175,7 @@ class Run:
 
     def _open_exchange(self, cancelled: Callable[[], bool]) -> Exchange:
         gradients = self._trainer.gradients
-        if self._recipe.exchange == "gloo":
+        if self._setup.exchange == "gloo":
             return Exchange(gradients.layout, torch.device("cpu"), cancelled)
         mirror = gradients.mirror if isinstance(gradients, OverlappedGradients) else None
         return Exchange(gradients.layout, self._trainer.state.device, cancelled, mirror)
@@ -211,6 +211,6 @@ class Run:
             self._connection.close()
         if self._exchange is not None:
             self._exchange.close(patience_s=1)
-        if self._recipe.crew is not None:
-            self._recipe.crew.group.finished = True
+        if self._setup.crew is not None:
+            self._setup.crew.group.finished = True
         self._trainer.close()

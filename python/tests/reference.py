@@ -10,15 +10,18 @@ from torch import Tensor
 from torch.utils.data import default_collate
 
 import workload
-from spareline import Part
+from spareline import BatchId
 
 
-def parts_of(log: list[list[int]], groups: int, ranks: int) -> list[list[list[Part]]]:
+def parts_of(log: list[list[int]], groups: int, ranks: int) -> list[list[list[BatchId]]]:
     """By step, then by group, then by rank."""
     earlier, parts = Counter(), []
     for listed in log:
         parts.append(
-            [[Part(g, earlier[g], rank, groups, ranks, 0) for rank in range(ranks)] for g in listed]
+            [
+                [BatchId(g, earlier[g], rank, groups, ranks, 0) for rank in range(ranks)]
+                for g in listed
+            ]
         )
         earlier.update(listed)
     return parts
@@ -47,7 +50,7 @@ def follow(
     return model.cpu().state_dict(), losses
 
 
-def _compute(model, part: Part, buffers: list[Tensor]):
+def _compute(model, part: BatchId, buffers: list[Tensor]):
     _set_buffers(model, buffers)
     model.zero_grad()
     dataset = workload.Points()

@@ -68,8 +68,8 @@ run = spareline.Run(
 )
 seen = open(args.out / f"{name}.seen.jsonl", "a", buffering=1)  # noqa: SIM115
 for indices, points, labels in run.batches(loader, steps=None if crew else args.steps):
-    part = run.part
-    if not run.rehearsing:
+    part = run.batch_id
+    if not run.is_warmup_pass:
         print(json.dumps([part.group, part.batch, part.rank, indices.tolist()]), file=seen)
     if part.batch == args.crash_at:
         raise ZeroDivisionError("this batch is cursed")

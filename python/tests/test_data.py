@@ -3,13 +3,15 @@ import torch
 from torch.utils.data import DataLoader, WeightedRandomSampler
 
 import workload
-from spareline import Part, SparelineError
-from spareline.data.loader import Feed
+from spareline import BatchId, SparelineError
+from spareline.data.loader import BatchLoader
 
 
 @pytest.mark.parametrize("samples", [1, 2, 5, 64, 211])
 def test_each_epoch_has_every_sample_once(samples):
-    parts = [Part(g, batch, r, 3, 2, 7) for batch in range(30) for g in range(3) for r in range(2)]
+    parts = [
+        BatchId(g, batch, r, 3, 2, 7) for batch in range(30) for g in range(3) for r in range(2)
+    ]
     stream = [index for part in parts for index in part.indices(4, samples)]
     epochs = [stream[start : start + samples] for start in (0, samples, 2 * samples)]
     assert all(sorted(epoch) == list(range(samples)) for epoch in epochs)
@@ -18,22 +20,22 @@ def test_each_epoch_has_every_sample_once(samples):
 
 def test_the_order_is_fixed_for_good():
     """A replay by a later version must see the same samples."""
-    part = Part(group=1, batch=5, rank=0, groups=3, ranks=1, run_seed=0)
+    part = BatchId(group=1, batch=5, rank=0, groups=3, ranks=1, run_seed=0)
     assert part.indices(4, 1000) == [881, 838, 626, 583]
     assert part.seed == 6424063462132825328
 
 
 def test_workers_give_the_same_batches_in_any_order_of_asking():
-    def feed(workers: int) -> Feed:
-        return Feed(DataLoader(workload.Points(), 4, shuffle=True, num_workers=workers))
+    def feed(workers: int) -> BatchLoader:
+        return BatchLoader(DataLoader(workload.Points(), 4, shuffle=True, num_workers=workers))
 
     alone, prefetching = feed(0), feed(2)
     for group, batch in [(0, 0), (0, 1), (0, 2), (1, 9), (0, 3), (0, 3), (0, 4)]:
-        part = Part(group, batch, 0, 2, 1, 0)
+        part = BatchId(group, batch, 0, 2, 1, 0)
         torch.testing.assert_close(prefetching(part), alone(part), rtol=0, atol=0)
 
 
 def test_a_sampler_that_would_be_ignored_is_refused():
     loader = DataLoader(workload.Points(), 4, sampler=WeightedRandomSampler([1, 2], 2))
     with pytest.raises(SparelineError, match="WeightedRandomSampler"):
-        Feed(loader)
+        BatchLoader(loader)

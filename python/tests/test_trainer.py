@@ -15,7 +15,7 @@ from spareline._native import Bytes, Sum, Task
 from spareline.data.batch import seed_everything
 from spareline.state import digest
 from spareline.state.state import State
-from spareline.training.trainer import Recipe, Trainer
+from spareline.training.trainer import Setup, Trainer
 
 OPTIMIZERS = {
     "adamw": lambda p: torch.optim.AdamW(p, lr=0.01),
@@ -36,8 +36,8 @@ class Host:
         scheduler = torch.optim.lr_scheduler.MultiStepLR(self.optimizer, [2, 4])
         self.extras = {"scheduler": scheduler, **options.pop("state", {})}
         options["fast_cuda"] = FAST_CUDA
-        recipe = Recipe(self.model, [self.optimizer], self.extras, 0.5, **options)
-        self.trainer = Trainer(recipe, folder)
+        setup = Setup(self.model, [self.optimizer], self.extras, 0.5, **options)
+        self.trainer = Trainer(setup, folder)
         self.state = self.trainer.state
 
     def tensors(self) -> list[torch.Tensor]:
@@ -162,7 +162,7 @@ def test_on_step_may_not_change_a_frozen_parameter(tmp_path):
 def test_parameters_keep_their_memory_format(tmp_path, device):
     models = [nn.Conv2d(3, 4, 2).to(device, memory_format=torch.channels_last) for _ in range(2)]
     donor, joiner = (
-        Trainer(Recipe(m, [torch.optim.Adam(m.parameters())], {}), tmp_path) for m in models
+        Trainer(Setup(m, [torch.optim.Adam(m.parameters())], {}), tmp_path) for m in models
     )
     models[0](torch.ones(1, 3, 4, 4, device=device)).sum().backward()
     donor.serve(Task.Apply(1, Sum([donor.finish(None).gradient], 1), 0.0, True))

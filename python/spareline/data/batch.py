@@ -16,7 +16,7 @@ _MASK = (1 << 64) - 1
 
 
 @dataclass(frozen=True)
-class Part:
+class BatchId:
     """One rank's piece of one group's contribution to a step."""
 
     #: The group whose data this is. In a replay it need not be this host's own.
@@ -49,7 +49,7 @@ class Part:
         keys = {epoch: derive_seed(self.run_seed, epoch, "shuffle") for epoch in dict(places)}
         return [_permute(index, samples, keys[epoch]) for epoch, index in places]
 
-    def following(self) -> "Part":
+    def following(self) -> "BatchId":
         return replace(self, batch=self.batch + 1)
 
 

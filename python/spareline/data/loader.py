@@ -9,24 +9,24 @@ from typing import Any, cast
 
 from torch.utils import data
 
-from spareline.data.batch import Part, seed_everything
+from spareline.data.batch import BatchId, seed_everything
 from spareline.errors import refusal
 
 _PR_SET_PDEATHSIG = 1
 
 
-class Feed:
+class BatchLoader:
     """A loader like the user's, whose workers prefetch the batches that a group will need next."""
 
     def __init__(self, loader: data.DataLoader[Any]) -> None:
         self._batches = _Batches(loader)
-        self._forecast = _Forecast()
-        self._expected: Part | None = None
+        self._upcoming = _Upcoming()
+        self._expected: BatchId | None = None
         workers = loader.num_workers > 0
         self._loader = data.DataLoader(
             self._batches,
             batch_size=None,
-            sampler=self._forecast,
+            sampler=self._upcoming,
             collate_fn=_unchanged,
             num_workers=loader.num_workers,
             pin_memory=loader.pin_memory,
@@ -46,29 +46,29 @@ class Feed:
             ("shuffle", str(self._batches.shuffle)),
         ]
 
-    def __call__(self, part: Part) -> Any:
-        if part != self._expected:
-            self._forecast.first = part
+    def __call__(self, batch_id: BatchId) -> Any:
+        if batch_id != self._expected:
+            self._upcoming.first = batch_id
             self._iterator = iter(self._loader)
-        self._expected = part.following()
+        self._expected = batch_id.following()
         return next(self._iterator)
 
 
-class _Forecast(data.Sampler[Part]):
+class _Upcoming(data.Sampler[BatchId]):
     """One group's parts, one after another."""
 
     def __init__(self) -> None:
-        self.first: Part | None = None
+        self.first: BatchId | None = None
 
-    def __iter__(self) -> Iterator[Part]:
-        part = self.first
-        while part is not None:
-            yield part
-            part = part.following()
+    def __iter__(self) -> Iterator[BatchId]:
+        batch_id = self.first
+        while batch_id is not None:
+            yield batch_id
+            batch_id = batch_id.following()
 
 
 class _Batches(data.Dataset[Any]):
-    """A dataset of whole batches, indexed by part."""
+    """A dataset of whole batches, indexed by batch_id."""
 
     def __init__(self, loader: data.DataLoader[Any]) -> None:
         self._dataset = cast(Any, loader.dataset)
@@ -78,10 +78,10 @@ class _Batches(data.Dataset[Any]):
         self.size = loader.batch_size
         self.samples = len(self._dataset)
 
-    def __getitem__(self, part: Part) -> Any:
+    def __getitem__(self, batch_id: BatchId) -> Any:
         # Augmentation must not depend on which worker loads the batch, or on what it loaded before.
-        seed_everything(part.seed_for("data"))
-        indices = part.indices(self.size, self.samples, shuffle=self.shuffle)
+        seed_everything(batch_id.seed_for("data"))
+        indices = batch_id.indices(self.size, self.samples, shuffle=self.shuffle)
         if fetch := getattr(self._dataset, "__getitems__", None):
             return self._collate(fetch(indices))
         return self._collate([self._dataset[index] for index in indices])
@@ -104,7 +104,7 @@ def _shuffles(loader: data.DataLoader[Any]) -> bool:
     raise refusal(
         cause,
         "pass DataLoader(dataset, batch_size, shuffle=...) over a map-style dataset, "
-        "or a function from a spareline.Part to its batch",
+        "or a function from a spareline.BatchId to its batch",
     )
 
 

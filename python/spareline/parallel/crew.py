@@ -70,7 +70,7 @@ class Crew:
         #: The hosts of this group, for `fully_shard`. It stays valid when they are replaced.
         self.mesh = DeviceMesh.from_group(self.group, self._device.type, mesh_dim_names=("shard",))
 
-    def meet(self, mates: _native.Mates) -> bool:
+    def meet(self, mates: _native.GroupMembers) -> bool:
         """Whether this host has a working channel to exactly these mates."""
         name, channel = f"crew/{mates.group}/{mates.version}", self.group.channel
         if channel is None or channel.name != name:
@@ -82,10 +82,10 @@ class Crew:
 
     def agrees_on(self, task: _native.Task.Compute) -> bool:
         """Whether every mate is about to compute this same part from the same step."""
-        if not self.meet(task.mates):
+        if not self.meet(task.members):
             return False
         ours = torch.tensor([task.step, task.group, task.batch], device=self._device)
-        theirs = [torch.empty_like(ours) for _ in task.mates.peers]
+        theirs = [torch.empty_like(ours) for _ in task.members.peers]
         dist.all_gather(theirs, ours, self.group)
         if not all(torch.equal(ours, other) for other in theirs):
             self.close()

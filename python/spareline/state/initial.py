@@ -9,7 +9,7 @@ from spareline.state.state import State
 _SHARE_BYTES = 1 << 28
 
 
-class Seed:
+class InitialState:
     def __init__(self, state: State, folder: Path) -> None:
         self._state = state
         folder.mkdir(parents=True, exist_ok=True)

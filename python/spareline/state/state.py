@@ -35,7 +35,7 @@ class _Unit(NamedTuple):
 class State:
     """A share is a run of whole parameters with their optimizer state. Share 0 also has the rest.
 
-    Snapshots are taken on another thread while the user's code runs. They read only what `settle`
+    Snapshots are taken on another thread while the user's code runs. They read only what `refresh`
     noted after the last change, and never call into the user's objects.
     """
 
@@ -63,9 +63,9 @@ class State:
         sizes = (local(parameter).numel() for parameter in self.parameters.values())
         first = sum(map(local_offset, self.parameters.values()))
         self._starts = list(accumulate(sizes, initial=first))
-        self.settle()
+        self.refresh()
 
-    def settle(self) -> None:
+    def refresh(self) -> None:
         """Notes the state after a change."""
         self._units = {name: self._unit(name) for name in self.parameters}
         self._extras = self.extras.read()
@@ -114,7 +114,7 @@ class State:
         return self.view(index, of).snapshot()
 
     def install(self, file: _native.Bytes) -> None:
-        """Overwrites what the shard holds of this host's slice. `settle` must follow."""
+        """Overwrites what the shard holds of this host's slice. `refresh` must follow."""
         source = Shard(file)
         for name, piece in source.pieces.items():
             target = self.parameters.get(name, self.buffers.committed.get(name))

@@ -10,12 +10,12 @@ from torch import nn
 from torch.optim import Optimizer
 
 from spareline._native import Done, Origin, Task
-from spareline.data.batch import Part
+from spareline.data.batch import BatchId
 from spareline.errors import refusal
 from spareline.gradients.overlap import OverlappedGradients
 from spareline.gradients.packing import CpuGradients, CudaGradients, Gradients, Loss
 from spareline.state.digest import Pending
-from spareline.state.initial import Seed
+from spareline.state.initial import InitialState
 from spareline.state.state import State
 from spareline.tensors import is_sharded
 from spareline.training.update import Commit, Update
@@ -27,7 +27,7 @@ Transport = Literal["spareline", "gloo", "nccl"]
 
 
 @dataclass(frozen=True)
-class Recipe:
+class Setup:
     """What the user hands over. `Run` explains each field."""
 
     model: nn.Module
@@ -41,35 +41,33 @@ class Recipe:
 
 
 class Trainer:
-    def __init__(self, recipe: Recipe, folder: Path) -> None:
-        self.state = State(
-            recipe.model, recipe.optimizers, recipe.state, use_kernel=recipe.fast_cuda
-        )
-        _check_sharding(self.state, recipe.crew)
-        self.gradients = _gradients_of(self.state, recipe)
-        self._recipe = recipe
-        self._crew = recipe.crew
+    def __init__(self, setup: Setup, folder: Path) -> None:
+        self.state = State(setup.model, setup.optimizers, setup.state, use_kernel=setup.fast_cuda)
+        _check_sharding(self.state, setup.crew)
+        self.gradients = _gradients_of(self.state, setup)
+        self._setup = setup
+        self._crew = setup.crew
         self._update = Update(
-            self.state, self.gradients, recipe.optimizers, recipe.clip_norm, recipe.on_step
+            self.state, self.gradients, setup.optimizers, setup.clip_norm, setup.on_step
         )
         #: `None` while the state is being put together, when a pass over all of it would be wasted.
         self._digest: int | None = self.state.digest().wait()
         self._versions = self.state.versions()
         # Only now: the digest has waited for the device, which a snapshot does not.
-        self._seed = Seed(self.state, folder)
+        self._initial = InitialState(self.state, folder)
         self._seat: Task.Prepare | None = None
         #: The step that led to the present state, if this host applied it to a whole slice.
         self.commit: Commit | None = None
 
     def facts(self) -> list[tuple[str, str]]:
         """What must be the same on all hosts, apart from the model's tensors."""
-        recipe = self._recipe
+        setup = self._setup
         facts = [
-            ("optimizer", ", ".join(type(each).__name__ for each in recipe.optimizers)),
-            ("clip_norm", str(recipe.clip_norm)),
-            ("exchange", recipe.exchange),
+            ("optimizer", ", ".join(type(each).__name__ for each in setup.optimizers)),
+            ("clip_norm", str(setup.clip_norm)),
+            ("exchange", setup.exchange),
         ]
-        for index, optimizer in enumerate(recipe.optimizers):
+        for index, optimizer in enumerate(setup.optimizers):
             for number, group in enumerate(optimizer.param_groups):
                 where = f"optimizer[{index}].param_groups[{number}]"
                 facts += [(f"{where}.{k}", str(v)) for k, v in group.items() if "param" not in k]
@@ -82,7 +80,7 @@ class Trainer:
             case Task.Prepare():
                 return self._prepare(task)
             case Task.Seed():
-                self._seed.install()
+                self._initial.install()
                 if origin := self._origin():
                     origin.read(self.state.install)
                 self._digest = self.commit = None
@@ -94,25 +92,25 @@ class Trainer:
                 return Done.Changed()
             case Task.Digest():
                 if self._digest is None:
-                    return Done.Digest(self._settle(self.state.digest))
+                    return Done.Digest(self._refresh(self.state.digest))
                 return Done.Digest(self.state.digest().wait())
-            case Task.Warm(mates):
-                # Without mates a host warms up alone, which the rehearsal has seen to.
+            case Task.Rendezvous(mates):
+                # Without mates a host warms up alone, which the warm-up pass has seen to.
                 is_warm = self._crew is None or not mates.peers or self._crew.meet(mates)
-                return Done.Warm() if is_warm else Done.Failed()
+                return Done.Rendezvous() if is_warm else Done.Failed()
             case Task.Measure(total):
                 return Done.Measured(self.gradients.norm_squared(total))
             case Task.Apply():
                 return self._apply(task)
         raise AssertionError(f"{task} is for the loop to answer")
 
-    def begin(self, task: Task.Compute) -> Part | None:
+    def begin(self, task: Task.Compute) -> BatchId | None:
         """The part to compute, or `None` if the crew cannot."""
         assert self._seat is not None
         seat = self._seat
         if self._crew is not None and not self._crew.agrees_on(task):
             return None
-        return Part(task.group, task.batch, seat.rank, seat.groups, seat.ranks, seat.seed)
+        return BatchId(task.group, task.batch, seat.rank, seat.groups, seat.ranks, seat.seed)
 
     def clear(self) -> None:
         """Undoes what earlier passes left behind, an evaluation's included."""
@@ -133,23 +131,23 @@ class Trainer:
         reported = None if loss is None else gradient.loss
         return Done.Computed(gradient.data, gradient.finite, digest, reported)
 
-    def finish_rehearsal(self) -> None:
+    def finish_warmup_pass(self) -> None:
         """Tries the optimizers too, whose state exists only after a step, and undoes it all."""
         self._check_untouched(self.state.digest().wait(), self.state.changed_extras())
         if all(parameter.grad is None for parameter in self.gradients.parameters):
             raise refusal("no parameter has a gradient", "call loss.backward() before run.step()")
         with self._alone():
             self._update.step_optimizers()
-        self.state.settle()
+        self.state.refresh()
         self.gradients.collect(None)
-        self._seed.install()
-        self._settle(self.state.digest)
+        self._initial.install()
+        self._refresh(self.state.digest)
 
     def close(self) -> None:
         self.clear()
         self.gradients.close()
         self._update.close()
-        self._seed.close()
+        self._initial.close()
 
     def _prepare(self, seat: Task.Prepare) -> Done:
         if self._crew is None and seat.ranks > 1:
@@ -162,13 +160,13 @@ class Trainer:
         self._seat = seat
         # A joiner applies steps while it has only some shares. Tensors among the extras, such as
         # an average of the weights, may depend on all of them, so then there is only one.
-        entangled = self._recipe.on_step is not None and self.state.extras_hold_tensors()
+        entangled = self._setup.on_step is not None and self.state.extras_hold_tensors()
         return Done.Prepared(
             summed_bytes=self.gradients.layout.summed_bytes,
             carried_bytes=self.state.buffers.size_bytes,
             state_bytes=self.state.size_bytes(),
             shares_max=1 if entangled else len(self.state.parameters),
-            own_exchange=self._recipe.exchange != "spareline",
+            own_exchange=self._setup.exchange != "spareline",
             measures_sum=self._measures(),
         )
 
@@ -176,7 +174,7 @@ class Trainer:
         return None if self._seat is None else self._seat.origin
 
     def _measures(self) -> bool:
-        return self._crew is not None and self._recipe.clip_norm is not None
+        return self._crew is not None and self._setup.clip_norm is not None
 
     def _apply(self, task: Task.Apply) -> Done:
         self.commit = None
@@ -186,7 +184,7 @@ class Trainer:
         # Without this, a bit that flipped since the vote would pass for part of the update.
         expected, pending = self._digest, self.state.digest_changing()
         commit = self._queue_update(task)
-        after, before = self._settle(self.state.digest_changing), pending.wait()
+        after, before = self._refresh(self.state.digest_changing), pending.wait()
         if before == expected:
             self.commit = commit()
         return Done.Applied(before, after)
@@ -199,8 +197,8 @@ class Trainer:
     def _alone(self) -> AbstractContextManager[None]:
         return nullcontext() if self._crew is None else self._crew.group.forbidden()
 
-    def _settle(self, digest: Callable[[], Pending]) -> int:
-        self.state.settle()
+    def _refresh(self, digest: Callable[[], Pending]) -> int:
+        self.state.refresh()
         pending = digest()
         self._versions = self.state.versions()
         self._digest = pending.wait()
@@ -219,10 +217,10 @@ class Trainer:
             )
 
 
-def _gradients_of(state: State, recipe: Recipe) -> Gradients:
+def _gradients_of(state: State, setup: Setup) -> Gradients:
     if state.device.type == "cpu":
         return CpuGradients(state)
-    return OverlappedGradients(state) if recipe.fast_cuda else CudaGradients(state)
+    return OverlappedGradients(state) if setup.fast_cuda else CudaGradients(state)
 
 
 def _check_sharding(state: State, crew: "Crew | None") -> None:

@@ -34,7 +34,7 @@ mod _native {
         main,
         memory::Bytes,
         snapshot::{Snapshot, View},
-        task::{Done, Mates, Origin, Peer, Task},
+        task::{Done, GroupMembers, Origin, Peer, Task},
         tensors::{Sum, digest, gather, read_shard},
     };
 }

@@ -22,14 +22,14 @@ pub enum Task {
         shards: Vec<Bytes>,
     },
     Digest {},
-    Warm {
-        mates: Mates,
+    Rendezvous {
+        members: GroupMembers,
     },
     Compute {
         step: u64,
         group: u32,
         batch: u64,
-        mates: Mates,
+        members: GroupMembers,
     },
     /// `peers` are the roster's hosts in this lane. `place`, and for each part of the sum its entry
     /// in `workers`, are positions among them. `parts` are this host's own.
@@ -71,7 +71,7 @@ pub enum Done {
     Digest {
         digest: u64,
     },
-    Warm {},
+    Rendezvous {},
     Computed {
         gradient: Bytes,
         finite: bool,
@@ -103,7 +103,7 @@ pub struct Peer {
 /// The hosts of this host's group, by rank.
 #[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
 #[derive(Clone)]
-pub struct Mates {
+pub struct GroupMembers {
     group: u32,
     version: u64,
     peers: Vec<Peer>,
@@ -153,12 +153,12 @@ impl Task {
                 Self::Install { shards: shards.into_iter().map(Bytes).collect() }
             }
             host::Task::Digest => Self::Digest {},
-            host::Task::Warm(crew) => Self::Warm { mates: crew.into() },
+            host::Task::Warm(crew) => Self::Rendezvous { members: crew.into() },
             host::Task::Compute { step, part, crew } => Self::Compute {
                 step: step.0,
                 group: part.group.0,
                 batch: part.batch,
-                mates: crew.into(),
+                members: crew.into(),
             },
             host::Task::Exchange { round, lane, parts } => {
                 let parts = parts.into_iter().map(|(_, part)| Bytes(part)).collect();
@@ -196,7 +196,7 @@ impl From<protocol::Peer> for Peer {
     }
 }
 
-impl From<host::Crew> for Mates {
+impl From<host::Crew> for GroupMembers {
     fn from(crew: host::Crew) -> Self {
         let peers = crew.peers.into_iter().map(Peer::from).collect();
         Self { group: crew.slot.group.0, version: crew.version, peers }
@@ -223,7 +223,7 @@ impl From<Done> for host::Done {
             }),
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
-            Done::Warm {} => Self::Warm { after: Duration::ZERO },
+            Done::Rendezvous {} => Self::Warm { after: Duration::ZERO },
             Done::Computed { gradient, finite, digest, loss } => {
                 Self::Computed { gradient: gradient.0, finite, digest: Digest(digest), loss }
             }
