@@ -9,6 +9,7 @@ mod load;
 mod model;
 mod proposals;
 mod restore;
+mod retention;
 mod save;
 mod scene;
 mod spread;
@@ -43,8 +44,6 @@ use self::{
     upload::{StoreHealth, Upload},
 };
 
-/// The second is for when the newest turns out to be damaged.
-const KEPT_PER_TIER: usize = 2;
 /// A look walks the shards that are being saved or uploaded, so a larger cluster is looked at less often.
 const LOOK_GAP_PER_HOST: Duration = Duration::from_micros(20);
 const ASK_FOR_INVENTORY_AFTER: Duration = Duration::from_secs(1);

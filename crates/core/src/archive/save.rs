@@ -11,7 +11,7 @@ use spareline_protocol::{
     Digest, Duty, HostId, Incarnation, Job, Now, Rank, Shard, ShardId, Share, Step,
 };
 
-use super::{Archivist, CatalogEntry, Order, Placed, Scene, spread::Distance};
+use super::{Archivist, CatalogEntry, Order, Placed, Scene, Tier, spread::Distance};
 
 /// Below this, a share costs more in files and messages than spreading it saves.
 const SHARE_BYTES_MIN: u64 = 256 << 10;
@@ -87,7 +87,8 @@ impl Archivist {
         if std::mem::take(&mut self.save_requested) {
             self.wanted = Some(step);
         }
-        let taken = scene.catalog.get(step).is_some() || self.is_saving(step);
+        let is_listed = scene.catalog.get(step).is_some() && !self.out_of_reach.contains(&step);
+        let taken = is_listed || self.is_saving(step);
         // A replay from far back passes steps whose digests the log has let go of. A save of one
         // could never be checked, and would keep every later save waiting.
         let is_checkable = (scene.digests)(step).or((scene.digests)(step.previous())).is_some();
@@ -178,6 +179,14 @@ impl Archivist {
                 Progress::Torn(why) => {
                     self.save_trouble = Some(format!("the save of step {step} failed: {why}"));
                     self.retry_at = now + LATE_GRACE / 4;
+                }
+                // The step was saved before. Unless this save wrote the same files again, the
+                // earlier checkpoint gives way, now that there is one to replace it.
+                Progress::Complete(_) if let Some(listed) = scene.catalog.get(step) => {
+                    if !listed.in_store && !self.is_on_live_disks(scene, listed) {
+                        self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
+                        self.saves.push(save);
+                    }
                 }
                 Progress::Complete(shards) => {
                     self.saves.retain(|older| older.step > step);

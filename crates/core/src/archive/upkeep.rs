@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use spareline_protocol::{Chore, Duty, HostId, Job, Now, Shard, Source, Step};
 
 use super::{
-    Archivist, CatalogEntry, Checkpoint, KEPT_PER_TIER, Order, Placed, Scene, Tier,
+    Archivist, CatalogEntry, Checkpoint, Order, Placed, Scene, Tier,
+    retention::{self, Candidate, KEPT_PER_TIER},
     spread::Distance,
 };
 
@@ -64,28 +65,30 @@ impl Archivist {
         }
         self.out_of_reach.clear();
         self.short_of_copies = 0;
-        let mut whole_count = 0;
+        let mut tier: Vec<Candidate> = Vec::new();
         for checkpoint in scene.catalog.in_tier(Tier::Disks).rev() {
             let step = checkpoint.step;
             let missing = checkpoint.shards.iter();
             let missing: Vec<_> =
                 missing.filter(|p| !self.stock.is_held(scene, &p.shard)).collect();
-            let gone = missing.iter().any(|p| self.stock.silent(scene, p).next().is_none());
-            let in_use = self.upload.as_ref().is_some_and(|upload| upload.step == step);
-            if gone || (whole_count >= KEPT_PER_TIER && !in_use) {
-                self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
-            } else if whole_count < KEPT_PER_TIER && missing.is_empty() {
+            let is_readable = missing.is_empty();
+            if is_readable && tier.iter().filter(|newer| newer.is_readable).count() < KEPT_PER_TIER
+            {
                 self.repair(now, scene, checkpoint);
             }
-            whole_count += usize::from(missing.is_empty());
             if !checkpoint.in_store
                 && missing.iter().any(|p| self.expected_back(scene, p).is_empty())
             {
                 self.out_of_reach.insert(step);
             }
-            if missing.is_empty() && step <= scene.position {
+            if is_readable && step <= scene.position {
                 self.last_loaded = self.last_loaded.filter(|&loaded| loaded >= step);
             }
+            let is_in_use = self.upload.as_ref().is_some_and(|upload| upload.step == step);
+            tier.push(Candidate { step, is_readable, is_in_use });
+        }
+        for step in retention::expired(&tier) {
+            self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
         }
         self.clear_disks(scene, orders);
     }

@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, ShardId, Step};
 
-use super::{Archivist, CatalogEntry, Checkpoint, KEPT_PER_TIER, Scene, Tier};
+use super::{
+    Archivist, CatalogEntry, Checkpoint, Scene, Tier,
+    retention::{self, Candidate},
+};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -137,10 +140,13 @@ impl Archivist {
 
     fn retire_from_store(&mut self, now: Now, scene: &Scene) {
         let keep: Vec<_> = scene.catalog.in_tier(Tier::Store).map(|c| c.step).collect();
-        for &step in keep.iter().rev().skip(KEPT_PER_TIER) {
-            if self.last_loaded != Some(step) {
-                self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Store });
-            }
+        let candidate = |&step| Candidate {
+            step,
+            is_readable: true,
+            is_in_use: self.last_loaded == Some(step),
+        };
+        for step in retention::expired(&Vec::from_iter(keep.iter().map(candidate))) {
+            self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Store });
         }
         let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
         // It cannot wait for a calm log: with frequent saves, some entry is always on its way.

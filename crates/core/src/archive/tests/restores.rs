@@ -57,7 +57,21 @@ fn empty_disks_restore_from_the_store_reading_each_shard_once() {
     rig.load(10);
     assert_eq!(rig.downloads.len(), 12);
     rig.run_to(29);
-    assert_eq!(rig.complete, [10, 20, 20], "the replay saves the lost step again");
+    assert_eq!(rig.durable, [10, 20], "the replay saves the lost step again");
+    rig.catalog.get(Step(20)).unwrap().shards.iter().for_each(|placed| rig.check_copies(placed));
+}
+
+#[test]
+fn a_lost_step_that_the_replay_cuts_into_other_shards_is_replaced() {
+    let mut rig = rig();
+    rig.store.is_down = false;
+    rig.restart(0..12, false);
+    rig.kill(9..12);
+    assert_eq!(rig.choose(15).map(|(step, _)| step), Some(10));
+    rig.load(10);
+    rig.run_to(29);
+    assert_eq!(rig.complete, [10, 20, 20]);
+    assert_eq!(rig.catalog.get(Step(20)).unwrap().shards.len(), 9);
 }
 
 #[test]
@@ -219,4 +233,38 @@ proptest! {
         let passed = rig.steps_on_disks().into_iter().filter(|&step| step <= last);
         prop_assert_eq!(passed.collect::<Vec<_>>(), [last - 10, last]);
     }
+}
+
+/// Moves the first shard of a checkpoint from its recorded holders to the disk of another host.
+fn leave_only_an_unrecorded_copy(rig: &mut Rig, step: u64) -> usize {
+    let (shard, recorded) = (rig.first_shard(step).shard, holders_of_first_shard(rig, step));
+    let other = (0..12).find(|host| !recorded.contains(host)).unwrap();
+    rig.keepers[other].store(shard);
+    recorded.into_iter().for_each(|host| _ = rig.keepers[host].shards.remove(&shard.id));
+    other
+}
+
+#[test]
+fn a_checkpoint_is_kept_while_a_host_that_the_log_does_not_name_is_away_with_a_shard() {
+    let mut rig = rig();
+    let other = leave_only_an_unrecorded_copy(&mut rig, 20);
+    rig.kill([other]);
+    rig.paused = true;
+    rig.spec.checkpoint_every_steps = 0;
+    rig.wait(30);
+    rig.restart([other], true);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+#[test]
+fn a_checkpoint_that_a_restore_passed_over_serves_the_next_restore_once_its_shard_is_back() {
+    let mut rig = rig();
+    let other = leave_only_an_unrecorded_copy(&mut rig, 20);
+    rig.kill([other]);
+    rig.store.is_down = false;
+    assert_eq!(rig.choose(5), Some((10, 0)));
+    rig.load(10);
+    rig.run_to(15);
+    rig.restart([other], true);
+    assert_eq!(rig.choose(5), Some((20, 0)));
 }
