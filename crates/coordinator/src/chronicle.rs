@@ -1,10 +1,7 @@
 //! Tells of the ledger's changes: in the history, in the log for people, and on the timeline.
 
 use serde_json::json;
-use spareline_core::{
-    archive::{CatalogChange, Placed},
-    ledger::{Change, Ledger},
-};
+use spareline_core::ledger::{CatalogChange, Change, Ledger, Placed};
 use spareline_node::{Event, History, ShardCopies};
 use spareline_protocol::{Ending, HostId, Mark, Step};
 use tracing::{debug, error, info, warn};

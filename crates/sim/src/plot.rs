@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_core::archive::Tier;
+use spareline_core::ledger::Tier;
 use spareline_protocol::{Command, Ending, Step};
 
 use crate::{

@@ -2,7 +2,10 @@
 
 use std::fmt::{self, Debug};
 
-use spareline_core::{archive::CatalogChange, host::Record, ledger::Change};
+use spareline_core::{
+    host::Record,
+    ledger::{CatalogChange, Change},
+};
 use spareline_protocol::HostId;
 
 use crate::{Fault, Node, Time, World};

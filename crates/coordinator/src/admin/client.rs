@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use spareline_core::archive::Catalog;
+use spareline_core::ledger::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
 use spareline_protocol::{Command, Refusal};
 use tokio::{

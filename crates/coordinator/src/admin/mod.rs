@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 pub use client::{Client, Error};
 use serde::{Deserialize, Serialize};
 pub(crate) use serve::{ask, serve};
-use spareline_core::archive::Catalog;
+use spareline_core::ledger::Catalog;
 use spareline_protocol::{Command, GroupId, Refusal, Step};
 
 use crate::status::{Detail, Status};

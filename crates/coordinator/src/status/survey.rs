@@ -2,10 +2,9 @@
 
 use spareline_consensus::{Gated, Role};
 use spareline_core::{
-    archive,
     coordinator::Coordinator,
     leader::View,
-    ledger::{Ledger, Phase},
+    ledger::{self, Ledger, Phase},
 };
 use spareline_node::unix_seconds;
 use spareline_protocol::{Ending, Now, RunSpec, Step};
@@ -198,8 +197,8 @@ pub fn read_ledger(status: &mut Status, ledger: &Ledger) {
     status.loss = ledger.loss().filter(|loss| loss.is_finite());
     status.checkpoints = Checkpoints {
         every_steps: ledger.spec().checkpoint_every_steps,
-        disks: tier(archive::Tier::Disks),
-        store: ledger.spec().store.is_some().then(|| tier(archive::Tier::Store)),
+        disks: tier(ledger::Tier::Disks),
+        store: ledger.spec().store.is_some().then(|| tier(ledger::Tier::Store)),
     };
 }
 

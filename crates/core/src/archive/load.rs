@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use spareline_protocol::{Duty, HostId, Job, Now, Peer, Rank, RestoreId, Shard, Source, Step};
 
-use super::{Archivist, Checkpoint, HostView, Order, Placed, Scene};
+use super::{Archivist, HostView, Order, Scene};
+use crate::ledger::{Checkpoint, Placed};
 
 /// What has been said in the present restore.
 #[derive(Default)]

@@ -1,9 +1,9 @@
-//! Checkpoints: the [`Catalog`] in the ledger, and the [`Archivist`] that directs the keepers.
+//! Checkpoints: the [`Archivist`] directs the keepers, and records the results in the ledger's
+//! [`Catalog`](crate::ledger::Catalog).
 //!
 //! `docs/CHECKPOINTS.md` tells the story. The archivist keeps nothing that matters: a new leader's
 //! starts from the catalog and the keepers' inventories, and at worst repeats a save.
 
-mod catalog;
 mod jobs;
 mod load;
 mod model;
@@ -28,11 +28,6 @@ use spareline_protocol::{
     Chore, Duty, HostId, Inventory, Job, Now, Outcome, RestoreId, ShardId, Step,
 };
 
-pub use self::{
-    catalog::{Catalog, CatalogChange, CatalogEntry, Checkpoint, Placed, Tier},
-    model::{ModelKeeper, ModelStore},
-    scene::{HostView, Order, Scene},
-};
 use self::{
     jobs::{Ended, Jobs},
     load::Directions,
@@ -43,6 +38,11 @@ use self::{
     stock::Stock,
     upload::{StoreHealth, Upload},
 };
+pub use self::{
+    model::{ModelKeeper, ModelStore},
+    scene::{HostView, Order, Scene},
+};
+use crate::ledger::Checkpoint;
 
 /// A look walks the shards that are being saved or uploaded, so a larger cluster is looked at less often.
 const LOOK_GAP_PER_HOST: Duration = Duration::from_micros(20);

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use spareline_protocol::{Now, Step};
 
-use super::{Catalog, CatalogEntry, Order, Tier};
+use super::Order;
+use crate::ledger::{Catalog, CatalogEntry, Tier};
 
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 

@@ -7,7 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{Job, Now, Outcome, ShardId, Step};
 
-use super::{Archivist, CatalogEntry, Checkpoint, Placed, Scene, Tier};
+use super::{Archivist, Scene};
+use crate::ledger::{CatalogEntry, Checkpoint, Placed, Tier};
 
 const PATIENCE_MIN: Duration = Duration::from_secs(10);
 /// A host that is alive is reading its shards back, which takes longer than a reconnect.

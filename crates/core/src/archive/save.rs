@@ -11,7 +11,8 @@ use spareline_protocol::{
     Digest, Duty, HostId, Incarnation, Job, Now, Rank, Shard, ShardId, Share, Step,
 };
 
-use super::{Archivist, CatalogEntry, Order, Placed, Scene, Tier, spread::Distance};
+use super::{Archivist, Order, Scene, spread::Distance};
+use crate::ledger::{CatalogEntry, Placed, Tier};
 
 /// Below this, a share costs more in files and messages than spreading it saves.
 const SHARE_BYTES_MIN: u64 = 256 << 10;

@@ -6,7 +6,7 @@ use spareline_protocol::{
     Digest, DomainId, Duty, GroupSet, HostId, Peer, RestoreId, RunId, RunSpec, Slot, Step,
 };
 
-use super::{Catalog, CatalogEntry};
+use crate::ledger::{Catalog, CatalogEntry};
 
 /// The run as the leader sees it at one moment.
 #[derive(Clone, Copy)]

@@ -7,7 +7,8 @@ use std::{
 
 use spareline_protocol::{HostId, Inventory, Now, Shard, ShardId};
 
-use super::{Placed, Scene};
+use super::Scene;
+use crate::ledger::Placed;
 
 /// How long a host that failed or lagged is passed over while others can do the work.
 const BENCHED_FOR: Duration = Duration::from_secs(30);

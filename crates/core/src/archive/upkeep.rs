@@ -5,10 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use spareline_protocol::{Chore, Duty, HostId, Job, Now, Shard, Source, Step};
 
 use super::{
-    Archivist, CatalogEntry, Checkpoint, Order, Placed, Scene, Tier,
+    Archivist, Order, Scene,
     retention::{self, Candidate, KEPT_PER_TIER},
     spread::Distance,
 };
+use crate::ledger::{CatalogEntry, Checkpoint, Placed, Tier};
 
 /// A holder that is away for less than this is expected back, with its disk.
 pub(super) const BRIEF_ABSENCE: Duration = Duration::from_secs(2);

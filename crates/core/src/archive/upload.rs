@@ -5,9 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, ShardId, Step};
 
 use super::{
-    Archivist, CatalogEntry, Checkpoint, Scene, Tier,
+    Archivist, Scene,
     retention::{self, Candidate},
 };
+use crate::ledger::{CatalogEntry, Checkpoint, Tier};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 

@@ -8,10 +8,8 @@ use spareline_protocol::{
     Slot, Step,
 };
 
-use crate::{
-    archive::{CatalogChange, CatalogEntry},
-    placement::Move,
-};
+use super::{CatalogChange, CatalogEntry};
+use crate::placement::Move;
 
 /// One entry of the replicated log. The ledger ignores an entry that no longer fits.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,12 +4,14 @@
 //! settles a race between a commit and a fence, or between two leaders.
 
 mod apply;
+mod catalog;
 mod entry;
 mod seating;
 mod step_log;
 
 use std::{collections::VecDeque, time::Duration};
 
+pub use catalog::*;
 pub use entry::*;
 pub use seating::*;
 use serde::{Deserialize, Serialize};
@@ -17,8 +19,6 @@ use spareline_protocol::{
     Ending, Epoch, GroupSet, Mark, Model, RestoreId, Round, RunId, RunSpec, Step, StepRecord,
 };
 pub use step_log::*;
-
-use crate::archive::Catalog;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ledger {

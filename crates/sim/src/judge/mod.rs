@@ -10,7 +10,7 @@ use std::{
     ops::AddAssign,
 };
 
-use spareline_core::{archive::CatalogChange, ledger::Change};
+use spareline_core::ledger::{CatalogChange, Change};
 use spareline_protocol::{Digest, Epoch, Mark, RestoreId, Shard, Slot, Step};
 
 use self::steps::Replay;

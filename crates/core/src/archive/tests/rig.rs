@@ -7,7 +7,10 @@ use spareline_protocol::{
     ShardId, Source, Step, Ticket,
 };
 
-use crate::archive::*;
+use crate::{
+    archive::*,
+    ledger::{Catalog, CatalogChange, CatalogEntry, Placed},
+};
 
 pub const TICK: Duration = Duration::from_millis(50);
 const TICKS_PER_STEP: u32 = 4;

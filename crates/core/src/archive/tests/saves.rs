@@ -1,7 +1,7 @@
 use spareline_protocol::Step;
 
 use super::rig::Rig;
-use crate::archive::Tier;
+use crate::ledger::Tier;
 
 #[test]
 fn every_shape_saves_on_time_and_keeps_two_in_each_tier() {
