@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, GroupSet, Origin, Peer, Rank, RestoreId, RunId, Step};
+use crate::{Digest, GroupSet, Mark, Origin, Peer, Rank, RestoreId, RunId, Step};
 
 /// A larger shard moves to and from the store in parts. S3 wants at least 5 MiB in each.
 pub const STORE_PART_BYTES: u64 = 8 << 20;
@@ -123,6 +123,9 @@ pub struct Manifest {
     pub run: RunId,
     pub run_name: String,
     pub origin: Option<Origin>,
+    /// The last log entry that had committed when this was written. A coordinator whose log lacks
+    /// that entry has lost commits.
+    pub mark: Mark,
     pub step: Step,
     pub seed: u64,
     pub groups: u32,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_protocol::{
-    Digest, DomainId, Duty, GroupSet, HostId, Peer, RestoreId, RunId, RunSpec, Slot, Step,
+    Digest, DomainId, Duty, GroupSet, HostId, Mark, Peer, RestoreId, RunId, RunSpec, Slot, Step,
 };
 
 use crate::ledger::{Catalog, CatalogEntry};
@@ -13,6 +13,8 @@ use crate::ledger::{Catalog, CatalogEntry};
 pub struct Scene<'a> {
     pub spec: &'a RunSpec,
     pub run: RunId,
+    /// The last log entry that has been applied.
+    pub mark: Mark,
     /// The size of the model.
     pub parameters: u64,
     pub catalog: &'a Catalog,

@@ -171,6 +171,7 @@ fn manifest(scene: &Scene, checkpoint: &Checkpoint) -> Manifest {
         run: scene.run,
         run_name: scene.spec.name.clone(),
         origin: scene.spec.origin.clone(),
+        mark: scene.mark,
         step: checkpoint.step,
         seed: scene.spec.seed,
         groups: scene.spec.groups,

@@ -357,6 +357,7 @@ impl Leader {
         let scene = Scene {
             spec: ledger.spec(),
             run: ledger.run(),
+            mark: ledger.mark(),
             parameters: ledger.model().map_or(0, |model| model.parameters),
             catalog: ledger.catalog(),
             restore: ledger.restore(),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Digest, GroupId, Manifest, Origin, Rank, RunId, Shard, ShardId, Share, Step,
+    Digest, GroupId, Manifest, Mark, Origin, Rank, RunId, Shard, ShardId, Share, Step,
 };
 
 const FORMAT: u32 = 1;
@@ -14,6 +14,7 @@ struct Document {
     run: String,
     run_name: String,
     origin: Option<Origin>,
+    log_entry: Mark,
     step: Step,
     seed: u64,
     groups: u32,
@@ -67,6 +68,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         run: manifest.run.to_string(),
         run_name: manifest.run_name.clone(),
         origin: manifest.origin.clone(),
+        log_entry: manifest.mark,
         step: manifest.step,
         seed: manifest.seed,
         groups: manifest.groups,
@@ -103,6 +105,7 @@ pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
         run: RunId(hex(&document.run).ok_or("its run id is malformed")?),
         run_name: document.run_name,
         origin: document.origin,
+        mark: document.log_entry,
         step,
         seed: document.seed,
         groups,
@@ -153,6 +156,7 @@ mod tests {
             run: RunId(u64::MAX),
             run_name: "kestrel".into(),
             origin: Some(Origin { store: "s3://old".into(), run: RunId(1), step: Step(2) }),
+            mark: Mark { term: 2, index: 31 },
             step: Step(9),
             seed: 7,
             groups: 3,

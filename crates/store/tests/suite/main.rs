@@ -7,7 +7,7 @@ mod kills;
 
 use bytes::Bytes;
 use spareline_core::host::Snapshot;
-use spareline_protocol::{Digest, Manifest, Rank, RunId, Shard, ShardId, Share, Step};
+use spareline_protocol::{Digest, Manifest, Mark, Rank, RunId, Shard, ShardId, Share, Step};
 
 const RUN: RunId = RunId(0xabc);
 
@@ -28,6 +28,7 @@ fn manifest(shard: Shard) -> Manifest {
         run: RUN,
         run_name: "test".into(),
         origin: None,
+        mark: Mark { term: 1, index: shard.id.step.0 + 5 },
         step: shard.id.step,
         seed: 7,
         groups: 1,

@@ -99,6 +99,7 @@ impl Rig {
         let logged = vec![Digest(1); self.spec.hosts_per_group as usize];
         let (position, paused) = (self.position, self.paused);
         let scene = Scene {
+            mark: Default::default(),
             spec: &self.spec,
             run: RunId(1),
             parameters: self.parameters,
