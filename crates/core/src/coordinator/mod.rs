@@ -24,6 +24,7 @@ const TENURE_MIN: Duration = Duration::from_millis(1500);
 /// An entry as the log holds it.
 #[derive(Serialize, Deserialize)]
 struct Stamped {
+    /// The leader's wall clock, for display. No decision reads it.
     unix_ms: u64,
     entry: Entry,
 }
@@ -32,10 +33,10 @@ struct Stamped {
 struct State {
     /// `None` until the log's first entry.
     ledger: Option<Ledger>,
-    /// When the run last ended, by that leader's wall clock.
-    ended_unix_ms: u64,
-    /// When its spec was last set, likewise.
-    specified_unix_ms: u64,
+    /// The index of the entry that last ended the run.
+    ended_index: u64,
+    /// The index of the entry that last set the run's spec.
+    specified_index: u64,
 }
 
 struct Office {
@@ -49,6 +50,9 @@ pub struct Coordinator {
     config: Config,
     replica: Replica,
     state: State,
+    /// The end of the log when this process first caught up with it. Later entries were logged
+    /// while the process ran. This orders its start against the log without any wall clock.
+    started_after_index: Option<u64>,
     office: Option<Office>,
     witnesses: Witnesses,
     hearing_at: Now,
@@ -63,6 +67,7 @@ impl Coordinator {
             config,
             replica,
             state: State::default(),
+            started_after_index: None,
             office: None,
             witnesses: Witnesses::default(),
             hearing_at: Now::ZERO,
@@ -203,6 +208,9 @@ impl Coordinator {
         loop {
             self.act(now);
             let outputs = self.replica.drain();
+            if self.started_after_index.is_none() && self.replica.gated().is_none() {
+                self.started_after_index = Some(self.replica.status().last.index);
+            }
             if outputs.is_empty() {
                 return;
             }
@@ -270,14 +278,18 @@ impl Coordinator {
     fn opening_entry(&self) -> Option<Entry> {
         let (run, spec) = (self.config.run, self.config.spec.clone());
         let Some(ledger) = &self.state.ledger else { return Some(Entry::Begin { run, spec }) };
-        // One that has been running since before the last change has the old configuration.
-        let is_newer = self.config.started_unix_ms > self.state.specified_unix_ms;
+        // A process that was already running at the last change has the old configuration.
+        let is_newer = self.has_started_after(self.state.specified_index);
         (is_newer && ledger.spec().amended(&spec) != *ledger.spec()).then_some(Entry::Amend(spec))
     }
 
+    fn has_started_after(&self, index: u64) -> bool {
+        self.started_after_index.is_some_and(|last| index <= last)
+    }
+
     fn take_office(&mut self, now: Now) {
+        let inherited_ending = self.has_started_after(self.state.ended_index);
         if let (Some(office), Some(ledger)) = (&mut self.office, &self.state.ledger) {
-            let inherited_ending = self.state.ended_unix_ms < self.config.started_unix_ms;
             let leader =
                 office.leader.insert(Leader::new(now, office.term, ledger, inherited_ending));
             self.witnesses.hung_up().for_each(|name| leader.on_hung_up(ledger, name));
@@ -291,7 +303,7 @@ impl Coordinator {
         let changed = |change| Effect::Changed { mark, unix_ms, change };
         let is_amendment = matches!(entry, Entry::Amend(_));
         if is_amendment || matches!(entry, Entry::Begin { .. }) {
-            self.state.specified_unix_ms = unix_ms;
+            self.state.specified_index = mark.index;
         }
         let Some(ledger) = &mut self.state.ledger else {
             if let Entry::Begin { run, spec } = entry {
@@ -302,7 +314,7 @@ impl Coordinator {
             return;
         };
         if matches!(entry, Entry::End(_)) {
-            self.state.ended_unix_ms = unix_ms;
+            self.state.ended_index = mark.index;
         }
         let is_archivists = matches!(entry, Entry::Catalog(_));
         let changes = ledger.apply(mark, entry);
