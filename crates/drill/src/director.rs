@@ -64,6 +64,13 @@ impl Director {
         self.in_force.values().filter_map(|strike| strike.until).chain(due).min()
     }
 
+    /// From when on some fault waits for a resync, and from when on for a restore.
+    pub fn awaited_recoveries(&self) -> BTreeMap<Moment, Duration> {
+        let latest_first = self.pending.iter().rev().map(|pending| &pending.blow);
+        let awaited = latest_first.filter_map(|blow| Some((blow.fault.moment()?, blow.due)));
+        awaited.filter(|(moment, _)| matches!(moment, Moment::Resync | Moment::Restore)).collect()
+    }
+
     pub fn has_faults_in_force(&self) -> bool {
         !self.in_force.is_empty()
     }

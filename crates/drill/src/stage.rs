@@ -4,7 +4,7 @@
 //! has a list of *afflictions*, and its process and its switches are derived from that list.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     process::ExitStatus,
     sync::Arc,
 };
@@ -42,6 +42,7 @@ pub struct Stage {
     pub switchboard: Switchboard,
     nodes: Vec<Node>,
     armed: BTreeSet<(NodeId, Moment)>,
+    armed_from_t: BTreeMap<Moment, f64>,
     time_up_t: Option<f64>,
     to_start: VecDeque<NodeId>,
     is_published: bool,
@@ -106,6 +107,7 @@ impl Stage {
             switchboard,
             nodes,
             armed,
+            armed_from_t: BTreeMap::new(),
             time_up_t,
             to_start,
             is_published: true,
@@ -181,6 +183,17 @@ impl Stage {
         changed.into_iter().for_each(|node| self.settle(node));
     }
 
+    /// Tells every host to report these moments, each from its Unix time on. Returns whether that
+    /// is news to them.
+    pub fn arm_ahead(&mut self, armed_from_t: BTreeMap<Moment, f64>) -> bool {
+        let is_news = self.armed_from_t != armed_from_t;
+        if is_news {
+            self.armed_from_t = armed_from_t;
+            self.layout.hosts().for_each(|node| self.settle(node));
+        }
+        is_news
+    }
+
     /// Tells the coordinators that the first commit after this Unix time is the last.
     pub fn set_time_up(&mut self, t: f64) {
         self.time_up_t = Some(t);
@@ -222,8 +235,8 @@ impl Stage {
         let state = &self.nodes[node.0];
         let own = self.armed.range((node, Moment::Exchange)..).take_while(|it| it.0 == node);
         let armed = own.map(|&(_, moment)| moment).collect();
-        self.switchboard
-            .set(node, Switches { armed, time_up_t: self.time_up_t, ..state.switches() });
+        let (armed_from_t, time_up_t) = (self.armed_from_t.clone(), self.time_up_t);
+        self.switchboard.set(node, Switches { armed, armed_from_t, time_up_t, ..state.switches() });
         if self.fleet.is_alive(node) {
             self.fleet.set_stopped(node, state.greeted && state.has(Action::Pause));
         } else if state.should_run() && self.fleet.is_vacant(node) && !self.to_start.contains(&node)

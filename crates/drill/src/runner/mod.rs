@@ -185,6 +185,7 @@ impl Drill {
 
     async fn tick(&mut self) -> anyhow::Result<()> {
         self.read_histories();
+        self.arm_ahead().await;
         if let Some(now) = self.now() {
             if self.director.comes_due(self.directed, now) {
                 self.lookout.refresh().await;
@@ -201,6 +202,18 @@ impl Drill {
         self.progress.show(&self.lookout.view().status, self.share_done());
         self.next_tick = Instant::now() + TICK;
         Ok(())
+    }
+
+    /// Tells the hosts early which recoveries to report, so that none of them depends on how soon
+    /// this process gets to run when a fault is due.
+    async fn arm_ahead(&mut self) {
+        let Some(first_t) = self.histories.first_t else { return };
+        let awaited = self.director.awaited_recoveries().into_iter();
+        let from_t = awaited.map(|(moment, due)| (moment, first_t + due.as_secs_f64()));
+        if self.stage.arm_ahead(from_t.collect()) {
+            // The switches must leave before the fault that causes the recovery strikes.
+            task::yield_now().await;
+        }
     }
 
     fn read_histories(&mut self) {
@@ -230,6 +243,10 @@ impl Drill {
 
     async fn on_reached(&mut self, reached: Reached) -> anyhow::Result<()> {
         let Reached { node, moment, donor, .. } = reached;
+        if self.now().is_some_and(|now| self.director.comes_due(self.directed, now)) {
+            // The node has noticed before the drill that a fault is due.
+            self.tick().await?;
+        }
         self.read_histories();
         // A host that seeds itself at the start of the run is not in a restore.
         let is_real = moment != Moment::Restore || self.histories.restore.is_some();

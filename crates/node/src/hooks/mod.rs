@@ -130,7 +130,9 @@ impl Hooks {
     }
 
     pub fn is_armed(&self, moment: Moment) -> bool {
-        self.switches().armed.contains(&moment)
+        let switches = self.switches();
+        switches.armed.contains(&moment)
+            || switches.armed_from_t.get(&moment).is_some_and(|&t| crate::unix_seconds() >= t)
     }
 
     /// If the drill waits for this moment, tells it and *blocks the thread* until it has struck.
@@ -179,6 +181,15 @@ mod tests {
         let hooks = Hooks::default();
         hooks.reach(Moment::Commit);
         assert!(!hooks.is_on() && hooks.take_flip().is_none() && hooks.check_disk().is_ok());
+    }
+
+    #[test]
+    fn a_moment_that_is_armed_ahead_counts_from_its_time_on() {
+        let (hooks, now) = (Hooks::default(), crate::unix_seconds());
+        let armed_from_t = [(Moment::Resync, now - 1.0), (Moment::Restore, now + 3600.0)].into();
+        let switches = Switches { version: 1, armed_from_t, ..Switches::default() };
+        hooks.adopt(&serde_json::to_string(&switches).unwrap());
+        assert!(hooks.is_armed(Moment::Resync) && !hooks.is_armed(Moment::Restore));
     }
 
     #[test]

@@ -3,7 +3,10 @@
 //! A node opens one connection for life, says [`Call::Hello`], and gets [`Switches`] whenever they
 //! change. To report a moment it opens another, says [`Call::Reached`], and waits for one answer.
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Incarnation, Peer};
@@ -59,6 +62,9 @@ pub struct Switches {
     pub cuts: Vec<Cut>,
     /// The moments that the node must report.
     pub armed: BTreeSet<Moment>,
+    /// Moments that the node must report from a Unix time on. A resync or a restore may happen only
+    /// once, and could be over before a switch that is sent at that time arrives.
+    pub armed_from_t: BTreeMap<Moment, f64>,
     /// The leader holds the run after the first step that commits later than this Unix time. A
     /// command that was sent then could be outrun by short steps.
     pub time_up_t: Option<f64>,
@@ -98,7 +104,7 @@ impl Switches {
 
 /// One message as it goes on the socket.
 pub fn encode(message: &impl Serialize) -> Vec<u8> {
-    let mut line = serde_json::to_vec(message).expect("hook messages have no maps or odd floats");
+    let mut line = serde_json::to_vec(message).expect("hook messages always encode");
     line.push(b'\n');
     line
 }
