@@ -1,6 +1,10 @@
-//! The replicated log on disk: one redb file, and one sync for each write.
+//! The replicated log on disk: one redb file.
 
-use std::{fs, io, panic::catch_unwind, path::Path};
+use std::{
+    fs, io,
+    panic::catch_unwind,
+    path::{Path, PathBuf},
+};
 
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -9,10 +13,9 @@ use spareline_node::{Hooks, write_atomically};
 use spareline_protocol::{Refusal, RunId, RunSpec};
 
 /// Goes up with every change to what the log holds, be it here, in an entry or in the ledger.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 const FILE: &str = "log.redb";
-const DAMAGED_FILE: &str = "log.redb.damaged";
 const ROOM_FILE: &str = "room";
 const ROOM_BYTES: usize = 1 << 20;
 /// The log is read once, at the start.
@@ -63,8 +66,8 @@ impl<E: Into<redb::Error>> From<E> for OpenError {
 }
 
 impl Disk {
-    /// Reads and checks the whole log. A damaged one is moved aside and counts as an empty disk,
-    /// which the gate knows how to deal with.
+    /// Reads and checks the whole log. A damaged one is moved aside. The disk is then empty, so
+    /// the gate counts it as known to be bad until it has caught up.
     pub fn open(folder: &Path, hooks: &Hooks) -> Result<(Self, Contents), OpenError> {
         hooks.check_disk()?;
         let path = folder.join(FILE);
@@ -72,7 +75,7 @@ impl Disk {
             catch_unwind(|| load(&path)).unwrap_or_else(|_| Err(damaged("unreadable").into()));
         let (database, contents) = match loaded {
             Err(OpenError::Disk(error)) if is_damage(&error) => {
-                let aside = folder.join(DAMAGED_FILE);
+                let aside = unused_name(folder, "damaged");
                 tracing::warn!(%error, moved_to = %aside.display(), "the log is damaged; starting with none");
                 fs::rename(&path, aside)?;
                 load(&path)?
@@ -109,7 +112,7 @@ impl Disk {
             entries.insert(entry.mark.index, &*encode(entry))?;
         }
         drop(entries);
-        Ok(transaction.commit()?)
+        commit(&self.database, transaction)
     }
 
     pub fn label(&self, label: &Label) -> Result<(), redb::Error> {
@@ -196,7 +199,24 @@ fn write_single(
 ) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     transaction.open_table(table)?.insert((), &*encode(value))?;
-    Ok(transaction.commit()?)
+    commit(database, transaction)
+}
+
+/// Commits, and then commits an empty transaction.
+///
+/// redb takes damage to its latest commit for a torn write, and silently opens the commit before.
+/// After the empty one, both hold the same log: damage then either loses nothing, or spoils both
+/// and is reported. `journal/a-damaged-log.md` compares this with redb's two-phase commit.
+fn commit(database: &Database, transaction: redb::WriteTransaction) -> Result<(), redb::Error> {
+    transaction.commit()?;
+    Ok(database.begin_write()?.commit()?)
+}
+
+/// A name for a log that is set aside, which overwrites no earlier one.
+fn unused_name(folder: &Path, why: &str) -> PathBuf {
+    let numbered = (2..).map(|nth| format!("{FILE}.{why}.{nth}"));
+    let mut names = [format!("{FILE}.{why}")].into_iter().chain(numbered);
+    names.find_map(|name| Some(folder.join(name)).filter(|path| !path.exists())).expect("endless")
 }
 
 fn read_single<T: DeserializeOwned>(
@@ -234,14 +254,13 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
     use spareline_consensus::{Entry, HardState, Snapshot};
     use spareline_protocol::Mark;
 
     use super::*;
 
-    /// Appends, truncates and compacts. Returns the image after each write.
-    fn fill(folder: &Path) -> Vec<Image> {
+    /// Appends, truncates and compacts. Returns the disk, still open, and what it holds.
+    fn fill(folder: &Path) -> (Disk, Image) {
         let entry =
             |term, index| Entry { mark: Mark { term, index }, data: vec![index as u8; 900] };
         let state = |term, commit| HardState { term, vote: None, commit };
@@ -265,13 +284,11 @@ mod tests {
             Write { state: state(2, 7), snapshot: Some(snapshot), ..Write::default() },
         ];
         let (disk, Contents { mut image, .. }) = Disk::open(folder, &Hooks::default()).unwrap();
-        let mut images = vec![image.clone()];
         for write in writes {
             disk.persist(&write).unwrap();
             image.apply(&write);
-            images.push(image.clone());
         }
-        images
+        (disk, image)
     }
 
     fn reopen(folder: &Path) -> Image {
@@ -281,21 +298,27 @@ mod tests {
     #[test]
     fn what_was_written_is_read_back() {
         let temp = tempfile::tempdir().unwrap();
-        assert_eq!(fill(temp.path()).pop(), Some(reopen(temp.path())));
+        let image = fill(temp.path()).1;
+        assert_eq!(reopen(temp.path()), image);
     }
 
     #[test]
-    fn a_file_that_is_no_log_is_kept_aside() {
+    fn every_damaged_log_is_kept() {
         let temp = tempfile::tempdir().unwrap();
-        fs::write(temp.path().join(FILE), [0xab; 5000]).unwrap();
-        assert_eq!(reopen(temp.path()), Image::default());
-        assert_eq!(fs::read(temp.path().join(DAMAGED_FILE)).unwrap(), [0xab; 5000]);
+        let damaged = [("log.redb.damaged", [0xab; 5000]), ("log.redb.damaged.2", [0xcd; 5000])];
+        for (_, bytes) in damaged {
+            fs::write(temp.path().join(FILE), bytes).unwrap();
+            assert_eq!(reopen(temp.path()), Image::default());
+        }
+        for (name, bytes) in damaged {
+            assert_eq!(fs::read(temp.path().join(name)).unwrap(), bytes);
+        }
     }
 
     #[test]
     fn a_log_of_another_format_is_refused_and_left_in_place() {
         let temp = tempfile::tempdir().unwrap();
-        let last = fill(temp.path()).pop();
+        let last = fill(temp.path()).1;
         let stamp = |format: u32| {
             write_single(&Database::open(temp.path().join(FILE)).unwrap(), FORMAT, &format)
                 .unwrap();
@@ -304,24 +327,41 @@ mod tests {
         let opened = Disk::open(temp.path(), &Hooks::default());
         assert!(matches!(opened, Err(OpenError::OtherFormat(_))));
         stamp(FORMAT_VERSION);
-        assert_eq!(last, Some(reopen(temp.path())));
+        assert_eq!(last, reopen(temp.path()));
     }
 
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(128))]
+    /// Damages every kind of byte: redb's flags, header and commit slots, and then each page in use,
+    /// at its start and throughout its contents. It also cuts the file short.
+    #[test]
+    fn a_damaged_log_is_read_whole_or_set_aside_but_never_as_an_older_one() {
+        const FLAGS_AT: usize = 9;
+        const HEADER_BYTES: usize = 320;
+        const PAGE_BYTES: usize = 4096;
 
-        #[test]
-        fn a_damaged_log_reads_as_an_earlier_one(at: prop::sample::Index, bit in 0..8u8, cut: bool) {
-            let temp = tempfile::tempdir().unwrap();
-            let images = fill(temp.path());
-            let path = temp.path().join(FILE);
-            let mut bytes = fs::read(&path).unwrap();
-            let used: Vec<_> = (0..bytes.len()).filter(|&n| bytes[n] != 0).collect();
-            let at = *at.get(&used);
-            bytes[at] ^= 1u8 << bit;
-            bytes.truncate(if cut { at } else { usize::MAX });
-            fs::write(&path, bytes).unwrap();
-            prop_assert!(images.contains(&reopen(temp.path())));
+        // Thousands of syncs would take long on a real disk.
+        let temp = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let (path, aside) = (temp.path().join(FILE), temp.path().join("log.redb.damaged"));
+        let (disk, image) = fill(temp.path());
+        let after_a_crash = fs::read(&path).unwrap();
+        drop(disk);
+        for sound in [after_a_crash, fs::read(&path).unwrap()] {
+            let is_sampled = |at: usize| at % PAGE_BYTES < 8 || at.is_multiple_of(251);
+            let in_use = (HEADER_BYTES..sound.len()).filter(|&at| sound[at] != 0 && is_sampled(at));
+            let flips = (0..HEADER_BYTES).chain(in_use).map(|at| (at, at % 8));
+            let flipped = flips.chain((0..8).map(|bit| (FLAGS_AT, bit))).map(|(at, bit)| {
+                let mut bytes = sound.clone();
+                bytes[at] ^= 1 << bit;
+                (format!("bit {bit} of byte {at} flipped"), bytes)
+            });
+            let cuts = (1..sound.len()).step_by(sound.len() / 20);
+            let cut = cuts.map(|at| (format!("cut at byte {at}"), sound[..at].to_vec()));
+            for (damage, bytes) in flipped.chain(cut) {
+                fs::write(&path, bytes).unwrap();
+                let read = reopen(temp.path());
+                let was_set_aside = fs::remove_file(&aside).is_ok();
+                let expected = if was_set_aside { &Image::default() } else { &image };
+                assert!(read == *expected, "with {damage}, the log opened as another one");
+            }
         }
     }
 }
