@@ -32,14 +32,15 @@ shift
 # Runs that share a node must not share a folder on it.
 local_dir=$SPARELINE_LOCAL_DIR/$(sha256sum <<<"$run_dir" | cut -c1-12)
 
-# Restarts a node that dies. It gives up on bad input, and on five short lives in a row.
+# Restarts a node that dies. It gives up on bad input (2), on a halted run (3), and on five short
+# lives in a row.
 supervise() {
     local short_lives=0 status
     while true; do
         SECONDS=0 status=0
         "$@" || status=$?
         short_lives=$((SECONDS < 60 ? short_lives + 1 : 0))
-        if ((status == 0 || status == 2 || short_lives == 5)); then
+        if ((status == 0 || status == 2 || status == 3 || short_lives == 5)); then
             return "$status"
         fi
         echo "exited with status $status; restarting" >&2

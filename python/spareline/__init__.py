@@ -3,7 +3,13 @@
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-from spareline._native import SparelineError
+from spareline._native import (
+    BadInputError,
+    InternalError,
+    RunHaltedError,
+    SparelineError,
+    UnavailableError,
+)
 
 if TYPE_CHECKING:
     from spareline.data.batch import BatchId
@@ -11,7 +17,17 @@ if TYPE_CHECKING:
     from spareline.run import Run
     from spareline.training.update import Commit
 
-__all__ = ["BatchId", "Commit", "Crew", "Run", "SparelineError"]
+__all__ = [
+    "BadInputError",
+    "BatchId",
+    "Commit",
+    "Crew",
+    "InternalError",
+    "Run",
+    "RunHaltedError",
+    "SparelineError",
+    "UnavailableError",
+]
 
 _HOMES = {
     "Commit": "training.update",

@@ -1,7 +1,7 @@
 """Errors that name a cause and a remedy, as the command's do."""
 
-from spareline._native import SparelineError
+from spareline._native import BadInputError
 
 
-def refusal(cause: str, hint: str) -> SparelineError:
-    return SparelineError(f"{cause}\n\nhint: {hint}")
+def refusal(cause: str, hint: str) -> BadInputError:
+    return BadInputError(f"{cause}\n\nhint: {hint}")

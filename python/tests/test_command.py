@@ -59,7 +59,7 @@ def test_a_replay_that_differs_stops_unless_it_is_accepted(cluster: Cluster):
     cluster.start("--groups 1 --checkpoint-every 0", "--noisy")
     cluster.train(groups=1)
     cluster.send(SIGKILL, "h0")
-    cluster.finish(1)
+    cluster.finish(3)
     assert "use_deterministic_algorithms" in cluster.output()
     assert "accept" in cluster.output()
 

@@ -15,7 +15,11 @@ pub fn report(error: &anyhow::Error) -> Exit {
         return Exit::Success;
     }
     eprintln!("{}", render(error));
-    if refusal(error).is_some() { Exit::BadInput } else { Exit::Failure }
+    exit_for(error)
+}
+
+fn exit_for(error: &anyhow::Error) -> Exit {
+    refusal(error).map_or(Exit::Failure, |refusal| refusal.kind.class().into())
 }
 
 fn refusal(error: &anyhow::Error) -> Option<&Refusal> {
@@ -47,10 +51,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_exit_code_follows_from_the_kind_and_not_from_the_text() {
+        let exit =
+            |refusal: Refusal| exit_for(&anyhow::Error::new(refusal).context("wrapped")) as u8;
+        let refusals = [Refusal::unavailable, Refusal::internal, Refusal::new, Refusal::halted];
+        assert_eq!(refusals.map(|refusal| exit(refusal("cause", "hint"))), [1, 1, 2, 3]);
+    }
+
+    #[test]
     fn a_wrapped_refusal_is_bad_input_and_ends_with_its_hint() {
         let refusal = Refusal::new("min_groups is 9, but groups = 8", "lower min_groups");
         let error = anyhow::Error::new(refusal).context("this run could never start");
-        assert!(super::refusal(&error).is_some());
+        assert_eq!(exit_for(&error), Exit::BadInput);
         insta::assert_snapshot!(console::strip_ansi_codes(&render(&error)), @r"
         error: this run could never start
           cause: min_groups is 9, but groups = 8

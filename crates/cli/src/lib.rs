@@ -1,7 +1,7 @@
 //! The `spareline` command, as a library so that the Python package can ship it too.
 //!
-//! Data goes to stdout and diagnostics to stderr. The exit code is 0 for success, 1 for a failure
-//! and 2 for bad input, which is any error that is or wraps a [`spareline_protocol::Refusal`].
+//! Data goes to stdout and diagnostics to stderr. The exit code is 0 for success, 2 for bad input,
+//! 3 if the run has halted and 1 for any other failure. See [`spareline_protocol::ErrorClass`].
 
 mod commands;
 mod config;

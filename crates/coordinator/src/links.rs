@@ -39,7 +39,10 @@ impl Doorkeeper {
         let links = Arc::strong_count(&self.tickets) as u64;
         if greeting.purpose == Purpose::Control && links >= self.links_max {
             let cause = format!("it has no room for more than {} hosts", self.links_max);
-            return Err(Refusal::new(cause, "if this lasts, raise its limit on open files"));
+            return Err(Refusal::unavailable(
+                cause,
+                "if this lasts, raise its limit on open files",
+            ));
         }
         Ok(())
     }

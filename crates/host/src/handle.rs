@@ -152,14 +152,14 @@ fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<Contact, Refus
 }
 
 pub(crate) fn no_resources(error: std::io::Error) -> Refusal {
-    Refusal::new(
+    Refusal::unavailable(
         format!("cannot start the host: {error}"),
         "raise the limits on threads and open files (`ulimit -u`, `ulimit -n`)",
     )
 }
 
 fn crashed() -> Refusal {
-    Refusal::new(
+    Refusal::internal(
         "the host's network thread has stopped",
         "restart the host, and report the panic above as a bug",
     )

@@ -120,7 +120,8 @@ impl Options {
                     return Ok(());
                 }
                 Ok(status) if status.state == State::Halted => {
-                    anyhow::bail!("the run has halted: {}", status.summary)
+                    let cause = format!("the run has halted: {}", status.summary);
+                    return Err(Refusal::halted(cause, status.hint.unwrap_or_default()).into());
                 }
                 Ok(_) => answered_at = Instant::now(),
                 Err(Error::Unavailable(_)) if answered_at.elapsed() < SILENCE_MAX => {}

@@ -55,7 +55,7 @@ fn an_operator_may_accept_the_loss_of_the_log_s_end() {
     // The hosts' state is ahead of the log, so they are sent home.
     let kept = cluster.until("the run halts", |status| status.state == State::Halted).step;
     for name in ["h0", "h1", "h2"] {
-        assert_eq!(cluster.exit_code(name), Some(2));
+        assert_eq!(cluster.exit_code(name), Some(3));
     }
     cluster.run("resume");
     cluster.start(&["h0", "h1", "h2"]);

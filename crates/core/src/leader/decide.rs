@@ -57,7 +57,7 @@ impl Leader {
                 }
                 reshape(ledger, lineup)
             }
-            Verdict::Diverged(rank) => Entry::End(Ending::Failed(Refusal::new(
+            Verdict::Diverged(rank) => Entry::End(Ending::Failed(Refusal::halted(
                 format!(
                     "replaying step {step} gave rank {} another state than the log has",
                     rank.0

@@ -95,7 +95,7 @@ impl Leader {
         let soon = Step(ledger.committed().0 + u64::from(in_flight));
         let entry = match command {
             _ if self.commands.len() >= COMMANDS_WAITING_MAX => {
-                Err(Refusal::new("too many commands are waiting", "try again in a moment"))
+                Err(Refusal::unavailable("too many commands are waiting", "try again in a moment"))
             }
             Command::Hold { after } => {
                 Ok(Entry::Hold { after: after.unwrap_or(soon), then_stop: false })

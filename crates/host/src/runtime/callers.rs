@@ -33,7 +33,7 @@ pub(super) fn vet(
             if call.to != incarnation || run.get().is_some_and(|&run| run != call.run) =>
         {
             let cause = "another host process has this address now";
-            Err(Refusal::new(cause, "wait for the leader to name the slot's new holder"))
+            Err(Refusal::unavailable(cause, "wait for the leader to name the slot's new holder"))
         }
         _ => Ok(()),
     }

@@ -180,6 +180,9 @@ impl Host {
 
 impl Host {
     fn running(&self) -> PyResult<Arc<host::Host>> {
-        self.running.lock().clone().ok_or_else(|| failure("this host has left the run"))
+        self.running
+            .lock()
+            .clone()
+            .ok_or_else(|| failure(anyhow::anyhow!("this host has left the run")))
     }
 }

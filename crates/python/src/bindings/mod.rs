@@ -1,3 +1,4 @@
+mod errors;
 mod host;
 mod memory;
 mod snapshot;
@@ -6,18 +7,9 @@ mod tensors;
 
 use std::ffi::OsString;
 
-use pyo3::{create_exception, exceptions::PyException, prelude::*};
+use pyo3::prelude::*;
 
-create_exception!(
-    spareline,
-    SparelineError,
-    PyException,
-    "The run cannot go on, or cannot go on with this host. The message ends with a remedy."
-);
-
-fn failure(error: impl ToString) -> PyErr {
-    SparelineError::new_err(error.to_string())
-}
+use self::errors::failure;
 
 /// Runs the `spareline` command, and returns its exit code.
 #[pyfunction]
@@ -27,9 +19,16 @@ fn main(py: Python<'_>, args: Vec<OsString>) -> u8 {
 
 #[pymodule]
 mod _native {
+    use pyo3::prelude::*;
+
+    #[pymodule_init]
+    fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        super::errors::set_exit_codes(module.py())
+    }
+
     #[pymodule_export]
     use super::{
-        SparelineError,
+        errors::{BadInputError, InternalError, RunHaltedError, SparelineError, UnavailableError},
         host::{Host, Options},
         main,
         memory::Bytes,

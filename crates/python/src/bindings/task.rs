@@ -124,7 +124,7 @@ impl Origin {
         outcome.map(drop).map_err(|error| {
             error
                 .downcast()
-                .unwrap_or_else(|error| failure(format!("cannot read the origin: {error:#}")))
+                .unwrap_or_else(|error| failure(error.context("cannot read the origin")))
         })
     }
 }

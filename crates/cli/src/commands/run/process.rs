@@ -17,6 +17,7 @@ use super::{
     Args,
     folder::{RunFolder, tail},
 };
+use crate::exit::Exit;
 
 pub struct Node {
     pub listing: Listing,
@@ -131,9 +132,16 @@ impl Node {
     }
 
     /// Whether its latest process ended with one of our errors, which say what must change first.
-    pub fn is_refused(&self) -> bool {
-        let mark = if self.is_host() { "spareline.SparelineError: " } else { "\nhint: " };
-        self.last_words().contains(mark)
+    pub fn is_refused(&self, exit: ExitStatus) -> bool {
+        // Python exits with 1 on every exception, so only the traceback can tell for a host.
+        let final_errors = ["SparelineError: ", "BadInputError: ", "RunHaltedError: "];
+        let is_final = |line: &str| {
+            line.contains("spareline.") && final_errors.iter().any(|class| line.contains(class))
+        };
+        match self.is_host() {
+            true => self.last_words().lines().any(is_final),
+            false => exit.code() == Some(Exit::BadInput as i32),
+        }
     }
 
     pub fn kill(&mut self) {

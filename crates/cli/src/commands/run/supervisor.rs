@@ -14,7 +14,7 @@ use spareline_coordinator::{
 };
 use spareline_net::{Network, Role, Security};
 use spareline_node::StopSignals;
-use spareline_protocol::Command;
+use spareline_protocol::{Command, Refusal};
 
 use super::{Args, folder::RunFolder, process::Node};
 use crate::exit::Exit;
@@ -168,18 +168,20 @@ impl Supervisor {
         let kills = [Signal::KILL, Signal::TERM, Signal::HUP].map(Signal::as_raw);
         let has_crashed = !exit.success() && !exit.signal().is_some_and(|s| kills.contains(&s));
         self.crashes += usize::from(has_crashed);
-        let is_refused = has_crashed && node.is_refused();
+        let is_refused = has_crashed && node.is_refused(exit);
         // Once more than there are hosts: a mishap that strikes them all gets its second chance.
         let is_hopeless = self.crashes > hosts
             || matches!(self.status.state, State::Stopped | State::Halted)
             || is_refused && node.starts == 1;
         if has_crashed && is_hopeless {
             eprint!("{}", node.last_words());
-            return Err(anyhow!(
-                "{} has failed ({exit}), and restarting it would not help\n\n\
-                 hint: fix the error above; the same command then resumes the run",
-                node.name()
-            ));
+            let cause =
+                format!("{} has failed ({exit}), and restarting it would not help", node.name());
+            let hint = "fix the error above; the same command then resumes the run";
+            return Err(match self.status.state {
+                State::Halted => Refusal::halted(cause, hint).into(),
+                _ => anyhow!("{cause}\n\nhint: {hint}"),
+            });
         }
         if is_refused && node.is_host() {
             // The script may have been edited since the start. The run does not depend on this one.
