@@ -1,11 +1,15 @@
 //! A manifest as the store holds it: JSON that a person, or a program of theirs, can read.
+//!
+//! It begins with `{"checksum":"…",`, the BLAKE3 of every byte that follows.
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
     Digest, GroupId, Manifest, Mark, Origin, Rank, RunId, Shard, ShardId, Share, Step,
 };
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// Of `{"checksum":"…",` with its 64 hex digits.
+const HEAD_BYTES: usize = 79;
 const GROUPS_MAX: u32 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -77,7 +81,13 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         shards: manifest.shards.iter().map(entry).collect(),
         step_log: spans.collect(),
     };
-    serde_json::to_vec(&document).expect("a manifest has only strings as keys")
+    let object = serde_json::to_vec(&document).expect("a manifest has only strings as keys");
+    let fields = &object[1..];
+    [head(fields).as_bytes(), fields].concat()
+}
+
+fn head(fields: &[u8]) -> String {
+    format!(r#"{{"checksum":"{}","#, blake3::hash(fields))
 }
 
 pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
@@ -88,6 +98,10 @@ pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
     let Versioned { format } = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
     if format != FORMAT {
         return Err(format!("it has format {format}, and this release reads format {FORMAT}"));
+    }
+    let parts = bytes.split_at_checked(HEAD_BYTES);
+    if parts.is_none_or(|(found, fields)| found != head(fields).as_bytes()) {
+        return Err("its checksum is wrong".into());
     }
     let document: Document = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
     let Document { step, groups, ranks, .. } = document;
@@ -174,6 +188,16 @@ mod tests {
             let mut torn = sample();
             torn.shards.remove(left_out);
             assert!(decode(&encode(&torn)).is_err());
+        }
+    }
+
+    #[test]
+    fn every_change_of_one_bit_is_caught() {
+        let sound = encode(&sample());
+        for bit in 0..sound.len() * 8 {
+            let mut changed = sound.clone();
+            changed[bit / 8] ^= 1 << (bit % 8);
+            assert!(decode(&changed).is_err(), "bit {bit}");
         }
     }
 
