@@ -13,11 +13,12 @@ pub struct Chronicle {
     history: History,
     /// Entries up to this index are applied again after a start, and are no news to people.
     known_index: u64,
+    is_store_failing: bool,
 }
 
 impl Chronicle {
     pub fn new(history: History) -> Self {
-        Self { timeline: Timeline::default(), history, known_index: 0 }
+        Self { timeline: Timeline::default(), history, known_index: 0, is_store_failing: false }
     }
 
     /// The log is about to be applied again from its snapshot.
@@ -33,6 +34,17 @@ impl Chronicle {
             log(ledger, change);
         }
         self.timeline.observe(ledger, mark.term, unix_ms as f64 / 1000.0, change);
+    }
+
+    /// Logs when the store begins to fail, and when it works again.
+    pub fn note_store(&mut self, trouble: Option<&str>) {
+        match (std::mem::replace(&mut self.is_store_failing, trouble.is_some()), trouble) {
+            (false, Some(why)) => {
+                warn!(why, "the store is failing; uploads and restores wait for it")
+            }
+            (true, None) => info!("the store works again"),
+            _ => {}
+        }
     }
 
     pub fn reject(&self, mark: Mark, from: &str, step: Step, why: &str) {

@@ -36,7 +36,23 @@ pub struct Shard {
     pub checksum: [u8; 32],
 }
 
-/// A shard and the hosts that have it on disk, nearest first.
+/// Tells a checkpoint from any other of the same step, such as one of a log that has lost its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointId {
+    pub step: Step,
+    /// The sum of the first eight bytes of its shards' checksums.
+    pub content: u64,
+}
+
+impl CheckpointId {
+    pub fn of<'a>(step: Step, shards: impl IntoIterator<Item = &'a Shard>) -> Self {
+        let prefix =
+            |shard: &Shard| u64::from_le_bytes(std::array::from_fn(|at| shard.checksum[at]));
+        Self { step, content: shards.into_iter().map(prefix).fold(0, u64::wrapping_add) }
+    }
+}
+
+/// A shard and the hosts that have it, nearest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     pub shard: Shard,
@@ -60,9 +76,18 @@ pub enum Duty {
 pub enum Chore {
     /// All the jobs that the keeper should have. It starts the new ones and drops the rest, so a
     /// repeated list does no harm, and a new leader inherits no work that it does not know of.
-    Jobs(Vec<(Ticket, Job)>),
+    Jobs {
+        jobs: Vec<(Ticket, Job)>,
+        /// The checkpoints that the log lists in the store. A store that shows none of them is
+        /// absent: a job neither writes to it, nor takes what it lacks for damage.
+        in_store: Vec<Step>,
+    },
     /// Remove these shards from the disk.
     Remove(Vec<ShardId>),
+    /// Move these shards, which the log does not know, to where nothing removes or replaces them.
+    SetAside(Vec<ShardId>),
+    /// Drop the shards of [`Inventory::in_memory`].
+    FreeMemory,
     /// Send the inventory again.
     TakeStock,
 }
@@ -84,21 +109,24 @@ pub enum Job {
     Verify(Step),
     /// Put a shard from this disk in the store. A rate of 0 is no limit.
     Upload { shard: Shard, bytes_per_s: u64 },
-    /// Bring a shard from the store to this disk.
+    /// Bring a shard from the store to this disk, or into memory if the disk does not take it.
     Download { shard: Shard, bytes_per_s: u64 },
-    /// Write the manifest, if the store has every shard that it lists.
-    Publish(Box<Manifest>),
-    /// Clear the store of steps before the last of these, except for these.
-    Sweep { keep: Vec<Step> },
+    /// Write the manifest, if the store has every shard that it lists. It replaces the manifest of
+    /// another checkpoint only if that is among the `retired`.
+    Publish { manifest: Box<Manifest>, retired: Vec<CheckpointId> },
+    /// Among the steps before the last of `keep`, remove torn uploads and `retired` checkpoints.
+    Sweep { keep: Vec<Step>, retired: Vec<CheckpointId> },
 }
 
 /// How a [`Job`] ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Done,
-    /// The bytes are missing or wrong where they were looked for. Trying again will not help.
+    /// The store is there, and the bytes in it are missing or wrong. Trying again will not help.
     Damaged(String),
-    /// The store did not answer, or refused.
+    /// The store has another checkpoint of this step, which the log does not know.
+    Occupied,
+    /// The store is absent, did not answer, or refused. That says nothing about any checkpoint.
     StoreFailed(String),
     /// This host's disk or network failed.
     Failed(String),
@@ -109,6 +137,8 @@ pub enum Outcome {
 pub struct Inventory {
     /// Durable, and sound when last read.
     pub shards: Vec<Shard>,
+    /// Downloads that the disk did not take. They serve a restore, and count as no copy.
+    pub in_memory: Vec<Shard>,
     /// The latest [`Chore::Jobs`], with the outcomes of those that have ended.
     pub jobs: Vec<(Ticket, Option<Outcome>)>,
     /// Why the disk takes no writes at present.
@@ -135,4 +165,10 @@ pub struct Manifest {
     pub shards: Vec<Shard>,
     /// The step log up to `step`: each first step of a span, with the groups of that span.
     pub step_log: Vec<(Step, GroupSet)>,
+}
+
+impl Manifest {
+    pub fn id(&self) -> CheckpointId {
+        CheckpointId::of(self.step, &self.shards)
+    }
 }

@@ -307,6 +307,8 @@ pub enum Command {
     Resume,
     /// Save a checkpoint now.
     Save,
+    /// The store has lost its checkpoints for good: stop waiting for them.
+    ForgetStore,
     /// Hand this host's slot to a spare, then let it go.
     Drain { host: String },
 }

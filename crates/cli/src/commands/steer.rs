@@ -37,6 +37,8 @@ pub enum Command {
     #[command(after_help = "Example:\n  spareline resume --config run.toml")]
     Resume(Options),
     /// Finish the step in flight, save a checkpoint, and send the hosts home
+    ///
+    /// With --wait it exits 1 unless the last step has reached the disks and the store.
     #[command(after_help = "Example:\n  spareline stop --config run.toml --wait")]
     Stop(Options),
     /// Let coordinators go on although their log may have lost its end
@@ -107,6 +109,7 @@ impl Options {
         has_taken_effect: impl Fn(&Status) -> bool,
     ) -> anyhow::Result<()> {
         let client = self.cluster.client()?;
+        let is_stop = command == spareline_protocol::Command::Stop;
         client.command(command).await?;
         eprintln!("{news}");
         if !self.wait {
@@ -116,6 +119,9 @@ impl Options {
         loop {
             match client.status(Detail::Hosts).await {
                 Ok(status) if status.current && has_taken_effect(&status) => {
+                    if is_stop {
+                        check_saved(&status)?;
+                    }
                     eprintln!("{}: {}", status.state, status.summary);
                     return Ok(());
                 }
@@ -130,6 +136,14 @@ impl Options {
             tokio::time::sleep(POLL_GAP).await;
         }
     }
+}
+
+/// Fails unless the last step of a run that has stopped is in every tier.
+pub fn check_saved(status: &Status) -> anyhow::Result<()> {
+    let Some(shortfall) = status.checkpoints.shortfall(status.step) else { return Ok(()) };
+    let causes: String = status.warnings.iter().map(|why| format!("\n  cause: {why}")).collect();
+    let hint = status.hint.as_deref().unwrap_or("`spareline status` says more");
+    anyhow::bail!("the run stopped, but {shortfall}{causes}\n\nhint: {hint}")
 }
 
 async fn accept_loss(client: &Client, confirmed: bool) -> anyhow::Result<()> {

@@ -128,7 +128,7 @@ fn a_new_run_starts_from_the_store_alone_with_other_ranks() {
     // The same command line goes on working once the parent's store is gone.
     fs::remove_dir_all(&parent).unwrap();
     Run::start(&wide, 3, "--from-store ../parent/store", "--steps 8").finish();
-    assert_eq!(list(&wide)[1]["step"], 8);
+    assert_eq!(list(&wide).as_array().unwrap().last().unwrap()["step"], 8);
 }
 
 #[test]
@@ -156,4 +156,80 @@ fn damage_and_bad_input_are_named() {
     assert!(output(dir, "checkpoint verify --store store", 1).contains("wrong checksum"));
     assert!(output(dir, "checkpoint export out --store store", 1).contains("wrong checksum"));
     assert!(!dir.join("out").exists());
+}
+
+/// Saves a checkpoint in the store, and then leaves an empty folder in the store's place.
+fn save_and_unmount(run: &Run) -> u64 {
+    eventually("a step commits", || run.steps_of("committed").pop());
+    let saved = output(&run.dir, "checkpoint save --config run.toml --durable", 0);
+    fs::rename(run.dir.join("store"), run.dir.join("unmounted")).unwrap();
+    fs::create_dir(run.dir.join("store")).unwrap();
+    saved.trim().parse().unwrap()
+}
+
+fn until_status_says(dir: &Path, what: &str) {
+    let status = || spareline(dir, "status --config run.toml --json").output().unwrap().stdout;
+    eventually(what, || String::from_utf8_lossy(&status()).contains(what).then_some(()));
+}
+
+#[test]
+fn a_restore_waits_for_a_store_that_is_mounted_late() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let saved = save_and_unmount(&Run::start(dir, 1, "", ""));
+    ["h0", "h1"].iter().for_each(|host| fs::remove_dir_all(dir.join(host)).unwrap());
+    let run = Run::start(dir, 1, "", "");
+    until_status_says(dir, "waiting for the store");
+    assert!(fs::read_to_string(dir.join("c0.log")).unwrap().contains("the store is failing"));
+    // This fails if anything was written to the bare mount point.
+    fs::rename(dir.join("unmounted"), dir.join("store")).unwrap();
+    assert_eq!(eventually("a restore", || run.steps_of("restore").pop()), saved);
+}
+
+#[test]
+fn an_empty_store_takes_no_checkpoint_until_an_operator_gives_the_old_ones_up() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let run = Run::start(dir, 1, "", "");
+    let saved = save_and_unmount(&run);
+    eventually("a later step", || run.steps_of("committed").pop().filter(|&step| step > saved));
+    output(dir, "checkpoint save --config run.toml", 0);
+    until_status_says(dir, "is it mounted?");
+    output(dir, "checkpoint save --config run.toml --durable --timeout-s 1", 1);
+    assert_eq!(fs::read_dir(dir.join("store")).unwrap().count(), 0);
+
+    output(dir, "checkpoint forget-store --config run.toml", 2);
+    output(dir, "checkpoint forget-store --config run.toml --yes", 0);
+    output(dir, "checkpoint save --config run.toml --durable", 0);
+    output(dir, "checkpoint verify --store store", 0);
+    let refusal = output(dir, "checkpoint forget-store --config run.toml --yes", 2);
+    assert!(refusal.contains("has not seen the store fail"), "{refusal}");
+}
+
+#[test]
+fn a_stop_fails_if_the_last_step_is_not_in_the_store() {
+    let temp = tempdir().unwrap();
+    let mut run = Run::start(temp.path(), 1, "", "");
+    let saved = save_and_unmount(&run);
+    eventually("a later step", || run.steps_of("committed").pop().filter(|&step| step > saved));
+    // With hosts alive, the stop would keep trying for two minutes.
+    run.hosts.iter_mut().for_each(|host| host.kill().unwrap());
+    let said = output(&run.dir, "stop --config run.toml --wait", 1);
+    assert!(said.contains(&format!("the newest checkpoint there is of step {saved}")), "{said}");
+}
+
+#[test]
+fn a_changed_manifest_fails_a_live_verify_and_a_start_from_the_store() {
+    let temp = tempdir().unwrap();
+    let dir = temp.path();
+    let run = Run::start(dir, 1, "", "");
+    eventually("a step commits", || run.steps_of("committed").pop());
+    output(dir, "checkpoint save --config run.toml --durable", 0);
+    let only_in = |dir: PathBuf| fs::read_dir(dir).unwrap().next().unwrap().unwrap().path();
+    let manifest = only_in(only_in(dir.join("store"))).join("manifest.json");
+    let text = fs::read_to_string(&manifest).unwrap();
+    fs::write(&manifest, text.replace("\"seed\":0", "\"seed\":1")).unwrap();
+    assert!(output(dir, "checkpoint verify --config run.toml", 1).contains("checksum is wrong"));
+    let start = "coordinator --config run.toml --name c0 --dir new --from-store store";
+    assert!(output(dir, start, 2).contains("checksum is wrong"));
 }

@@ -20,6 +20,9 @@ impl Decider {
         let mut next = Some(event);
         while let (Some(event), Ok(life)) = (next, &mut self.life) {
             let effects = life.coordinator.handle(life.now(), event);
+            if let Some(leader) = life.coordinator.leader() {
+                self.chronicle.note_store(leader.archivist().store_trouble());
+            }
             let hold = self.hold_if_time_is_up(&effects);
             if let Err(error) = self.carry_out(effects).await {
                 return self.end_life(&error);

@@ -232,6 +232,20 @@ pub struct Checkpoints {
     pub store: Option<Tier>,
 }
 
+impl Checkpoints {
+    /// Says which tier lacks `step`, if one does. A checkpoint reaches the store from the disks.
+    pub fn shortfall(&self, step: Step) -> Option<String> {
+        let (name, tier) =
+            self.store.map_or(("the hosts' disks", self.disks), |it| ("the store", it));
+        let newest = match tier.step {
+            _ if tier.step.unwrap_or_default() >= step => return None,
+            Some(newest) => format!("the newest checkpoint there is of step {newest}"),
+            None => "there is no checkpoint there".into(),
+        };
+        Some(format!("step {step} did not reach {name}; {newest}"))
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tier {
     pub step: Option<Step>,

@@ -2,6 +2,7 @@
 
 use spareline_consensus::{Gated, Role};
 use spareline_core::{
+    archive::StoreWait,
     coordinator::Coordinator,
     leader::View,
     ledger::{self, Ledger, Phase},
@@ -64,10 +65,29 @@ impl Survey<'_> {
             status.warnings = self.warnings(&status, ledger);
         }
         (status.state, status.summary, status.hint) = match ledger {
-            Some(ledger) if self.current => of_run(&status, ledger),
+            Some(ledger) if self.current => {
+                self.store_wait(ledger).unwrap_or_else(|| of_run(&status, ledger))
+            }
             _ => self.of_coordinators(&status, replica.as_ref()),
         };
         status
+    }
+
+    /// The verdict on a run whose restore is waiting for the store.
+    fn store_wait(&self, ledger: &Ledger) -> Option<Verdict> {
+        let archivist = self.coordinator.ok()?.0.leader()?.archivist();
+        let is_paused =
+            matches!(ledger.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_));
+        let StoreWait { step, fallback, time_left } =
+            archivist.store_wait().filter(|_| is_paused)?;
+        let limit = time_left.map_or(String::new(), |left| {
+            format!("; in {} s the run replays from step {fallback} instead", left.as_secs())
+        });
+        let hint = "mount or repair the store, and the run goes on by itself; if the store is gone \
+                    for good, run `spareline checkpoint forget-store`";
+        let summary =
+            format!("waiting for the store, to restore the checkpoint of step {step}{limit}");
+        Some((State::Paused, summary, Some(hint.into())))
     }
 
     fn view<'a>(&'a self, ledger: &'a Ledger) -> Option<View<'a>> {
@@ -266,9 +286,14 @@ fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
         }
         Phase::Stopping => (State::Held, format!("saving step {step} in order to stop"), None),
         Phase::Ended(Ending::Failed(why)) => (State::Halted, why.cause, Some(why.hint)),
-        Phase::Ended(_) => {
-            (State::Stopped, format!("the run stopped cleanly after step {step}"), None)
-        }
+        Phase::Ended(_) => match status.checkpoints.shortfall(step) {
+            None => (State::Stopped, format!("the run stopped cleanly after step {step}"), None),
+            Some(shortfall) => {
+                let hint = "keep the folders of the coordinators and the hosts; repair the cause, \
+                            start the hosts again, and stop the run once more";
+                (State::Stopped, format!("the run stopped, but {shortfall}"), Some(hint.into()))
+            }
+        },
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 use spareline_protocol::{Chore, Duty, HostId, Job, Now, Outcome, STORE_PART_BYTES, Shard, Ticket};
 
 use super::{Order, Scene};
+use crate::ledger::Tier;
 
 /// Transfers to and from the store that the whole cluster has open at once.
 const TRANSFERS_MAX: usize = 64;
@@ -116,7 +117,8 @@ impl Jobs {
         for host in self.unsent.extract_if(.., |&host| scene.is_alive(host)) {
             let jobs = self.open.get(&host).into_iter().flatten();
             let list = jobs.map(|(&ticket, open)| (ticket, open.job.clone())).collect();
-            orders.push(Order::Tell(host, Duty::Chore(Chore::Jobs(list))));
+            let in_store = scene.catalog.steps_in(Tier::Store);
+            orders.push(Order::Tell(host, Duty::Chore(Chore::Jobs { jobs: list, in_store })));
         }
     }
 
@@ -143,7 +145,7 @@ impl Jobs {
             return (free, 0);
         }
         // Each transfer gets at least a request a second. So all their first requests together
-        // are about a second of the budget, and none lives on crumbs and outlasts the others.
+        // are about a second of the budget, and none is so slow that the checkpoint waits for it.
         let largest = waiting.iter().map(|shard| shard.size_bytes).max().unwrap_or(0);
         let mut rate_min =
             largest.min(STORE_PART_BYTES).clamp(budget / TRANSFERS_MAX as u64, budget);

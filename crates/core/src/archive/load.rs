@@ -61,14 +61,14 @@ impl Archivist {
         let Some(checkpoint) = scene.loading.and_then(|step| scene.catalog.get(step)) else {
             return;
         };
-        // Once it is found lost, its downloads and those of the one before would cancel each other.
+        // If the leader has turned to an older checkpoint, downloads of this one would cancel those.
         let expected = self.inquiry.as_ref().and_then(|inquiry| inquiry.expected);
         if checkpoint.in_store && expected.is_none_or(|step| step == checkpoint.step) {
             self.download(now, scene, &self.missing_for_restore(scene, checkpoint));
         }
         self.directions.aim(scene.restore, checkpoint.step);
         for (rank, shards) in by_rank(checkpoint) {
-            let holders = find(scene, shards, |placed| self.stock.holders(scene, &placed.shard));
+            let holders = find(scene, shards, |placed| self.stock.sources(scene, &placed.shard));
             let lane = self.directions.lanes.entry(rank).or_default();
             if lane.holders != holders {
                 *lane = Lane { holders, told: BTreeSet::new() };
@@ -88,7 +88,7 @@ impl Archivist {
         self.directions.aim(restore, checkpoint.step);
         let likely = |placed: &Placed| {
             let checking = self.stock.silent(scene, placed).filter(|&host| scene.is_alive(host));
-            self.stock.holders(scene, &placed.shard).into_iter().chain(checking).collect()
+            self.stock.sources(scene, &placed.shard).into_iter().chain(checking).collect()
         };
         // After a blackout holders change by the moment. A lane is told once, when all of its shards
         // have one; the restore itself then corrects that.
@@ -123,13 +123,14 @@ impl Archivist {
         });
         let (count, bytes_per_s) = self.jobs.allowance(scene, &waiting);
         for shard in waiting.into_iter().take(count) {
-            let able = scene
-                .living()
-                .filter(|&(host, _)| self.stock.has_reported(host) && self.stock.can_write(host));
+            // A full disk is no obstacle: the keeper then serves the shard from memory.
+            let able = scene.living().filter(|&(host, _)| self.stock.has_reported(host));
             // A host of the shard's own lane needs the bytes anyway.
             let best = able.min_by_key(|&(host, view)| {
                 let elsewhere = view.slot.is_none_or(|slot| slot.rank != shard.id.rank);
-                (self.stock.is_benched(now, host), elsewhere, self.jobs.count_on(host))
+                let load = self.jobs.count_on(host) + self.stock.count_in_memory(host);
+                let is_slow = self.stock.is_benched(now, host) && self.stock.can_write(host);
+                (self.store.has_failed_lately(now, host), is_slow, elsewhere, load)
             });
             if let Some((host, _)) = best {
                 self.jobs.assign(now, host, Job::Download { shard, bytes_per_s });

@@ -40,6 +40,7 @@ use self::{
 };
 pub use self::{
     model::{ModelKeeper, ModelStore},
+    restore::StoreWait,
     scene::{HostView, Order, Scene},
 };
 use crate::ledger::Checkpoint;
@@ -57,6 +58,8 @@ pub struct Archivist {
     proposals: Proposals,
     rota: Rota,
     restore: Option<RestoreId>,
+    /// The log's last step, as last seen.
+    committed: Option<Step>,
     last_look: Option<Now>,
     welcomed: BTreeSet<HostId>,
     unreported: BTreeMap<HostId, Unreported>,
@@ -79,6 +82,10 @@ pub struct Archivist {
     upload: Option<Upload>,
     store: StoreHealth,
     swept: Vec<Step>,
+    /// The furthest that an upload has got, as a step and a count of shards, and when.
+    upload_record: ((Step, usize), Now),
+    /// Steps for which the store has a checkpoint that the log does not know.
+    occupied: BTreeSet<Step>,
 
     inquiry: Option<Inquiry>,
     directions: Directions,
@@ -107,6 +114,7 @@ impl Archivist {
             proposals: Proposals::default(),
             rota: Rota::default(),
             restore: None,
+            committed: None,
             last_look: None,
             welcomed: BTreeSet::new(),
             unreported: BTreeMap::new(),
@@ -121,6 +129,8 @@ impl Archivist {
             upload: None,
             store: StoreHealth::default(),
             swept: Vec::new(),
+            upload_record: ((Step(0), 0), now),
+            occupied: BTreeSet::new(),
             inquiry: None,
             directions: Directions::default(),
             last_loaded: None,
@@ -163,9 +173,12 @@ impl Archivist {
 
     /// To be called right after a step is announced, while hosts still have its state.
     pub fn on_step(&mut self, now: Now, scene: &Scene) -> Vec<Order> {
+        let mut orders = Vec::new();
+        if let Some(before) = self.committed.filter(|&before| before < scene.committed) {
+            self.set_aside_unknown(now, scene, before, &mut orders);
+        }
         self.follow(now, scene);
         self.inquiry = None;
-        let mut orders = Vec::new();
         // A save that is done or torn must not be in the way of this step's.
         self.tend_saves(now, scene);
         self.begin_save(now, scene, &mut orders);
@@ -190,9 +203,17 @@ impl Archivist {
 
     /// Whether a stop has no save to wait for: the present state is in every tier that it can be.
     pub fn is_saved(&self, scene: &Scene) -> bool {
-        let is_kept = |checkpoint: &Checkpoint| checkpoint.in_store || scene.spec.store.is_none();
+        let is_kept = |checkpoint: &Checkpoint| match scene.spec.store {
+            Some(_) => checkpoint.in_store,
+            None => self.is_on_live_disks(scene, checkpoint),
+        };
         let is_pointless = scene.position == Step(0) || !scene.has_two_disks();
         is_pointless || scene.catalog.get(scene.position).is_some_and(is_kept)
+    }
+
+    /// Why the last request to the store failed, unless one has succeeded since.
+    pub fn store_trouble(&self) -> Option<&str> {
+        self.store.trouble.as_deref()
     }
 
     /// What an operator should know, a sentence each.
@@ -219,7 +240,8 @@ impl Archivist {
 
     /// Catches up with what the log has settled.
     fn follow(&mut self, now: Now, scene: &Scene) {
-        self.proposals.settle(scene.catalog);
+        self.proposals.settle(scene);
+        self.committed = Some(scene.committed);
         if self.restore.replace(scene.restore) != Some(scene.restore) {
             self.saves.clear();
             self.directions = Directions::default();
@@ -241,7 +263,7 @@ impl Archivist {
         self.tend_saves(now, scene);
         self.give_head_start(scene, orders);
         self.tend_load(now, scene, orders);
-        self.retire_damaged(scene);
+        self.tidy_after_restore(scene, orders);
         self.survey(now, scene, orders);
         self.tend_upload(now, scene);
         self.jobs.send(scene, orders);
@@ -270,12 +292,12 @@ impl Archivist {
             self.stock.bench(now, host);
         }
         if !matches!(job, Job::Copy(_) | Job::Verify(_)) {
-            self.store.note(now, &outcome);
+            self.store.note(now, host, &outcome);
         }
         match (&job, &outcome) {
-            (Job::Upload { shard, .. }, Outcome::Done) => self.on_uploaded(shard.id),
-            (Job::Publish(manifest), _) => self.on_published(now, manifest.step, &outcome),
-            (Job::Sweep { keep }, Outcome::Done) => self.swept.clone_from(keep),
+            (Job::Upload { shard, .. }, Outcome::Done) => self.on_uploaded(now, shard.id),
+            (Job::Publish { manifest, .. }, _) => self.on_published(now, manifest.step, &outcome),
+            (Job::Sweep { keep, .. }, Outcome::Done) => self.swept.clone_from(keep),
             (Job::Download { shard, .. }, _) => self.on_downloaded(now, shard.id, &outcome),
             _ => {}
         }

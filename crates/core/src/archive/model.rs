@@ -2,13 +2,32 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{Chore, Inventory, Job, Outcome, Shard, ShardId, Source, Step, Ticket};
+use spareline_protocol::{
+    CheckpointId, Chore, Inventory, Job, Outcome, Shard, ShardId, Source, Step, Ticket,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct ModelStore {
     pub shards: BTreeSet<Shard>,
     pub manifests: BTreeSet<Step>,
+    /// Which checkpoint each of the manifests is of.
+    pub published: BTreeMap<Step, CheckpointId>,
     pub is_down: bool,
+    /// It answers, but shows nothing, as a mount point does before the mount.
+    pub is_absent: bool,
+}
+
+impl ModelStore {
+    /// Whether it has a checkpoint of this step that is none of these.
+    fn has_other_than(&self, step: Step, known: &[CheckpointId]) -> bool {
+        self.manifests.contains(&step)
+            && self.published.get(&step).is_none_or(|id| !known.contains(id))
+    }
+
+    fn shows_any(&self, listed: &[Step]) -> bool {
+        !self.is_absent
+            && (listed.is_empty() || listed.iter().any(|it| self.manifests.contains(it)))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -17,6 +36,9 @@ pub struct ModelKeeper {
     /// Listed as sound until they are read.
     pub rotten: BTreeSet<ShardId>,
     pub is_full: bool,
+    pub in_memory: BTreeSet<Shard>,
+    pub set_aside: Vec<Shard>,
+    in_store: Vec<Step>,
     has_failed_write: bool,
     damaged_count: u64,
     jobs: BTreeMap<Ticket, (Job, Option<Outcome>)>,
@@ -27,7 +49,8 @@ impl ModelKeeper {
     #[must_use]
     pub fn restarted(mut self) -> Self {
         self.scrub();
-        Self { shards: self.shards, is_full: self.is_full, ..Self::default() }
+        let Self { shards, is_full, set_aside, .. } = self;
+        Self { shards, is_full, set_aside, ..Self::default() }
     }
 
     pub fn scrub(&mut self) {
@@ -36,6 +59,10 @@ impl ModelKeeper {
 
     pub fn has_sound(&self, shard: &Shard) -> bool {
         self.shards.get(&shard.id) == Some(shard) && !self.rotten.contains(&shard.id)
+    }
+
+    pub fn can_serve(&self, shard: &Shard) -> bool {
+        self.has_sound(shard) || self.in_memory.contains(shard)
     }
 
     pub fn store(&mut self, shard: Shard) -> Outcome {
@@ -50,12 +77,17 @@ impl ModelKeeper {
 
     pub fn chore(&mut self, chore: Chore) {
         match chore {
-            Chore::Jobs(jobs) => {
+            Chore::Jobs { jobs, in_store } => {
+                self.in_store = in_store;
                 let mut before = std::mem::take(&mut self.jobs);
                 let keep = |(ticket, job)| (ticket, before.remove(&ticket).unwrap_or((job, None)));
                 self.jobs = jobs.into_iter().map(keep).collect();
             }
             Chore::Remove(ids) => self.shards.retain(|id, _| !ids.contains(id)),
+            Chore::SetAside(ids) => {
+                self.set_aside.extend(ids.iter().filter_map(|id| self.shards.remove(id)));
+            }
+            Chore::FreeMemory => self.in_memory.clear(),
             Chore::TakeStock => {}
         }
     }
@@ -78,6 +110,7 @@ impl ModelKeeper {
             Job::Copy(_) => Outcome::Failed("no holder gave it".into()),
             Job::Verify(step) => self.verify(|id| id.step == *step),
             _ if store.is_down => Outcome::StoreFailed("it refuses requests".into()),
+            _ if !store.shows_any(&self.in_store) => Outcome::StoreFailed("it is absent".into()),
             Job::Upload { shard, .. } if self.has_sound(shard) => {
                 store.shards.insert(*shard);
                 Outcome::Done
@@ -86,14 +119,36 @@ impl ModelKeeper {
                 self.verify(|id| id == shard.id);
                 Outcome::Failed("cannot read the shard".into())
             }
-            Job::Download { shard, .. } if store.shards.contains(shard) => self.store(*shard),
-            Job::Publish(manifest) if manifest.shards.iter().all(|s| store.shards.contains(s)) => {
-                store.manifests.insert(manifest.step);
+            Job::Download { shard, .. } if store.shards.contains(shard) => {
+                if self.store(*shard) != Outcome::Done {
+                    self.in_memory.retain(|other| other.id.step == shard.id.step);
+                    self.in_memory.insert(*shard);
+                }
                 Outcome::Done
             }
-            Job::Download { .. } | Job::Publish(_) => Outcome::Damaged("a shard is missing".into()),
-            Job::Sweep { keep } => {
-                let stays = |step: &Step| keep.contains(step) || Some(step) > keep.last();
+            Job::Publish { manifest, retired }
+                if store
+                    .has_other_than(manifest.step, &[retired, &[manifest.id()][..]].concat()) =>
+            {
+                Outcome::Occupied
+            }
+            Job::Publish { manifest, .. }
+                if manifest.shards.iter().all(|s| store.shards.contains(s)) =>
+            {
+                store.manifests.insert(manifest.step);
+                store.published.insert(manifest.step, manifest.id());
+                Outcome::Done
+            }
+            Job::Download { .. } | Job::Publish { .. } => {
+                Outcome::Damaged("a shard is missing".into())
+            }
+            Job::Sweep { keep, retired } => {
+                let unknown = store.manifests.iter().copied();
+                let unknown: Vec<_> =
+                    unknown.filter(|&step| store.has_other_than(step, retired)).collect();
+                let stays = |step: &Step| {
+                    keep.contains(step) || Some(step) > keep.last() || unknown.contains(step)
+                };
                 store.manifests.retain(stays);
                 store.shards.retain(|shard| stays(&shard.id.step));
                 Outcome::Done
@@ -118,6 +173,7 @@ impl ModelKeeper {
                 .map(|(&ticket, (_, outcome))| (ticket, outcome.clone()))
                 .collect(),
             disk_trouble: (self.is_full && self.has_failed_write).then(|| "it is full".into()),
+            in_memory: self.in_memory.iter().copied().collect(),
             damaged_count: self.damaged_count,
         }
     }

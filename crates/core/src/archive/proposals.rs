@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use spareline_protocol::{Now, Step};
 
-use super::Order;
-use crate::ledger::{Catalog, CatalogEntry, Tier};
+use super::{Order, Scene};
+use crate::ledger::{CatalogEntry, Tier};
 
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
@@ -23,9 +23,16 @@ impl Proposals {
         }
     }
 
-    pub fn settle(&mut self, catalog: &Catalog) {
+    /// Drops the entries that the ledger has applied, or will refuse.
+    pub fn settle(&mut self, scene: &Scene) {
+        let catalog = scene.catalog;
+        let rank_of = |host| Some(scene.host(host)?.place()?.rank);
         self.pending.retain(|(entry, _)| match *entry {
-            CatalogEntry::Complete { step, .. } => catalog.get(step).is_none(),
+            CatalogEntry::Complete { step, ref shards } => {
+                let is_refused = scene.spec.hosts_per_group > 1
+                    && shards.iter().any(|placed| placed.is_in_one_rank(rank_of));
+                catalog.get(step).is_none() && !is_refused
+            }
             CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.in_store),
             CatalogEntry::Retire { step, tier } => catalog.get(step).is_some_and(|c| c.is_in(tier)),
             CatalogEntry::Moved { step, ref holders } => catalog.get(step).is_some_and(|c| {

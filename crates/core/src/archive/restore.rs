@@ -2,15 +2,19 @@
 //!
 //! A wrong choice costs a second restore, and a needless wait stalls the whole run. So the choice
 //! waits only for answers that could change it, and no longer than going without would cost.
+//! A checkpoint that is passed over stays in the catalog, unless the store has shown it damaged.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{Job, Now, Outcome, ShardId, Step};
+use spareline_protocol::{Chore, Duty, Job, Now, Outcome, ShardId, Step};
 
-use super::{Archivist, Scene};
+use super::{Archivist, Order, Scene};
 use crate::ledger::{CatalogEntry, Checkpoint, Placed, Tier};
 
 const PATIENCE_MIN: Duration = Duration::from_secs(10);
+/// The least wait for an absent store when the alternative is step 0. It outlasts a late mount
+/// or the restart of a file server.
+const STORE_PATIENCE_MIN: Duration = Duration::from_secs(120);
 /// A host that is alive is reading its shards back, which takes longer than a reconnect.
 const REPORT_PATIENCE_FACTOR: u32 = 6;
 /// The leader has dropped the question if it has not asked for this long.
@@ -24,6 +28,18 @@ pub struct Inquiry {
     verified: BTreeSet<Step>,
     /// The step that has been chosen, or that the choice is waiting to be sure of.
     pub expected: Option<Step>,
+    store_wait: Option<StoreWait>,
+}
+
+/// A restore is waiting for a store that is absent or failing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreWait {
+    /// The checkpoint that it needs.
+    pub step: Step,
+    /// What it will restore if it gives up.
+    pub fallback: Step,
+    /// `None`: it does not give up by itself.
+    pub time_left: Option<Duration>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -42,9 +58,15 @@ impl Archivist {
         self.follow(now, scene);
         // A save that completed after the choice would make it the wrong one.
         self.saves.clear();
-        let inquiry =
-            Inquiry { began: now, last_asked: now, verified: BTreeSet::new(), expected: None };
-        self.inquiry.get_or_insert(inquiry).last_asked = now;
+        let inquiry = Inquiry {
+            began: now,
+            last_asked: now,
+            verified: BTreeSet::new(),
+            expected: None,
+            store_wait: None,
+        };
+        let inquiry = self.inquiry.get_or_insert(inquiry);
+        (inquiry.last_asked, inquiry.store_wait) = (now, None);
         if self.proposals.is_unsettled() {
             return None;
         }
@@ -65,6 +87,18 @@ impl Archivist {
         Some(Step(0))
     }
 
+    pub fn store_wait(&self) -> Option<StoreWait> {
+        self.inquiry.as_ref()?.store_wait
+    }
+
+    /// Whether hosts still need checkpoint shards. A run that is held right after a restore takes
+    /// no step, so the log goes on calling it loading after every host has its state.
+    pub(super) fn is_reading_back(&self, scene: &Scene) -> bool {
+        let has_loaded =
+            scene.loading.is_some() && scene.living().all(|(_, view)| !view.needs_state);
+        self.is_restoring(scene) && !has_loaded
+    }
+
     pub(super) fn is_restoring(&self, scene: &Scene) -> bool {
         self.inquiry.is_some() || scene.loading.is_some()
     }
@@ -82,13 +116,25 @@ impl Archivist {
         if missing.is_empty() {
             return self.verify(now, scene, checkpoint);
         }
-        let patience = self.patience(scene, step);
+        let fallback = self.fallback(scene, step);
+        let patience = replay_time(scene, fallback, step).max(PATIENCE_MIN);
         let is_damaged = |placed: &&Placed| self.damaged_in_store.contains(&placed.shard.id);
         if checkpoint.in_store && !missing.iter().any(is_damaged) {
-            // Downloads come before the choice, which so never rests on bytes that nobody has seen.
+            // Only a download proves that the store has the bytes, so it comes before the choice.
             self.download(now, scene, &missing);
-            let down_for = self.store_down_since.map(|since| now.saturating_sub(since));
-            if down_for.is_none_or(|down_for| down_for < patience) || self.quorate_since.is_none() {
+            let Some(down_since) = self.store_down_since else { return Prospect::Undecided };
+            let limit = match fallback {
+                // The other run may have cleared that checkpoint away since.
+                Step(0) if scene.spec.origin.is_some() => None,
+                Step(0) => Some(patience.max(STORE_PATIENCE_MIN)),
+                _ => Some(patience),
+            };
+            // Waiting is free while too few hosts are left to replay anything.
+            let limit = limit.filter(|_| self.quorate_since.is_some());
+            let time_left = limit.map(|limit| limit.saturating_sub(now.saturating_sub(down_since)));
+            if time_left != Some(Duration::ZERO) {
+                let wait = Some(StoreWait { step, fallback, time_left });
+                self.inquiry.iter_mut().for_each(|inquiry| inquiry.store_wait = wait);
                 return Prospect::Undecided;
             }
         }
@@ -113,18 +159,17 @@ impl Archivist {
         let loaded =
             if is_loading { &ranks_where(false) - &ranks_where(true) } else { BTreeSet::new() };
         let needed = checkpoint.shards.iter().filter(|p| !loaded.contains(&p.shard.id.rank));
-        needed.filter(|placed| !self.stock.is_held(scene, &placed.shard)).collect()
+        needed.filter(|placed| self.stock.sources(scene, &placed.shard).is_empty()).collect()
     }
 
-    /// The time that the longer replay from the checkpoint before would take.
-    fn patience(&self, scene: &Scene, step: Step) -> Duration {
+    /// The newest checkpoint before `step` that seems to be in reach, or step 0.
+    fn fallback(&self, scene: &Scene, step: Step) -> Step {
         let mut older = scene.catalog.iter().rev().filter(|checkpoint| checkpoint.step < step);
         let fallback = older.find(|checkpoint| {
             (checkpoint.in_store && self.store_down_since.is_none())
                 || self.is_on_live_disks(scene, checkpoint)
         });
-        let steps = step.0 - fallback.map_or(0, |checkpoint| checkpoint.step.0);
-        scene.step_time.saturating_mul(steps.try_into().unwrap_or(u32::MAX)).max(PATIENCE_MIN)
+        fallback.map_or(Step(0), |checkpoint| checkpoint.step)
     }
 
     fn may_turn_up(&self, now: Now, scene: &Scene, placed: &Placed, patience: Duration) -> bool {
@@ -160,7 +205,7 @@ impl Archivist {
         let reading = self.jobs.iter().filter(|(_, job)| **job == Job::Verify(step));
         let reading: BTreeSet<_> = reading.map(|(host, _)| host).collect();
         let in_doubt = checkpoint.shards.iter().any(|placed| {
-            let holders = self.stock.holders(scene, &placed.shard);
+            let holders = self.stock.sources(scene, &placed.shard);
             !holders.is_empty() && holders.iter().all(|host| reading.contains(host))
         });
         if in_doubt { Prospect::Undecided } else { Prospect::Usable }
@@ -178,15 +223,18 @@ impl Archivist {
                     format!("the store's copy of checkpoint {step} is damaged: {why}"),
                 );
             }
-            Outcome::StoreFailed(_) | Outcome::Failed(_) => {
+            Outcome::StoreFailed(_) | Outcome::Failed(_) | Outcome::Occupied => {
                 self.store_down_since.get_or_insert(now);
             }
         }
     }
 
-    /// Once no restore needs its sound shards, a damaged checkpoint stops counting as durable.
-    pub(super) fn retire_damaged(&mut self, scene: &Scene) {
+    /// Frees what the last restore needed. A damaged checkpoint stops counting as durable only now,
+    /// because the restore may have wanted its sound shards.
+    pub(super) fn tidy_after_restore(&mut self, scene: &Scene, orders: &mut Vec<Order>) {
         if !self.is_restoring(scene) {
+            let free = |host| Order::Tell(host, Duty::Chore(Chore::FreeMemory));
+            orders.extend(self.stock.take_in_memory().into_iter().map(free));
             self.store_down_since = None;
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
             for ShardId { step, .. } in std::mem::take(&mut self.damaged_in_store) {
@@ -194,4 +242,8 @@ impl Archivist {
             }
         }
     }
+}
+
+fn replay_time(scene: &Scene, from: Step, to: Step) -> Duration {
+    scene.step_time.saturating_mul((to.0 - from.0).try_into().unwrap_or(u32::MAX))
 }

@@ -11,7 +11,7 @@ use spareline_protocol::{
     Digest, Duty, HostId, Incarnation, Job, Now, Rank, Shard, ShardId, Share, Step,
 };
 
-use super::{Archivist, Order, Scene, spread::Distance};
+use super::{Archivist, HostView, Order, Scene, spread::Distance};
 use crate::ledger::{CatalogEntry, Placed, Tier};
 
 /// Below this, a share costs more in files and messages than spreading it saves.
@@ -135,7 +135,9 @@ impl Archivist {
             .filter(|&step| step <= scene.position)
             .max()
             .unwrap_or_default();
-        self.wanted.is_some_and(|wanted| last < wanted && wanted <= scene.position)
+        // Another run may clear away the checkpoint that this one began from.
+        let first = scene.spec.origin.as_ref().map(|_| Step(1));
+        self.wanted.into_iter().chain(first).any(|wanted| last < wanted && wanted <= scene.position)
             || interval_of(scene, scene.position) > interval_of(scene, last)
     }
 
@@ -192,7 +194,6 @@ impl Archivist {
                 Progress::Complete(shards) => {
                     self.saves.retain(|older| older.step > step);
                     self.proposals.add(CatalogEntry::Complete { step, shards });
-                    self.wanted = self.wanted.filter(|&wanted| wanted > step);
                     (self.save_trouble, self.saves_overtaken) = (None, 0);
                 }
             }
@@ -219,6 +220,9 @@ impl Archivist {
                 placed.push(Placed { shard, holders });
             } else if let Some(&copier) = copying.get(&shard) {
                 awaited.push(copier);
+            } else if scene.host(piece.writer).and_then(HostView::rank) != Some(piece.id.rank) {
+                // The copy could now go to the rank that the shard was written in.
+                return Progress::Torn(format!("a host of {} left its rank", piece.id.rank));
             } else if !self.copy(now, scene, distance, shard, &holders) {
                 self.save_trouble = Some(format!(
                     "no host in another domain and rank can take a second copy of {}",

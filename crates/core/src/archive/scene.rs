@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use spareline_protocol::{
-    Digest, DomainId, Duty, GroupSet, HostId, Mark, Peer, RestoreId, RunId, RunSpec, Slot, Step,
+    Digest, DomainId, Duty, GroupSet, HostId, Mark, Peer, Rank, RestoreId, RunId, RunSpec, Slot,
+    Step,
 };
 
 use crate::ledger::{Catalog, CatalogEntry};
@@ -21,6 +22,8 @@ pub struct Scene<'a> {
     pub restore: RestoreId,
     /// The step that the state is at. In a replay it is behind the log.
     pub position: Step,
+    /// The last step in the log.
+    pub committed: Step,
     /// The checkpoint that hosts are loading. Step 0 is the seed.
     pub loading: Option<Step>,
     pub paused: bool,
@@ -41,6 +44,8 @@ pub struct HostView {
     pub slot: Option<Slot>,
     /// The slot that it is understudy for. Until a step is settled, it too loads the checkpoint.
     pub relieves: Option<Slot>,
+    /// The rank whose state it has in memory. A host keeps that for a while after it is unseated.
+    pub state_rank: Option<Rank>,
     pub alive: bool,
     /// Since the leader last heard of it, or took office.
     pub absent_for: Duration,
@@ -55,6 +60,11 @@ pub struct HostView {
 impl HostView {
     pub(super) fn place(&self) -> Option<Slot> {
         self.slot.or(self.relieves)
+    }
+
+    /// The rank that it is in, or is likely to be given.
+    pub(super) fn rank(&self) -> Option<Rank> {
+        self.place().map(|slot| slot.rank).or(self.state_rank)
     }
 }
 

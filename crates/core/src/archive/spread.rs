@@ -22,10 +22,10 @@ impl Distance {
         }
     }
 
-    /// A domain fails as one. So does a lane, in the very fault that calls for a restore.
+    /// The hosts of a domain fail together, and a restore is needed just when those of a rank have.
     fn is_between(self, scene: &Scene, one: HostId, other: HostId) -> bool {
         let (Some(a), Some(b)) = (scene.host(one), scene.host(other)) else { return false };
-        let same_rank = a.slot.zip(b.slot).is_some_and(|(a, b)| a.rank == b.rank);
+        let same_rank = a.rank().is_some() && a.rank() == b.rank();
         one != other && !(self.domains && a.domain == b.domain) && !(self.ranks && same_rank)
     }
 

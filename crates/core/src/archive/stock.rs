@@ -1,11 +1,11 @@
-//! Which host has which shard, by the keepers' own word.
+//! Which host has which shard, as the keepers have reported it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use spareline_protocol::{HostId, Inventory, Now, Shard, ShardId};
+use spareline_protocol::{HostId, Inventory, Now, Shard, ShardId, Step};
 
 use super::Scene;
 use crate::ledger::Placed;
@@ -18,6 +18,8 @@ pub struct Stock {
     /// Only hosts that have reported in their present session.
     disks: BTreeMap<HostId, Disk>,
     holders: BTreeMap<Shard, Vec<HostId>>,
+    /// Downloads that are in a host's memory only. They serve a restore, and count as no copy.
+    in_memory: BTreeMap<Shard, Vec<HostId>>,
     troubles: BTreeMap<HostId, String>,
     benched_until: BTreeMap<HostId, Now>,
     /// Rises with each inventory, and with each that is forgotten.
@@ -26,6 +28,7 @@ pub struct Stock {
 
 struct Disk {
     shards: BTreeSet<Shard>,
+    in_memory: Vec<Shard>,
     damaged_count: u64,
 }
 
@@ -39,7 +42,9 @@ impl Stock {
             let holders = self.holders.entry(*shard).or_default();
             holders.insert(holders.partition_point(|&other| other < host), host);
         }
-        self.disks.insert(host, Disk { shards, damaged_count: inventory.damaged_count });
+        let in_memory = inventory.in_memory.clone();
+        in_memory.iter().for_each(|shard| self.in_memory.entry(*shard).or_default().push(host));
+        self.disks.insert(host, Disk { shards, in_memory, damaged_count: inventory.damaged_count });
         if let Some(trouble) = &inventory.disk_trouble {
             self.troubles.insert(host, trouble.clone());
         }
@@ -49,9 +54,22 @@ impl Stock {
     pub fn forget(&mut self, host: HostId) {
         self.version += 1;
         self.troubles.remove(&host);
-        for shard in self.disks.remove(&host).into_iter().flat_map(|disk| disk.shards) {
-            self.unlist(host, &shard);
-        }
+        let Some(disk) = self.disks.remove(&host) else { return };
+        disk.shards.iter().for_each(|shard| unlist(&mut self.holders, host, shard));
+        disk.in_memory.iter().for_each(|shard| unlist(&mut self.in_memory, host, shard));
+    }
+
+    /// Strikes out the shards that are in memory, and returns the hosts that have any.
+    pub fn take_in_memory(&mut self) -> BTreeSet<HostId> {
+        std::mem::take(&mut self.in_memory).into_values().flatten().collect()
+    }
+
+    pub fn count_in_memory(&self, host: HostId) -> usize {
+        self.disks.get(&host).map_or(0, |disk| disk.in_memory.len())
+    }
+
+    pub fn newest_step(&self) -> Option<Step> {
+        self.holders.keys().next_back().map(|shard| shard.id.step)
     }
 
     /// Strikes out every shard that `unwanted` names, and returns them by host.
@@ -64,21 +82,12 @@ impl Stock {
         let shards: Vec<_> = self.holders.keys().copied().filter(unwanted).collect();
         for shard in shards {
             for host in self.holders(scene, &shard) {
-                self.unlist(host, &shard);
+                unlist(&mut self.holders, host, &shard);
                 self.disks.entry(host).and_modify(|disk| _ = disk.shards.remove(&shard));
                 taken.entry(host).or_default().push(shard.id);
             }
         }
         taken
-    }
-
-    fn unlist(&mut self, host: HostId, shard: &Shard) {
-        if let Some(holders) = self.holders.get_mut(shard) {
-            holders.retain(|&other| other != host);
-            if holders.is_empty() {
-                self.holders.remove(shard);
-            }
-        }
     }
 
     pub fn has_reported(&self, host: HostId) -> bool {
@@ -93,6 +102,12 @@ impl Stock {
     pub fn holders(&self, scene: &Scene, shard: &Shard) -> Vec<HostId> {
         let listed = self.holders.get(shard).into_iter().flatten().copied();
         listed.filter(|&host| scene.is_alive(host)).collect()
+    }
+
+    /// The live hosts that a restore can get this shard from.
+    pub fn sources(&self, scene: &Scene, shard: &Shard) -> Vec<HostId> {
+        let listed = self.holders.get(shard).into_iter().chain(self.in_memory.get(shard));
+        listed.flatten().copied().filter(|&host| scene.is_alive(host)).collect()
     }
 
     pub fn is_held(&self, scene: &Scene, shard: &Shard) -> bool {
@@ -123,5 +138,14 @@ impl Stock {
 
     pub fn is_benched(&self, now: Now, host: HostId) -> bool {
         self.benched_until.get(&host).is_some_and(|&until| now < until)
+    }
+}
+
+fn unlist(lists: &mut BTreeMap<Shard, Vec<HostId>>, host: HostId, shard: &Shard) {
+    if let Some(hosts) = lists.get_mut(shard) {
+        hosts.retain(|&other| other != host);
+        if hosts.is_empty() {
+            lists.remove(shard);
+        }
     }
 }

@@ -60,8 +60,8 @@ impl Archivist {
 
     /// Goes through the checkpoints on disks, newest first.
     pub(super) fn survey(&mut self, now: Now, scene: &Scene, orders: &mut Vec<Order>) {
-        // A restore needs the network, and whatever it might fall back to.
-        if self.is_restoring(scene) || !self.is_survey_due(now, scene) {
+        // Repairs would take the network from a restore.
+        if self.is_reading_back(scene) || !self.is_survey_due(now, scene) {
             return;
         }
         self.out_of_reach.clear();
@@ -88,6 +88,10 @@ impl Archivist {
             let is_in_use = self.upload.as_ref().is_some_and(|upload| upload.step == step);
             tier.push(Candidate { step, is_readable, is_in_use });
         }
+        // Until its first step, a restore may still fall back to any older checkpoint.
+        if self.is_restoring(scene) {
+            return;
+        }
         for step in retention::expired(&tier) {
             self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
         }
@@ -101,10 +105,10 @@ impl Archivist {
         if !has_passed(SURVEY_GAP_PER_HOST) {
             return false;
         }
-        let hosts = scene.hosts.iter().map(|view| match view.slot {
+        let hosts = scene.hosts.iter().map(|view| match view.rank() {
             _ if !view.alive => u64::from(view.absent_for < BRIEF_ABSENCE),
             None => 2,
-            Some(slot) => 3 + u64::from(slot.rank.0),
+            Some(rank) => 3 + u64::from(rank.0),
         });
         let checkpoints =
             scene.catalog.iter().flat_map(|c| [c.step.0, c.on_disks.into(), c.in_store.into()]);
@@ -144,6 +148,27 @@ impl Archivist {
         }
         if !moved.is_empty() && !self.proposals.is_moving() {
             self.proposals.add(CatalogEntry::Moved { step: checkpoint.step, holders: moved });
+        }
+    }
+
+    /// Protects the shards of steps after `known_until`, the log's last step before the commit that
+    /// has just been made. They are from a log that has lost its end, and the run is about to reach
+    /// their steps, where it would replace them or take them for torn saves.
+    pub(super) fn set_aside_unknown(
+        &mut self,
+        now: Now,
+        scene: &Scene,
+        known_until: Step,
+        orders: &mut Vec<Order>,
+    ) {
+        if self.stock.newest_step() <= Some(known_until) {
+            return;
+        }
+        for (host, ids) in self.stock.take_unwanted(scene, |shard| shard.id.step > known_until) {
+            orders.push(Order::Tell(host, Duty::Chore(Chore::SetAside(ids))));
+            let what = "hosts have shards of steps that this log does not know; they are kept in \
+                        each host's shards/RUN/set-aside until an operator removes them";
+            self.report(now, what.into());
         }
     }
 

@@ -1,8 +1,11 @@
 //! Feeding the store from the disks, one checkpoint at a time.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, ShardId, Step};
+use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, Refusal, ShardId, Step};
 
 use super::{
     Archivist, Scene,
@@ -11,6 +14,8 @@ use super::{
 use crate::ledger::{CatalogEntry, Checkpoint, Tier};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// It may be one host that cannot reach the store, so for this long others are asked first.
+const HOST_AVOIDED_FOR: Duration = Duration::from_secs(5);
 
 pub struct Upload {
     pub step: Step,
@@ -24,19 +29,25 @@ pub struct StoreHealth {
     retry_at: Now,
     /// Picks the host for the next attempt, since it may be one host that cannot reach the store.
     failure_count: usize,
+    failed_at: BTreeMap<HostId, Now>,
 }
 
 impl StoreHealth {
-    pub fn note(&mut self, now: Now, outcome: &Outcome) {
+    pub fn note(&mut self, now: Now, host: HostId, outcome: &Outcome) {
         match outcome {
             Outcome::Done => self.trouble = None,
-            Outcome::Damaged(_) => {}
+            Outcome::Damaged(_) | Outcome::Occupied => {}
             Outcome::StoreFailed(why) | Outcome::Failed(why) => {
                 self.trouble = Some(why.clone());
                 self.retry_at = now + RETRY_AFTER;
                 self.failure_count += 1;
+                self.failed_at.insert(host, now);
             }
         }
+    }
+
+    pub fn has_failed_lately(&self, now: Now, host: HostId) -> bool {
+        self.failed_at.get(&host).is_some_and(|&at| now < at + HOST_AVOIDED_FOR)
     }
 
     pub fn may_try(&self, now: Now) -> bool {
@@ -46,11 +57,7 @@ impl StoreHealth {
 
 impl Archivist {
     pub(super) fn tend_upload(&mut self, now: Now, scene: &Scene) {
-        // A run that is held or stopped right after a restore takes no step to end the loading.
-        let has_loaded =
-            scene.loading.is_some() && scene.living().all(|(_, view)| !view.needs_state);
-        let is_in_the_way = self.is_restoring(scene) && !has_loaded;
-        if scene.spec.store.is_none() || is_in_the_way || !self.store.may_try(now) {
+        if scene.spec.store.is_none() || self.is_reading_back(scene) || !self.store.may_try(now) {
             return;
         }
         self.retire_from_store(now, scene);
@@ -60,8 +67,11 @@ impl Archivist {
         let unsent = checkpoint.shards.iter().map(|placed| placed.shard);
         let unsent: Vec<_> = unsent.filter(|shard| !upload.sent.contains(&shard.id)).collect();
         if unsent.is_empty() {
-            if !self.jobs.iter().any(|(_, job)| matches!(job, Job::Publish(_))) {
-                self.run_errand(now, scene, Job::Publish(Box::new(manifest(scene, checkpoint))));
+            if !self.jobs.iter().any(|(_, job)| matches!(job, Job::Publish { .. })) {
+                let manifest = Box::new(manifest(scene, checkpoint));
+                let retired =
+                    scene.catalog.retired().filter(|id| id.step == manifest.step).collect();
+                self.run_errand(now, scene, Job::Publish { manifest, retired });
             }
             return;
         }
@@ -94,6 +104,7 @@ impl Archivist {
         let newest_durable = scene.catalog.newest_in(Tier::Store);
         let is_candidate = |checkpoint: &&Checkpoint| {
             Some(checkpoint.step) > newest_durable
+                && !self.occupied.contains(&checkpoint.step)
                 && !self.proposals.is_retiring(checkpoint.step, Tier::Disks)
         };
         let mut candidates = scene.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
@@ -114,16 +125,36 @@ impl Archivist {
         };
         let step = chosen.map(|checkpoint| checkpoint.step);
         if step != self.upload.as_ref().map(|upload| upload.step) {
-            self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. } | Job::Publish(_)));
+            self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. } | Job::Publish { .. }));
             self.upload = step.map(|step| Upload { step, sent: BTreeSet::new() });
         }
         chosen
     }
 
-    pub(super) fn on_uploaded(&mut self, id: ShardId) {
+    pub(super) fn on_uploaded(&mut self, now: Now, id: ShardId) {
         if let Some(upload) = self.upload.as_mut().filter(|upload| upload.step == id.step) {
             upload.sent.insert(id);
+            let reached = (id.step, upload.sent.len());
+            if reached > self.upload_record.0 {
+                self.upload_record = (reached, now);
+            }
         }
+    }
+
+    /// An operator cannot give up the checkpoints of a store that is working.
+    pub fn may_forget_store(&self) -> Result<(), Refusal> {
+        self.store.trouble.as_ref().map(drop).ok_or_else(|| {
+            Refusal::new(
+                "the leader has not seen the store fail, so its checkpoints are kept",
+                "`spareline checkpoint save --durable` tries the store",
+            )
+        })
+    }
+
+    /// When an upload last got further than any before it. Sending the same shards again does not
+    /// count, so a stop cannot wait for ever on a store that loses them.
+    pub fn upload_progressed_at(&self) -> Now {
+        self.upload_record.1
     }
 
     pub(super) fn on_published(&mut self, now: Now, step: Step, outcome: &Outcome) {
@@ -134,13 +165,19 @@ impl Archivist {
                 self.store.retry_at = now + RETRY_AFTER * 10;
                 self.report(now, format!("{why}; do all hosts see the same store?"));
             }
+            Outcome::Occupied => {
+                self.occupied.insert(step);
+                self.wanted = self.wanted.max(Some(step.next()));
+                self.report(now, format!("the store has a checkpoint of step {step} that this log does not know; it is \
+                         kept, and a later step is uploaded instead"));
+            }
             Outcome::StoreFailed(_) | Outcome::Failed(_) => return,
         }
         self.upload = None;
     }
 
     fn retire_from_store(&mut self, now: Now, scene: &Scene) {
-        let keep: Vec<_> = scene.catalog.in_tier(Tier::Store).map(|c| c.step).collect();
+        let keep = scene.catalog.steps_in(Tier::Store);
         let candidate = |&step| Candidate {
             step,
             is_readable: true,
@@ -150,9 +187,13 @@ impl Archivist {
             self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Store });
         }
         let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
-        // It cannot wait for a calm log: with frequent saves, some entry is always on its way.
+        // The sweep does not wait for pending entries: with frequent saves, there always are some.
         if keep != self.swept && !sweeping {
-            self.run_errand(now, scene, Job::Sweep { keep });
+            self.run_errand(
+                now,
+                scene,
+                Job::Sweep { keep, retired: scene.catalog.retired().collect() },
+            );
         }
     }
 

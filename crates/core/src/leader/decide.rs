@@ -19,7 +19,7 @@ use crate::{
     placement::Move,
 };
 
-/// A stop does not wait longer for its last checkpoint. The log can stand in for it.
+/// A stop gives up its last checkpoint when that has made no progress for this long.
 const LAST_SAVE_MAX: Duration = Duration::from_secs(120);
 
 impl Leader {
@@ -218,7 +218,8 @@ impl Leader {
             return None;
         }
         self.archivist.request_save();
-        let waited = now.saturating_sub(*self.stopping_since.get_or_insert(now));
+        let began = *self.stopping_since.get_or_insert(now);
+        let waited = now.saturating_sub(began.max(self.archivist.upload_progressed_at()));
         let mut staying = ledger.seating().hosts().filter(|(_, host)| host.role != Role::Dismissed);
         let can_save = digests.is_some() && staying.nth(1).is_some();
         let patience = if can_save { LAST_SAVE_MAX } else { view.patience * 2 };

@@ -106,6 +106,7 @@ impl Leader {
                 self.archivist.request_save();
                 return self.actions.push(Action::Answer(id, Ok(())));
             }
+            Command::ForgetStore => self.archivist.may_forget_store().map(|()| Entry::ForgetStore),
             Command::Drain { host } => {
                 ledger.seating().named(&host).map(Entry::Drain).ok_or_else(|| {
                     Refusal::new(

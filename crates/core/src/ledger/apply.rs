@@ -4,7 +4,7 @@ use spareline_protocol::{
     Ending, GroupId, GroupSet, HostId, Identity, Mark, Slot, Step, StepRecord,
 };
 
-use super::{Change, Entry, Hold, Ledger, Lineup, Role, Tally};
+use super::{CatalogEntry, Change, Entry, Hold, Ledger, Lineup, Placed, Role, Tally};
 use crate::placement::Move;
 
 /// A host that has missed more steps than this resyncs.
@@ -35,6 +35,9 @@ impl Ledger {
                 self.loading = false;
                 self.set_roster(self.roster.clone(), true, out);
             }
+            // A change of seat can overtake the entry.
+            Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
+            Entry::ForgetStore => self.catalog.forget_store(),
             Entry::Catalog(entry) => out.extend(self.catalog.apply(entry).map(Change::Catalog)),
             Entry::Drain(host) => self.seating.drain(host),
             Entry::Hold { after, then_stop } => {
@@ -66,6 +69,11 @@ impl Ledger {
             && tally.step == self.position.next()
             && !self.roster.is_empty()
             && (self.spec.accept_divergence || !self.contradicts(tally))
+    }
+
+    fn are_apart(&self, shards: &[Placed]) -> bool {
+        let rank_of = |host| Some(self.seating.host(host).role.place()?.rank);
+        self.spec.hosts_per_group == 1 || !shards.iter().any(|it| it.is_in_one_rank(rank_of))
     }
 
     fn contradicts(&self, tally: &Tally) -> bool {

@@ -1,14 +1,23 @@
 //! The ledger's record of complete checkpoints.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{HostId, Shard, ShardId, Step};
+use spareline_protocol::{CheckpointId, HostId, Rank, Shard, ShardId, Step};
+
+/// A sweep follows within moments. A checkpoint that no sweep has removed after this many further
+/// retirements stays in the store.
+const RETIRED_MAX: usize = 256;
 
 /// Every checkpoint that a restore may use.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     checkpoints: BTreeMap<Step, Checkpoint>,
+    /// Oldest first. Only these may be removed from the store.
+    retired: VecDeque<CheckpointId>,
 }
 
 /// The whole state after one step, in at least one [`Tier`].
@@ -89,9 +98,12 @@ impl Catalog {
                     Tier::Disks => checkpoint.on_disks = false,
                     Tier::Store => checkpoint.in_store = false,
                 }
+                // An upload may have finished without the log hearing of it.
+                let swept = (!checkpoint.in_store).then(|| checkpoint.id());
                 if !checkpoint.on_disks && !checkpoint.in_store {
                     self.checkpoints.remove(&step);
                 }
+                swept.into_iter().for_each(|id| self.note_retired(id));
                 None
             }
         }
@@ -99,7 +111,33 @@ impl Catalog {
 
     /// Drops the checkpoints that a diverged replay has made false.
     pub fn forget_after(&mut self, step: Step) {
-        self.checkpoints.retain(|&kept, _| kept <= step);
+        for checkpoint in self.checkpoints.split_off(&step.next()).values() {
+            self.note_retired(checkpoint.id());
+        }
+    }
+
+    pub(super) fn forget_store(&mut self) {
+        for step in self.steps_in(Tier::Store) {
+            self.apply(CatalogEntry::Retire { step, tier: Tier::Store });
+        }
+    }
+
+    fn note_retired(&mut self, id: CheckpointId) {
+        self.retired.retain(|&earlier| earlier != id);
+        if self.retired.len() == RETIRED_MAX {
+            self.retired.pop_front();
+        }
+        self.retired.push_back(id);
+    }
+
+    /// The checkpoints that the log has lately retired, and no longer wants in the store.
+    pub fn retired(&self) -> impl Iterator<Item = CheckpointId> {
+        self.retired.iter().copied()
+    }
+
+    /// Oldest first.
+    pub fn steps_in(&self, tier: Tier) -> Vec<Step> {
+        self.in_tier(tier).map(|checkpoint| checkpoint.step).collect()
     }
 
     pub fn oldest_step(&self) -> Option<Step> {
@@ -125,7 +163,18 @@ impl Catalog {
     }
 }
 
+impl Placed {
+    /// Whether both holders have a place in one rank, so that the loss of a lane would take both.
+    pub fn is_in_one_rank(&self, rank_of: impl Fn(HostId) -> Option<Rank>) -> bool {
+        matches!(self.holders[..], [a, b] if rank_of(a).is_some() && rank_of(a) == rank_of(b))
+    }
+}
+
 impl Checkpoint {
+    pub fn id(&self) -> CheckpointId {
+        CheckpointId::of(self.step, self.shards.iter().map(|placed| &placed.shard))
+    }
+
     pub fn is_in(&self, tier: Tier) -> bool {
         match tier {
             Tier::Disks => self.on_disks,

@@ -44,6 +44,8 @@ pub enum Entry {
     /// The checkpoint can no longer be read, but each lane has loaded it. The rest must resync.
     Loaded,
     Catalog(CatalogEntry),
+    /// An operator has declared that the store has lost every checkpoint that the log lists in it.
+    ForgetStore,
     Drain(HostId),
     Hold {
         after: Step,

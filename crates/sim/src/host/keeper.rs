@@ -56,7 +56,7 @@ impl World {
     pub(super) fn do_chore(&mut self, node: Node, chore: Chore) {
         let keeper = &mut self.hosts[node.0].disk.keeper;
         let known: Vec<_> = keeper.open_jobs().map(|(ticket, _)| ticket).collect();
-        if let Chore::Remove(ids) = &chore {
+        if let Chore::Remove(ids) | Chore::SetAside(ids) = &chore {
             self.judge.copies.retain(|(shard, holder)| *holder != node || !ids.contains(&shard.id));
         }
         keeper.chore(chore);
@@ -83,7 +83,7 @@ impl World {
             if !self.is_running(peer) || !self.can_talk(node, holder) {
                 return false;
             }
-            let is_sound = self.hosts[holder.0].disk.keeper.has_sound(&source.shard);
+            let is_sound = self.hosts[holder.0].disk.keeper.can_serve(&source.shard);
             if !is_sound {
                 self.keep_after(Duration::ZERO, holder, KeeperWork::Scrub);
             }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Rank, Shard, Step};
+use spareline_core::ledger::{Checkpoint, Ledger, Placed, Tier};
+use spareline_protocol::{HostId, Mark, Rank, Shard, Step};
 
 use super::Expect;
 use crate::{Fault, Node, Rule, World, dice::secs, model::Slice};
@@ -27,6 +28,54 @@ impl World {
         }
         self.judge.checkpoints.insert(step, shards);
         self.judge.lost_checkpoints.remove(&step);
+    }
+
+    /// When a checkpoint becomes complete, the two holders that it names must be apart.
+    pub(super) fn judge_holders(&mut self, by: Node, mark: Mark, shards: &[Placed]) {
+        let Some(ledger) = self.ledger_of(by).filter(|ledger| ledger.mark() == mark) else {
+            return;
+        };
+        let is_together = |placed: &&Placed| match placed.holders[..] {
+            [a, b] => !are_apart(ledger, [a, b]),
+            _ => false,
+        };
+        if let Some(Placed { shard, .. }) = shards.iter().find(is_together) {
+            let what = format!("both copies of {:?} are in one rank or domain", shard.id);
+            self.breach(Rule::Checkpoint, what);
+        }
+    }
+
+    /// Changes of seat can bring a shard's copies into one rank. Unless a fault is in the way, they
+    /// must soon be apart again, as seen on the disks themselves.
+    pub(super) fn judge_spread(&mut self) {
+        let is_quiet = self.faults.is_empty()
+            && self.judge.troubled_at.is_none_or(|at| self.now > at + CALM_MIN)
+            && self.host_nodes().all(|node| self.is_calm(node));
+        let crowded = self.ledger().filter(|_| is_quiet).and_then(|ledger| {
+            let holders = |shard: &Shard| -> Vec<_> {
+                let hosts = ledger.seating().hosts().filter(|(_, record)| {
+                    let node = self.named(&record.name);
+                    node.is_some_and(|node| self.hosts[node.0].disk.keeper.has_sound(shard))
+                });
+                hosts.map(|(host, _)| host).collect()
+            };
+            let whole = |it: &&Checkpoint| it.shards.iter().all(|p| !holders(&p.shard).is_empty());
+            let newest = ledger.catalog().in_tier(Tier::Disks).rev().find(whole)?;
+            newest.shards.iter().map(|placed| placed.shard).find(|shard| {
+                let hosts = holders(shard);
+                let is_paired = |&a: &_| hosts.iter().any(|&b| are_apart(ledger, [a, b]));
+                hosts.len() > 1 && !hosts.iter().any(is_paired)
+            })
+        });
+        match (crowded, self.judge.crowded) {
+            (Some(shard), Some((earlier, since))) if shard == earlier => {
+                if self.now > since + CALM_MIN {
+                    let what = format!("the copies of {:?} stay in one rank or domain", shard.id);
+                    self.breach(Rule::Checkpoint, what);
+                }
+            }
+            _ => self.judge.crowded = crowded.map(|shard| (shard, self.now)),
+        }
     }
 
     pub(crate) fn note_lost_checkpoints(&mut self) {
@@ -111,7 +160,7 @@ impl World {
     fn is_at_hand(&self, shards: &[Shard]) -> bool {
         let holds = |node: Node, shard| self.hosts[node.0].disk.keeper.has_sound(shard);
         let is_store_calm = self.now > self.judge.store_troubled_at + secs(30)
-            && !self.has(|fault| matches!(fault, Fault::StoreDown | Fault::DiskFull(_)))
+            && !self.has(|fault| matches!(fault, Fault::StoreDown))
             && self.ledger().is_some_and(|ledger| {
                 ledger.catalog().get(shards[0].id.step).is_some_and(|saved| saved.in_store)
             });
@@ -130,4 +179,14 @@ impl World {
             }) && Some(host.trainer.slice.digest()) == wanted
         })
     }
+}
+
+/// Whether two hosts are in different domains and ranks, as far as the cluster has several.
+fn are_apart(ledger: &Ledger, hosts: [HostId; 2]) -> bool {
+    let [a, b] = hosts.map(|host| ledger.seating().host(host));
+    let has_domains = ledger.seating().hosts().any(|(_, other)| other.domain != a.domain);
+    let is_one_rank = a.slot().zip(b.slot()).is_some_and(|(a, b)| a.rank == b.rank);
+    hosts[0] != hosts[1]
+        && (a.domain != b.domain || !has_domains)
+        && (!is_one_rank || ledger.spec().hosts_per_group == 1)
 }

@@ -122,6 +122,8 @@ pub struct Judge {
     checkpoints: BTreeMap<Step, Vec<Shard>>,
     /// Checkpoints that a crash has at some time left without any copy of a shard.
     lost_checkpoints: BTreeSet<Step>,
+    /// A shard whose copies are all in one rank or domain, and since when.
+    crowded: Option<(Shard, Time)>,
     /// Shards that a host has made durable, and has not been told to remove.
     pub copies: BTreeSet<(Shard, Node)>,
 
@@ -178,7 +180,7 @@ impl World {
         self.judge.troubled_at = Some(self.now);
         fault.victims().into_iter().for_each(|node| self.processes[node.0].calm_since = self.now);
         match *fault {
-            Fault::StoreDown | Fault::DiskFull(_) => self.judge.store_troubled_at = self.now,
+            Fault::StoreDown => self.judge.store_troubled_at = self.now,
             Fault::Flip(_) | Fault::Flaky(_) => self.judge.steps_since_loss = 0,
             Fault::Nan(_) => self.judge.has_seen_nans = true,
             Fault::Crash { node, disk, loses_power } if loses_power || disk != Disk::Kept => {
@@ -210,6 +212,7 @@ impl World {
         self.judge.moments += 1;
         match *change {
             Change::Committed { step, .. } | Change::Replayed { step } => {
+                self.judge_spread();
                 self.judge_round(by, mark, step)
             }
             Change::Roster { ref left, .. } => self.judge_roster(mark, left),
@@ -219,6 +222,7 @@ impl World {
                 (self.judge.restore, self.judge.position) = (id, step);
             }
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
+                self.judge_holders(by, mark, shards);
                 self.judge_checkpoint(step, shards.iter().map(|placed| placed.shard).collect());
             }
             Change::Catalog(CatalogChange::Durable { step }) => self.judge_durable(step),

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::Hooks;
-use spareline_protocol::{Manifest, RunId, STORE_PART_BYTES, Shard, Step};
+use spareline_protocol::{CheckpointId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
 pub use self::pace::Pace;
 use crate::{blocking, buffer_for, is_sound};
@@ -31,9 +31,12 @@ const UPLOAD_PARTS_IN_FLIGHT: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// The store answered, and does not have the right bytes. Trying again will not help.
+    /// The store answered, and does not have the right bytes. An absent store answers like that
+    /// too, so this is proof of damage only together with [`Store::check_present`].
     #[error("{0}")]
     Damaged(String),
+    #[error("the store has another checkpoint of step {0}")]
+    Occupied(Step),
     #[error("{0}")]
     Unavailable(String),
 }
@@ -76,6 +79,55 @@ impl Store {
 
     fn part_bytes(&self) -> u64 {
         if self.folder.is_some() { FOLDER_PART_BYTES } else { STORE_PART_BYTES }
+    }
+
+    /// Fails unless the store shows one of the checkpoints that the run's log lists in it.
+    ///
+    /// A mount point without its file system, an emptied folder and a bucket that answers 404 all
+    /// look like a working store that has nothing. Only what the log knows tells them apart.
+    pub async fn check_present(&self, run: RunId, listed: &[Step]) -> Result<(), StoreError> {
+        for &step in listed.iter().rev() {
+            if self.is_published(run, step).await? {
+                return Ok(());
+            }
+        }
+        if let Some(newest) = listed.last() {
+            return Err(unavailable(format!(
+                "it shows none of this run's checkpoints, though step {newest} was stored there; is \
+                 it mounted?"
+            )));
+        }
+        // A write would create a folder that has gone.
+        match self.folder.clone() {
+            Some(folder) => {
+                blocking(move || {
+                    let absent = || {
+                        unavailable(format!("{} does not exist; is it mounted?", folder.display()))
+                    };
+                    folder.is_dir().then_some(()).ok_or_else(absent)
+                })
+                .await
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the store has a checkpoint of this step other than those that `is_known` accepts.
+    /// A manifest that cannot be read is passed to it as `None`.
+    async fn has_unknown(
+        &self,
+        run: RunId,
+        step: Step,
+        is_known: impl Fn(Option<CheckpointId>) -> bool,
+    ) -> Result<bool, StoreError> {
+        if !self.is_published(run, step).await? {
+            return Ok(false);
+        }
+        match self.manifest(run, step).await {
+            Ok(manifest) => Ok(!is_known(Some(manifest.id()))),
+            Err(StoreError::Damaged(_)) => Ok(!is_known(None)),
+            Err(error) => Err(error),
+        }
     }
 
     /// The runs that have anything here.
@@ -197,13 +249,23 @@ impl Store {
         Ok(bytes)
     }
 
-    /// Writes the manifest, after seeing for itself that every shard is there.
-    pub async fn publish(&self, manifest: &Manifest) -> Result<(), StoreError> {
-        let folder = folder(manifest.run, manifest.step);
+    /// Writes the manifest, after seeing for itself that every shard is there. It replaces the
+    /// manifest of another checkpoint only if that is among the `retired`.
+    pub async fn publish(
+        &self,
+        manifest: &Manifest,
+        retired: &[CheckpointId],
+    ) -> Result<(), StoreError> {
+        let Manifest { run, step, .. } = *manifest;
+        let is_known = |found| found == Some(manifest.id()) || is_retired(step, found, retired);
+        if self.has_unknown(run, step, is_known).await? {
+            return Err(StoreError::Occupied(step));
+        }
+        let folder = folder(run, step);
         let listing = self.reach()?.list(Some(&folder)).map_ok(|meta| (meta.location, meta.size));
         let sizes: BTreeMap<_, _> = listing.try_collect().await.map_err(unavailable)?;
         for shard in &manifest.shards {
-            let path = object(manifest.run, shard);
+            let path = object(run, shard);
             if sizes.get(&path) != Some(&shard.size_bytes) {
                 return Err(StoreError::Damaged(format!("the store lacks {path}")));
             }
@@ -213,17 +275,27 @@ impl Store {
         Ok(())
     }
 
-    /// Removes the run's steps before the last of `keep`, except for those in `keep`.
+    /// Removes torn uploads and `retired` checkpoints, among the steps before the last of `keep`.
     ///
-    /// Later steps are spared, so an order that arrives late cannot take a newer checkpoint. So is
-    /// everything, unless the last of `keep` is really here.
-    pub async fn sweep(&self, run: RunId, keep: &[Step]) -> Result<(), StoreError> {
+    /// Later steps are spared, so an order that arrives late cannot take a newer checkpoint.
+    /// Nothing is removed unless the last of `keep` is really here.
+    pub async fn sweep(
+        &self,
+        run: RunId,
+        keep: &[Step],
+        retired: &[CheckpointId],
+    ) -> Result<(), StoreError> {
         let Some(&newest) = keep.iter().max() else { return Ok(()) };
         if !self.is_published(run, newest).await? {
             return Ok(());
         }
         for step in self.steps(run).await? {
-            if step < newest && !keep.contains(&step) {
+            if step >= newest || keep.contains(&step) {
+                continue;
+            }
+            if self.has_unknown(run, step, |found| is_retired(step, found, retired)).await? {
+                tracing::debug!(%step, "a checkpoint that the log has not retired stays in the store");
+            } else {
                 self.remove(&folder(run, step)).await?;
             }
         }
@@ -257,6 +329,11 @@ impl Drop for Unfinished {
             runtime.spawn(async move { upload.abort().await });
         }
     }
+}
+
+/// If the manifest cannot be read, the step alone decides.
+fn is_retired(step: Step, found: Option<CheckpointId>, retired: &[CheckpointId]) -> bool {
+    retired.iter().any(|&id| found.map_or(id.step == step, |found| found == id))
 }
 
 fn folder(run: RunId, step: Step) -> Path {

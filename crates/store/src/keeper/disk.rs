@@ -27,6 +27,8 @@ use crate::blocking;
 const READ_BYTES_MAX: u64 = 1 << 20;
 const SCRUB_BYTES_PER_S: f64 = 32e6;
 const SCRUB_REST: Duration = Duration::from_millis(1500);
+/// The folder for shards that the log does not know. The keeper never looks into it.
+const SET_ASIDE: &str = "set-aside";
 const TEST_WRITE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,16 +103,34 @@ impl Keeper {
         self.0.config.history.record(self.0.log_index.load(Relaxed), event);
     }
 
-    pub(super) fn remove(&self, ids: &[ShardId]) {
+    /// Takes shards out of the inventory at once, and has `dispose` deal with their files later.
+    pub(super) fn unlist(&self, ids: &[ShardId], dispose: fn(&Self, &Shard)) {
         let removed: Vec<_> =
             self.change(|state| ids.iter().filter_map(|id| state.shards.remove(id)).collect());
         let keeper = self.clone();
-        let unlink_all = move |keeper: &Self| removed.iter().for_each(|shard| keeper.unlink(shard));
-        tokio::spawn(async move { keeper.in_turn(&keeper.0.writing, unlink_all).await });
+        let dispose_all =
+            move |keeper: &Self| removed.iter().for_each(|shard| dispose(keeper, shard));
+        tokio::spawn(async move { keeper.in_turn(&keeper.0.writing, dispose_all).await });
     }
 
     /// Needs the writing turn. It spares a shard that was written again in the meantime.
-    fn unlink(&self, shard: &Shard) {
+    pub(super) fn set_aside(&self, shard: &Shard) {
+        if self.has(shard) {
+            return;
+        }
+        let folder = self.0.folder.join(SET_ASIDE);
+        let moved = fs::create_dir_all(&folder)
+            .and_then(|()| fs::rename(self.path_of(shard), folder.join(name::file_name(shard))));
+        match moved {
+            Ok(()) => {
+                tracing::warn!(id = ?shard.id, to = %folder.display(), "set aside a shard that the log does not know")
+            }
+            Err(error) => tracing::warn!(id = ?shard.id, %error, "cannot set a shard aside"),
+        }
+    }
+
+    /// Needs the writing turn. It spares a shard that was written again in the meantime.
+    pub(super) fn unlink(&self, shard: &Shard) {
         if !self.has(shard)
             && let Err(error) = fs::remove_file(self.path_of(shard))
             && error.kind() != io::ErrorKind::NotFound

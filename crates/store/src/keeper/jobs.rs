@@ -29,6 +29,7 @@ impl From<StoreError> for Outcome {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Damaged(why) => Self::Damaged(why),
+            StoreError::Occupied(_) => Self::Occupied,
             StoreError::Unavailable(why) => Self::StoreFailed(why),
         }
     }
@@ -39,8 +40,9 @@ fn failed(error: std::io::Error) -> Outcome {
 }
 
 impl Keeper {
-    pub(super) fn replace_jobs(&self, jobs: Vec<(Ticket, Job)>) {
+    pub(super) fn replace_jobs(&self, jobs: Vec<(Ticket, Job)>, in_store: Vec<Step>) {
         self.change(|state| {
+            state.in_store = in_store;
             let mut before = std::mem::take(&mut state.jobs);
             for (ticket, job) in jobs {
                 let known = before.remove(&ticket).filter(|known| known.job == job);
@@ -69,15 +71,15 @@ impl Keeper {
             Job::Copy(source) => self.copy(source).await,
             Job::Verify(step) => self.verify(step).await,
             Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s).await,
-            Job::Download { shard, bytes_per_s } => {
-                let pace = Pace::at(bytes_per_s);
-                let bytes = self.durable().await?.download(run, &shard, &pace).await?;
-                let keeper = self.clone();
-                let write = move || keeper.create_partial()?.append(&[bytes]);
-                self.keep(shard, blocking(write).await, Arrival::Copied).await.map_err(failed)
+            Job::Download { shard, bytes_per_s } => self.download(shard, bytes_per_s).await,
+            Job::Publish { manifest, retired } => {
+                self.present_store().await?.publish(&manifest, &retired).await?;
+                // The store may have been unmounted in the meantime.
+                self.present_store().await.map(drop)
             }
-            Job::Publish(manifest) => Ok(self.durable().await?.publish(&manifest).await?),
-            Job::Sweep { keep } => Ok(self.durable().await?.sweep(run, &keep).await?),
+            Job::Sweep { keep, retired } => {
+                Ok(self.present_store().await?.sweep(run, &keep, &retired).await?)
+            }
         }
     }
 
@@ -102,9 +104,10 @@ impl Keeper {
     }
 
     async fn upload(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
-        let (run, store) = (self.0.config.run, self.durable().await?);
-        // An earlier leader may have got this far.
-        if store.has(run, &shard).await? {
+        let (run, store) = (self.0.config.run, self.present_store().await?);
+        // An earlier leader may have got this far. But if there is a manifest, the checkpoint may
+        // have been retired because this very object is damaged.
+        if store.has(run, &shard).await? && !store.is_published(run, shard.id.step).await? {
             return Ok(());
         }
         let pace = Pace::at(bytes_per_s).over(self.0.config.network.clone());
@@ -113,10 +116,38 @@ impl Keeper {
         store.upload(run, &shard, read, &pace).await
     }
 
+    async fn download(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
+        let (run, pace) = (self.0.config.run, Pace::at(bytes_per_s));
+        // What the store lacks is damage only if the store was there both before and after.
+        let downloaded = self.present_store().await?.download(run, &shard, &pace).await;
+        if downloaded.is_err() {
+            self.present_store().await?;
+        }
+        let bytes = downloaded?;
+        let (keeper, blocks) = (self.clone(), [bytes.clone()]);
+        let write = move || keeper.create_partial()?.append(&blocks);
+        if self.keep(shard, blocking(write).await, Arrival::Copied).await.is_err() {
+            self.change(|state| {
+                state.in_memory.retain(|other, _| other.id.step == shard.id.step);
+                state.in_memory.insert(shard, bytes);
+            });
+        }
+        Ok(())
+    }
+
+    /// The store, once it has shown that it is the one that the log knows.
+    async fn present_store(&self) -> Result<&Store, Outcome> {
+        let (store, listed) = (self.durable().await?, self.0.state.lock().in_store.clone());
+        store.check_present(self.0.config.run, &listed).await?;
+        Ok(store)
+    }
+
     async fn durable(&self) -> Result<&Store, Outcome> {
         let open = async {
             let location = self.0.config.store.clone().ok_or("the run has no store")?;
-            let store = blocking(move || Store::create(&location)).await;
+            let is_unused = self.0.state.lock().in_store.is_empty();
+            let open = if is_unused { Store::create } else { Store::open };
+            let store = blocking(move || open(&location)).await;
             Ok(store.map_err(|refusal| refusal.cause)?.obeying(self.0.config.hooks.clone()))
         };
         self.0.store.get_or_try_init(|| open).await.map_err(Outcome::StoreFailed)

@@ -39,10 +39,10 @@ impl Keeper {
         });
     }
 
-    /// The verified bytes, if this disk has them.
+    /// The verified bytes, if this host has them.
     async fn load(&self, shard: Shard) -> Option<Bytes> {
         if !self.has(&shard) {
-            return None;
+            return self.in_memory(&shard);
         }
         // One shard at a time, so that the trainer can install it while the next is read.
         let mut loaded = self.0.loaded.lock().await;

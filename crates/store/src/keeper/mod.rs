@@ -29,7 +29,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use spareline_net::Network;
 use spareline_node::{History, Hooks};
-use spareline_protocol::{Chore, Inventory, RunId, Shard, ShardId, Ticket};
+use spareline_protocol::{Chore, Inventory, RunId, Shard, ShardId, Step, Ticket};
 use tokio::sync::{OnceCell, Semaphore};
 
 pub use self::draft::Draft;
@@ -88,7 +88,11 @@ struct State {
     /// one stands. After a blackout, this spares the restore a pass over every shard.
     trusted_until: Option<tokio::time::Instant>,
     shards: BTreeMap<ShardId, Shard>,
+    /// Downloads that the disk did not take, all of one step. The leader has them freed.
+    in_memory: BTreeMap<Shard, Bytes>,
     jobs: BTreeMap<Ticket, Assigned>,
+    /// The checkpoints that the log lists in the store.
+    in_store: Vec<Step>,
     disk_trouble: Option<String>,
     damaged_count: u64,
 }
@@ -123,14 +127,20 @@ impl Keeper {
 
     pub fn chore(&self, chore: Chore) {
         match chore {
-            Chore::Jobs(jobs) => self.replace_jobs(jobs),
-            Chore::Remove(ids) => self.remove(&ids),
+            Chore::Jobs { jobs, in_store } => self.replace_jobs(jobs, in_store),
+            Chore::Remove(ids) => self.unlist(&ids, Self::unlink),
+            Chore::SetAside(ids) => self.unlist(&ids, Self::set_aside),
+            Chore::FreeMemory => self.change(|state| state.in_memory.clear()),
             Chore::TakeStock => self.change(|_| {}),
         }
     }
 
     fn find(&self, id: ShardId) -> Option<Shard> {
         self.0.state.lock().shards.get(&id).copied()
+    }
+
+    fn in_memory(&self, shard: &Shard) -> Option<Bytes> {
+        self.0.state.lock().in_memory.get(shard).cloned()
     }
 
     fn has(&self, shard: &Shard) -> bool {
@@ -144,6 +154,7 @@ impl Keeper {
         if state.has_taken_stock {
             (self.0.on_event)(KeeperEvent::Inventory(Inventory {
                 shards: state.shards.values().copied().collect(),
+                in_memory: state.in_memory.keys().copied().collect(),
                 jobs: state.jobs.iter().map(|(&ticket, job)| (ticket, job.outcome())).collect(),
                 disk_trouble: state.disk_trouble.clone(),
                 damaged_count: state.damaged_count,

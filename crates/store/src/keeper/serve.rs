@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use spareline_net::{Connection, FrameWriter};
 use spareline_protocol::Shard;
 use tokio::time::timeout;
@@ -25,6 +26,9 @@ impl Keeper {
         let writer = &mut connection.writer;
         match timeout(SILENCE_MAX, connection.reader.recv()).await?? {
             Request::Send(shard) if self.has(&shard) => self.send(shard, writer).await,
+            Request::Send(shard) if let Some(bytes) = self.in_memory(&shard) => {
+                send_frames(bytes, writer).await
+            }
             Request::Check(shard) if self.check(shard, Haste::Now).await => {
                 writer.send(&Answer::Sound).await
             }
@@ -35,16 +39,21 @@ impl Keeper {
     async fn send(&self, shard: Shard, writer: &mut FrameWriter) -> io::Result<()> {
         let mut offset = 0;
         while offset < shard.size_bytes {
-            let Ok(mut part) = self.read_part(shard, offset, Via::Cache, |part| part).await else {
+            let Ok(part) = self.read_part(shard, offset, Via::Cache, |part| part).await else {
                 self.check(shard, Haste::Now).await;
                 return writer.send(&Answer::Missing).await;
             };
             offset += part.len() as u64;
-            while !part.is_empty() {
-                let frame = part.split_to(part.len().min(FRAME_BYTES));
-                timeout(SILENCE_MAX, writer.send_with_payload(&Answer::Bytes, frame)).await??;
-            }
+            send_frames(part, writer).await?;
         }
         Ok(())
     }
+}
+
+async fn send_frames(mut bytes: Bytes, writer: &mut FrameWriter) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let frame = bytes.split_to(bytes.len().min(FRAME_BYTES));
+        timeout(SILENCE_MAX, writer.send_with_payload(&Answer::Bytes, frame)).await??;
+    }
+    Ok(())
 }

@@ -21,20 +21,34 @@ async fn exercise(store: &Store) {
     // Step 3 goes in parts. Steps 2 and 5 get no manifest.
     for (step, size_bytes) in [(1, 1000), (2, 1000), (3, 17_000_001), (4, 1000), (5, 1000)] {
         let (shard, snapshot) = shard(step, size_bytes);
-        assert!(matches!(store.publish(&manifest(shard)).await, Err(StoreError::Damaged(_))));
+        assert!(matches!(store.publish(&manifest(shard), &[]).await, Err(StoreError::Damaged(_))));
         store.upload(RUN, &shard, ranges_of(snapshot.bytes.clone()), &pace).await.unwrap();
         assert!(store.download(RUN, &shard, &pace).await.unwrap() == snapshot.bytes);
         if ![2, 5].contains(&step) {
-            store.publish(&manifest(shard)).await.unwrap();
+            store.publish(&manifest(shard), &[]).await.unwrap();
             assert_eq!(store.manifest(RUN, Step(step)).await.unwrap(), manifest(shard));
         }
     }
     assert_eq!(store.runs().await.unwrap(), [RUN]);
     assert!(matches!(store.manifest(RUN, Step(2)).await, Err(StoreError::Damaged(_))));
 
-    store.sweep(RUN, &[Step(5)]).await.unwrap();
+    assert!(store.check_present(RUN, &[Step(1), Step(9)]).await.is_ok());
+    assert!(matches!(store.check_present(RUN, &[Step(2)]).await, Err(StoreError::Unavailable(_))));
+
+    let retired = [manifest(shard(1, 1000).0).id()];
+    store.sweep(RUN, &[Step(5)], &retired).await.unwrap();
     assert_eq!(store.steps(RUN).await.unwrap().len(), 5, "a torn step replaces nothing");
-    store.sweep(RUN, &[Step(3), Step(4)]).await.unwrap();
+
+    // A log that has lost its end has another step 1, and has never heard of step 3.
+    let (other, snapshot) = shard(1, 2000);
+    store.upload(RUN, &other, ranges_of(snapshot.bytes), &pace).await.unwrap();
+    assert!(matches!(store.publish(&manifest(other), &[]).await, Err(StoreError::Occupied(_))));
+    store.sweep(RUN, &[Step(4)], &[manifest(other).id()]).await.unwrap();
+    assert_eq!(store.steps(RUN).await.unwrap(), [1, 3, 4, 5].map(Step));
+    assert_eq!(store.manifest(RUN, Step(1)).await.unwrap().id(), retired[0]);
+
+    store.publish(&manifest(other), &retired).await.unwrap();
+    store.sweep(RUN, &[Step(3), Step(4)], &[manifest(other).id()]).await.unwrap();
     assert_eq!(store.steps(RUN).await.unwrap(), [3, 4, 5].map(Step));
 
     let (sound, _) = shard(4, 1000);
@@ -135,6 +149,10 @@ async fn a_bucket_is_a_store() {
     let store = moto.open("s3://bucket/some/prefix");
     exercise(&store).await;
     assert!(matches!(moto.open("s3://missing").runs().await, Err(StoreError::Unavailable(_))));
+    for absent in ["s3://missing", "s3://bucket/another/prefix"] {
+        let verdict = moto.open(absent).check_present(RUN, &[Step(3)]).await;
+        assert!(matches!(verdict, Err(StoreError::Unavailable(_))), "{absent}");
+    }
     drop(moto);
     assert!(matches!(store.manifest(RUN, Step(3)).await, Err(StoreError::Unavailable(_))));
 }

@@ -28,6 +28,7 @@ pub struct Host {
     dir: PathBuf,
     events: mpsc::UnboundedReceiver<KeeperEvent>,
     tickets: u64,
+    in_store: Vec<Step>,
 }
 
 impl Host {
@@ -54,7 +55,7 @@ impl Host {
             }
         });
         let peer = Peer { incarnation: Incarnation(0), address, trainer_port: 0 };
-        Self { keeper, peer, dir: dir.to_owned(), events, tickets: 0 }
+        Self { keeper, peer, dir: dir.to_owned(), events, tickets: 0, in_store: Vec::new() }
     }
 
     async fn next(&mut self) -> KeeperEvent {
@@ -87,7 +88,8 @@ impl Host {
     async fn run(&mut self, job: Job) -> Outcome {
         self.tickets += 1;
         let ticket = Ticket { term: 0, serial: self.tickets };
-        self.keeper.chore(Chore::Jobs(vec![(ticket, job)]));
+        self.keeper
+            .chore(Chore::Jobs { jobs: vec![(ticket, job)], in_store: self.in_store.clone() });
         let is_over = |job: &(_, Option<_>)| job.0 == ticket && job.1.is_some();
         self.until(|inventory| inventory.jobs.iter().any(is_over)).await.jobs.remove(0).1.unwrap()
     }
@@ -247,7 +249,7 @@ async fn a_shard_goes_through_the_store_to_an_empty_disk() {
     let store = dirs[2].path().join("not yet there");
     let [mut a, mut b] = [0, 1].map(|nth| Host::start(dirs[nth].path(), Some(&store)));
     let (shard, bytes) = a.save(5, 1000).await;
-    let (publish, bytes_per_s) = (Job::Publish(Box::new(manifest(shard))), 0);
+    let (publish, bytes_per_s) = (publish(shard), 0);
 
     assert!(matches!(b.run(publish.clone()).await, Outcome::Damaged(_)));
     assert!(matches!(b.run(Job::Download { shard, bytes_per_s }).await, Outcome::Damaged(_)));
@@ -263,9 +265,86 @@ async fn a_job_that_is_no_longer_listed_stops() {
     let mut host = Host::start(dir.path(), Some(store.path()));
     let (shard, _) = host.save(5, 9_000_000).await;
     let upload = Job::Upload { shard, bytes_per_s: 18_000_000 };
-    host.keeper.chore(Chore::Jobs(vec![(Ticket::default(), upload)]));
+    host.keeper
+        .chore(Chore::Jobs { jobs: vec![(Ticket::default(), upload)], in_store: Vec::new() });
     assert_eq!(host.run(Job::Verify(Step(5))).await, Outcome::Done);
     tokio::time::sleep(Duration::from_secs(1)).await;
     let store = Store::open(store.path().to_str().unwrap()).unwrap();
     assert!(!store.has(RUN, &shard).await.unwrap());
+}
+
+fn publish(shard: Shard) -> Job {
+    Job::Publish { manifest: Box::new(manifest(shard)), retired: Vec::new() }
+}
+
+/// Saves a step and puts it in the store, as the log then says.
+async fn make_durable(host: &mut Host, step: u64) -> (Shard, Bytes) {
+    let (shard, bytes) = host.save(step, 600_000).await;
+    assert_eq!(host.run(Job::Upload { shard, bytes_per_s: 0 }).await, Outcome::Done);
+    assert_eq!(host.run(publish(shard)).await, Outcome::Done);
+    host.in_store.push(shard.id.step);
+    (shard, bytes)
+}
+
+#[tokio::test]
+async fn an_absent_store_is_neither_called_damaged_nor_written_to() {
+    let [dir, mounts] = [(); 2].map(|()| tempdir().unwrap());
+    let [store, away] = ["store", "away"].map(|name| mounts.path().join(name));
+    fs::create_dir(&store).unwrap();
+    let mut host = Host::start(dir.path(), Some(&store));
+    let ((old, _), (new, _)) = (make_durable(&mut host, 5).await, host.save(6, 1000).await);
+    let download = Job::Download { shard: old, bytes_per_s: 0 };
+    fs::rename(&store, &away).unwrap();
+    // First the folder is missing, and then it is an empty mount point.
+    for _ in 0..2 {
+        for job in [download.clone(), Job::Upload { shard: new, bytes_per_s: 0 }, publish(new)] {
+            assert!(matches!(host.run(job).await, Outcome::StoreFailed(_)));
+        }
+        assert_eq!(fs::read_dir(&store).into_iter().flatten().count(), 0);
+        fs::create_dir_all(&store).unwrap();
+    }
+    fs::rename(&away, &store).unwrap();
+    assert_eq!(host.run(download).await, Outcome::Done);
+}
+
+#[tokio::test]
+async fn a_damaged_object_is_replaced_when_its_step_is_uploaded_again() {
+    let [dir, store] = [(); 2].map(|()| tempdir().unwrap());
+    let mut host = Host::start(dir.path(), Some(store.path()));
+    let (shard, bytes) = make_durable(&mut host, 5).await;
+    let folder = store.path().join(format!("{RUN}/step-000000000005"));
+    let object = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
+    fs::write(object, vec![0; bytes.len()]).unwrap();
+    let download = Job::Download { shard, bytes_per_s: 0 };
+    assert!(matches!(host.run(download.clone()).await, Outcome::Damaged(_)));
+    assert_eq!(host.run(Job::Upload { shard, bytes_per_s: 0 }).await, Outcome::Done);
+    assert_eq!(host.run(download).await, Outcome::Done);
+}
+
+#[tokio::test]
+async fn a_download_that_the_disk_refuses_is_served_from_memory() {
+    let [first, second, third, store] = [(); 4].map(|()| tempdir().unwrap());
+    fs::write(second.path().join("shards"), "in the way").unwrap();
+    let [mut writer, mut full, mut reader] =
+        [&first, &second, &third].map(|dir| Host::start(dir.path(), Some(store.path())));
+    let (shard, bytes) = make_durable(&mut writer, 5).await;
+    assert_eq!(full.run(Job::Download { shard, bytes_per_s: 0 }).await, Outcome::Done);
+    assert_eq!(full.fetch(shard, &[]).await, Some(bytes.clone()));
+    assert_eq!(reader.fetch(shard, &[full.peer]).await, Some(bytes));
+    full.keeper.chore(Chore::TakeStock);
+    assert_eq!(full.until(|inventory| inventory.in_memory == [shard]).await.shards, []);
+    full.keeper.chore(Chore::FreeMemory);
+    full.until(|inventory| inventory.in_memory.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_shard_that_is_set_aside_outlives_a_new_save_of_its_step() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let (shard, bytes) = host.save(5, 1000).await;
+    let path = host.files().remove(0);
+    let aside = path.with_file_name("set-aside").join(path.file_name().unwrap());
+    host.keeper.chore(Chore::SetAside(vec![shard.id]));
+    host.save(5, 2000).await;
+    assert_eq!(fs::read(aside).unwrap(), bytes);
 }

@@ -1,4 +1,5 @@
 mod export;
+mod forget_store;
 mod list;
 mod origin;
 mod save;
@@ -32,6 +33,7 @@ enum Action {
     Verify(verify::Args),
     Save(save::Args),
     Export(export::Args),
+    ForgetStore(forget_store::Args),
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
@@ -41,6 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             Action::Verify(args) => verify::run(args).await,
             Action::Save(args) => save::run(args).await,
             Action::Export(args) => export::run(args).await,
+            Action::ForgetStore(args) => forget_store::run(args).await,
         }
     })
 }

@@ -3,7 +3,7 @@
 use std::{fs, io, path::Path};
 
 use anyhow::Context;
-use spareline_protocol::{Origin, RunSpec};
+use spareline_protocol::{Origin, Refusal, RunSpec};
 
 use super::shelf::Shelf;
 
@@ -56,6 +56,10 @@ impl FromStore {
         };
         let mut shelf = Shelf::of_store(&store).await?;
         shelf.keep_run(self.from_run.as_deref());
+        // The manifest that cannot be read may be the newest.
+        if let Some(why) = shelf.unreadable.first().filter(|_| self.from_step.is_none()) {
+            anyhow::bail!(Refusal::new(why.clone(), "name a sound checkpoint with --from-step"));
+        }
         let found = shelf.pick(self.from_step, "--from-run")?;
         let origin = Origin { store, run: found.run, step: found.step };
         tracing::info!(run = %origin.run, step = %origin.step, "starting from a checkpoint");

@@ -42,6 +42,10 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     if status.step == Step(0) || status.state == State::Starting {
         bail!(Refusal::new("no step has committed yet", "wait until the run is training"));
     }
+    // A coordinator that is cut off may be any number of steps behind.
+    if !status.current {
+        bail!("no leader says which step the run is at: {}", status.summary);
+    }
     let spinner = ProgressBar::new_spinner();
     let saved = wait(&client, &args, status.step, &spinner).await;
     spinner.finish_and_clear();
@@ -66,7 +70,7 @@ async fn wait(
             return Ok(step);
         }
         // A request dies with its leader.
-        if current && on_disks.is_none() && asked_in_term.replace(term) != Some(term) {
+        if current && asked_in_term.replace(term) != Some(term) {
             client.command(Command::Save).await?;
         }
         let doing = if on_disks.is_some() { "uploading to the store" } else { "saving to disks" };

@@ -77,8 +77,14 @@ async fn verify(shelf: &Shelf, found: &Found) -> Vec<String> {
         bar.inc(shard.size_bytes);
         flaws.into_iter().map(|flaw| format!("{}: {flaw}", describe(shard))).collect::<Vec<_>>()
     });
-    let flaws = checks.buffered(SHARDS_AT_ONCE).concat().await;
+    let mut flaws = checks.buffered(SHARDS_AT_ONCE).concat().await;
     bar.finish_and_clear();
+    // A live run's list comes from its log, but a start from the store needs the manifest.
+    if let Some(store) = shelf.store.as_ref().filter(|_| found.in_store)
+        && let Err(error) = store.manifest(found.run, found.step).await
+    {
+        flaws.push(error.to_string());
+    }
     flaws
 }
 

@@ -85,6 +85,7 @@ impl Supervisor {
                 self.status.summary
             ));
         }
+        crate::commands::steer::check_saved(&self.status)?;
         Ok(if is_stopping { Exit::Interrupted } else { Exit::Success })
     }
 

@@ -1,8 +1,8 @@
 use proptest::prelude::*;
-use spareline_protocol::Step;
+use spareline_protocol::{Origin, RunId, Step};
 
 use super::rig::Rig;
-use crate::archive::Archivist;
+use crate::{archive::Archivist, ledger::Tier};
 
 /// Four groups of three, at step 25: 10 is in both tiers, and 20 on the disks alone.
 fn rig() -> Rig {
@@ -114,12 +114,12 @@ fn hosts_get_a_head_start_while_the_holders_are_still_reading() {
 
 #[test]
 fn a_store_that_stays_down_or_lacks_a_shard_leaves_the_seed() {
-    for (is_down, waited_s) in [(true, 10), (false, 0)] {
+    for (is_down, waited_s) in [(true, 120), (false, 0)] {
         let mut rig = rig();
         rig.store.is_down = is_down;
         rig.store.shards.pop_first();
         rig.restart(0..12, false);
-        assert_eq!(rig.choose(60), Some((0, waited_s)));
+        assert_eq!(rig.choose(200), Some((0, waited_s)));
     }
 }
 
@@ -168,6 +168,7 @@ enum Fault {
     Full(usize, bool),
     Rot(usize),
     StoreDown(bool),
+    StoreAbsent(bool),
     FailOver,
     Blackout,
 }
@@ -180,6 +181,7 @@ fn fault() -> impl Strategy<Value = Fault> {
         1 => (0..12usize, any::<bool>()).prop_map(|(host, full)| Fault::Full(host, full)),
         1 => (0..12usize).prop_map(Fault::Rot),
         1 => any::<bool>().prop_map(Fault::StoreDown),
+        1 => any::<bool>().prop_map(Fault::StoreAbsent),
         1 => Just(Fault::FailOver),
         1 => Just(Fault::Blackout),
     ]
@@ -188,8 +190,7 @@ fn fault() -> impl Strategy<Value = Fault> {
 /// Everything comes back sound. The choice must be the newest checkpoint that can be had.
 fn blackout(rig: &mut Rig) {
     rig.fail_over();
-    rig.store.is_down = false;
-    rig.keepers.iter_mut().for_each(|keeper| keeper.is_full = false);
+    (rig.store.is_down, rig.store.is_absent) = (false, false);
     rig.restart(0..12, true);
     let newest = rig.catalog.iter().rev().find(|checkpoint| {
         checkpoint.shards.iter().all(|placed| {
@@ -222,11 +223,13 @@ proptest! {
                     keeper.rotten.extend(keeper.shards.keys().next_back());
                 }
                 Fault::StoreDown(down) => rig.store.is_down = down,
+                Fault::StoreAbsent(absent) => rig.store.is_absent = absent,
                 Fault::FailOver => rig.fail_over(),
                 Fault::Blackout => blackout(&mut rig),
             }
         }
         blackout(&mut rig);
+        rig.keepers.iter_mut().for_each(|keeper| keeper.is_full = false);
         let last = (rig.position.0 / 10 + 8) * 10;
         rig.run_to(last + 9);
         prop_assert_eq!(rig.durable.last(), Some(&last));
@@ -267,4 +270,61 @@ fn a_checkpoint_that_a_restore_passed_over_serves_the_next_restore_once_its_shar
     rig.run_to(15);
     rig.restart([other], true);
     assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+/// Checkpoints 10 and 20 are in the store, which is absent. Every host has an empty disk.
+fn with_absent_store() -> Rig {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(29);
+    rig.store.is_absent = true;
+    rig.restart(0..12, false);
+    rig
+}
+
+#[test]
+fn a_store_that_comes_late_is_waited_for() {
+    let mut rig = with_absent_store();
+    assert_eq!(rig.choose(100), None);
+    let wait = rig.archivist.store_wait().unwrap();
+    assert_eq!((wait.step, wait.fallback), (Step(20), Step(0)));
+    rig.store.is_absent = false;
+    assert_eq!(rig.choose(5), Some((20, 0)));
+    assert_eq!(rig.archivist.store_wait(), None);
+}
+
+#[test]
+fn an_absent_store_is_waited_for_as_long_as_the_replay_would_take_and_nothing_is_retired() {
+    let mut rig = Rig::new(2, 2);
+    rig.spec.checkpoint_every_steps = 500;
+    rig.run_to(1009);
+    rig.store.is_absent = true;
+    rig.restart(0..4, false);
+    assert_eq!(rig.choose(300), Some((0, 200)));
+    rig.load(0);
+    rig.run_to(20);
+    assert_eq!(rig.catalog.steps_in(Tier::Store), [Step(500), Step(1000)]);
+}
+
+#[test]
+fn a_run_that_began_from_another_saves_at_once_and_never_gives_up_on_its_store() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.origin = Some(Origin { store: "other".into(), run: RunId(2), step: Step(7) });
+    rig.run_to(9);
+    assert_eq!(rig.durable, [1]);
+    rig.store.is_absent = true;
+    rig.restart(0..12, false);
+    assert_eq!(rig.choose(600), None);
+    assert_eq!(rig.archivist.store_wait().unwrap().time_left, None);
+}
+
+#[test]
+fn full_disks_restore_from_the_store_and_then_free_their_memory() {
+    let mut rig = with_absent_store();
+    rig.store.is_absent = false;
+    rig.keepers.iter_mut().for_each(|keeper| keeper.is_full = true);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+    assert!(rig.keepers.iter().all(|keeper| keeper.in_memory.len() == 1));
+    rig.load(20);
+    rig.run_to(22);
+    assert!(rig.keepers.iter().all(|keeper| keeper.in_memory.is_empty()));
 }

@@ -21,6 +21,7 @@ pub struct Rig {
     pub parameters: u64,
     pub now: Now,
     pub position: Step,
+    pub committed: Step,
     pub paused: bool,
     pub loading: Option<Step>,
     pub hosts: Vec<HostView>,
@@ -32,6 +33,8 @@ pub struct Rig {
     pub stuck: Vec<usize>,
     /// Hosts whose snapshots hold a flipped bit.
     pub flipped: Vec<usize>,
+    /// Of every snapshot.
+    pub checksum: [u8; 32],
     pub loses_proposals: bool,
     pub complete: Vec<u64>,
     pub durable: Vec<u64>,
@@ -66,6 +69,7 @@ impl Rig {
             absent_for: Duration::ZERO,
             current: true,
             relieves: None,
+            state_rank: None,
             needs_state: false,
             unsaved: None,
         };
@@ -76,6 +80,7 @@ impl Rig {
             parameters: 1 << 30,
             now: Now::ZERO,
             position: Step(0),
+            committed: Step(0),
             paused: false,
             loading: None,
             store: ModelStore::default(),
@@ -83,6 +88,7 @@ impl Rig {
             archivist: Archivist::new(Now::ZERO, 0),
             stuck: Vec::new(),
             flipped: Vec::new(),
+            checksum: [0; 32],
             loses_proposals: false,
             complete: Vec::new(),
             durable: Vec::new(),
@@ -106,6 +112,7 @@ impl Rig {
             catalog: &self.catalog,
             restore: self.restore,
             position,
+            committed: self.committed,
             loading: self.loading,
             paused,
             step_time: TICK * TICKS_PER_STEP,
@@ -120,6 +127,7 @@ impl Rig {
         self.paused = false;
         while self.position < Step(step) {
             self.position = self.position.next();
+            self.committed = self.committed.max(self.position);
             let orders = self.ask(Archivist::on_step);
             self.obey(orders);
             (0..TICKS_PER_STEP).for_each(|_| self.tick());
@@ -146,7 +154,8 @@ impl Rig {
             let digest =
                 Digest(u64::from(id.share.index == 0) + u64::from(self.flipped.contains(&host)));
             let size_bytes = SHARD_BYTES;
-            let shard = Shard { id, start: 0, stop: 0, size_bytes, digest, checksum: [0; 32] };
+            let shard =
+                Shard { id, start: 0, stop: 0, size_bytes, digest, checksum: self.checksum };
             if self.hosts[host].alive && !self.stuck.contains(&host) {
                 self.keepers[host].store(shard);
             }
@@ -183,7 +192,7 @@ impl Rig {
 
     pub fn can_fetch(&self, source: &Source) -> bool {
         self.hosts.iter().zip(&self.keepers).any(|(view, keeper)| {
-            view.alive && source.holders.contains(&view.peer) && keeper.has_sound(&source.shard)
+            view.alive && source.holders.contains(&view.peer) && keeper.can_serve(&source.shard)
         })
     }
 

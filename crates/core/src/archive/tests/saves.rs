@@ -1,4 +1,4 @@
-use spareline_protocol::Step;
+use spareline_protocol::{HostId, Rank, Slot, Step};
 
 use super::rig::Rig;
 use crate::ledger::Tier;
@@ -161,4 +161,99 @@ fn a_clean_stop_saves_the_last_step_despite_a_stuck_host() {
     rig.wait(5);
     assert!(rig.ask(|archivist, _, scene| archivist.is_saved(scene)));
     assert_eq!(rig.complete, [17]);
+}
+
+#[test]
+fn the_last_readable_checkpoint_stays_however_many_newer_ones_are_out_of_reach() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.store = None;
+    rig.run_to(15);
+    // Each new checkpoint loses a shard as soon as it is complete, and is therefore saved again.
+    while rig.complete.len() < 5 {
+        rig.run_to(rig.position.0 + 1);
+        for step in rig.complete.clone().into_iter().skip(1) {
+            let id = rig.first_shard(step).shard.id;
+            rig.keepers.iter_mut().for_each(|keeper| _ = keeper.shards.remove(&id));
+        }
+    }
+    assert_eq!(rig.choose(5), Some((10, 0)));
+}
+
+#[test]
+fn a_change_of_seat_that_brings_two_copies_into_one_rank_is_repaired() {
+    // A run that is held right after a restore stays in its loading phase.
+    for loading in [None, Some(Step(10))] {
+        let mut rig = Rig::new(4, 3);
+        rig.run_to(15);
+        (rig.paused, rig.loading) = (true, loading);
+        let [a, b] = rig.first_shard(10).holders[..].try_into().unwrap();
+        move_into_rank_of(&mut rig, a, b);
+        rig.wait(1);
+        rig.catalog.get(Step(10)).unwrap().shards.iter().for_each(|it| rig.check_copies(it));
+    }
+}
+
+/// Swaps the seats of two hosts of one group.
+fn move_into_rank_of(rig: &mut Rig, mover: HostId, other: HostId) {
+    let from = rig.hosts[mover.index()].slot.unwrap();
+    let to = Slot { rank: rig.hosts[other.index()].slot.unwrap().rank, ..from };
+    rig.hosts[rig.spec.slot_index(to)].slot = Some(from);
+    rig.hosts[mover.index()].slot = Some(to);
+}
+
+#[test]
+fn a_checkpoint_that_a_change_of_seat_overtakes_is_saved_again() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(10);
+    rig.loses_proposals = true;
+    rig.run_to(11);
+    let shard = *rig.keepers[0].shards.values().next().unwrap();
+    let holders = (0..12).filter(|&host| rig.keepers[host as usize].has_sound(&shard));
+    let [a, b] = holders.map(HostId).collect::<Vec<_>>().try_into().unwrap();
+    move_into_rank_of(&mut rig, a, b);
+    rig.loses_proposals = false;
+    rig.run_to(19);
+    assert_eq!(rig.complete, [12]);
+}
+
+#[test]
+fn an_unseated_host_takes_no_copy_for_the_rank_whose_state_it_still_has() {
+    let mut rig = Rig::new(2, 2);
+    // Of the other domain, g1r1 is dead, and the former g1r0 is a spare.
+    rig.kill([3]);
+    (rig.hosts[2].slot, rig.hosts[2].state_rank) = (None, Some(Rank(0)));
+    rig.run_to(15);
+    assert!(rig.keepers[2].shards.keys().all(|id| id.rank == Rank(1)));
+    assert_eq!(rig.complete, []);
+}
+
+#[test]
+fn a_log_that_has_lost_its_end_destroys_no_checkpoint_of_the_lost_steps() {
+    let mut rig = Rig::new(3, 2);
+    rig.run_to(19);
+    let old_catalog = rig.catalog.clone();
+    rig.store.is_down = true;
+    rig.run_to(29);
+    rig.store.is_down = false;
+    rig.wait(2);
+    let lost = rig.catalog.get(Step(20)).unwrap().clone();
+
+    rig.fail_over();
+    (rig.catalog, rig.position, rig.committed) = (old_catalog, Step(15), Step(15));
+    // The steps that are committed again come out differently.
+    rig.checksum = [1; 32];
+    rig.wait(1);
+    rig.run_to(59);
+    assert_eq!(rig.store.published[&Step(20)], lost.id());
+    assert_eq!(Vec::from_iter(rig.store.manifests.clone()), [20, 40, 50].map(Step));
+    for placed in lost.shards.iter() {
+        assert!(rig.store.shards.contains(&placed.shard));
+        assert!(
+            placed
+                .holders
+                .iter()
+                .all(|it| rig.keepers[it.index()].set_aside.contains(&placed.shard))
+        );
+    }
+    assert_eq!(rig.steps_on_disks(), [40, 50]);
 }

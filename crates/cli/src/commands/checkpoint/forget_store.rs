@@ -1,0 +1,37 @@
+use anyhow::bail;
+use spareline_protocol::{Command, Refusal};
+
+use crate::{exit::Exit, options};
+
+/// Tell a live run that its store has lost its checkpoints for good
+///
+/// A run neither writes to a store that shows none of its checkpoints nor takes them for lost,
+/// because the store may only be unmounted. After this command a restore goes on without them,
+/// and the next checkpoint is uploaded to whatever is at the store's location. Mount the new store
+/// on every host first.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  spareline checkpoint forget-store --config run.toml --yes")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: options::Cluster,
+    /// Really do it. Without this, the command only says what would be given up
+    #[arg(long)]
+    yes: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<Exit> {
+    let client = args.cluster.client()?;
+    let catalog = client.catalog().await?;
+    let stored = catalog.iter().filter(|checkpoint| checkpoint.in_store);
+    let steps = stored.map(|it| it.step.to_string()).collect::<Vec<_>>().join(", ");
+    if steps.is_empty() {
+        bail!(Refusal::new("the log lists no checkpoint in the store", "there is nothing to do"));
+    }
+    if !args.yes {
+        let cause = format!("this gives up the store's checkpoints for good (steps {steps})");
+        bail!(Refusal::new(cause, "if the store will not come back, pass --yes"));
+    }
+    client.command(Command::ForgetStore).await?;
+    eprintln!("the run no longer counts on the store's checkpoints (steps {steps})");
+    Ok(Exit::Success)
+}
