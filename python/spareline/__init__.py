@@ -10,6 +10,7 @@ from spareline._native import (
     SparelineError,
     UnavailableError,
 )
+from spareline.errors import ExitReason, RunExit
 
 if TYPE_CHECKING:
     from spareline.data.batch import BatchId
@@ -22,8 +23,10 @@ __all__ = [
     "BatchId",
     "Commit",
     "Crew",
+    "ExitReason",
     "InternalError",
     "Run",
+    "RunExit",
     "RunHaltedError",
     "SparelineError",
     "UnavailableError",

@@ -65,6 +65,7 @@ class GroupMembers:
     group: int
     version: int
     peers: list[Peer]
+    def __new__(cls, group: int, version: int, peers: Sequence[Peer]) -> GroupMembers: ...
 
 @final
 class Origin:
@@ -113,6 +114,8 @@ class Task:
         total: Sum
         norm_squared: float
         whole: bool
+        is_participant: bool
+        is_first_participant: bool
 
     class End(Task):
         step: int | None

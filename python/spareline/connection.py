@@ -43,6 +43,7 @@ class Connection:
     ) -> None:
         if steps is not None and steps < 1:
             raise refusal(f"steps is {steps}", "ask for one step or more, or leave it out")
+        self.steps = steps
         options = _native.Options(
             coordinators=required("COORDINATORS").split(","),
             name=host_name(),

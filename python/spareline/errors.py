@@ -1,7 +1,36 @@
-"""Errors that name a cause and a remedy, as the command's do."""
+"""The ways in which the library ends a script: errors, and exits that are not failures."""
+
+from enum import Enum
 
 from spareline._native import BadInputError
 
 
+class ExitReason(Enum):
+    """Why a host leaves its loop without a finished model."""
+
+    #: The run was stopped before `steps`, by Ctrl-C or `spareline stop`. It can be resumed.
+    STOPPED_EARLY = "the run was stopped before its last step"
+    #: This host was a spare, or was still catching up, when the run ended.
+    NO_FINAL_WEIGHTS = "the run has ended, and this host does not have the final weights"
+    #: This host handed over its slot, as on SIGTERM. The run goes on without it.
+    RELEASED = "this host has left the run, which goes on without it"
+
+
+class RunExit(SystemExit):
+    """Leaves the script with status 0, so that the code after the loop does not run.
+
+    That code may assume that training has finished and that the model has the final weights.
+    Catch this exception, or use `finally`, to clean up on the hosts where that is not true.
+    """
+
+    def __init__(self, reason: ExitReason) -> None:
+        super().__init__(0)
+        self.reason = reason
+
+    def __str__(self) -> str:
+        return self.reason.value
+
+
 def refusal(cause: str, hint: str) -> BadInputError:
+    """An error that names a mistake in the script and its remedy, as the command's errors do."""
     return BadInputError(f"{cause}\n\nhint: {hint}")

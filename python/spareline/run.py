@@ -1,21 +1,24 @@
 """The training loop's view of a run."""
 
+import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any, get_args
 
 import torch
-from torch import Tensor, nn
+from torch import nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
 from spareline._native import Done, Task
 from spareline.connection import Connection, host_folder
 from spareline.data.batch import BatchId, seed_everything
-from spareline.data.loader import BatchLoader
-from spareline.errors import refusal
+from spareline.data.loader import open_source
+from spareline.errors import ExitReason, RunExit, refusal
 from spareline.gradients.exchange import Exchange
 from spareline.gradients.overlap import OverlappedGradients
 from spareline.state.model import facts
+from spareline.training.metrics import Metrics, Number
 from spareline.training.trainer import Setup, Trainer, Transport
 from spareline.training.update import Commit
 
@@ -23,6 +26,8 @@ if TYPE_CHECKING:
     from spareline.parallel.crew import Crew
 
 _WARMUP_BATCH = BatchId(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
+
+_log = logging.getLogger(__name__)
 
 
 class Run:
@@ -42,8 +47,11 @@ class Run:
         optimizer: One or several. They step only on a commit.
         state: Whatever else a new host needs: dicts, and objects with `state_dict` and
             `load_state_dict`. Learning-rate schedulers among them advance with each commit.
+        schedulers: The entries of `state` to step after each update. By default, all that look
+            like learning-rate schedulers. Pass `[]` to step them yourself in `on_step`.
         clip_norm: The largest 2-norm of the gradient, once averaged over the groups.
-        on_step: Changes `state` after each step. It runs on every host, in replays too.
+        on_step: Called after each update, on every host and in replays too. It may change the
+            model and `state`, and what it does to them may depend only on them and the `Commit`.
         exchange: How gradients travel between groups: by Spareline's own connections, or over a
             torch.distributed backend.
         crew: For a model that is sharded with FSDP2.
@@ -57,6 +65,7 @@ class Run:
         optimizer: Optimizer | Sequence[Optimizer],
         *,
         state: Mapping[str, object] | None = None,
+        schedulers: Sequence[object] | None = None,
         clip_norm: float | None = None,
         on_step: Callable[[Commit], object] | None = None,
         exchange: Transport = "spareline",
@@ -67,7 +76,15 @@ class Run:
             raise refusal(f"exchange is {exchange!r}", f"choose one of {get_args(Transport)}")
         optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
         self._setup = Setup(
-            model, optimizers, state or {}, clip_norm, on_step, exchange, crew, fast_cuda
+            model,
+            optimizers,
+            state or {},
+            clip_norm,
+            on_step,
+            exchange,
+            crew,
+            fast_cuda,
+            schedulers,
         )
         self._trainer = Trainer(self._setup, host_folder())
         if exchange == "nccl" and self._trainer.state.device.type == "cpu":
@@ -80,8 +97,26 @@ class Run:
         self._waiting: Task | None = None
         self._batch_id: BatchId | None = None
         self._started = False
+        self._rank = 0
         #: The group that this host last computed in. It can change after a fault.
         self.group: int | None = None
+        #: The number of the step that the latest batch is for, counted from 1 over the whole run.
+        #: It is 1 in the warm-up pass.
+        self.current_step = 1
+
+    @property
+    def is_main_group(self) -> bool:
+        """Whether this host's group was the lowest of those that computed the latest step."""
+        return self._trainer.is_main_group
+
+    @property
+    def is_main(self) -> bool:
+        """Whether this process should log the latest step, or save the model after the loop.
+
+        For each step that is rank 0 of the lowest group that computed it. So the duty moves to
+        another process when this one fails. It is already up to date inside `on_step`.
+        """
+        return self.is_main_group and self._rank == 0
 
     @property
     def batch_id(self) -> BatchId:
@@ -103,52 +138,90 @@ class Run:
     ) -> Iterator[Any]:
         """Yields each batch that this host must compute, with the random generators seeded.
 
-        The loop ends when the run stops. The model then has the final weights; a host that lacks
-        them, such as a spare, exits with status 0 instead.
+        If the loop ends, training has finished and the model has the final weights. On any other
+        host, and on all of them if the run is stopped before `steps`, it raises `RunExit`.
 
         Args:
             source: A loader over a map-style dataset, or a function that gives the same batch
-                whenever it is given the same batch_id.
+                whenever it is given the same `BatchId`.
             steps: The run stops cleanly after this step. With a `Crew`, tell that instead.
         """
         if self._started:
             raise refusal("batches() was called twice", "use one loop: it runs through all epochs")
         if steps is not None and self._setup.crew is not None:
-            raise refusal("the crew has already joined the run", "pass steps to spareline.Crew")
+            raise refusal(
+                "`steps` cannot be passed to batches() when using a Crew",
+                "pass steps to spareline.Crew",
+            )
         self._started = True
-        loader = BatchLoader(source) if isinstance(source, DataLoader) else source
         try:
+            load = open_source(source)
+            batch, data_facts = load.probe(_WARMUP_BATCH)
+            shared = self._trainer.facts() + data_facts
+            self._trainer.begin_warmup_pass(shared)
             # Compiling and autotuning happen now, while no other group waits for this one.
-            yield from self._offer(loader, _WARMUP_BATCH)
-            connection = self._join(loader, steps)
+            yield from self._offer(batch, _WARMUP_BATCH)
+            del batch
+            self._trainer.check_unchanged()
+            connection = self._join(shared, steps)
             while isinstance(task := self._serve(connection), Task.Compute):
                 self._waiting, self.group = None, task.members.group
                 if batch_id := self._trainer.begin(task):
-                    yield from self._offer(loader, batch_id)
+                    self.current_step, self._rank = task.step, batch_id.rank
+                    yield from self._offer(load(batch_id), batch_id)
                 else:
                     connection.host.answer(Done.Failed())
+        except GeneratorExit:
+            _log.warning(
+                "the script left its loop at step %d, before the run ended", self.current_step
+            )
+            raise
         finally:
             self._close()
 
-    def step(self, loss: Tensor | float | None = None) -> Commit | None:
+    def step(
+        self,
+        loss: Number | None = None,
+        *,
+        divide_by: Number | None = None,
+        stats: Mapping[str, Number] | None = None,
+    ) -> Commit | None:
         """Hands in the gradient, and waits for the step to be committed and applied.
 
-        Returns `None` if there is another batch to compute first, as in a replay.
+        Args:
+            loss: For `Commit.loss` and the run's status.
+            divide_by: For a loss that is a *sum* over tokens, their number. The gradient is then
+                the sum over all batches, divided by the number of tokens in all of them.
+            stats: Numbers or tensors, such as expert loads, to sum into `Commit.stats`.
+
+        Returns:
+            The step that this batch went into, or `None` if it went into none: in the warm-up
+            pass, or when this host's group was left out of the step. A host that recomputes
+            several batches of one step after a restore gets the `Commit` with the last of them.
         """
         batch_id, self._batch_id = self.batch_id, None
+        trainer, metrics = self._trainer, Metrics(loss, divide_by, stats or {})
+        trainer.checks.end_body(self.current_step)
         if batch_id is _WARMUP_BATCH:
-            self._trainer.finish_warmup_pass()
+            trainer.finish_warmup_pass(metrics)
             return None
         assert self._connection is not None
-        self._connection.host.answer(self._trainer.finish(loss))
+        self._connection.host.answer(trainer.finish(metrics))
         task = self._serve(self._connection, until_applied=True)
-        return self._trainer.commit if isinstance(task, Task.Apply) else None
+        if not (isinstance(task, Task.Apply) and task.is_participant):
+            return None
+        trainer.checks.after_commit()
+        return trainer.commit
 
-    def _offer(self, loader: Callable[[BatchId], Any], batch_id: BatchId) -> Iterator[Any]:
-        if not isinstance(loader, BatchLoader):
-            seed_everything(batch_id.seed_for("data"))
-        batch = loader(batch_id)
+    @contextmanager
+    def evaluating(self) -> Iterator[None]:
+        """Marks an evaluation, which one group may run alone. It leaves the buffers unchanged."""
+        with self._trainer.state.buffers.preserved():
+            yield
+
+    def _offer(self, batch: Any, batch_id: BatchId) -> Iterator[Any]:
         self._trainer.clear()
+        self._trainer.checks.begin_body(is_warmup=batch_id is _WARMUP_BATCH)
         seed_everything(batch_id.seed)
         self._batch_id = batch_id
         yield batch
@@ -157,15 +230,15 @@ class Run:
                 "the loop went on to the next batch without calling run.step()",
                 "call it once for each batch; to accumulate, split the batch inside the loop",
             )
+        self._trainer.checks.before_next_batch()
 
-    def _join(self, loader: object, steps: int | None) -> Connection:
+    def _join(self, shared: list[tuple[str, str]], steps: int | None) -> Connection:
         setup, trainer = self._setup, self._trainer
         own_exchange = setup.exchange != "spareline"
         if setup.crew is not None:
             connection, self._waiting = setup.crew.connection, setup.crew.seat
         else:
-            shared = facts(setup.model) + trainer.facts()
-            shared += loader.facts() if isinstance(loader, BatchLoader) else []
+            shared = facts(setup.model) + shared
             connection = Connection(setup.model, shared, steps, rendezvous=own_exchange)
         if own_exchange:
             self._exchange = self._open_exchange(connection.host.cancelled)
@@ -181,11 +254,11 @@ class Run:
         return Exchange(gradients.layout, self._trainer.state.device, cancelled, mirror)
 
     def _serve(self, connection: Connection, *, until_applied: bool = False) -> Task:
-        """Answers tasks up to one that is the loop's: `Compute` or `End`. That is kept waiting."""
+        """Answers tasks until one needs the loop: `Compute` or `End`. That one is kept waiting."""
         while True:
             task = self._waiting or connection.host.next_task()
             if isinstance(task, Task.End):
-                self._leave_unless_final(task)
+                self._leave_unless_finished(task, connection.steps)
             if isinstance(task, Task.Compute | Task.End):
                 self._waiting = task
                 return task
@@ -200,11 +273,15 @@ class Run:
         assert self._exchange is not None
         return self._exchange.add_up(task)
 
-    def _leave_unless_final(self, end: Task.End) -> None:
-        """The code after the loop would take stale weights for the result."""
+    def _leave_unless_finished(self, end: Task.End, steps: int | None) -> None:
+        """The code after the loop would take stale or half-trained weights for the result."""
         commit = self._trainer.commit
+        if end.step is None:
+            raise RunExit(ExitReason.RELEASED)
+        if steps is not None and end.step < steps:
+            raise RunExit(ExitReason.STOPPED_EARLY)
         if commit is None or commit.step != end.step:
-            raise SystemExit(0)
+            raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
 
     def _close(self) -> None:
         if self._connection is not None:

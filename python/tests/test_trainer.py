@@ -15,6 +15,7 @@ from spareline._native import Bytes, Sum, Task
 from spareline.data.batch import seed_everything
 from spareline.state import digest
 from spareline.state.state import State
+from spareline.training.metrics import Metrics
 from spareline.training.trainer import Setup, Trainer
 
 OPTIMIZERS = {
@@ -48,10 +49,12 @@ class Host:
         self.trainer.clear()
         seed_everything(step)
         loss = workload.backward(self.model, torch.randn(8, 7), torch.randint(3, (8,)))
-        return self.trainer.finish(loss)
+        return self.trainer.finish(Metrics(loss))
 
     def apply(self, step: int, done, whole: bool = True) -> int:
-        return self.trainer.serve(Task.Apply(step, Sum([done.gradient], 1), 0.0, whole)).after
+        return self.trainer.serve(
+            Task.Apply(step, Sum([done.gradient], 1), 0.0, whole, True, True)
+        ).after
 
 
 @pytest.mark.parametrize("optimizer", OPTIMIZERS)
@@ -120,12 +123,12 @@ def test_a_flip_in_any_tensor_shows_in_the_next_vote_and_in_a_copy(tmp_path, dev
 def test_a_flip_between_the_vote_and_the_update_is_not_taken_for_part_of_it(tmp_path, device):
     host = Host(tmp_path, device)
     done = host.compute(1)
-    applied = host.trainer.serve(Task.Apply(1, Sum([done.gradient], 1), 0.0, True))
+    applied = host.trainer.serve(Task.Apply(1, Sum([done.gradient], 1), 0.0, True, True, True))
     assert applied.before == done.digest
     for index in range(len(host.tensors())):
         done, tensor = host.compute(2), host.tensors()[index]
         workload.flip(tensor)
-        applied = host.trainer.serve(Task.Apply(2, Sum([done.gradient], 1), 0.0, True))
+        applied = host.trainer.serve(Task.Apply(2, Sum([done.gradient], 1), 0.0, True, True, True))
         if tensor is host.model.frozen:  # No update reads it, so the next vote is soon enough.
             assert host.compute(3).digest != applied.after
         else:
@@ -153,10 +156,10 @@ def test_an_average_of_the_weights_is_resynced_in_one_piece(tmp_path):
     assert host.trainer.serve(Task.Prepare(0, 1, 1, 0, None)).shares_max == 1
 
 
-def test_on_step_may_not_change_a_frozen_parameter(tmp_path):
-    host = Host(tmp_path, on_step=lambda _: host.model.frozen.mul_(0.9))
-    with pytest.raises(SparelineError, match="on_step changed `frozen`"):
-        host.apply(1, host.compute(1))
+def test_a_frozen_parameter_that_on_step_changes_is_in_the_digest(tmp_path):
+    host = Host(tmp_path, on_step=lambda _: host.model.frozen.data.mul_(0.9))
+    after = host.apply(1, host.compute(1))
+    assert host.compute(2).digest == host.state.snapshot(0, 1).digest == after
 
 
 def test_parameters_keep_their_memory_format(tmp_path, device):
@@ -165,7 +168,7 @@ def test_parameters_keep_their_memory_format(tmp_path, device):
         Trainer(Setup(m, [torch.optim.Adam(m.parameters())], {}), tmp_path) for m in models
     )
     models[0](torch.ones(1, 3, 4, 4, device=device)).sum().backward()
-    donor.serve(Task.Apply(1, Sum([donor.finish(None).gradient], 1), 0.0, True))
+    donor.serve(Task.Apply(1, Sum([donor.finish(Metrics()).gradient], 1), 0.0, True, True, True))
     joiner.serve(Task.Install([donor.state.snapshot(0, 1).bytes]))
     assert joiner.serve(Task.Digest()).digest == donor.state.digest().wait()
     assert torch.equal(models[0].weight, models[1].weight)

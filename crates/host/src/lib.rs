@@ -30,4 +30,4 @@ pub use desk::{Cancel, Next};
 pub use finite::all_finite;
 pub use handle::{Host, Snapshotter};
 pub use options::Options;
-pub use spareline_core::host::{Crew, Done, Layout, Snapshot, Sum, Task};
+pub use spareline_core::host::{Crew, Done, Layout, Snapshot, StepRole, Sum, Task};

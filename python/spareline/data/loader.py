@@ -1,18 +1,68 @@
 """Batches from the user's DataLoader, in the order that the step log asks for."""
 
 import ctypes
+import logging
 import signal
 import sys
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import Any, cast
+from typing import Any, Protocol, cast
 
 from torch.utils import data
 
 from spareline.data.batch import BatchId, seed_everything
+from spareline.data.fingerprint import describe_size, fingerprint
 from spareline.errors import refusal
 
 _PR_SET_PDEATHSIG = 1
+# These libraries' loaders differ from torch's only in how they save and shard their position.
+_PLAIN_LOADERS = ("torch.", "torchdata.", "accelerate.")
+_USE_A_FUNCTION = (
+    "pass DataLoader(dataset, batch_size, shuffle=...) over a map-style dataset, "
+    "or a function from a spareline.BatchId to its batch"
+)
+
+_log = logging.getLogger(__name__)
+
+
+class Source(Protocol):
+    """Gives any group's batch, and the same one whenever it is asked again."""
+
+    def __call__(self, batch_id: BatchId) -> Any: ...
+
+    def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
+        """Checks that this batch can be repeated. Gives it, and what all hosts must agree on."""
+
+
+def open_source(source: object) -> Source:
+    if isinstance(source, data.DataLoader):
+        return BatchLoader(source)
+    if callable(source):
+        return BatchFunction(source)
+    raise refusal(f"run.batches() cannot seek in a {type(source).__name__}", _USE_A_FUNCTION)
+
+
+class BatchFunction:
+    """The user's function from a `BatchId` to its batch."""
+
+    def __init__(self, function: Callable[[BatchId], Any]) -> None:
+        self._function = function
+
+    def __call__(self, batch_id: BatchId) -> Any:
+        seed_everything(batch_id.seed_for("data"))
+        return self._function(batch_id)
+
+    def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
+        first, batch = fingerprint(self(batch_id)), self(batch_id)
+        if fingerprint(batch) != first:
+            raise refusal(
+                "the batch function gave two different batches for the same BatchId, as one that "
+                "reads an iterator does: hosts would repeat one another's samples",
+                "choose the samples by batch_id.indices(batch_size, len(dataset)), and draw random "
+                "numbers from the global generators or from batch_id.seed",
+            )
+        # The function's batch size is not known, but a change of it shows in the batch.
+        return batch, [("the size of the first batch", describe_size(first))]
 
 
 class BatchLoader:
@@ -39,8 +89,20 @@ class BatchLoader:
         # Starts the workers now, so that a spare has them ready.
         self._iterator = iter(self._loader)
 
-    def facts(self) -> list[tuple[str, str]]:
-        return [
+    def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
+        first, batch = fingerprint(self(batch_id)), self(batch_id)
+        if (again := fingerprint(batch)) != first:
+            # An augmentation with a generator of its own still leaves the labels as they were.
+            other = fingerprint(self(batch_id.following()))
+            if not any(leaf == again.get(k) and leaf != other.get(k) for k, leaf in first.items()):
+                raise refusal(
+                    "the dataset gave different samples for the same indices, as one that reads "
+                    "an iterator does: hosts would repeat one another's samples",
+                    "choose each sample by its index, and draw random numbers from the global "
+                    "generators of torch, random or numpy.random",
+                )
+            _log.warning("the dataset has a random generator of its own: a replay will differ")
+        return batch, [
             ("len(dataset)", str(self._batches.samples)),
             ("batch_size", str(self._batches.size)),
             ("shuffle", str(self._batches.shuffle)),
@@ -55,7 +117,7 @@ class BatchLoader:
 
 
 class _Upcoming(data.Sampler[BatchId]):
-    """One group's parts, one after another."""
+    """One group's batches, one after another."""
 
     def __init__(self) -> None:
         self.first: BatchId | None = None
@@ -88,24 +150,31 @@ class _Batches(data.Dataset[Any]):
 
 
 def _shuffles(loader: data.DataLoader[Any]) -> bool:
+    """Whether the loader shuffles. Refuses one that does more than shuffle, cut and collate."""
     sampler: Any = loader.sampler
-    if isinstance(loader.dataset, data.IterableDataset):
+    dataset: Any = loader.dataset
+    kind = type(sampler)
+    if isinstance(dataset, data.IterableDataset):
         cause = "an IterableDataset cannot go back to a batch for a replay"
+    elif not type(loader).__iter__.__module__.startswith(_PLAIN_LOADERS):
+        cause = (
+            f"Spareline loads the batches itself, so {type(loader).__name__}.__iter__ is not used"
+        )
     elif loader.batch_size is None:
-        cause = "the loader has no batch_size"
-    elif len(loader.dataset) == 0:  # type: ignore[arg-type]
+        cause = "the loader has no batch_size, or has a batch_sampler that would be ignored"
+    elif len(dataset) == 0:
         cause = "the dataset is empty"
-    elif type(sampler) is data.DistributedSampler:
-        return bool(sampler.shuffle)
-    elif type(sampler) in (data.RandomSampler, data.SequentialSampler):
-        return type(sampler) is data.RandomSampler
+    elif kind not in (data.DistributedSampler, data.RandomSampler, data.SequentialSampler):
+        cause = f"the step log decides the samples, so a {kind.__name__} would be ignored"
+    elif len(sampler.dataset if kind is data.DistributedSampler else sampler) != len(dataset):
+        cause = f"every epoch has the whole dataset, but the {kind.__name__} has another length"
+    elif getattr(sampler, "replacement", False):
+        cause = "every epoch has each sample once, but the RandomSampler draws with replacement"
     else:
-        cause = f"the step log decides the samples, so a {type(sampler).__name__} would be ignored"
-    raise refusal(
-        cause,
-        "pass DataLoader(dataset, batch_size, shuffle=...) over a map-style dataset, "
-        "or a function from a spareline.BatchId to its batch",
-    )
+        return (
+            bool(sampler.shuffle) if kind is data.DistributedSampler else kind is data.RandomSampler
+        )
+    raise refusal(cause, _USE_A_FUNCTION)
 
 
 def _start_worker(theirs: Callable[[int], None] | None, index: int) -> None:

@@ -1,8 +1,9 @@
 """Gradients as the flat bytes that travel between groups.
 
-    | each parameter's gradient | a flag for each | the loss |  the buffers  |
-    |<------------------- float32, summed ----------------->|<-- carried -->|
+    | each parameter's gradient | a flag for each | the loss | metrics |  the buffers  |
+    |<------------------------ float32, summed ----------------------->|<-- carried -->|
 
+The metrics are there only if the loop has any. The first of them is the gradient's divisor.
 A flag is 1 where the backward pass reached the parameter. One that no group reached keeps
 `grad = None`, so that the optimizer skips it as it would in plain PyTorch.
 """
@@ -20,13 +21,17 @@ _ALIGNMENT_FLOATS = 64
 
 
 class Layout:
-    def __init__(self, parameters: Iterable[nn.Parameter], carried_bytes: int) -> None:
-        self.parameters = [parameter for parameter in parameters if parameter.requires_grad]
+    def __init__(
+        self, parameters: Iterable[nn.Parameter], carried_bytes: int, metrics_floats: int = 0
+    ) -> None:
+        self.parameters = list(parameters)
         self._shapes = [local(parameter).shape for parameter in self.parameters]
         sizes = (-(-shape.numel() // _ALIGNMENT_FLOATS) for shape in self._shapes)
         #: Where each parameter's gradient begins, and last where the flags do.
         self.offsets = list(accumulate((4 * _ALIGNMENT_FLOATS * size for size in sizes), initial=0))
-        self.summed_bytes = self.offsets[-1] + 4 * (len(self.parameters) + 1)
+        self.metrics_offset = self.offsets[-1] + 4 * (len(self.parameters) + 1)
+        self.metrics_floats = metrics_floats
+        self.summed_bytes = self.metrics_offset + 4 * metrics_floats
         self.size_bytes = self.summed_bytes + carried_bytes
 
     def floats(self, flat: Tensor) -> Tensor:
@@ -40,7 +45,10 @@ class Layout:
 
     def notes(self, flat: Tensor) -> Tensor:
         """The flags, and then the loss."""
-        return self.floats(flat)[self.offsets[-1] // 4 :]
+        return self.floats(flat)[self.offsets[-1] // 4 : self.metrics_offset // 4]
+
+    def metrics(self, flat: Tensor) -> Tensor:
+        return self.floats(flat)[self.metrics_offset // 4 :]
 
     def carried(self, flat: Tensor) -> Tensor:
         return flat[self.summed_bytes :]

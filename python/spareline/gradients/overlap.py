@@ -40,8 +40,8 @@ class _Bucket:
 
 
 class OverlappedGradients(Gradients):
-    def __init__(self, state: State) -> None:
-        super().__init__(state)
+    def __init__(self, state: State, metrics_floats: int = 0) -> None:
+        super().__init__(state, metrics_floats)
         self.mirror = Mirror(self.layout.size_bytes, state.device)
         self._views = self.layout.views(self.mirror.flat)
         self._buckets = list(_buckets(self.layout, self._views))
@@ -58,7 +58,7 @@ class OverlappedGradients(Gradients):
         self.mirror.will_change()
         self._computing = True
 
-    def collect(self, loss: Loss) -> Gradient:
+    def collect(self, loss: Loss, metrics: Tensor | None = None) -> Gradient:
         mirror, layout = self.mirror, self.layout
         self._computing = False
         mirror.will_change()
@@ -67,7 +67,7 @@ class OverlappedGradients(Gradients):
             if bucket.packed is None:
                 self._send(bucket)
             bucket.expected, bucket.arrivals = bucket.arrivals, 0
-        self._pack_rest(mirror.flat, loss, non_blocking=True)
+        self._pack_rest(mirror.flat, loss, metrics, non_blocking=True)
         mirror.download(layout.offsets[-1], layout.size_bytes)
         verdicts = [*map(self._repack, early), all_finite(layout.floats(mirror.flat))]
         self.clear()
@@ -76,7 +76,7 @@ class OverlappedGradients(Gradients):
             if has_changed:
                 mirror.download(bucket.start, bucket.stop)
         data = mirror.hand_over()
-        loss = float(as_memory(data)[: layout.summed_bytes].view(np.float32)[-1])
+        loss = float(as_memory(data)[: layout.metrics_offset].view(np.float32)[-1])
         return Gradient(data, finite, loss)
 
     @contextmanager
@@ -89,8 +89,8 @@ class OverlappedGradients(Gradients):
         notes = np.empty(len(self.parameters) + 1, np.float32)
         total.copy_into(notes.view(np.uint8), self.layout.offsets[-1])
         *flags, loss = (notes / np.float32(total.count)).tolist()
-        self._unpack(flat, self._views, flags)
-        yield loss
+        self._unpack(total, flat, self._views, flags)
+        yield loss / self.divisor(total)
         self.clear()
 
     def close(self) -> None:

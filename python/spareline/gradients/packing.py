@@ -28,8 +28,9 @@ class Gradient:
 
 
 class Gradients(ABC):
-    def __init__(self, state: State) -> None:
-        self.layout = Layout(state.parameters.values(), state.buffers.size_bytes)
+    def __init__(self, state: State, metrics_floats: int = 0) -> None:
+        trained = [p for name, p in state.parameters.items() if name not in state.frozen]
+        self.layout = Layout(trained, state.buffers.size_bytes, metrics_floats)
         self.parameters = self.layout.parameters
         self._buffers = state.buffers
 
@@ -38,7 +39,7 @@ class Gradients(ABC):
         self.clear()
 
     @abstractmethod
-    def collect(self, loss: Loss) -> Gradient:
+    def collect(self, loss: Loss, metrics: Tensor | None = None) -> Gradient:
         """Takes what the backward passes left in the parameters and the buffers."""
 
     @abstractmethod
@@ -49,6 +50,19 @@ class Gradients(ABC):
         """Of this rank's piece of the averaged gradient."""
         return total.norm_squared(self.layout.offsets[-1] // 4)
 
+    def summed_metrics(self, total: _native.Sum) -> Tensor:
+        """The sum of the groups' metrics, on the CPU."""
+        summed = torch.empty(self.layout.metrics_floats, dtype=torch.float32, device="cpu")
+        if len(summed):
+            total.copy_into(memory(summed), self.layout.metrics_offset)
+        return summed
+
+    def divisor(self, total: _native.Sum) -> float:
+        """The mean of the groups' `divide_by`. A step without any tokens is not divided."""
+        if not self.layout.metrics_floats:
+            return 1
+        return float(self.summed_metrics(total)[0]) / total.count or 1
+
     def clear(self) -> None:
         for parameter in self.parameters:
             parameter.grad = None
@@ -56,7 +70,9 @@ class Gradients(ABC):
     def close(self) -> None:
         self.clear()
 
-    def _pack_rest(self, flat: Tensor, loss: Loss, *, non_blocking: bool = False) -> None:
+    def _pack_rest(
+        self, flat: Tensor, loss: Loss, metrics: Tensor | None, *, non_blocking: bool = False
+    ) -> None:
         """All that follows the gradients."""
         flags = [float(parameter.grad is not None) for parameter in self.parameters]
         plain_loss = 0.0 if loss is None or isinstance(loss, Tensor) else float(loss)
@@ -66,20 +82,26 @@ class Gradients(ABC):
         notes.copy_(values, non_blocking=non_blocking)
         if isinstance(loss, Tensor):
             notes[-1] = local(loss).mean()
+        if metrics is not None:
+            self.layout.metrics(flat).copy_(metrics)
         self._buffers.pack(self.layout.carried(flat))
 
-    def _unpack(self, flat: Tensor, views: Sequence[Tensor], flags: Sequence[float]) -> None:
+    def _unpack(
+        self, total: _native.Sum, flat: Tensor, views: Sequence[Tensor], flags: Sequence[float]
+    ) -> None:
+        if (divisor := self.divisor(total)) != 1:
+            self.layout.floats(flat)[: self.layout.offsets[-1] // 4].div_(divisor)
         for parameter, view, flag in zip(self.parameters, views, flags, strict=True):
             parameter.grad = _as_gradient(parameter, view) if flag else None
         self._buffers.commit(self.layout.carried(flat))
 
 
 class CpuGradients(Gradients):
-    def __init__(self, state: State) -> None:
-        super().__init__(state)
+    def __init__(self, state: State, metrics_floats: int = 0) -> None:
+        super().__init__(state, metrics_floats)
         self._pool = Pool(self.layout.size_bytes)
 
-    def collect(self, loss: Loss) -> Gradient:
+    def collect(self, loss: Loss, metrics: Tensor | None = None) -> Gradient:
         block, layout = self._pool.take(), self.layout
         small: list[tuple[Tensor, nn.Parameter]] = []
         large: list[tuple[int, Memory]] = []
@@ -91,7 +113,7 @@ class CpuGradients(Gradients):
             else:
                 large.append((offset, memory(local(p.grad).to_dense())))
         pack(small)
-        self._pack_rest(block, loss)
+        self._pack_rest(block, loss, metrics)
         finite = _native.gather(block.numpy()[: layout.summed_bytes], large)
         self.clear()
         return Gradient(self._pool.lend(block), finite, float(layout.notes(block)[-1]))
@@ -101,8 +123,8 @@ class CpuGradients(Gradients):
         block = self._pool.take()
         total.average_into(block.numpy(), self.layout.summed_bytes)
         *flags, loss = self.layout.notes(block).tolist()
-        self._unpack(block, self.layout.views(block), flags)
-        yield loss
+        self._unpack(total, block, self.layout.views(block), flags)
+        yield loss / self.divisor(total)
         self.clear()
         self._pool.give_back(block)
 
@@ -110,15 +132,15 @@ class CpuGradients(Gradients):
 class CudaGradients(Gradients):
     """Goes to the host and back in one piece, on the current stream, and waits for each copy."""
 
-    def __init__(self, state: State) -> None:
-        super().__init__(state)
+    def __init__(self, state: State, metrics_floats: int = 0) -> None:
+        super().__init__(state, metrics_floats)
         self._flat = torch.zeros(self.layout.size_bytes, dtype=torch.uint8, device=state.device)
         self._views = self.layout.views(self._flat)
         self._pool = Pool(self.layout.size_bytes, pinned=True)
 
-    def collect(self, loss: Loss) -> Gradient:
+    def collect(self, loss: Loss, metrics: Tensor | None = None) -> Gradient:
         pack(list(zip(self._views, self.parameters, strict=True)))
-        self._pack_rest(self._flat, loss)
+        self._pack_rest(self._flat, loss, metrics)
         self.clear()
         finite = bool(all_finite(self.layout.floats(self._flat)))
         block = self._pool.take().copy_(self._flat)
@@ -129,9 +151,9 @@ class CudaGradients(Gradients):
         block = self._pool.take()
         total.average_into(block.numpy(), self.layout.summed_bytes)
         *flags, loss = self.layout.notes(block).tolist()
-        self._unpack(self._flat.copy_(block), self._views, flags)
+        self._unpack(total, self._flat.copy_(block), self._views, flags)
         self._pool.give_back(block)
-        yield loss
+        yield loss / self.divisor(total)
         self.clear()
 
 

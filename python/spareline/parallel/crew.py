@@ -16,7 +16,7 @@ from torch.distributed.fsdp import FSDPModule
 
 from spareline import _native
 from spareline.connection import Connection
-from spareline.errors import refusal
+from spareline.errors import ExitReason, RunExit, refusal
 from spareline.parallel.channel import Channel
 from spareline.parallel.crew_group import CrewGroup
 from spareline.state.model import facts
@@ -63,7 +63,7 @@ class Crew:
         seat = self.connection.host.next_task()
         if not isinstance(seat, _native.Task.Prepare):
             self.connection.close()
-            raise SystemExit(0)
+            raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
         #: Answered by `Run`, once there is a state to describe.
         self.seat = seat
         self.group = _become_default(CrewGroup(seat.rank, seat.ranks))

@@ -1,16 +1,16 @@
 """The state beside the model's tensors: hyperparameters, schedulers and the user's own objects."""
 
-from collections.abc import Callable, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Collection, Mapping, MutableMapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from spareline.errors import refusal
 from spareline.state import tree
+from spareline.state.attributes import Attributes
 from spareline.state.model import modules
 from spareline.state.shard import Content, Shard
 from spareline.tensors import is_sharded
@@ -23,26 +23,26 @@ class _Holder(NamedTuple):
 
 class Extras:
     def __init__(
-        self, model: nn.Module, optimizers: Sequence[Optimizer], state: Mapping[str, object]
+        self,
+        model: nn.Module,
+        optimizers: Sequence[Optimizer],
+        state: Mapping[str, object],
+        attributes: Attributes,
     ) -> None:
         self._holders = {name: _holder(name, value) for name, value in state.items()}
-        for index, optimizer in enumerate(optimizers):
-            self._holders[f"optimizer[{index}].param_groups"] = _Holder(
+        self._holders["model.attributes"] = _holder("model.attributes", attributes)
+        self.param_groups = [f"optimizer[{index}].param_groups" for index in range(len(optimizers))]
+        for name, optimizer in zip(self.param_groups, optimizers, strict=True):
+            self._holders[name] = _Holder(
                 partial(_save_groups, optimizer), partial(_load_groups, optimizer)
             )
         for prefix, module in modules(model):
             if type(module).get_extra_state is not nn.Module.get_extra_state:
                 holder = _Holder(module.get_extra_state, module.set_extra_state)
                 self._holders[f"{prefix}_extra_state"] = holder
-        #: Those that need no argument to advance.
-        self.schedulers = [
-            value
-            for value in state.values()
-            if isinstance(value, LRScheduler) and not isinstance(value, ReduceLROnPlateau)
-        ]
 
     def read(self) -> dict[str, Content]:
-        """What each holds now, by the name that the user knows."""
+        """The present content of each entry, by the name that the user knows it by."""
         contents = {}
         for name, holder in self._holders.items():
             content, path = Content(), _path(name)
@@ -56,12 +56,53 @@ class Extras:
         return contents
 
     def install(self, shard: Shard, device: torch.device) -> None:
+        self._load(shard, device, shard.values)
+
+    def inherit(
+        self,
+        shard: Shard,
+        device: torch.device,
+        initial: tuple[Mapping[str, Any], Mapping[str, Any]],
+        skip: Collection[str],
+    ) -> None:
+        """Installs another run's entries, except for the settings that this script has changed.
+
+        `initial` has the values that the other run's script began with, and those of this one.
+        """
+        theirs, ours = initial
+        values = {
+            path: _merge(shard.values[path], theirs.get(path, ours[path]), ours[path])
+            for name in self._holders
+            if (path := _path(name)) in shard.values and name not in skip
+        }
+        self._load(shard, device, values)
+
+    def _load(self, shard: Shard, device: torch.device, values: Mapping[str, Any]) -> None:
         def restore(name: str, on_cpu: bool) -> Tensor:
             return shard.pieces[name].to_tensor("cpu" if on_cpu else device)
 
         for name, holder in self._holders.items():
-            if _path(name) in shard.values:
-                holder.load(tree.decode(shard.values[_path(name)], restore))
+            if _path(name) in values:
+                holder.load(tree.decode(values[_path(name)], restore))
+
+
+def _merge(saved: Any, theirs: Any, ours: Any) -> Any:
+    """`saved`, with our value for each number or string that began differently in the two runs."""
+    if all(isinstance(each, dict) and "dict" in each for each in (saved, theirs, ours)):
+        items, theirs, ours = dict(saved["dict"]), theirs["dict"], ours["dict"]
+        for key in ours:
+            if key in items and key in theirs:
+                items[key] = _merge(items[key], theirs[key], ours[key])
+            elif key not in items and key not in theirs and _has_no_tensor(ours[key]):
+                items[key] = ours[key]
+        return {"dict": items}
+    return ours if repr(ours) != repr(theirs) and _has_no_tensor(ours) else saved
+
+
+def _has_no_tensor(node: Any) -> bool:
+    if isinstance(node, dict):
+        return not node.keys() & {"tensor", "array"} and _has_no_tensor(list(node.values()))
+    return not isinstance(node, list) or all(map(_has_no_tensor, node))
 
 
 def _path(name: str) -> str:

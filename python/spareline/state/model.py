@@ -14,10 +14,13 @@ from spareline.tensors import is_sharded
 _WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module"}
 _TRAINABLE = {torch.float32, torch.bfloat16, torch.float16}
 
+#: A module, and the name of one of its attributes.
+Place = tuple[nn.Module, str]
+
 
 def parameters(model: nn.Module) -> dict[str, nn.Parameter]:
     """Every parameter once: a tied one goes by its first name."""
-    if isinstance(model, nn.parallel.DistributedDataParallel):
+    if any(isinstance(each, nn.parallel.DistributedDataParallel) for each in model.modules()):
         raise refusal(
             "the model is wrapped in DistributedDataParallel",
             "pass the plain model: Spareline averages the gradients between groups itself",
@@ -44,7 +47,7 @@ def modules(model: nn.Module) -> Iterator[tuple[str, nn.Module]]:
         yield (f"{name}." if name else ""), module
 
 
-def buffer_places(model: nn.Module) -> dict[str, tuple[nn.Module, str]]:
+def buffer_places(model: nn.Module) -> dict[str, Place]:
     """Where the persistent buffers are. A forward pass may replace the tensors themselves."""
     places = {}
     for prefix, module in modules(model):

@@ -1,7 +1,8 @@
 """Everything that a commit changes on this host, and how it is cut into shares."""
 
+import logging
 from bisect import bisect_left
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from itertools import accumulate, islice
 from typing import NamedTuple
 
@@ -12,7 +13,9 @@ from torch.optim import Optimizer
 from spareline import _native
 from spareline.errors import refusal
 from spareline.state import shard, tree
+from spareline.state.attributes import Attributes
 from spareline.state.buffers import Buffers
+from spareline.state.constants import Constants
 from spareline.state.digest import Pending, Reader, of_values
 from spareline.state.extras import Extras
 from spareline.state.model import parameters
@@ -21,6 +24,10 @@ from spareline.tensors import Staging, local, local_offset
 
 # Optimizer state appears only with the first step, so its size is guessed: Adam's two moments.
 _STATE_PER_PARAMETER = 3
+# Where a shard says how the script that began the run had set things up.
+_SETUP = "spareline.setup.record"
+
+_log = logging.getLogger(__name__)
 
 
 class _Unit(NamedTuple):
@@ -50,7 +57,11 @@ class State:
         self.parameters = parameters(model)
         self.device = _device_of(self.parameters)
         self.buffers = Buffers(model)
-        self.extras = Extras(model, optimizers, extras)
+        self.constants = Constants(model)
+        self.attributes = Attributes(model, optimizers)
+        self.extras = Extras(model, optimizers, extras, self.attributes)
+        self._setup = Content()
+        self._setup_digest = 0
         self._owners = _owners(self.parameters, optimizers)
         self.frozen: dict[str, Tensor] = {
             name: p for name, p in self.parameters.items() if not p.requires_grad
@@ -65,13 +76,24 @@ class State:
         self._starts = list(accumulate(sizes, initial=first))
         self.refresh()
 
+    def record_setup(self, facts: Sequence[tuple[str, str]]) -> None:
+        """Makes the script's settings part of the state, so that every checkpoint has them.
+
+        Installing a shard overwrites the hyperparameters, and the batch size decides which samples
+        a batch number stands for. So a script with other settings must be told, by `install`.
+        """
+        initial = {k: v for extra in self.extras.read().values() for k, v in extra.values.items()}
+        self._setup = Content(values={_SETUP: {"facts": dict(facts), "initial": initial}})
+        self._setup_digest = of_values(self._setup.values)
+
     def refresh(self) -> None:
         """Notes the state after a change."""
         self._units = {name: self._unit(name) for name in self.parameters}
         self._extras = self.extras.read()
         self._tensors = self._share(0, len(self._units), with_rest=True).tensors
         self._changing = {k: t for k, t in self._tensors.items() if k not in self.frozen}
-        self._values_digest = sum(unit.values_digest for unit in self._units.values())
+        self._values_digest = self._setup_digest
+        self._values_digest += sum(unit.values_digest for unit in self._units.values())
         self._values_digest += sum(of_values(extra.values) for extra in self._extras.values())
 
     def digest(self) -> Pending:
@@ -96,7 +118,7 @@ class State:
         return any(t.numel() > 1 for c in self._extras.values() for t in c.tensors.values())
 
     def changed_extras(self) -> list[str]:
-        """The names of those whose values, tensors aside, differ from the settled ones."""
+        """The names of those whose values, tensors aside, have changed since `refresh`."""
         now = self.extras.read()
         # Compared as text, because a NaN does not equal itself.
         return [name for name in now if repr(now[name].values) != repr(self._extras[name].values)]
@@ -116,6 +138,31 @@ class State:
     def install(self, file: _native.Bytes) -> None:
         """Overwrites what the shard holds of this host's slice. `refresh` must follow."""
         source = Shard(file)
+        if _SETUP in source.values and self._setup.values:
+            _check_same_facts(self._setup.values[_SETUP]["facts"], source.values[_SETUP]["facts"])
+        self._install_tensors(source)
+        self.extras.install(source, self.device)
+
+    def inherit(self, file: _native.Bytes, schedulers: Collection[str]) -> None:
+        """Installs a shard of the run that this one starts from, over the initial state.
+
+        If this script asks for other hyperparameters or another schedule than that run began with,
+        its own hold, and its schedule starts from the beginning.
+        """
+        source = Shard(file)
+        self._install_tensors(source)
+        ours = self._setup.values[_SETUP]
+        theirs = source.values.get(_SETUP, {"facts": {}, "initial": {}})
+        schedule = [*self.extras.param_groups, *schedulers]
+        prefixes = tuple(f"{name}[" for name in self.extras.param_groups)
+        names = [name for name in ours["facts"] if name in schedulers or name.startswith(prefixes)]
+        changed = [name for name in names if ours["facts"][name] != theirs["facts"].get(name)]
+        if changed and _SETUP in source.values:
+            _log.warning("`%s` differs from the earlier run's: the schedule restarts", changed[0])
+        initial = theirs["initial"], ours["initial"]
+        self.extras.inherit(source, self.device, initial, skip=schedule if changed else ())
+
+    def _install_tensors(self, source: Shard) -> None:
         for name, piece in source.pieces.items():
             target = self.parameters.get(name, self.buffers.committed.get(name))
             if target is not None:
@@ -124,7 +171,6 @@ class State:
         for name in self._owners:
             if _path(name) in source.values:
                 self._install_optimizer_state(name, source)
-        self.extras.install(source, self.device)
         self.buffers.reset()
 
     def _cut(self, index: int, of: int) -> int:
@@ -136,9 +182,9 @@ class State:
 
     def _share(self, first: int, last: int, *, with_rest: bool) -> Content:
         content = Content()
-        rest = [Content(self.buffers.committed), *self._extras.values()] if with_rest else []
+        rest = [Content(self.buffers.committed), self._setup, *self._extras.values()]
         units = islice(self._units.values(), first, last)
-        for part in [*(unit.content for unit in units), *rest]:
+        for part in [*(unit.content for unit in units), *(rest if with_rest else [])]:
             content.update(part)
         return content
 
@@ -187,6 +233,17 @@ class State:
 
 def _path(name: str) -> str:
     return f"optimizer.{name}"
+
+
+def _check_same_facts(ours: Mapping[str, str], theirs: Mapping[str, str]) -> None:
+    for name in [*ours, *theirs]:
+        if ours.get(name) != theirs.get(name):
+            raise refusal(
+                f"`{name}` is {ours.get(name, 'missing')} in this script, "
+                f"but {theirs.get(name, 'missing')} in the run",
+                "set it as it was to resume this run, or start a new run from its weights with "
+                "--from-store",
+            )
 
 
 def _check_fit(name: str, piece: Piece, target: Tensor) -> None:

@@ -1,12 +1,15 @@
-"""A committed step, applied to the model."""
+"""Applies a committed step to the model."""
 
 import math
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, nullcontext
+from dataclasses import dataclass, field
+from typing import Any
 
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
+from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
 from spareline import _native
 from spareline.data.batch import derive_seed, seed_everything
@@ -14,19 +17,24 @@ from spareline.errors import refusal
 from spareline.gradients.packing import Gradients
 from spareline.state.state import State
 from spareline.tensors import local
+from spareline.training.metrics import MetricsFormat
+from spareline.training.schedulers import Schedulers
 
 
 @dataclass(frozen=True)
 class Commit:
-    """A step that the log has settled."""
+    """A committed step. Every host sees the same values."""
 
     step: int
-    #: How many groups' gradients were averaged.
+    #: How many groups' gradients went into it.
     groups: int
-    #: The mean of what those groups passed to `Run.step`, on this rank.
+    #: The mean of the losses that all their ranks passed to `Run.step`. With `divide_by`, the sum
+    #: of the losses over the sum of the divisors.
     loss: float
-    #: Of the averaged gradient before clipping. `None` without `clip_norm`.
+    #: The 2-norm of the averaged gradient before clipping. `None` without `clip_norm`.
     grad_norm: float | None
+    #: The `stats` that were passed to `Run.step`, summed over all of the step's batches.
+    stats: Mapping[str, Any] = field(default_factory=dict)
 
 
 class Update:
@@ -35,8 +43,8 @@ class Update:
     def __init__(
         self,
         state: State,
-        gradients: Gradients,
         optimizers: Sequence[Optimizer],
+        schedulers: Schedulers,
         clip_norm: float | None,
         on_step: Callable[[Commit], object] | None,
     ) -> None:
@@ -44,60 +52,95 @@ class Update:
             raise refusal(f"clip_norm is {clip_norm}", "pass a positive norm, or None not to clip")
         self._clip_norm = clip_norm
         self._state = state
-        self._gradients = gradients
         self._optimizers = optimizers
+        self._schedulers = schedulers
         self._on_step = on_step
+        self._group_sizes = self._count_parameters()
         self._stepping = False
         self._guards = [each.register_step_pre_hook(self._guard) for each in optimizers]
 
+    @property
+    def runs_user_code(self) -> bool:
+        """Whether an update may change more than the trained parameters and the optimizers."""
+        return (
+            self._on_step is not None
+            or not self._schedulers.are_torchs_own
+            or bool(_global_optimizer_pre_hooks or _global_optimizer_post_hooks)
+            or any(map(_is_customized, self._optimizers))
+        )
+
     def apply(
-        self, step: int, total: _native.Sum, norm_squared: float | None
+        self,
+        step: int,
+        total: _native.Sum,
+        norm_squared: float | None,
+        gradients: Gradients,
+        metrics: MetricsFormat,
     ) -> Callable[[], Commit]:
-        """Queues the update. Asking for its `Commit` may wait for the device.
+        """Queues the update on the device. Asking for its `Commit` may wait for the device.
 
         `norm_squared` is over all ranks, and `None` if this host has the whole gradient.
         """
         # Stochastic rounding and added noise must come out the same on every host.
         seed_everything(derive_seed(step, "update"))
-        with self._gradients.averaged(total) as loss:
-            norm = self._clip(norm_squared)
-            self.step_optimizers()
-        for scheduler in self._state.extras.schedulers:
-            scheduler.step()
+        stats = metrics.unpack(gradients.summed_metrics(total))
+        if norm_squared is not None:
+            norm_squared /= gradients.divisor(total) ** 2
 
         def commit() -> Commit:
-            return Commit(step, total.count, loss, None if norm is None else float(norm))
+            return Commit(step, total.count, loss, None if norm is None else float(norm), stats)
 
-        if self._on_step is not None:
-            self._call(self._on_step, commit())
+        with self._keeping_changes():
+            with gradients.averaged(total) as loss:
+                norm = self._clip(gradients.parameters, norm_squared)
+                self._step_optimizers()
+            self._schedulers.step(step)
+            if self._on_step is not None:
+                with self._schedulers.unchanged_by("on_step"):
+                    self._on_step(commit())
+        if self.runs_user_code:
+            self._state.constants.check()
         return commit
 
-    def step_optimizers(self) -> None:
-        self._stepping = True
-        for optimizer in self._optimizers:
-            optimizer.step()
-        self._stepping = False
+    def try_optimizers(self) -> None:
+        """Steps the optimizers for the warm-up pass. The caller must undo that."""
+        with self._keeping_changes(), self._schedulers.unchanged_by("an optimizer's hook"):
+            self._step_optimizers()
 
     def close(self) -> None:
         for guard in self._guards:
             guard.remove()
 
-    def _call(self, on_step: Callable[[Commit], object], commit: Commit) -> None:
-        """The digest after an update skips frozen tensors: the next would see damage in them."""
-        frozen = self._state.frozen
-        versions = [tensor._version for tensor in frozen.values()]
-        on_step(commit)
-        for (name, tensor), version in zip(frozen.items(), versions, strict=True):
-            if tensor._version != version:
+    @contextmanager
+    def _keeping_changes(self) -> Iterator[None]:
+        """Makes what user code does to buffers and attributes part of the committed state."""
+        state, runs_user_code = self._state, self.runs_user_code
+        saving = state.attributes.saving_changes() if runs_user_code else nullcontext()
+        # `run.step` may be called under autocast, but a host that is catching up never is.
+        with torch.autocast(state.device.type, enabled=False), saving:
+            yield
+        torch.clear_autocast_cache()
+        if runs_user_code:
+            state.buffers.commit_live()
+            if self._count_parameters() != self._group_sizes:
                 raise refusal(
-                    f"on_step changed `{name}`, a frozen parameter of the model",
-                    "keep an average of the weights outside the model, and pass it in `state`",
+                    "parameters were added to an optimizer, or removed, during the run",
+                    "give it all parameters at the start, and switch their requires_grad in "
+                    "Run(on_step=...)",
                 )
 
-    def _clip(self, norm_squared: float | None) -> Tensor | None:
+    def _step_optimizers(self) -> None:
+        self._stepping = True
+        for optimizer in self._optimizers:
+            optimizer.step()
+        self._stepping = False
+
+    def _count_parameters(self) -> list[int]:
+        return [len(group["params"]) for each in self._optimizers for group in each.param_groups]
+
+    def _clip(self, parameters: Sequence[Tensor], norm_squared: float | None) -> Tensor | None:
         if self._clip_norm is None:
             return None
-        parameters = self._gradients.parameters
         if norm_squared is None:
             return torch.nn.utils.clip_grad_norm_(parameters, self._clip_norm)
         norm = torch.tensor(math.sqrt(norm_squared), dtype=torch.float32)
@@ -112,3 +155,9 @@ class Update:
                 "the loop called optimizer.step(), which would apply a step before its commit",
                 "replace it with run.step(loss)",
             )
+
+
+def _is_customized(optimizer: Optimizer) -> bool:
+    hooks = len(optimizer._optimizer_step_pre_hooks) + len(optimizer._optimizer_step_post_hooks)
+    # One of the hooks is the guard against a step of the loop's own.
+    return hooks > 1 or not type(optimizer).__module__.startswith("torch.optim.")

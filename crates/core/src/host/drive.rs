@@ -5,7 +5,8 @@ use std::time::Duration;
 use spareline_protocol::{Now, Part, Step, TroubleKind};
 
 use super::{
-    Crew, Effect, Host, Job, Leeway, Running, State, Task, Work, load::Load, resync::Resync,
+    Crew, Effect, Host, Job, Leeway, Running, State, StepRole, Task, Work, load::Load,
+    resync::Resync,
 };
 
 /// While no step checks the state, it is checked this often: joiners and checkpoints copy it.
@@ -275,7 +276,14 @@ impl Host {
     fn apply_task(&self, step: Step, whole: bool) -> Option<(Job, Task)> {
         let settled = self.sums.get(step)?;
         let (sum, norm_squared) = (settled.sum()?, settled.record.norm_squared);
-        Some((Job::Apply(step), Task::Apply { step, sum, norm_squared, whole }))
+        let role = match settled.voted_as.map(|slot| slot.group) {
+            Some(own) if settled.record.roster.iter().next() == Some(own) => {
+                StepRole::FirstParticipant
+            }
+            Some(own) if settled.record.roster.contains(own) => StepRole::Participant,
+            _ => StepRole::Standby,
+        };
+        Some((Job::Apply(step), Task::Apply { step, sum, norm_squared, whole, role }))
     }
 
     fn crew(&self) -> Option<Crew> {

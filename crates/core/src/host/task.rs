@@ -34,7 +34,18 @@ pub enum Task {
     ///
     /// A joiner applies steps to a state of which it has only some shares (`whole` is false), so
     /// the update of a share may depend only on that share, on share 0 and on this task.
-    Apply { step: Step, sum: Sum, norm_squared: f64, whole: bool },
+    Apply { step: Step, sum: Sum, norm_squared: f64, whole: bool, role: StepRole },
+}
+
+/// What a host did in a step that it applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StepRole {
+    /// It computed nothing that the step used, and got the sum from a peer.
+    Standby,
+    /// It voted for the step, so the gradients that it computed are in the sum.
+    Participant,
+    /// It is a participant, and its group is the lowest of them. Scripts log from this group.
+    FirstParticipant,
 }
 
 #[derive(Clone, Debug)]

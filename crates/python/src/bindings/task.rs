@@ -49,6 +49,8 @@ pub enum Task {
         total: Sum,
         norm_squared: f64,
         whole: bool,
+        is_participant: bool,
+        is_first_participant: bool,
     },
     /// The host has no more work: the run stopped after `step`, or goes on without this host.
     End {
@@ -130,6 +132,14 @@ impl Origin {
 }
 
 #[pymethods]
+impl GroupMembers {
+    #[new]
+    fn new(group: u32, version: u64, peers: Vec<Peer>) -> Self {
+        Self { group, version, peers }
+    }
+}
+
+#[pymethods]
 impl Peer {
     #[new]
     fn new(ip: String, trainer_port: u16) -> Self {
@@ -165,9 +175,14 @@ impl Task {
                 Self::exchange(&round, &lane, own_group, parts)?
             }
             host::Task::Measure(sum) => Self::Measure { total: Sum(sum) },
-            host::Task::Apply { step, sum, norm_squared, whole } => {
-                Self::Apply { step: step.0, total: Sum(sum), norm_squared, whole }
-            }
+            host::Task::Apply { step, sum, norm_squared, whole, role } => Self::Apply {
+                step: step.0,
+                total: Sum(sum),
+                norm_squared,
+                whole,
+                is_participant: role != host::StepRole::Standby,
+                is_first_participant: role == host::StepRole::FirstParticipant,
+            },
         })
     }
 

@@ -1,0 +1,57 @@
+"""Compares batches of any structure, to check that a source of data can repeat a batch."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import fields, is_dataclass
+from hashlib import blake2b
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from spareline.tensors import local, memory
+
+# Ends the search in a batch whose objects refer to one another.
+_DEPTH_MAX = 6
+
+
+class Leaf(NamedTuple):
+    #: `None` for a Python scalar or a string.
+    shape: tuple[int, ...] | None
+    content: str
+
+
+def fingerprint(batch: object) -> dict[str, Leaf]:
+    """Each tensor, array, number and string in the batch, by its path."""
+    return dict(_leaves(batch, "batch", _DEPTH_MAX))
+
+
+def describe_size(leaves: Mapping[str, Leaf]) -> str:
+    shapes = [list(leaf.shape) for leaf in leaves.values() if leaf.shape is not None]
+    return f"{len(leaves)} values, beginning with tensors of the shapes {shapes[:4]}"
+
+
+def _leaves(value: object, path: str, depth: int) -> Iterator[tuple[str, Leaf]]:
+    if isinstance(value, Tensor):
+        if value.layout == torch.strided and not value.is_nested and not value.is_meta:
+            yield (
+                path,
+                Leaf(tuple(value.shape), blake2b(memory(local(value).cpu()).data).hexdigest()),
+            )
+    elif isinstance(value, np.ndarray) and not value.dtype.hasobject:
+        yield path, Leaf(value.shape, blake2b(value.tobytes()).hexdigest())
+    elif isinstance(value, int | float | str | bytes | np.generic):
+        yield path, Leaf(None, repr(value))
+    elif depth > 0:
+        for key, item in _items(value):
+            yield from _leaves(item, f"{path}[{key!r}]", depth - 1)
+
+
+def _items(value: object) -> list[tuple[object, object]]:
+    if isinstance(value, Mapping):
+        return list(value.items())
+    if isinstance(value, list | tuple | np.ndarray):
+        return list(enumerate(value))
+    if is_dataclass(value):
+        return [(field.name, getattr(value, field.name, None)) for field in fields(value)]
+    return list(getattr(value, "__dict__", {}).items())

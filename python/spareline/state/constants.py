@@ -1,0 +1,98 @@
+"""Tensors that a model's `state_dict` leaves out: non-persistent buffers and plain attributes."""
+
+import torch
+from torch import Tensor, nn
+
+from spareline.errors import refusal
+from spareline.state import digest
+from spareline.state.model import Place, modules
+from spareline.tensors import DTYPE_NAMES, is_sharded
+
+
+class Constants:
+    """Checks that these tensors really are constant, because a new host builds its own.
+
+    A tensor that is replaced by one of another shape, type or device is a cache, and is no longer
+    checked. Any other change makes the tensor state. If the warm-up pass shows that, the tensor
+    becomes a buffer like the persistent ones. A change that first happens later is refused.
+    """
+
+    def __init__(self, model: nn.Module) -> None:
+        self._places: dict[str, Place] = {}
+        self._empty_buffers: dict[str, Place] = {}
+        for prefix, module in modules(model):
+            unsaved = module._non_persistent_buffers_set
+            for key, value in module._buffers.items():
+                if value is None and key not in unsaved:
+                    self._empty_buffers[prefix + key] = (module, key)
+            for key in [*sorted(unsaved), *vars(module)]:
+                if _can_be_state(getattr(module, key, None)):
+                    self._places[prefix + key] = (module, key)
+        self._reader = digest.Reader()
+        self._known = {name: getattr(*place) for name, place in self._places.items()}
+        self._versions = {name: tensor._version for name, tensor in self._known.items()}
+        self._digests = {name: digest.of_tensors({name: t}) for name, t in self._known.items()}
+        #: Copies of the initial values, kept only until the warm-up pass has ended.
+        self._initial = {name: t.to("cpu", copy=True) for name, t in self._known.items()}
+
+    def take_changed(self) -> dict[str, tuple[Place, Tensor]]:
+        """Ends the warm-up pass. Gives the tensors that it wrote to, with their initial values."""
+        changed, live = self._changed(), self._live()
+        # A pass may count in a tensor that an optimizer's hook then sets back to zero.
+        changed += [
+            name
+            for name, tensor in live.items()
+            if tensor is self._known[name] and tensor._version != self._versions[name]
+        ]
+        initial, self._initial = self._initial, {}
+        return {
+            name: (self._places.pop(name), initial[name].to(tensor.device))
+            for name, tensor in live.items()
+            if name in changed
+        }
+
+    def check(self) -> None:
+        for name, place in self._empty_buffers.items():
+            if getattr(*place) is not None:
+                raise refusal(
+                    f"the buffer `{name}` was None when the run began, so it is not saved",
+                    "run one forward pass before building the Run, or if the buffer is only a "
+                    "cache, register it with persistent=False",
+                )
+        if changed := self._changed():
+            raise refusal(
+                f"`{changed[0]}` has changed, but it is not in the model's state_dict, so a host "
+                "that joins later would start from its old value",
+                "register it as a persistent buffer",
+            )
+
+    def _changed(self) -> list[str]:
+        live = self._live()
+        expected = sum(self._digests[name] for name in live) % digest.MODULUS
+        if not live or self._reader.start(live).wait() == expected:
+            return []
+        return [n for n, t in live.items() if digest.of_tensors({n: t}) != self._digests[n]]
+
+    def _live(self) -> dict[str, Tensor]:
+        live = {}
+        for name, (module, key) in list(self._places.items()):
+            now = getattr(module, key, None)
+            if now is not None and _can_be_state(now) and _form(now) == _form(self._known[name]):
+                live[name] = now
+            else:
+                del self._places[name], self._known[name]
+        return live
+
+
+def _can_be_state(value: object) -> bool:
+    """A tensor with a gradient's history, such as an auxiliary loss, is the result of one pass."""
+    return (
+        isinstance(value, Tensor)
+        and not (value.requires_grad or value.is_meta or value.is_inference() or is_sharded(value))
+        and value.layout == torch.strided
+        and value.dtype in DTYPE_NAMES
+    )
+
+
+def _form(tensor: Tensor) -> tuple[torch.Size, torch.dtype, torch.device]:
+    return tensor.shape, tensor.dtype, tensor.device

@@ -1,0 +1,167 @@
+"""Refuses loops that would run without an error here, but train differently from plain PyTorch.
+
+The loop's body runs any number of times for one step, and not at all on a host that is catching
+up. So it must only compute a gradient. These checks look for the usual ways in which it does more.
+"""
+
+import gc
+import math
+import sys
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
+from typing import Any
+from weakref import WeakSet
+
+import torch
+from torch import nn
+from torch.nn.utils import clip_grad
+from torch.optim import Optimizer
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+
+from spareline.errors import refusal
+from spareline.state.attributes import Value, differences, is_progression
+from spareline.state.model import Place
+from spareline.state.state import State
+
+# Each of torch's clipping functions calls this helper, under whatever name the script imported it.
+_CLIPPING_HELPER = "_group_tensors_by_device_and_dtype"
+_CLIPPING_FUNCTIONS = ("_clip_grads_with_norm_", "clip_grad_value_")
+
+
+class LoopChecks:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._in_body = _Counters(state)
+        self._after_step = _Counters(state)
+        #: Holds the hooks into torch while the body runs.
+        self._hooks = ExitStack()
+        self._other_optimizers: WeakSet[Optimizer] = WeakSet()
+
+    def begin_body(self, *, is_warmup: bool) -> None:
+        self._in_body.begin()
+        self._hooks.enter_context(self._refusing_clipping())
+        if is_warmup:
+            self._hooks.enter_context(register_optimizer_step_pre_hook(self._note_optimizer))
+
+    def end_body(self, step: int) -> None:
+        self._hooks.close()
+        self._in_body.end(step)
+        for name, parameter in self._state.frozen.items():
+            if parameter.grad is not None:
+                raise refusal(
+                    f"`{name}` has a gradient, but it was frozen when the Run was built",
+                    "build the Run while it is trainable, freeze it before the loop, and unfreeze "
+                    "it in Run(on_step=...)",
+                )
+
+    def end_warmup(self) -> None:
+        """Looks for objects that the warm-up pass used, and that `Run` knows nothing of."""
+        if any(scaler._scale is not None for scaler in _instances(torch.amp.GradScaler)):
+            raise refusal(
+                "the loop scales its loss with a GradScaler, which Spareline does not support",
+                "use bfloat16 autocast, which needs no scaling, and GradScaler(enabled=False)",
+            )
+        ours = set(self._state.parameters.values())
+        for optimizer in self._other_optimizers:
+            stepped = (p for group in optimizer.param_groups for p in group["params"])
+            if any(isinstance(p, nn.Parameter) and p not in ours for p in stepped):
+                raise refusal(
+                    f"the loop steps a {type(optimizer).__name__} that was not passed to the Run, "
+                    "so each host would train its parameters alone",
+                    "put all trained modules in one nn.ModuleList, and pass all optimizers as a "
+                    "list",
+                )
+
+    def check_no_lazy_init(self, buffers: Sequence[Place], attributes: Mapping[str, Value]) -> None:
+        """Refuses a module that fills a buffer in its first pass, and notes that in an attribute.
+
+        The warm-up pass changed these buffers and attributes. Undoing it empties the buffer again.
+        """
+        modules = {module: key for module, key in buffers}
+        for name, value in attributes.items():
+            module = self._state.attributes.owner(name)
+            is_flag = isinstance(value, int) and name.rpartition(".")[2] != "training"
+            if is_flag and isinstance(module, nn.Module) and module in modules:
+                raise refusal(
+                    f"the first pass changed the attribute `{name}` along with the buffer "
+                    f"`{modules[module]}`, but only the buffer is saved",
+                    "make the attribute a buffer too, or if it marks an initialization, run one "
+                    "forward pass before building the Run",
+                )
+
+    def after_commit(self) -> None:
+        self._after_step.begin()
+
+    def before_next_batch(self) -> None:
+        self._after_step.end(None)
+        if changed := self._state.buffers.changed():
+            raise refusal(
+                f"the loop changed the buffer `{changed[0]}` after run.step(), on this host only",
+                "change it in Run(on_step=...), or evaluate inside `with run.evaluating():`",
+            )
+
+    def close(self) -> None:
+        self._hooks.close()
+
+    def _note_optimizer(self, optimizer: Optimizer, *_: object) -> None:
+        self._other_optimizers.add(optimizer)
+
+    @contextmanager
+    def _refusing_clipping(self) -> Iterator[None]:
+        helper = getattr(clip_grad, _CLIPPING_HELPER)
+
+        def checked(lists: Any, *args: Any, **kwargs: Any) -> Any:
+            caller = sys._getframe(1)
+            # With an infinite limit, `clip_grad_norm_` only measures the norm.
+            limit = caller.f_locals.get("max_norm")
+            if caller.f_code.co_name in _CLIPPING_FUNCTIONS and limit != math.inf:
+                gradients = {id(p.grad) for p in self._state.parameters.values()}
+                if any(id(gradient) in gradients for gradient in lists[0]):
+                    raise refusal(
+                        "the loop clips its gradient before the groups' gradients are averaged, "
+                        "whereas DistributedDataParallel clips the average",
+                        "pass Run(clip_norm=...), or clip in optimizer.register_step_pre_hook",
+                    )
+            return helper(lists, *args, **kwargs)
+
+        setattr(clip_grad, _CLIPPING_HELPER, checked)
+        try:
+            yield
+        finally:
+            setattr(clip_grad, _CLIPPING_HELPER, helper)
+
+
+class _Counters:
+    """Watches the first two runs of some part of the loop for an attribute that it counts in."""
+
+    def __init__(self, state: State) -> None:
+        self._attributes = state.attributes
+        self._before: dict[str, Value] | None = None
+        #: The values before and after each run that was watched.
+        self._runs: list[tuple[dict[str, Value], dict[str, Value]]] = []
+
+    def begin(self) -> None:
+        if len(self._runs) < 2:
+            self._before = self._attributes.read()
+
+    def end(self, step: int | None) -> None:
+        before, self._before = self._before, None
+        if before is None:
+            return
+        self._runs.append((before, self._attributes.read()))
+        if len(self._runs) < 2:
+            return
+        (first, second), (_, third) = self._runs
+        for name, value in differences(before, third).items():
+            # To copy the step's number into the model is fine: every host has the same.
+            if value != step and is_progression(first.get(name), second.get(name), value):
+                raise refusal(
+                    f"the loop advances the attribute `{name}`, which would differ between hosts",
+                    "make it a buffer, compute it from run.current_step, or advance it in "
+                    "Run(on_step=...)",
+                )
+
+
+def _instances(base: type) -> list[Any]:
+    referrers = gc.get_referrers(base, *base.__subclasses__())
+    return [each for each in referrers if issubclass(type(each), base)]

@@ -1,0 +1,56 @@
+"""Stands in for the native host, so that a whole training loop runs in one process, at once."""
+
+from collections.abc import Generator
+from types import SimpleNamespace
+
+from spareline._native import Done, GroupMembers, Sum, Task
+
+
+class StubRun:
+    """A run of one group, whose hosts take turns. Each resumes from the last one's state."""
+
+    def __init__(self) -> None:
+        self.step = 0
+        self.shards: list = []
+        self.digest: int | None = None
+
+    def connect(self, model, facts, steps, **_) -> SimpleNamespace:
+        """Takes the place of `Connection`."""
+        return SimpleNamespace(host=_Host(self, steps), steps=steps, close=lambda: None)
+
+
+class _Host:
+    def __init__(self, run: StubRun, steps: int) -> None:
+        self._tasks = self._work(run, steps)
+        self._done: Done | None = None
+
+    def next_task(self) -> Task:
+        return self._tasks.send(self._done)
+
+    def answer(self, done: Done) -> None:
+        self._done = done
+
+    def serve_snapshots(self, view) -> None:
+        self._view = view
+
+    def __getattr__(self, name: str):
+        """What the trainer reports beside its answers is of no interest here."""
+        return lambda *_: None
+
+    def _work(self, run: StubRun, steps: int) -> Generator[Task, Done, None]:
+        yield Task.Prepare(0, 1, 1, 0, None)
+        yield Task.Install(run.shards) if run.shards else Task.Seed()
+        digest = (yield Task.Digest()).digest
+        assert run.digest in (None, digest), "the state was not put together as it was saved"
+        members = GroupMembers(0, 0, [])
+        for step in range(run.step + 1, steps + 1):
+            # An attempt that is thrown away must leave no trace.
+            for _ in range(1 + step % 2):
+                done = yield Task.Compute(step, 0, step - 1, members)
+                assert done.digest == digest
+            applied = yield Task.Apply(step, Sum([done.gradient], 1), 0.0, True, True, True)
+            assert applied.before == digest
+            digest = applied.after
+        run.step, run.digest = steps, digest
+        run.shards = [self._view(index, 2).snapshot().bytes for index in range(2)]
+        yield Task.End(steps)
