@@ -28,7 +28,10 @@ impl Safeguard {
     /// Runs `test` without this safeguard. Other threads keep theirs.
     pub fn without<T>(self, test: impl FnOnce() -> T) -> T {
         REMOVED.set(Some(self));
-        let result = test();
+        let result = match self {
+            Self::EpochCheck => crate::host::sabotage::without_generation_check(test),
+            _ => test(),
+        };
         REMOVED.set(None);
         result
     }
@@ -38,7 +41,7 @@ impl Safeguard {
     }
 }
 
-/// The epoch that a frame or a vote is taken to be from.
+/// The epoch that a vote is taken to be from.
 pub(crate) fn epoch_of(claimed: Epoch, current: Epoch) -> Epoch {
     if Safeguard::EpochCheck.is_removed() { claimed.max(current) } else { claimed }
 }

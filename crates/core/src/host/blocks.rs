@@ -4,16 +4,17 @@ use std::ops::Range;
 
 use spareline_protocol::Rank;
 
-use super::Layout;
+use super::task::Layout;
 
-/// Larger blocks gain nothing, and would delay the pings that share their connections.
+/// Larger blocks are no faster, and would delay the pings that share their connections.
 const BLOCK_BYTES_MAX: usize = 256 << 10;
-/// What a link of unknown speed is taken to move in the time that one more message costs.
+/// A link of unknown speed is assumed to move this much in the time that one more message costs.
 const BLOCK_BYTES_MIN: usize = 128 << 10;
-/// A small gradient has few reducers, but none must have to hold more than this.
+/// A small gradient has few reducers, but enough that none receives more than this in a round.
 const INBOX_BYTES_MAX: usize = 16 << 20;
 
-/// The same on every host of a lane, since it follows from the layout and the roster's size.
+/// The blocks of a gradient, and the *reducer* that adds up each of them. Every host of a lane gets
+/// the same result, because it follows from the layout and the number of participants.
 ///
 /// A large gradient is spread over all hosts, which is what uses their links best. A small one
 /// goes to as few as one: with 48 groups that is 94 messages instead of 4,512.
@@ -29,8 +30,8 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    pub fn new(layout: &Layout, roster_len: usize, link_mbit: u64) -> Self {
-        let (bytes, hosts) = (layout.summed_bytes, roster_len.max(1));
+    pub fn new(layout: &Layout, participants: usize, link_mbit: u64) -> Self {
+        let (bytes, hosts) = (layout.summed_bytes, participants.max(1));
         let (smallest, largest) = match usize::try_from(link_mbit.saturating_mul(125_000)) {
             Ok(per_second @ 1..) => (
                 (per_second / 20_000).clamp(256, BLOCK_BYTES_MIN),
@@ -38,8 +39,8 @@ impl Blocks {
             ),
             _ => (BLOCK_BYTES_MIN, BLOCK_BYTES_MAX),
         };
-        // Each more reducer costs every host two messages, and takes bytes off the other reducers,
-        // each of which sends its block to all. The sum of the two times is least at this root.
+        // Every additional reducer costs each host two messages, and leaves fewer bytes for each
+        // reducer to send to all hosts. This square root minimizes the sum of those two times.
         let balanced = (hosts * bytes / (2 * smallest)).isqrt();
         let fewest = (hosts * bytes).div_ceil(INBOX_BYTES_MAX);
         let reducers = (bytes / smallest).max(balanced).max(fewest).clamp(1, hosts);
@@ -54,7 +55,7 @@ impl Blocks {
         }
     }
 
-    /// Gives each lane its reducers in other groups, since a group's hosts tend to share a link.
+    /// Puts each lane's reducers in different groups, because a group's hosts tend to share a link.
     pub fn staggered(self, rank: Rank, ranks: u32) -> Self {
         Self { first_reducer: rank.index() * self.hosts / ranks as usize, ..self }
     }
@@ -63,12 +64,12 @@ impl Blocks {
         self.summed_count + self.carried_count
     }
 
-    /// The place in the roster of the host that puts this block together.
+    /// The index among the participants of the host that adds up this block.
     pub fn reducer(&self, block: usize) -> usize {
         (self.first_reducer + block % self.reducers) % self.hosts
     }
 
-    /// The places in the roster of all hosts that reduce.
+    /// The indices of all reducers among the participants.
     pub fn reducers(self) -> impl Iterator<Item = usize> {
         (0..self.reducers).map(move |block| self.reducer(block))
     }
@@ -94,7 +95,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reducers_grow_with_the_gradient_and_with_the_roster() {
+    fn reducers_grow_with_the_gradient_and_with_the_participants() {
         let reducers = |summed_bytes, hosts| {
             Blocks::new(&Layout { summed_bytes, ..Layout::default() }, hosts, 0).reducers
         };

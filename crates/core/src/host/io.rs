@@ -1,12 +1,14 @@
 //! Everything that goes into a [`Host`](super::Host), and everything that comes out.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use spareline_protocol::{
     Chore, Digest, Down, Ending, Identity, Incarnation, Inventory, Mark, Model, Peer, PeerMessage,
     RunId, RunSpec, ShardId, Share, Slot, Source, Step, Up,
 };
 
-use super::{Done, Leeway, Snapshot, Task};
+use super::task::{Done, Snapshot, Task, TaskProgress};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -48,6 +50,9 @@ pub enum Event {
     },
     /// A connection to this peer broke or could not be made. Frames to it may have been lost.
     PeerLost(Incarnation),
+    /// How the trainer is getting on. The runtime samples this before heartbeats and before `Done`.
+    Progress(TaskProgress),
+    /// The trainer has answered its task.
     Done(Done),
     /// `None` if the trainer could not take it.
     Snapshot(SnapshotId, Option<Snapshot>),
@@ -104,6 +109,22 @@ pub enum Effect {
     },
     Record(Mark, Record),
     End(Ending),
+}
+
+impl Effect {
+    /// A frame to a peer that has no payload.
+    pub(super) fn message(peer: Peer, message: PeerMessage) -> Self {
+        Self::ToPeer { peer, message, payload: Bytes::new() }
+    }
+}
+
+/// The memory and the time that a save may use without slowing training down.
+#[derive(Clone, Copy, Debug)]
+pub struct Leeway {
+    /// This much of the snapshot may wait in memory for the disk.
+    pub room_bytes: usize,
+    /// For this long the snapshot waits when that memory is full. After that it takes more.
+    pub time: Duration,
 }
 
 /// A line of the host's history.

@@ -79,6 +79,40 @@ pub enum Done {
     Failed,
 }
 
+/// What the trainer says about its task while it works. All of it counts from the moment at which
+/// the host issued the task, even if the trainer picked the task up later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TaskProgress {
+    /// How many collectives the trainer has entered, in all of its process groups together.
+    pub collectives: u32,
+    /// How long it has waited for those collectives.
+    pub blocked: Duration,
+    /// Whether it is waiting for a collective at this moment.
+    pub is_blocked: bool,
+    /// What the script is doing instead of the task at this moment, and for how long it has been.
+    pub script: Option<(ScriptPhase, Duration)>,
+    /// The time spent in [`ScriptPhase::UserCode`].
+    pub user_code: Duration,
+    /// The time spent in [`ScriptPhase::LoadBatch`].
+    pub load_batch: Duration,
+}
+
+impl TaskProgress {
+    /// The time that says nothing about the health of the machine.
+    pub fn script_time(&self) -> Duration {
+        self.user_code + self.load_batch
+    }
+}
+
+/// Work of the training script that may take long, and for which the leader has separate timeouts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScriptPhase {
+    /// A block that the script has declared, such as an evaluation.
+    UserCode,
+    /// Waiting for the data loader.
+    LoadBatch,
+}
+
 /// The hosts of a group, by rank, and this host's place among them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Crew {

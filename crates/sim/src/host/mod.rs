@@ -184,6 +184,9 @@ impl World {
         let now = self.reading(node);
         let Some(machine) = &mut self.hosts[node.0].machine else { return };
         let effects = machine.handle(now, event);
+        machine
+            .check_invariants()
+            .unwrap_or_else(|rule| panic!("a host must keep this rule: {rule}"));
         let wake_at = machine.wake_at();
         self.set_alarm(node, wake_at);
         for effect in effects {

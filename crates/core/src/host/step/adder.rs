@@ -1,16 +1,18 @@
-//! Adds up the parts of one block in ascending order, which makes the sum exact.
+//! Adds up the parts of one block in a fixed order, so that the sum is the same bit for bit
+//! whenever the parts arrive.
 //!
-//! A part is added as soon as all before it have been. The step waits only for what is left when
-//! the last one comes: on average, half of the work.
+//! A part is added as soon as all earlier parts have been. The step then waits only for the additions
+//! that are left when the last part arrives, which on average is half of them.
 
 use bytes::{Bytes, BytesMut};
 
-/// Parts have left the cache by their turn, and memory is read faster in several places at once.
+/// A part is no longer in the CPU cache when its turn comes, and reading several streams of memory
+/// at once is faster than reading them one after another.
 const PARTS_PER_PASS: usize = 4;
 
 #[derive(Debug)]
-pub(super) struct Adder {
-    /// Those before `added` are gone, but for the first, which holds their sum.
+pub struct Adder {
+    /// The parts before `added` have been dropped, and `parts[0]` holds their sum.
     parts: Vec<Option<Bytes>>,
     added: usize,
 }
@@ -28,7 +30,7 @@ impl Adder {
         self.added == self.parts.len() && self.has(0)
     }
 
-    /// All parts are of one length. One that comes again is ignored.
+    /// All parts must have the same length. A part that arrives twice is ignored.
     pub fn take(&mut self, nth: usize, part: Bytes) {
         if self.has(nth) {
             return;
@@ -38,8 +40,8 @@ impl Adder {
         let is_next_here = rest.first().is_some_and(Option::is_some);
         let Some(sum) = done[0].take_if(|_| is_next_here) else { return };
         let next: Vec<_> = rest.iter_mut().map_while(Option::take).collect();
-        // The first part is copied even if nobody else needs it. Sums live long, and in the heaps
-        // of the threads that read the sockets they would let each of those grow to hold them all.
+        // The first part is copied even if nobody else needs it. It was allocated by a thread that
+        // reads a socket, and long-lived sums would make the heap of every such thread grow.
         let mut sum = if self.added == 1 { BytesMut::from(&sum[..]) } else { BytesMut::from(sum) };
         let (passes, singles) = next.as_chunks::<PARTS_PER_PASS>();
         passes.iter().for_each(|parts| add(&mut sum, parts.each_ref()));
@@ -48,10 +50,10 @@ impl Adder {
         self.added += next.len();
     }
 
-    /// The sum, unless it is not finite. A lone part need not be floats, and is not looked at.
+    /// The sum, unless it is not finite. A single part may not be floats, and is not checked.
     pub fn finish(mut self) -> Option<Bytes> {
         let is_lone = self.parts.len() == 1;
-        // Without an early exit, this is a vector loop.
+        // The loop has no early exit, so that the compiler can vectorize it.
         let is_finite = |all, word: &[u8; 4]| all & f32::from_le_bytes(*word).is_finite();
         self.parts[0].take().filter(|sum| is_lone || sum.as_chunks().0.iter().fold(true, is_finite))
     }

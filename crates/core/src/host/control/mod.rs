@@ -1,0 +1,186 @@
+//! The control plane: the host's own session with the leader, and the sessions that it relays.
+
+mod client;
+mod relay;
+
+use std::time::Duration;
+
+use spareline_protocol::{Down, Incarnation, Notice, Now, Peer, Request, Testimony, Timeouts, Up};
+
+use self::{
+    client::Client,
+    relay::{Batch, Relay},
+};
+use super::io::{Effect, MemberId, Route};
+
+/// A session for which the host must send `Hello`.
+#[derive(Clone, Copy, Debug)]
+pub struct NewSession {
+    pub id: u64,
+    pub is_relayed: bool,
+}
+
+#[derive(Debug)]
+pub struct ControlPlane {
+    me: Incarnation,
+    client: Client,
+    relay: Relay,
+}
+
+impl ControlPlane {
+    pub fn new(me: Incarnation) -> Self {
+        Self { me, client: Client::new(), relay: Relay::default() }
+    }
+
+    /// Whether the leader has welcomed the current session.
+    pub fn is_open(&self) -> bool {
+        self.client.is_open()
+    }
+
+    /// The longest silence that is normal in this cluster, as the leader measures it.
+    pub fn heartbeat_timeout(&self) -> Duration {
+        self.client.heartbeat_timeout()
+    }
+
+    pub fn leader_silent_for(&self, now: Now) -> Duration {
+        self.client.leader_silent_for(now)
+    }
+
+    pub fn wake_at(&self) -> Option<Now> {
+        self.relay.flush_at()
+    }
+
+    pub fn set_timeouts(&mut self, timeouts: Timeouts) {
+        self.client.timeouts = timeouts;
+    }
+
+    pub fn assign_relay(&mut self, relay: Option<Peer>) {
+        self.client.assign_relay(relay.filter(|relay| relay.incarnation != self.me));
+    }
+
+    pub fn set_group(&mut self, group: &[Peer]) {
+        self.relay.set_group(group);
+    }
+
+    pub fn on_route_opened(&mut self, route: Route, testimony: Testimony, out: &mut Vec<Effect>) {
+        self.client.on_opened(route);
+        out.push(Effect::Up(route, Up::Testimony(testimony)));
+    }
+
+    pub fn on_route_closed(&mut self, route: Route) {
+        self.client.on_closed(route);
+    }
+
+    /// Passes on what is meant for the relay's members, and returns what is meant for this host.
+    pub fn receive(
+        &mut self,
+        now: Now,
+        route: Route,
+        down: Down,
+        out: &mut Vec<Effect>,
+    ) -> Option<Notice> {
+        let notice = match self.client.receive(now, route, down, out)? {
+            down @ Down::To(host, _) if host != self.me => {
+                self.relay.forward(host, down, out);
+                return None;
+            }
+            Down::To(_, notice) => notice,
+            Down::All(notice) => {
+                self.relay.broadcast(|| Down::All(notice.clone()), out);
+                notice
+            }
+            Down::Lead { .. } | Down::Beat { .. } => return None,
+        };
+        self.client.accept(now, &notice).then_some(notice)
+    }
+
+    pub fn on_member(&mut self, now: Now, member: MemberId, up: Up, out: &mut Vec<Effect>) {
+        // Relays do not form chains.
+        if self.client.via().is_some() {
+            return out.push(Effect::CloseMember(member));
+        }
+        self.relay.on_heard(now, member);
+        match up {
+            // This is a new member's first message. It waits for a leader to announce itself.
+            Up::Testimony(_) if self.client.route().is_some() => {
+                out.push(Effect::ToMembers(vec![member], self.client.announcement()));
+            }
+            Up::Requests(requests) => {
+                self.relay.enqueue(now, member, requests);
+                if self.relay.is_batch_full() {
+                    self.flush(out);
+                }
+            }
+            Up::Testimony(_) | Up::Adrift | Up::Gone(_) => {}
+        }
+    }
+
+    pub fn on_member_closed(&mut self, member: MemberId, out: &mut Vec<Effect>) {
+        if let (Some(host), Some(route)) = (self.relay.on_closed(member), self.client.route()) {
+            self.flush(out);
+            out.push(Effect::Up(route, Up::Gone(host)));
+        }
+    }
+
+    pub fn on_heartbeat(&mut self, now: Now, testimony: &Testimony, out: &mut Vec<Effect>) {
+        let timeout = self.heartbeat_timeout();
+        self.relay.disconnect_silent(now, self.client.timeouts.hello_retry + timeout, out);
+        // A relay keeps its members through an election. If it has no leader after that, it may be
+        // the one that is cut off, so it falls silent and its members turn to the coordinators.
+        if self.leader_silent_for(now) < self.client.timeouts.relay_without_leader {
+            self.relay.broadcast(|| Down::Beat { patience: timeout }, out);
+        }
+        self.client.report_lost_leader(now, testimony, out);
+    }
+
+    pub fn on_process_paused(&mut self, now: Now, pause: Duration) {
+        self.client.on_process_paused(now, pause);
+        self.relay.on_process_paused(pause);
+    }
+
+    /// Moves to the best route to the leader. Returns the session if the host must send `Hello`.
+    pub fn maintain_session(&mut self, now: Now, out: &mut Vec<Effect>) -> Option<NewSession> {
+        let has_moved = self.client.choose_route(now);
+        if has_moved {
+            self.relay.discard_batch();
+            match self.client.route() {
+                Some(Route::Coordinator(_)) => {
+                    self.relay.broadcast(|| self.client.announcement(), out);
+                }
+                Some(Route::Captain(_)) => self.relay.disconnect_all(out),
+                None => {}
+            }
+        }
+        self.client.update_connections(now, out);
+        let is_due = has_moved && self.client.route().is_some() || self.client.retry_hello(now);
+        let is_relayed = self.client.via().is_some();
+        is_due.then_some(NewSession { id: self.client.session_id(), is_relayed })
+    }
+
+    /// Sends a request of this host at once, along with any that wait in the relay's batch.
+    /// Before the welcome only `Hello` is sent. The host repeats the rest when it is welcomed.
+    pub fn send(&mut self, request: Request, out: &mut Vec<Effect>) {
+        if self.is_open() || matches!(request, Request::Hello(_)) {
+            let mut batch = self.relay.take_batch();
+            batch.push((self.me, request));
+            self.send_batch(batch, out);
+        }
+    }
+
+    pub fn flush_if_due(&mut self, now: Now, out: &mut Vec<Effect>) {
+        if self.relay.flush_at().is_some_and(|at| now >= at) {
+            self.flush(out);
+        }
+    }
+
+    fn flush(&mut self, out: &mut Vec<Effect>) {
+        let batch = self.relay.take_batch();
+        self.send_batch(batch, out);
+    }
+
+    fn send_batch(&self, batch: Batch, out: &mut Vec<Effect>) {
+        if let Some(route) = self.client.route().filter(|_| !batch.is_empty()) {
+            out.push(Effect::Up(route, Up::Requests(batch)));
+        }
+    }
+}

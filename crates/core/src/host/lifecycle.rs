@@ -1,0 +1,90 @@
+//! Whether the host is still part of the run.
+
+use spareline_protocol::Ending;
+
+#[derive(Debug, Default)]
+enum Stage {
+    #[default]
+    Running,
+    /// The host takes no new work. It first applies the committed steps that it holds, so that
+    /// the training script ends with the final state.
+    Finishing(Ending),
+    /// The runtime has been told to exit. The host sends heartbeats until it does.
+    Ended,
+}
+
+#[derive(Debug, Default)]
+pub struct Lifecycle {
+    stage: Stage,
+    wants_to_leave: bool,
+}
+
+impl Lifecycle {
+    pub fn is_running(&self) -> bool {
+        matches!(self.stage, Stage::Running)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.stage, Stage::Ended)
+    }
+
+    pub fn wants_to_leave(&self) -> bool {
+        self.wants_to_leave
+    }
+
+    /// The process was asked to stop. It keeps working until the leader has replaced it.
+    pub fn request_leave(&mut self) {
+        self.wants_to_leave = true;
+    }
+
+    /// No leader is there to release the host, so a host that wants to leave releases itself.
+    pub fn on_leader_missing(&mut self) {
+        if self.wants_to_leave && self.is_running() {
+            self.stage = Stage::Finishing(Ending::Relieved);
+        }
+    }
+
+    /// The leader has ended the run, or this host's part in it.
+    pub fn finish(&mut self, ending: Ending) {
+        if !self.has_ended() {
+            self.stage = Stage::Finishing(ending);
+        }
+    }
+
+    /// Ends a host that is finishing, and returns why it ends.
+    pub fn end(&mut self) -> Option<Ending> {
+        let Stage::Finishing(ending) = &self.stage else { return None };
+        let ending = ending.clone();
+        self.stage = Stage::Ended;
+        Some(ending)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::Step;
+
+    use super::*;
+
+    #[test]
+    fn a_host_leaves_without_a_leader_only_if_it_was_asked_to() {
+        let mut lifecycle = Lifecycle::default();
+        lifecycle.on_leader_missing();
+        assert_eq!(lifecycle.end(), None);
+        lifecycle.request_leave();
+        assert!(lifecycle.is_running());
+        lifecycle.on_leader_missing();
+        assert_eq!(lifecycle.end(), Some(Ending::Relieved));
+    }
+
+    #[test]
+    fn a_host_ends_once_and_for_the_reason_that_the_leader_gave() {
+        let mut lifecycle = Lifecycle::default();
+        lifecycle.request_leave();
+        lifecycle.finish(Ending::Stopped(Step(9)));
+        lifecycle.on_leader_missing();
+        assert_eq!(lifecycle.end(), Some(Ending::Stopped(Step(9))));
+        lifecycle.finish(Ending::Relieved);
+        assert_eq!(lifecycle.end(), None);
+    }
+}

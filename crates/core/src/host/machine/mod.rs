@@ -1,0 +1,738 @@
+//! [`Host`] routes each event to the components that it concerns, and then lets them act.
+
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use spareline_protocol::{
+    Blocker, Digest, Duty, Ending, Hello, Holding, HostPhase, Incarnation, Mark, Notice, Now, Peer,
+    PeerMessage, Report, Request, Round, Seat, StateId, StepRecord, Testimony, TroubleKind,
+};
+
+use super::{
+    activity::{ActivityTracker, Waiting},
+    backpressure::Backpressure,
+    control::{ControlPlane, NewSession},
+    io::{Config, Effect, Event, Leeway},
+    lifecycle::Lifecycle,
+    rendezvous::Rendezvous,
+    replica::{Chunk, Discard, Replica, ShardLocations},
+    reporter::Reporter,
+    snapshots::Snapshots,
+    step::{CurrentStep, Stage},
+    task::{Crew, Done, Layout, Task},
+    trainer::{InFlight, Job, Order, Status, Trainer},
+    view::ClusterView,
+};
+
+/// A save may keep this much in memory, however small the gradient is.
+const SAVE_BUFFER_BYTES_MIN: usize = 16 << 20;
+
+/// The decisions of one host, as a state machine without I/O.
+pub struct Host {
+    config: Config,
+    lifecycle: Lifecycle,
+    /// What the leader has said: this host's role, its lane and the current round.
+    view: ClusterView,
+    control: ControlPlane,
+    reporter: Reporter,
+    activity: ActivityTracker,
+    /// The task in flight.
+    trainer: Trainer,
+    /// The model state, and the committed sums that advance it.
+    replica: Replica,
+    snapshots: Snapshots,
+    rendezvous: Rendezvous,
+    /// The gradients, their exchange and the vote.
+    step: CurrentStep,
+    backpressure: Backpressure,
+    next_heartbeat: Now,
+    /// The effects of the event that is being handled.
+    out: Vec<Effect>,
+}
+
+impl Host {
+    pub fn new(config: Config) -> Self {
+        let me = config.identity.peer;
+        Self {
+            lifecycle: Lifecycle::default(),
+            view: ClusterView::new(me, config.remembered),
+            control: ControlPlane::new(me.incarnation),
+            reporter: Reporter::default(),
+            activity: ActivityTracker::new(),
+            trainer: Trainer::default(),
+            replica: Replica::default(),
+            snapshots: Snapshots::default(),
+            rendezvous: Rendezvous::default(),
+            step: CurrentStep::default(),
+            backpressure: Backpressure::default(),
+            next_heartbeat: Now::ZERO,
+            out: Vec::new(),
+            config,
+        }
+    }
+
+    /// Handles one event. The caller must carry out the effects in order.
+    pub fn handle(&mut self, now: Now, event: Event) -> Vec<Effect> {
+        self.detect_process_pause(now);
+        self.on_event(now, event);
+        let is_heartbeat = now >= self.next_heartbeat;
+        if is_heartbeat {
+            self.on_heartbeat(now);
+        }
+        if !self.lifecycle.has_ended() {
+            self.advance(now);
+        }
+        self.talk_to_leader(now, is_heartbeat);
+        // This comes after the report. The leader then knows that a standby has caught up before it
+        // gets the vote that the standby's signal releases.
+        let is_lagging = self.replica.is_lagging(&self.view);
+        let lifetime = self.control.heartbeat_timeout() / 2;
+        self.backpressure.update(
+            now,
+            &self.view,
+            is_lagging,
+            lifetime,
+            is_heartbeat,
+            &mut self.out,
+        );
+        std::mem::take(&mut self.out)
+    }
+
+    /// When the host needs an [`Event::Wake`], if no other event comes first.
+    pub fn wake_at(&self) -> Now {
+        let resync = self.replica.wake_at(&self.view).filter(|_| !self.lifecycle.has_ended());
+        [self.control.wake_at(), resync].into_iter().flatten().fold(self.next_heartbeat, Now::min)
+    }
+
+    /// The verified state that the host holds, unless the trainer is updating it.
+    pub fn holds(&self) -> Option<(StateId, Digest)> {
+        let state = self.replica.verified().filter(|_| self.trainer.applying().is_none())?;
+        Some((self.view.state_id(self.replica.rank()?, state.step), state.digest))
+    }
+
+    /// The group that the host is assigned to, or `None` for a spare.
+    pub fn group(&self) -> Option<&Crew> {
+        self.view.group()
+    }
+
+    /// Whether the run is starting or restoring, and has not taken a step since.
+    pub fn is_loading(&self) -> bool {
+        self.view.round.loading
+    }
+
+    /// Checks the rules that span components and that types cannot express. They hold between any
+    /// two events. The error is the first rule that does not.
+    pub fn check_invariants(&self) -> Result<(), &'static str> {
+        if self.lifecycle.has_ended() {
+            return Ok(());
+        }
+        let Self { view, step, replica, .. } = self;
+        let wanted =
+            self.trainer.in_flight().filter(|it| it.status == Status::Wanted).map(|it| it.job);
+        let applying = self.trainer.applying().filter(|_| wanted.is_some());
+        let changes_state = self.trainer.job().is_some_and(Job::changes_state);
+        let is_computing = matches!(wanted, Some(Job::Compute(..)));
+        let (round, vote) = ((view.round.epoch, view.round.step), step.vote());
+        let rules = [
+            (view.spec().is_some() || view.is_spare(), "an assignment follows a welcome"),
+            (step.round().is_none_or(|it| it == round), "an attempt belongs to the current round"),
+            (
+                step.round().is_none() || replica.layout().is_some(),
+                "an attempt has memory to work in",
+            ),
+            (
+                step.pass().is_none() || step.pass() == view.pass_id(),
+                "gradients are of the current step",
+            ),
+            (vote.is_none() || replica.is_current(view), "only a current state votes"),
+            (vote.is_none_or(|it| replica.has_digest(it.digest)), "a vote has the state's digest"),
+            (!is_computing || replica.is_current(view), "only a current state is computed from"),
+            (
+                !(changes_state && self.snapshots.is_copying()),
+                "a state does not change while it is copied",
+            ),
+            (
+                self.trainer.cancellable().is_none_or(|it| self.is_useful(it)),
+                "a useless task is cancelled",
+            ),
+        ];
+        let broken = rules.into_iter().find(|(holds, _)| !holds).map(|(_, rule)| rule);
+        broken.or_else(|| replica.broken_invariant(view, applying)).map_or(Ok(()), Err)
+    }
+}
+
+/// First an event updates what the host knows.
+impl Host {
+    fn on_event(&mut self, now: Now, event: Event) {
+        let out = &mut self.out;
+        match event {
+            Event::Wake => {}
+            Event::RouteOpened(route) => {
+                let testimony = self.testimony();
+                self.control.on_route_opened(route, testimony, &mut self.out);
+            }
+            Event::RouteClosed(route) => self.control.on_route_closed(route),
+            Event::Down(route, down) => {
+                if let Some(notice) = self.control.receive(now, route, down, out) {
+                    self.on_notice(now, notice);
+                }
+            }
+            Event::FromMember(member, up) => self.control.on_member(now, member, up, out),
+            Event::MemberClosed(member) => self.control.on_member_closed(member, out),
+            Event::FromPeer { peer, message, payload } => {
+                self.step.on_heard(now, peer.incarnation, self.control.heartbeat_timeout(), out);
+                self.on_frame(now, peer, message, payload);
+            }
+            Event::PeerLost(peer) => self.on_connection_lost(peer),
+            Event::Progress(progress) => self.activity.on_task_progress(progress),
+            Event::Done(done) => self.on_done(now, done),
+            Event::Saved(id, is_copied) => self.snapshots.on_saved(id, is_copied),
+            Event::Snapshot(id, snapshot) => self.snapshots.on_snapshot(id, snapshot, out),
+            Event::Fetched(id, bytes) => self.replica.on_shard(now, id, bytes),
+            Event::Inventory(inventory) => {
+                self.control.send(Request::Inventory(Box::new(inventory.clone())), out);
+                self.reporter.inventory = Some(inventory);
+            }
+            Event::Leave => self.lifecycle.request_leave(),
+        }
+    }
+
+    fn on_notice(&mut self, now: Now, notice: Notice) {
+        match notice {
+            Notice::Welcome { run, spec, mark: log_id, .. } => {
+                self.control.set_timeouts(spec.timeouts);
+                self.view.join(run, spec, &mut self.out);
+                // This goes backwards only if an operator has accepted the loss of log entries.
+                self.view.log_id = log_id;
+                // A new leader knows nothing of what the host told the previous one.
+                let inventory =
+                    self.reporter.inventory.clone().map(Box::new).map(Request::Inventory);
+                for request in self.step.vote().map(Request::Vote).into_iter().chain(inventory) {
+                    self.control.send(request, &mut self.out);
+                }
+                self.reporter.on_welcome();
+            }
+            Notice::Advance { mark: log_id, records, round } => {
+                self.on_advance(now, log_id, records, round)
+            }
+            Notice::Seat(assignment) => self.on_assigned(assignment),
+            Notice::Lane(lane) => self.view.set_lane(lane),
+            Notice::Lenders(sources) => self.view.outside_sources = sources,
+            Notice::Captain(relay) => self.control.assign_relay(relay),
+            Notice::Warm { crew_version: version } => self.rendezvous.on_called(version),
+            Notice::Discard { step, digest } => {
+                if self.replica.verified().is_some_and(|it| (it.step, it.digest) == (step, digest))
+                {
+                    self.discard(Discard::Outvoted);
+                }
+            }
+            Notice::Duty(Duty::Save(shard)) => self.snapshots.on_save_requested(shard),
+            Notice::Duty(Duty::Load { restore, sources }) => {
+                self.replica.shard_locations = ShardLocations::new(restore, sources);
+            }
+            Notice::Duty(Duty::Chore(task)) => self.out.push(Effect::Chore(task)),
+            Notice::Refused(refusal) => self.lifecycle.finish(Ending::Failed(refusal)),
+            Notice::End(ending) => self.lifecycle.finish(ending),
+            Notice::Unheard => {}
+        }
+    }
+
+    fn on_assigned(&mut self, assignment: Option<Seat>) {
+        self.view.assign(assignment);
+        self.reporter.on_assigned(&self.view);
+        self.control.set_group(self.view.group_peers());
+        if let Some(Err(reason)) = self.view.slot().map(|slot| self.replica.on_assigned(slot)) {
+            self.discard(reason);
+        }
+        self.replica.record_move(&self.view, self.step.vote().is_some(), &mut self.out);
+    }
+
+    /// The log has advanced by these commits, and `round` is now in flight.
+    fn on_advance(&mut self, now: Now, log_id: Mark, commits: Vec<StepRecord>, round: Round) {
+        self.view.log_id = log_id;
+        let sync = self.view.slot().is_some_and(|slot| slot.rank.0 == 0);
+        self.out.push(Effect::Remember { mark: log_id, sync });
+        if round.restore != self.view.round.restore {
+            self.discard(Discard::Restored);
+        }
+        self.replica.shard_locations.on_round(&round);
+        let former = std::mem::replace(&mut self.view.round, round);
+        if (former.epoch, former.step) == (self.view.round.epoch, self.view.round.step) {
+            return;
+        }
+
+        // Finish the former round. Either it is among the commits, or it has been aborted.
+        let mut committed = former.step.previous();
+        for commit in commits {
+            if commit.step == committed.next() && commit.restore == former.restore {
+                committed = commit.step;
+                let staged = self.step.take_committed(&commit);
+                if let Err(reason) = self.replica.on_commit(&self.view, commit, staged) {
+                    self.discard(reason);
+                }
+            }
+        }
+        self.step.abort_round(&mut self.out);
+        self.activity.on_round_ended(now);
+
+        // Begin the new one.
+        self.reporter.on_new_round();
+        let has_missed_commits = committed != self.view.last_committed();
+        let is_applying = self.trainer.applying().is_some();
+        if let Err(reason) =
+            self.replica.on_new_round(now, &self.view, has_missed_commits, is_applying)
+        {
+            self.discard(reason);
+        }
+        for peer in self.view.fenced_since(&former.roster) {
+            self.on_connection_lost(peer.incarnation);
+        }
+        for (peer, message, payload) in self.step.begin_round(&self.view, self.replica.layout()) {
+            self.on_frame(now, peer, message, payload);
+        }
+    }
+
+    /// A message from another host of the lane.
+    fn on_frame(&mut self, now: Now, peer: Peer, message: PeerMessage, payload: Bytes) {
+        let (from, view, out) = (peer.incarnation, &self.view, &mut self.out);
+        let (round, layout) = (&view.round, self.replica.layout());
+        match message {
+            PeerMessage::Part { epoch: generation, step, .. }
+            | PeerMessage::Summed { epoch: generation, step, .. } => {
+                #[cfg(feature = "sabotage")]
+                let generation = super::sabotage::generation_of(generation, round.epoch);
+                match (generation, step).cmp(&(round.epoch, round.step)) {
+                    // This is what keeps the gradient of a fenced group out of every later sum.
+                    Ordering::Less => self.step.reject(view, peer, (generation, step), out),
+                    Ordering::Greater => self.step.defer(layout, peer, message, payload),
+                    Ordering::Equal if self.step.stage().is_none() => {}
+                    Ordering::Equal => {
+                        self.reporter.count_progress();
+                        self.activity.on_data_received(now);
+                        if let Err(trouble) =
+                            self.step.receive(now, view, peer, &message, payload, out)
+                        {
+                            self.reporter.raise(view, trouble);
+                        }
+                    }
+                }
+            }
+            // The peer has heard of a commit that this host has yet to hear of.
+            PeerMessage::WantSum { at, .. }
+                if (at.restore, at.step) >= (round.restore, round.step) =>
+            {
+                self.step.defer(layout, peer, message, payload);
+            }
+            PeerMessage::WantSum { at, blocks } => self.replica.sums.serve(peer, at, &blocks, out),
+            PeerMessage::Sum { at, block } => {
+                // A standby keeps receiving sums even if its trainer hangs, so they prove nothing.
+                if view.is_participant() {
+                    self.reporter.count_progress();
+                    self.activity.on_data_received(now);
+                }
+                self.backpressure.on_data_received(now);
+                self.replica.sums.on_block(now, from, at, block as usize, payload);
+            }
+            PeerMessage::NoSum { at } => self.replica.sums.on_refused(from, at),
+            PeerMessage::WantState { at, share: which } => {
+                self.snapshots.on_request(peer, at, which, out)
+            }
+            PeerMessage::State { at, share: which, digest } => {
+                self.backpressure.on_data_received(now);
+                let chunk = Chunk { at, which, digest, bytes: payload };
+                self.replica.on_chunk(now, view, from, chunk, self.trainer.applying());
+            }
+            PeerMessage::NoState { .. } => self.replica.on_chunk_refused(from),
+            PeerMessage::Lagging(is_lagging) => self.backpressure.on_signal(now, from, is_lagging),
+            PeerMessage::Ping => out.push(Effect::message(peer, PeerMessage::Pong)),
+            PeerMessage::Pong => {}
+        }
+    }
+
+    fn on_connection_lost(&mut self, peer: Incarnation) {
+        self.step.on_connection_lost(peer);
+        self.replica.on_connection_lost(peer);
+        self.backpressure.forget(peer);
+    }
+
+    /// The trainer has answered its task.
+    fn on_done(&mut self, now: Now, done: Done) {
+        let Some(task) = self.trainer.finish(now, &done) else { return };
+        let is_cancelled = matches!(task.status, Status::Cancelled(_));
+        let progress =
+            self.activity.on_task_finished(now, !is_cancelled && !matches!(done, Done::Failed));
+        self.step.charge(task.job, &progress);
+        self.reporter.count_progress();
+        if let Err(reason) = self.on_answer(now, task, done) {
+            self.discard(reason);
+        }
+    }
+
+    fn on_answer(&mut self, now: Now, task: InFlight, done: Done) -> Result<(), Discard> {
+        let (view, out) = (&self.view, &mut self.out);
+        match (task.job, done) {
+            // These results do not depend on the model state, so they count even if it is gone.
+            (Job::Prepare(rank), Done::Prepared(layout)) => {
+                self.replica.on_allocated(view, rank, layout)
+            }
+            (Job::WarmUp(slot), Done::Warm { after }) => {
+                self.rendezvous.on_warmed_up(slot, now + after)
+            }
+            (Job::Rendezvous(version), Done::Warm { after }) => {
+                self.rendezvous.on_joined(version, now + after);
+            }
+            // A rendezvous cannot be repeated under its version. The leader will issue a new one.
+            (Job::Rendezvous(version), _) if view.group_version() == Some(version) => {
+                self.reporter.raise(view, TroubleKind::Failed);
+            }
+            _ if task.status != Status::Wanted => {}
+
+            (Job::Seed, Done::Changed) => self.replica.on_seeded(view),
+            (Job::Install, Done::Changed) => {}
+            (Job::Verify, Done::Digest(digest)) => {
+                self.snapshots.on_state_verified();
+                self.replica.on_digest(now, view, digest, out)?;
+            }
+            (Job::Apply(step), Done::Applied { before, after }) => {
+                self.replica.on_applied(now, view, step, (before, after), out)?;
+                if self.replica.verified().is_some() {
+                    self.snapshots.on_state_verified();
+                }
+            }
+            (Job::Seed | Job::Install | Job::Verify | Job::Apply(_), _) => {
+                return Err(Discard::TrainerFailed);
+            }
+
+            (Job::Compute(_, group), Done::Computed { gradient, finite, digest, loss }) => {
+                let size = self.replica.layout().map(Layout::gradient_bytes);
+                assert_eq!(Some(gradient.len()), size, "a gradient is as large as its layout says");
+                if !self.replica.has_digest(digest) {
+                    return Err(Discard::CorruptAfterCompute);
+                } else if finite {
+                    self.step.on_computed(group, gradient, loss);
+                } else {
+                    self.reporter.raise(view, TroubleKind::NonFinite);
+                }
+            }
+            (Job::Exchange(..), Done::Exchanged(sum)) => self.step.on_exchanged(Some(sum)),
+            (Job::Exchange(..), Done::Overflowed) => {
+                self.reporter.raise(view, TroubleKind::Overflow)
+            }
+            // A peer or a link has failed. The next heartbeat finds out which, and reports it.
+            (Job::Exchange(..), _) => self.step.on_exchanged(None),
+            (Job::Measure(..), Done::Measured(norm_squared)) => self.vote(norm_squared),
+            _ => self.reporter.raise(view, TroubleKind::Failed),
+        }
+        Ok(())
+    }
+
+    fn on_heartbeat(&mut self, now: Now) {
+        let (testimony, timeout) = (self.testimony(), self.control.heartbeat_timeout());
+        let (view, out) = (&self.view, &mut self.out);
+        self.next_heartbeat = now + view.heartbeat();
+        self.control.on_heartbeat(now, &testimony, out);
+        self.replica.expire(now, view, timeout);
+        if self.step.stage().is_some() {
+            self.reporter.set_link_trouble(view, self.step.check_links(now, timeout, out));
+        }
+        self.reporter.on_heartbeat(view);
+        if view.spec().is_none() || self.control.leader_silent_for(now) > view.timeouts().leave {
+            self.lifecycle.on_leader_missing();
+        }
+    }
+
+    /// If a whole heartbeat has been missed, this process was not running. The others must not be
+    /// blamed for their silence during that time.
+    fn detect_process_pause(&mut self, now: Now) {
+        let pause = now.saturating_sub(self.next_heartbeat);
+        if pause > self.view.heartbeat() {
+            self.next_heartbeat = now;
+            self.control.on_process_paused(now, pause);
+            self.step.on_process_paused();
+            self.activity.on_process_paused(now, pause);
+        }
+    }
+
+    /// Gives up the model state and all that was computed from it. [`Self::advance`] then finds
+    /// the way to a new state.
+    fn discard(&mut self, reason: Discard) {
+        self.replica.discard(&self.view, reason, &mut self.out);
+        self.trainer.on_state_discarded();
+        // A participant that lacks a sum has contributed nothing to the round yet. It keeps its
+        // place, because it may finish a resync before the leader fences it.
+        self.step.on_state_discarded(reason == Discard::SumUnavailable);
+        if let Some(trouble) = reason.trouble() {
+            self.reporter.raise(&self.view, trouble);
+        }
+    }
+}
+
+/// Then the host does whatever follows from all that it knows, no matter what the event was.
+impl Host {
+    fn advance(&mut self, now: Now) {
+        self.replica.record_move(&self.view, self.step.vote().is_some(), &mut self.out);
+        self.review_step(now);
+        self.cancel_useless_task(now);
+        if let Err(reason) = self.replica.fetch(now, &self.view, &mut self.out) {
+            self.discard(reason);
+        }
+        self.exchange_and_vote(now);
+        // A save is of one exact step, so it must start before the next update does.
+        if let Some((at, _)) = self.holds() {
+            self.snapshots.start_saves(at, self.save_budget(now), &mut self.out);
+        }
+        if self.trainer.is_idle()
+            && let Some(order) = self.next_task(now)
+        {
+            self.activity.on_task_started(now, order.0);
+            self.trainer.start(now, self.view.round.step, order, &mut self.out);
+        }
+        self.step.preconnect(&self.view, self.replica.layout(), &mut self.out);
+        self.serve_resyncs();
+        if self.trainer.is_idle() {
+            self.activity.set_waiting(now, self.waiting());
+        }
+        if (!self.replica.has_update_ready() || self.is_stuck(now))
+            && let Some(ending) = self.lifecycle.end()
+        {
+            self.out.push(Effect::End(ending));
+        }
+    }
+
+    fn review_step(&mut self, now: Now) {
+        self.step.update_gradients(now, &self.view);
+        if self.replica.verified().is_some() {
+            let is_behind = !self.replica.is_current(&self.view);
+            self.step.set_waiting_for_snapshot(now, is_behind && self.snapshots.is_copying());
+        }
+        // The host has lost its state and recovered it before the leader noticed. Its attempt was
+        // dropped with the state, so the round cannot finish and the leader must start another.
+        let has_no_attempt = self.view.is_participant() && self.step.stage().is_none();
+        if has_no_attempt && self.holds().is_some() && !self.reporter.has_trouble() {
+            self.reporter.raise(&self.view, TroubleKind::Failed);
+        }
+    }
+
+    fn cancel_useless_task(&mut self, now: Now) {
+        let Some(task) = self.trainer.cancellable() else { return };
+        // A pass can be blocked in a collective for as long as the run is paused. If peers have
+        // been getting bad chunks from this host, the pass must make way for the checksum.
+        let blocks_checksum = matches!(task.job, Job::Compute(..))
+            && self.snapshots.suspects_corruption()
+            && self.is_checksum_due(now);
+        if blocks_checksum || !self.is_useful(task) {
+            self.trainer.cancel(now, &mut self.out);
+        }
+    }
+
+    fn is_useful(&self, task: InFlight) -> bool {
+        match task.job {
+            Job::Compute(pass, _) => {
+                task.status == Status::Wanted && self.step.pass() == Some(pass)
+            }
+            Job::Exchange(generation, step) | Job::Measure(generation, step) => {
+                self.step.round() == Some((generation, step))
+            }
+            // A process group stays useful even if the host has to resync in the meantime.
+            Job::Rendezvous(version) => self.view.group_version() == Some(version),
+            // The other tasks cannot be interrupted.
+            Job::Prepare(_)
+            | Job::WarmUp(_)
+            | Job::Seed
+            | Job::Install
+            | Job::Verify
+            | Job::Apply(_) => true,
+        }
+    }
+
+    /// Whether the host has the state that the round starts from, and no trouble that stops it.
+    fn can_contribute(&self) -> bool {
+        self.replica.is_current(&self.view) && !self.reporter.is_blocked()
+    }
+
+    /// Whether the sum is staged, and nothing but its norm stands between the host and its vote.
+    fn is_ready_to_vote(&self) -> bool {
+        self.step.stage() == Some(Stage::Reduced)
+            && self.can_contribute()
+            && !self.backpressure.delays_vote(&self.view)
+    }
+
+    fn needs_norm(&self) -> bool {
+        self.replica.layout().is_some_and(|layout| layout.measures_sum)
+    }
+
+    fn exchange_and_vote(&mut self, now: Now) {
+        if self.can_contribute()
+            && !self.trainer.is_computing()
+            && let Err(trouble) = self.step.send_gradients(now, &self.view, &mut self.out)
+        {
+            self.reporter.raise(&self.view, trouble);
+        }
+        self.step.reserve_link(now, self.view.heartbeat() * 2, &mut self.out);
+        if self.is_ready_to_vote() && !self.needs_norm() {
+            self.vote(0.0);
+        }
+    }
+
+    fn vote(&mut self, norm_squared: f64) {
+        if let (Some(slot), Some(state)) = (self.view.active_slot(), self.replica.verified())
+            && let Some(vote) = self.step.cast_vote(slot, state.digest, norm_squared)
+        {
+            self.control.send(Request::Vote(vote), &mut self.out);
+        }
+    }
+
+    /// The model state comes first, then the rendezvous, and then the current round.
+    fn next_task(&mut self, now: Now) -> Option<Order> {
+        // A checksum only reads, so it does not wait for snapshots. If it did, peers that keep
+        // retrying a corrupt copy would keep the corruption from being found.
+        if self.is_checksum_due(now) {
+            return Some((Job::Verify, Task::Digest));
+        }
+        let has_trouble = self.reporter.has_trouble();
+        if !self.snapshots.is_copying() {
+            match self.replica.next_task(&self.view, !has_trouble) {
+                Ok(None) => {}
+                Ok(order) => return order,
+                Err(reason) => {
+                    self.discard(reason);
+                    return None;
+                }
+            }
+        }
+        if !self.lifecycle.is_running() || self.replica.layout().is_none() {
+            return None;
+        }
+        let has_state = self.replica.verified().is_some();
+        if !has_trouble && let Some(order) = self.rendezvous.next_task(&self.view, has_state) {
+            return Some(order);
+        }
+        // A fenced host hears of its group's new version before it hears of the new round. This
+        // check keeps it from computing in between.
+        if self.rendezvous.ready_for(now)? != self.view.group_version()? || !self.can_contribute() {
+            return None;
+        }
+        if self.is_ready_to_vote() && self.needs_norm() {
+            return self.step.norm_task();
+        }
+        self.step.compute_task(now, &self.view)
+    }
+
+    fn is_checksum_due(&self, now: Now) -> bool {
+        self.lifecycle.is_running() && self.replica.is_checksum_due(now, &self.view)
+    }
+
+    fn serve_resyncs(&mut self) {
+        if self.replica.verified().is_none() {
+            self.snapshots.refuse_all(&mut self.out);
+        } else if let Some((at, digest)) = self.holds()
+            // A snapshot for a peer must never delay an update that is ready.
+            && !self.replica.has_update_ready()
+        {
+            self.snapshots.serve_peers(at, digest, &mut self.out);
+        }
+    }
+
+    /// A host has memory for four gradients, and the exchange needs three. A save keeps within the
+    /// fourth during the first half of the pass. Then it takes what it needs to finish in time.
+    fn save_budget(&self, now: Now) -> Leeway {
+        let gradient_bytes = self.replica.layout().map_or(0, Layout::gradient_bytes);
+        let half_a_pass = self.trainer.timings().fastest_pass.unwrap_or_default() / 2;
+        Leeway {
+            room_bytes: gradient_bytes.max(SAVE_BUFFER_BYTES_MIN),
+            time: half_a_pass.saturating_sub(self.step.elapsed(now)),
+        }
+    }
+}
+
+/// Last, the host tells the leader where it stands.
+impl Host {
+    fn talk_to_leader(&mut self, now: Now, is_heartbeat: bool) {
+        if let Some(session) = self.control.maintain_session(now, &mut self.out) {
+            let hello = Box::new(self.hello(now, session));
+            self.control.send(Request::Hello(hello), &mut self.out);
+        }
+        if self.control.is_open()
+            && (is_heartbeat || self.reporter.may_have_news(&self.view))
+            && let Some(report) = self.reporter.submit(self.report(now), is_heartbeat)
+        {
+            self.control.send(Request::Report(report), &mut self.out);
+        }
+        self.control.flush_if_due(now, &mut self.out);
+    }
+
+    fn testimony(&self) -> Testimony {
+        let name = self.config.identity.name.clone();
+        Testimony { name, run: self.view.run(), mark: self.view.log_id }
+    }
+
+    fn hello(&self, now: Now, session: NewSession) -> Hello {
+        Hello {
+            identity: self.config.identity.clone(),
+            testimony: self.testimony(),
+            model: self.view.spec().is_none().then(|| self.config.model.clone()),
+            session: session.id,
+            relayed: session.is_relayed,
+            heard: (self.view.round.restore, self.view.last_committed()),
+            lane_version: self.view.lane().version,
+            report: self.report(now),
+        }
+    }
+
+    fn report(&self, now: Now) -> Report {
+        let holding = self.replica.verified().zip(self.replica.rank()).map(|(state, rank)| {
+            let reach = self.step.vote().map_or(self.replica.sums.reach(state.step), |it| it.step);
+            Holding { rank, step: state.step, digest: state.digest, reach }
+        });
+        let (gathered_permille, source) = self.replica.fetch_progress();
+        let (job, timings) = (self.trainer.job(), self.trainer.timings());
+        let group_version = self.view.group_version().unwrap_or_default();
+        Report {
+            restore: self.view.round.restore,
+            holding,
+            warm_for: self.rendezvous.ready_for(now),
+            computed: self.step.computed(),
+            activity: self.activity.report(now, self.trainer.in_flight(), group_version),
+            gathered_permille,
+            donor: source,
+            progress: self.reporter.progress(),
+            preparing: job.is_some_and(Job::is_initialization),
+            prepared_in: timings.longest_initialization,
+            update_due_for: self.replica.update_ready_for(now),
+            held_up: self.step.snapshot_delay(),
+            warming_for: if let Some(Job::Rendezvous(version)) = job {
+                Some(version)
+            } else {
+                None
+            },
+            warmed_in: timings.last_rendezvous,
+            stuck: self.is_stuck(now),
+            deaf: self.control.leader_silent_for(now) > self.control.heartbeat_timeout(),
+            trouble: self.reporter.trouble().cloned(),
+            unsaved: self.snapshots.failed_save(),
+            leaving: self.lifecycle.wants_to_leave(),
+        }
+    }
+
+    /// What the host is waiting for, given that the trainer is idle.
+    fn waiting(&self) -> Waiting {
+        let is_behind =
+            self.replica.verified().is_none_or(|it| it.step < self.view.last_committed());
+        match self.step.stage() {
+            _ if self.replica.has_update_ready() => (HostPhase::Snapshot, None),
+            _ if is_behind && !self.view.is_spare() => (HostPhase::Resync, Some(Blocker::Peers)),
+            Some(Stage::Reducing) => (HostPhase::Reduce, Some(Blocker::Peers)),
+            // The vote is delayed for a standby that lags.
+            Some(Stage::Reduced) => (HostPhase::Idle, Some(Blocker::Peers)),
+            Some(Stage::Voted) => (HostPhase::Idle, Some(Blocker::Leader)),
+            Some(Stage::Computing) | None => (HostPhase::Idle, None),
+        }
+    }
+
+    fn is_stuck(&self, now: Now) -> bool {
+        self.trainer.is_stuck(now, self.view.round.step, self.control.heartbeat_timeout())
+    }
+}
