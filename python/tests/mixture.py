@@ -61,6 +61,9 @@ def main() -> None:
 
         crew = spareline.Crew(model, steps=args.steps)
         fully_shard(model, mesh=crew.mesh)
+    else:
+        # Libraries such as accelerate do this, with the variables that torchrun sets.
+        torch.distributed.init_process_group("gloo")
     optimizer = torch.optim.SGD(model.parameters(), args.lr, momentum=0.5)
     run = spareline.Run(
         model,

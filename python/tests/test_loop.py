@@ -1,5 +1,6 @@
 """What the loop is told, and what it may do at a commit, on real processes."""
 
+import re
 from collections import defaultdict
 from contextlib import closing
 from pathlib import Path
@@ -23,6 +24,8 @@ def test_a_group_that_is_left_out_is_told_and_a_stop_is_no_finish(cluster: Clust
     hang.unlink()
     cluster.train(groups=2)
     cluster.stop()
+    assert re.search(r"step \d+/1000000  loss \S+  .*steps?.* left", cluster.output())
+    assert re.search(r"(?s)g0 is out \(h0: .*g0 is back", cluster.output())
     assert not list(cluster.out.glob("*.finished"))
     check(cluster, groups=2, ranks=1)
 

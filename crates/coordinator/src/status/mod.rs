@@ -27,6 +27,8 @@ pub struct Status {
     pub hint: Option<String>,
     /// The last committed step.
     pub step: Step,
+    /// The step after which the training script ends, if it has named one.
+    pub last_step: Option<Step>,
     pub epoch: Epoch,
     /// How often the run has fallen back to a checkpoint.
     pub restores: u64,

@@ -214,6 +214,7 @@ pub fn read_ledger(status: &mut Status, ledger: &Ledger) {
     status.epoch = ledger.epoch();
     status.restores = ledger.restore().0;
     status.roster = ledger.roster().iter().collect();
+    status.last_step = ledger.last_step();
     status.loss = ledger.loss().filter(|loss| loss.is_finite());
     status.checkpoints = Checkpoints {
         every_steps: ledger.spec().checkpoint_every_steps,

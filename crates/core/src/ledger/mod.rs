@@ -182,6 +182,11 @@ impl Ledger {
         &self.diverged
     }
 
+    /// The step after which the hosts' training script ends.
+    pub fn last_step(&self) -> Option<Step> {
+        self.last_step
+    }
+
     pub fn loss(&self) -> Option<f32> {
         self.loss
     }

@@ -2,6 +2,7 @@
 
 mod folder;
 mod process;
+mod progress;
 mod supervisor;
 
 use std::{ffi::OsString, path::PathBuf};

@@ -3,6 +3,7 @@
 use std::{
     env,
     fs::File,
+    net::SocketAddr,
     os::unix::process::CommandExt,
     path::PathBuf,
     process::{Child, Command, ExitStatus, Stdio},
@@ -52,7 +53,13 @@ impl Node {
     }
 
     /// Each host is a failure domain of its own: here it is processes that fail, one by one.
-    pub fn host(folder: &RunFolder, args: &Args, index: usize, slot: Option<Slot>) -> Self {
+    pub fn host(
+        folder: &RunFolder,
+        args: &Args,
+        index: usize,
+        slot: Option<Slot>,
+        master: SocketAddr,
+    ) -> Self {
         let (name, domain) = (format!("h{index}"), format!("d{index}"));
         let coordinators: Vec<_> = folder.coordinators.values().cloned().collect();
         let mut command = node_command(&args.python);
@@ -61,7 +68,23 @@ impl Node {
             ("SPARELINE_NAME", name.clone()),
             ("SPARELINE_DOMAIN", domain.clone()),
             ("SPARELINE_SLOT", slot.map_or("spare".into(), |slot| slot.to_string())),
+        ]);
+        // What torchrun would set if this host's group were the whole job. `LOCAL_RANK` counts all
+        // hosts of the machine, because scripts choose their GPU by it.
+        let rank = slot.map_or(0, |slot| slot.rank.0).to_string();
+        let size = folder.spec.hosts_per_group.to_string();
+        command.envs([
             ("LOCAL_RANK", index.to_string()),
+            ("RANK", rank.clone()),
+            ("ROLE_RANK", rank),
+            ("GROUP_RANK", "0".into()),
+            ("WORLD_SIZE", size.clone()),
+            ("LOCAL_WORLD_SIZE", size.clone()),
+            ("ROLE_WORLD_SIZE", size),
+            ("GROUP_WORLD_SIZE", "1".into()),
+            ("MASTER_ADDR", master.ip().to_string()),
+            ("MASTER_PORT", master.port().to_string()),
+            ("TORCHELASTIC_RUN_ID", folder.spec.name.clone()),
         ]);
         // The number of threads changes the order of a sum, so it must not follow the machine.
         let defaults =

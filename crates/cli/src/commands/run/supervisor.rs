@@ -13,15 +13,14 @@ use spareline_coordinator::{
     status::{Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
-use spareline_node::StopSignals;
+use spareline_node::{StopSignals, local::Port};
 use spareline_protocol::{Command, Refusal};
 
-use super::{Args, folder::RunFolder, process::Node};
+use super::{Args, folder::RunFolder, process::Node, progress::Progress};
 use crate::exit::Exit;
 
 const TICK: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 /// After the end, how long a host without the final weights has to notice. It may be hung.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
 const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
@@ -31,7 +30,9 @@ pub struct Supervisor {
     folder: RunFolder,
     client: Client,
     status: Status,
-    reported_at: Instant,
+    progress: Progress,
+    /// The `MASTER_PORT` of each group and of each spare.
+    _master_ports: Vec<Port>,
     /// Since the last new commit. A process that someone killed has not crashed.
     crashes: usize,
     /// When the first host came home from a run that had stopped.
@@ -42,17 +43,32 @@ impl Supervisor {
     pub fn start(args: &Args, folder: RunFolder) -> anyhow::Result<Self> {
         let coordinators = folder.coordinators.keys().map(|name| Node::coordinator(&folder, name));
         let mut nodes = coordinators.collect::<anyhow::Result<Vec<_>>>()?;
-        let spares = (0..args.spares(&folder.spec)).map(|_| None);
-        let slots = folder.spec.slots().map(Some).chain(spares);
-        nodes.extend(slots.enumerate().map(|(index, slot)| Node::host(&folder, args, index, slot)));
+        let (groups, spares) = (folder.spec.groups, args.spares(&folder.spec));
+        let ports = (0..groups + spares).map(|_| Port::reserve()).collect::<Result<Vec<_>, _>>()?;
+        let slots = folder.spec.slots().map(|slot| (Some(slot), &ports[slot.group.index()]));
+        let hosts = slots.chain(ports[groups as usize..].iter().map(|port| (None, port)));
+        nodes.extend(
+            hosts.enumerate().map(|(index, (slot, port))| {
+                Node::host(&folder, args, index, slot, port.address())
+            }),
+        );
         let network = Network::new("run", Security::from_flags(None, Role::Operator, false)?);
         let client = Client::new(folder.coordinators.values().cloned().collect(), network);
         if let Some(http) = &nodes[0].listing.http {
             eprintln!("status page: {http}");
         }
         eprintln!("logs: {}", folder.log("*").display());
-        let (status, reported_at) = (Status::default(), Instant::now());
-        Ok(Self { nodes, folder, client, status, reported_at, crashes: 0, ended_at: None })
+        let (status, progress) = (Status::default(), Progress::default());
+        Ok(Self {
+            nodes,
+            folder,
+            client,
+            status,
+            progress,
+            _master_ports: ports,
+            crashes: 0,
+            ended_at: None,
+        })
     }
 
     pub async fn run(mut self) -> anyhow::Result<Exit> {
@@ -122,7 +138,7 @@ impl Supervisor {
         let nodes = self.nodes.iter_mut().enumerate();
         let exits: Vec<_> = nodes.filter_map(|(index, node)| Some((index, node.reap()?))).collect();
         if let Ok(status) =
-            self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Summary).await
+            self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Hosts).await
         {
             self.observe(status);
         }
@@ -146,16 +162,11 @@ impl Supervisor {
     }
 
     fn observe(&mut self, status: Status) {
-        let before = &self.status;
-        let has_advanced = status.step > before.step;
-        if has_advanced {
+        if status.step > self.status.step {
             self.crashes = 0;
         }
-        let has_changed = (status.state, &status.roster) != (before.state, &before.roster);
-        if has_changed || has_advanced && self.reported_at.elapsed() > PROGRESS_EVERY {
-            let loss = status.loss.map_or(String::new(), |loss| format!("loss {loss:.4}"));
-            eprintln!("step {:<7} {loss:<12} {}", status.step.0, status.summary);
-            self.reported_at = Instant::now();
+        for line in self.progress.lines(&self.status, &status, Instant::now()) {
+            eprintln!("{line}");
         }
         self.status = status;
     }
@@ -164,6 +175,9 @@ impl Supervisor {
         let hosts = self.hosts().count();
         let node = &mut self.nodes[index];
         if node.is_host() && exit.success() {
+            if matches!(self.status.state, State::Training | State::Reduced | State::Paused) {
+                eprintln!("{} has left the run before its end, and is not restarted", node.name());
+            }
             return Ok(());
         }
         let kills = [Signal::KILL, Signal::TERM, Signal::HUP].map(Signal::as_raw);
