@@ -19,6 +19,8 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
 | [The rejoin gate](rejoin-gate.md) | Raft on disks that forget. |
 | [A damaged log must not open as an older one](a-damaged-log.md) | Why every write is committed twice. |
+| [Count disks, and let hosts only veto](counting-disks.md) | Raft on disks that forget, and its model check. |
+| [The rejoin gate](rejoin-gate.md) | The first rule for such disks, which lost commits. |
 | [A round in doubt is committed as it is](a-round-in-doubt.md) | The commit that an old disk forgot, and no host heard of. |
 | [Hosts stay connected to every coordinator](standing-connections.md) | Failover without reconnects, and captains. |
 | [One thread reads the sockets and decides](one-thread-decides.md) | The coordinator's runtime. |

@@ -1,8 +1,10 @@
 # A round in doubt is committed as it is
 
+*Removed on 2027-01-01: under [the counting rule](counting-disks.md), no round is in doubt.*
+
 **Decision.** After a restart that the [gate](rejoin-gate.md) could not vouch for, the new leader does not
 fence anyone out of the round that it inherits while that round may already be committed elsewhere.
-It commits the round with the same groups, and fences afterwards. See `crates/core/src/leader/doubt.rs`.
+It commits the round with the same groups, and fences afterwards.
 
 ## The problem
 
@@ -39,7 +41,7 @@ in that very step would pass.
 ## What it gives, and what it does not
 
 The drill above now gives step 6 the same groups on every coordinator, and the parameters that they imply.
-`a_commit_that_an_old_disk_forgets_is_made_again_with_the_same_groups` fails without the rule.
+A simulator test failed without the rule.
 
 - The entry itself is still lost, and made again at another index. The drill's checker compares indices
   too, and so still fails that drill. We left it strict.

@@ -263,7 +263,11 @@ DISKS = [
     case("lane-for-good-bare", fault(3, "kill", "r0"), **BARE),
     case("old-leader-blackout", fault(5, "kill", "leader", 1, disk="old", disk_age_s=3), BLACKOUT),
     case("empty-leader-blackout", fault(5, "kill", "leader", 1, disk="empty"), BLACKOUT),
-    case("two-empty-coordinators", fault(3, "kill", ["leader", "follower"], 1, disk="empty")),
+    case(
+        "two-empty-coordinators",
+        fault(3, "kill", ["leader", "follower"], 1, disk="empty"),
+        coordinators=5,
+    ),
     case("two-old-coordinators", fault(5, "kill", ["c0", "c1"], 1, disk="old", disk_age_s=3)),
     case(
         "five-old-and-empty",
@@ -303,12 +307,13 @@ DISKS = [
         "empty-coordinator-empty-hosts", fault(5, "kill", ["leader", "all-hosts"], 1, disk="empty")
     ),
     case("blackout-empty-hosts-too", fault(5, "kill", "all-hosts", 1, disk="empty"), BLACKOUT),
-    case("blackout-bare-majority", fault(5, "kill", "leader"), BLACKOUT),
+    case("blackout-four-of-five", fault(5, "kill", "leader"), BLACKOUT, coordinators=5),
     case(
-        "blackout-bare-majority-empty-hosts",
+        "blackout-four-of-five-empty-hosts",
         fault(5, "kill", "leader"),
         fault(5, "kill", "all-hosts", 1, disk="empty"),
         BLACKOUT,
+        coordinators=5,
     ),
     case(
         "blackout-less-a-domain", fault(5, "kill", "d0"), BLACKOUT, expect={"longest_stall_s": 10}
@@ -317,7 +322,7 @@ DISKS = [
     case("blackout-less-a-host", fault(2, "kill", "g0r0"), BLACKOUT, **BARE),
     case("blackout-less-half", fault(5, "kill", "g0"), BLACKOUT, **TWO, **BARE),
     case(
-        "witness-dead",
+        "restart-alone-group-dead",
         fault(2, "kill", "g0"),
         fault(4, "kill", "c0", 1),
         coordinators=1,
@@ -325,15 +330,14 @@ DISKS = [
         **BARE,
     ),
     case(
-        "witness-paused",
+        "restart-all-group-paused",
         fault(2, "pause", "g0"),
         fault(5, "kill", "all-coordinators", 1),
         **TWO,
         **BARE,
     ),
     case(
-        "witness-paused-one",
-        # A lone coordinator waits for this group, which could have trained on: a stated limit.
+        "restart-alone-group-paused",
         fault(2, "pause", "g0", 12),
         fault(5, "kill", "c0", 1),
         coordinators=1,
@@ -341,10 +345,11 @@ DISKS = [
         **BARE,
     ),
     case(
-        "witness-cut-off",
+        "restart-one-dead-group-cut-off",
         fault(2, "isolate", "g0", 9),
         fault(4, "kill", "c0"),
         fault(5, "kill", "c1", 1),
+        coordinators=5,
         **TWO,
         **BARE,
     ),

@@ -1,20 +1,32 @@
 //! What a replica keeps on disk, and the changes to it.
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::Mark;
+use spareline_protocol::{Mark, RunId};
 
 use crate::ReplicaId;
 
 /// No honest term or index comes near this, and arithmetic below it cannot overflow.
 pub(crate) const COUNTER_MAX: u64 = 1 << 62;
 
-/// Raft's durable variables.
+/// Raft's durable variables, and the gate's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
     pub term: u64,
     pub vote: Option<ReplicaId>,
     /// May lag: it rides along with other writes, so that an entry costs one sync and not two.
     pub commit: u64,
+    pub provenance: Provenance,
+}
+
+/// Which run a log belongs to, and what it may lack. The default describes an empty disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    pub run: Option<RunId>,
+    /// False from an empty disk until the replica has caught up, so that a restart in between does
+    /// not make a partly filled log look sound.
+    pub is_complete: bool,
+    /// An operator has given up the commits of earlier terms that the log does not hold.
+    pub waived_before: u64,
 }
 
 /// One entry of the log. Raft's own have no data.
@@ -45,6 +57,8 @@ pub struct Image {
 /// One atomic change to an [`Image`]. Its fields take effect in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
+    /// This write empties the log. The driver first keeps a copy of it, for the operator.
+    pub set_aside: bool,
     pub state: HardState,
     /// Replaces the snapshot, and deletes the entries up to and including its index.
     pub snapshot: Option<Snapshot>,
@@ -54,10 +68,10 @@ pub struct Write {
 }
 
 impl Write {
-    /// Forgets everything but the term.
-    pub(crate) fn erase(term: u64) -> Self {
+    pub(crate) fn set_aside(state: HardState) -> Self {
         Self {
-            state: HardState { term, ..HardState::default() },
+            set_aside: true,
+            state,
             snapshot: Some(Snapshot::default()),
             truncate_from: Some(0),
             entries: Vec::new(),
@@ -82,7 +96,7 @@ impl Image {
         self.entries.last().map_or(self.snapshot.mark, |entry| entry.mark)
     }
 
-    /// Whether a replica could have written this. One that is handed anything else erases it.
+    /// Whether a replica could have written this. One that is handed anything else sets it aside.
     pub fn is_well_formed(&self) -> bool {
         let marks = self.entries.iter().map(|entry| entry.mark);
         is_log(self.snapshot.mark, marks, self.state.term)

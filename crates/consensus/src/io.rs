@@ -1,9 +1,9 @@
 //! What goes into a replica and what comes out.
 
-use std::fmt;
+use std::{fmt, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::Mark;
+use spareline_protocol::{Mark, RunId};
 
 use crate::{Message, Write};
 
@@ -37,6 +37,9 @@ impl fmt::Display for ReplicaId {
 pub struct Config {
     pub me: ReplicaId,
     pub replicas: u32,
+    /// How many disks may be old, empty or damaged at once without the loss of a commit. A disk
+    /// counts until its replica has caught up. See [`Config::bad_disks_range`].
+    pub bad_disks_max: u32,
     /// Must differ at every start, and must not come from the disk: it tells lives apart.
     pub seed: u64,
     /// Trust the disk, as stock Raft does. This loses commits.
@@ -49,26 +52,27 @@ impl Config {
         Self {
             me,
             replicas,
+            bad_disks_max: *Self::bad_disks_range(replicas).start(),
             seed,
             #[cfg(any(test, feature = "sabotage"))]
             without_gate: false,
         }
     }
 
-    pub(crate) fn majority(&self) -> usize {
-        self.replicas as usize / 2 + 1
+    /// The values that `bad_disks_max` can have, of which the first is the default. Every majority
+    /// must keep one sound disk, so a single replica tolerates no bad one.
+    pub fn bad_disks_range(replicas: u32) -> RangeInclusive<u32> {
+        (replicas / 2).min(1)..=replicas / 2
     }
 }
 
-/// What the hosts that are connected to this replica say of the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Testimony {
-    /// Hosts of enough groups to intersect any roster have answered, or the run has no seats yet.
-    pub enough: bool,
-    /// Enough hosts to train have answered, seated or not. The absent ones may be enough too.
-    pub can_train: bool,
-    /// The highest entry that any of them has acted on.
-    pub highest: Mark,
+/// Proof that an entry of a run was committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    pub run: RunId,
+    pub mark: Mark,
+    /// Who says so, for operators: "host h3" or "the store".
+    pub source: String,
 }
 
 /// Something for the driver to do. The order matters.
@@ -83,7 +87,7 @@ pub enum Output {
     Committed { mark: Mark, data: Vec<u8> },
     /// Replace the state machine with this one.
     Snapshot { mark: Mark, data: Vec<u8> },
-    /// Empty the state machine: it holds entries that the majority lost and went on without.
+    /// Empty the state machine: it holds entries that an operator chose to go on without.
     Reset,
     /// This replica may propose. Every entry of an earlier term has been handed out.
     Leading { term: u64 },
@@ -100,6 +104,16 @@ pub enum Declined {
     EmptyEntry,
     #[error("no such coordinator is ready to lead")]
     NoSuccessor,
-    #[error("this coordinator is not waiting for lost entries or for witnesses")]
+    #[error("this coordinator is not waiting for entries that may be lost")]
     NothingToAccept,
+}
+
+/// Why a replica cannot begin a run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InitError {
+    /// This passes once they answer.
+    #[error("a run begins only when every coordinator answers")]
+    Waiting { absent: Vec<ReplicaId> },
+    #[error("a coordinator already belongs to run {0}")]
+    OtherRun(RunId),
 }

@@ -4,13 +4,14 @@
 //! proposals, and then carries out the [`Output`]s of [`Replica::drain`] in order.
 //!
 //! Raft assumes that a disk never forgets. Ours may come back empty or old, and a replica cannot
-//! tell, so every start is suspect. Three layers stand between a message and the `raft` crate:
+//! tell an old disk from a sound one. So these layers stand between a message and the `raft` crate:
 //!
-//! - `peer` tells the lives of a replica apart, so that an earlier one cannot speak for it;
-//! - `gate` keeps a replica out until it knows all that it may have promised;
+//! - `peer` tells the successive processes of a replica apart, and listens only to the latest;
+//! - `gate` and `replica::rejoin` keep a restarted replica from voting until it has caught up;
+//! - `replica::veto` stops a log that a host, the store or another replica shows to be behind;
 //! - `replica::inbound` refuses whatever contradicts a committed entry.
 //!
-//! `journal/rejoin-gate.md` gives the reasoning, and lists what is not covered.
+//! `journal/counting-disks.md` gives the reasoning, and lists what is not covered.
 
 mod clock;
 mod gate;
@@ -26,8 +27,8 @@ mod storage;
 mod tests;
 
 pub use clock::TICK;
-pub use image::{Entry, HardState, Image, Snapshot, Write};
-pub use io::{Config, Declined, Output, ReplicaId, Testimony};
+pub use image::{Entry, HardState, Image, Provenance, Snapshot, Write};
+pub use io::{Config, Declined, Evidence, InitError, Output, ReplicaId};
 pub use message::Message;
-pub use replica::{Replica, has_leapt};
+pub use replica::Replica;
 pub use status::{Gated, PeerStatus, Role, Status};

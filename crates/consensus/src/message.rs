@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use spareline_protocol::Mark;
+use spareline_protocol::{Mark, RunId};
 
 use crate::{
-    Entry, Image, Snapshot,
-    gate::Report,
+    Entry, Evidence, Image, Snapshot,
+    gate::DiskState,
     image::{COUNTER_MAX, is_log},
     outline::Outline,
     peer::Ticket,
@@ -23,7 +23,10 @@ pub struct Message {
     pub(crate) ticket: Ticket,
     /// The latest ticket that the sender has from the receiver.
     pub(crate) echo: Option<Ticket>,
+    pub(crate) run: Option<RunId>,
     pub(crate) term: u64,
+    /// See [`crate::Provenance::waived_before`].
+    pub(crate) waived_before: u64,
     /// Whether the sender has passed the gate.
     pub(crate) trusted: bool,
     /// How long the sender's disk or scheduler has lately held it up.
@@ -37,12 +40,27 @@ pub(crate) enum Body {
     Challenge,
     /// Answers a life whose place a later one has taken.
     Superseded,
-    Ask,
+    /// Asks for a report, and passes on the commits that the sender knows of.
+    Ask {
+        survey: u64,
+        commits: Vec<Evidence>,
+    },
     Report(Report),
     Raft {
         term: u64,
         rpc: Rpc,
     },
+}
+
+/// A replica's answer to [`Body::Ask`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Repeats the number in the question.
+    pub survey: u64,
+    pub run: Option<RunId>,
+    pub disk: DiskState,
+    pub log: Outline,
+    pub commits: Vec<Evidence>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +79,7 @@ pub(crate) enum Rpc {
 impl Message {
     pub(crate) fn is_well_formed(&self) -> bool {
         self.term < COUNTER_MAX
+            && self.waived_before <= self.term
             && match &self.body {
                 Body::Raft { term, rpc } => {
                     (1..COUNTER_MAX).contains(term) && rpc.is_well_formed(*term)

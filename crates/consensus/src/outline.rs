@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use spareline_protocol::Mark;
 
-use crate::Image;
+use crate::{Image, Snapshot};
 
 /// How many terms a snapshot remembers.
 const TERMS_MAX: usize = 256;
@@ -17,13 +17,16 @@ pub(crate) struct Outline {
 
 impl Outline {
     pub fn of(image: &Image) -> Self {
-        let compacted = image.snapshot.term_ends.iter().copied().chain([image.snapshot.mark]);
-        let mut ends: Vec<Mark> = Vec::new();
-        for mark in compacted.chain(image.entries.iter().map(|entry| entry.mark)) {
+        let Self { mut ends } = Self::of_snapshot(&image.snapshot);
+        for mark in image.entries.iter().map(|entry| entry.mark) {
             ends.pop_if(|end| end.term == mark.term);
             ends.push(mark);
         }
         Self { ends }
+    }
+
+    pub fn of_snapshot(snapshot: &Snapshot) -> Self {
+        Self { ends: snapshot.term_ends.iter().copied().chain([snapshot.mark]).collect() }
     }
 
     /// What a snapshot at `mark` should remember.
@@ -44,11 +47,6 @@ impl Outline {
             None => false,
         }
     }
-
-    /// Whether this log went another way than the one that holds `mark`, and is not just behind.
-    pub fn contradicts(&self, mark: Mark) -> bool {
-        !self.holds(mark) && self.last() >= mark
-    }
 }
 
 #[cfg(test)]
@@ -56,17 +54,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn tells_held_from_missing_from_contradicted() {
+    fn holds_only_the_marks_of_its_own_branch() {
         let mark = |term, index| Mark { term, index };
         let log = Outline { ends: vec![mark(2, 12), mark(5, 20)] };
         for held in [mark(0, 0), mark(1, 4), mark(2, 10), mark(2, 12), mark(5, 13), mark(5, 20)] {
-            assert!(log.holds(held) && !log.contradicts(held), "{held:?}");
+            assert!(log.holds(held), "{held:?}");
         }
-        for missing in [mark(5, 21), mark(6, 15)] {
-            assert!(!log.holds(missing) && !log.contradicts(missing), "{missing:?}");
-        }
-        for other in [mark(3, 4), mark(2, 13), mark(4, 50)] {
-            assert!(log.contradicts(other), "{other:?}");
+        for other in [mark(5, 21), mark(6, 15), mark(3, 4), mark(2, 13), mark(4, 50)] {
+            assert!(!log.holds(other), "{other:?}");
         }
     }
 }

@@ -17,7 +17,7 @@ use std::{collections::VecDeque, time::Duration};
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Incarnation, Now};
 
-use crate::gate::Report;
+use crate::message::Report;
 
 const RETIRED_LIVES_MAX: usize = 16;
 

@@ -45,19 +45,20 @@ pub struct PeerStatus {
 pub enum Gated {
     #[error("it has just started, and is asking the others what its disk may have missed")]
     Asking,
+    #[error("no coordinator that answers has a log")]
+    NoLog { absent: Vec<ReplicaId> },
     #[error("no majority of the coordinators answers")]
     NoMajority { absent: Vec<ReplicaId> },
-    #[error("its log is empty, and a run begins only with every coordinator")]
-    FirstStart { absent: Vec<ReplicaId> },
-    #[error("only a minority of the coordinators that answer has a log")]
+    #[error("it has restarted, and too few coordinators answer to show that its disk is not old")]
+    TooFewAnswers { absent: Vec<ReplicaId> },
+    #[error("too few of the coordinators that answer have a complete log")]
     TooFewLogs { absent: Vec<ReplicaId> },
-    #[error("too few hosts have answered to show that the coordinators' disks are up to date")]
-    TooFewWitnesses,
     #[error(
-        "entry {} of term {} was committed, but the best log in reach ends at entry {} of term {}",
+        "{shown_by} shows that entry {} of term {} was committed, but the best log in reach lacks \
+         it, and ends at entry {} of term {}",
         .committed.index, .committed.term, .best.index, .best.term
     )]
-    EntriesMissing { committed: Mark, best: Mark },
+    EntriesMissing { committed: Mark, shown_by: String, best: Mark },
     #[error("it is catching up to entry {}", .to.index)]
     CatchingUp { to: Mark },
     #[error("the leader's log contradicts entries that were committed here")]
@@ -70,20 +71,24 @@ impl Gated {
     pub fn hint(&self) -> &'static str {
         match self {
             Self::Asking | Self::CatchingUp { .. } => "wait: this ends by itself",
-            Self::NoMajority { .. } => {
-                "start the missing coordinators; where a machine is gone, use an empty folder"
+            Self::NoLog { .. } => {
+                "if the run is new, start every coordinator and run `spareline init`; otherwise \
+                 give the coordinators their folders back"
             }
-            Self::FirstStart { .. } => "start the missing coordinators",
+            Self::NoMajority { .. } => "start the missing coordinators, with their own folders",
+            Self::TooFewAnswers { .. } => {
+                "start the missing coordinators; if a machine is gone for good, start its \
+                 replacement under the same name, with an empty folder"
+            }
             Self::TooFewLogs { .. } => {
-                "start the missing coordinators; if their disks are gone, accept the possible loss"
-            }
-            Self::TooFewWitnesses => {
-                "start the run's hosts; if they are gone for good, accept the possible loss"
+                "start the coordinators with their own folders; if those are gone, `spareline \
+                 accept-loss` goes on from the best log in reach, which may lack committed steps"
             }
             Self::EntriesMissing { .. } => {
-                "start a coordinator whose disk is newer; if there is none, accept the loss"
+                "start a coordinator whose disk is newer; if there is none, `spareline \
+                 accept-loss` gives up the missing steps"
             }
-            Self::Forked => "start every coordinator; the log that a majority holds will stand",
+            Self::Forked => "wait: the leader steps down, and the status then names the remedy",
             Self::Superseded => "stop one of the two for good, then restart the other",
         }
     }
@@ -92,7 +97,8 @@ impl Gated {
     pub fn absent(&self) -> &[ReplicaId] {
         match self {
             Self::NoMajority { absent }
-            | Self::FirstStart { absent }
+            | Self::NoLog { absent }
+            | Self::TooFewAnswers { absent }
             | Self::TooFewLogs { absent } => absent,
             _ => &[],
         }
@@ -102,7 +108,7 @@ impl Gated {
     pub fn can_be_overridden(&self) -> bool {
         matches!(
             self,
-            Self::TooFewLogs { .. } | Self::TooFewWitnesses | Self::EntriesMissing { .. }
+            Self::TooFewLogs { .. } | Self::TooFewAnswers { .. } | Self::EntriesMissing { .. }
         )
     }
 }

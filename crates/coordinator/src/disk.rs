@@ -39,6 +39,7 @@ pub struct Label {
 
 pub struct Disk {
     database: Database,
+    folder: PathBuf,
     hooks: Hooks,
 }
 
@@ -84,7 +85,7 @@ impl Disk {
         };
         // A new file's name must survive a power cut too.
         fs::File::open(folder)?.sync_all()?;
-        Ok((Self { database, hooks: hooks.clone() }, contents))
+        Ok((Self { database, folder: folder.into(), hooks: hooks.clone() }, contents))
     }
 
     /// Whether there is room to go on. A write to the log proves nothing, as it may reuse pages.
@@ -98,6 +99,11 @@ impl Disk {
     /// Returns once the write is durable. After an error, the disk must be opened again.
     pub fn persist(&self, write: &Write) -> Result<(), redb::Error> {
         self.hooks.check_disk()?;
+        if write.set_aside {
+            let aside = self.folder.join(format!("{FILE}.before-term-{}", write.state.term));
+            tracing::warn!(copied_to = %aside.display(), "the run went on without this log");
+            write_atomically(&aside, &fs::read(self.folder.join(FILE))?)?;
+        }
         let transaction = self.database.begin_write()?;
         transaction.open_table(STATE)?.insert((), &*encode(&write.state))?;
         let mut entries = transaction.open_table(ENTRIES)?;
@@ -263,7 +269,7 @@ mod tests {
     fn fill(folder: &Path) -> (Disk, Image) {
         let entry =
             |term, index| Entry { mark: Mark { term, index }, data: vec![index as u8; 900] };
-        let state = |term, commit| HardState { term, vote: None, commit };
+        let state = |term, commit| HardState { term, commit, ..HardState::default() };
         let snapshot = Snapshot {
             mark: Mark { term: 1, index: 4 },
             data: vec![7; 9000],

@@ -42,7 +42,7 @@ pub enum Down {
     All(Notice),
 }
 
-/// What a host knows of the log. Coordinators that cannot trust their disks go by this.
+/// What a host knows of the log. A log that lacks this entry is not led from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Testimony {
     pub name: String,

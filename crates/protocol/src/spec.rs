@@ -45,6 +45,9 @@ pub struct RunSpec {
     pub accept_divergence: bool,
     /// Whether hosts reach the leader through their group's captain. Unset: in large runs only.
     pub captains: Option<bool>,
+    /// How many coordinators' disks may be old, empty or damaged at once, without the loss of a
+    /// commit. Unset: 1, or 0 with a single coordinator.
+    pub bad_coordinator_disks: Option<u32>,
     /// The checkpoint of another run that is this run's step 0.
     pub origin: Option<Origin>,
     /// How long the leader and the hosts wait before they conclude that something has failed.
@@ -77,6 +80,7 @@ impl Default for RunSpec {
             store_mbit: 0,
             accept_divergence: false,
             captains: None,
+            bad_coordinator_disks: None,
             origin: None,
             timeouts: Timeouts::default(),
         }

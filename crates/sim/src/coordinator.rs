@@ -20,6 +20,8 @@ use crate::{
 const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
 const WALL_CLOCK_ERROR_MAX: Duration = secs(60);
 
+const RUN: RunId = RunId(1);
+
 #[derive(Default)]
 pub struct CoordinatorNode {
     pub machine: Option<Coordinator>,
@@ -72,7 +74,6 @@ impl World {
         }
         let config = Config {
             spec: self.shape.spec.clone(),
-            run: RunId(self.dice.any()),
             addresses: (0..count).map(|index| format!("c{index}")).collect(),
             started_unix_ms: FIRST_UNIX_MS
                 + (self.now + self.dice.up_to(WALL_CLOCK_ERROR_MAX)).as_millis() as u64,
@@ -87,6 +88,10 @@ impl World {
     /// Returns when it wants to be woken next.
     pub(crate) fn wake_coordinator(&mut self, node: Node) -> Option<Now> {
         self.tell_coordinator(node, Event::Wake);
+        // The operator repeats `spareline init` until the log has begun, and never afterwards.
+        if self.coordinators.iter().all(|coordinator| coordinator.persisted == Mark::default()) {
+            self.tell_coordinator(node, Event::Init(RUN));
+        }
         let coordinator = self.coordinator_mut(node);
         let machine = coordinator.machine.as_ref()?;
         let (is_gated, wake_at) = (machine.replica().gated().is_some(), machine.wake_at());

@@ -216,7 +216,7 @@ fn a_joiner_that_cannot_reach_one_donor_keeps_up_with_short_steps() {
 }
 
 #[test]
-fn a_commit_that_an_old_disk_forgets_is_made_again_with_the_same_groups() {
+fn a_commit_that_no_host_heard_and_an_old_disk_forgot_is_waited_for() {
     for seed in 0..30 {
         let mut shape = Shape::plain(3, 2);
         (shape.spec.min_groups, shape.compute_time) = (2, Duration::from_secs(1));
@@ -231,14 +231,16 @@ fn a_commit_that_an_old_disk_forgets_is_made_again_with_the_same_groups() {
 
         let old = Fault::Crash { node: followers[1], disk: Disk::Old, loses_power: false };
         let (voter, absence) = (holder(&world, "g0r1"), Duration::from_millis(300 * seed));
-        kill(&mut world, leader, FOR_GOOD);
+        kill(&mut world, leader, Duration::from_secs(30));
         world.inflict(old, Duration::from_millis(500));
         if seed % 2 == 0 {
             kill(&mut world, voter, absence);
         } else {
             world.inflict(Fault::Pause(voter), absence);
         }
-        assert_reaches(&mut world, 6, LIMIT);
+        assert_eq!(world.run_for(Duration::from_secs(29)), Ok(()));
+        assert_eq!(world.leader(), None);
+        assert_reaches(&mut world, 6, LIMIT * 2);
         let groups = world.ledger().and_then(|ledger| ledger.steps().groups(Step(4)));
         assert_eq!(groups.map(|groups| groups.len()), Some(3), "{:#?}", story(&mut world));
     }
@@ -307,7 +309,7 @@ fn a_host_that_waited_long_for_its_crew_is_not_taken_to_hang_in_its_update() {
 }
 
 #[test]
-fn spares_are_witnesses_when_every_coordinator_is_back_and_no_worker_is() {
+fn spares_carry_on_when_every_coordinator_is_back_and_no_worker_is() {
     let mut shape = Shape::plain(2, 1);
     (shape.spec.min_groups, shape.spares_per_domain) = (1, 1);
     let mut world = at_step(shape, 0, 3);

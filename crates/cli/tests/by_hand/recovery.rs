@@ -52,15 +52,39 @@ fn an_operator_may_accept_the_loss_of_the_log_s_end() {
     let (mut cluster, _) = with_old_disks();
     assert!(cluster.refusal("accept-loss").contains("needs --yes"));
     cluster.run("accept-loss --yes");
-    // The hosts' state is ahead of the log, so they are sent home.
-    let kept = cluster.until("the run halts", |status| status.state == State::Halted).step;
+    // The hosts' state is ahead of the log, so they are sent away.
     for name in ["h0", "h1", "h2"] {
         assert_eq!(cluster.exit_code(name), Some(3));
     }
+    let kept = cluster.until("a coordinator leads", |status| status.current).step;
+    // The backups were made while the run was held.
     cluster.run("resume");
     cluster.start(&["h0", "h1", "h2"]);
     cluster.until("it trains", |status| status.state == State::Training && status.step > kept);
     assert!(cluster.refusal("accept-loss --yes").contains("no loss to accept"));
+
+    // The log that was given up stops nothing when it returns, and a copy of it is kept.
+    cluster.start(&["c2"]);
+    cluster.until_whole();
+    let files = fs::read_dir(cluster.path("c2")).unwrap().map(|file| file.unwrap().file_name());
+    assert_eq!(files.filter(|name| name.to_string_lossy().contains("before-term")).count(), 1);
+}
+
+#[test]
+fn two_of_three_coordinators_wait_until_the_third_is_replaced() {
+    let mut cluster = Cluster::training();
+    cluster.kill(&COORDINATORS);
+    cluster.start(&["c0", "c1"]);
+    let waiting = cluster.until("they say why they wait", |status| {
+        status.hint.as_ref().is_some_and(|hint| hint.contains("with an empty folder"))
+    });
+    assert_eq!(waiting.state, State::Paused);
+    assert!(waiting.summary.contains("c2"), "{}", waiting.summary);
+
+    fs::remove_dir_all(cluster.path("c2")).unwrap();
+    cluster.start(&["c2"]);
+    assert_eq!(cluster.until_whole().restores, 0);
+    cluster.audit();
 }
 
 /// c0 and c1 run on disks from before the step that is returned. c2 has a sound one, and is dead.

@@ -303,13 +303,13 @@ fn a_blackout_that_half_of_the_groups_do_not_survive_ends_unattended() {
 }
 
 #[test]
-fn a_group_that_is_known_to_be_dead_is_not_awaited_as_a_witness() {
+fn two_of_five_coordinators_restart_while_another_and_a_group_are_dead() {
     let drill = Drill::new(
-        "cluster = { groups = 2, min_groups = 1, spares_per_domain = 0 }
+        "cluster = { coordinators = 5, groups = 2, min_groups = 1, spares_per_domain = 0 }
          run = { seconds = 4 }
          fault = [
              { at_s = 0.5, do = 'kill', target = ['g0', 'c0'] },
-             { at_s = 3, do = 'kill', target = 'c1', for_s = 0.5 },
+             { at_s = 3, do = 'kill', target = ['c1', 'c2'], for_s = 0.5 },
          ]
          expect = { restores = 0, groups_at_end = 1 }",
     )

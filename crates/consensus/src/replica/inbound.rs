@@ -15,7 +15,9 @@ impl Replica {
     /// Takes a message from another replica. One that is stale or makes no sense is dropped.
     pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
         self.clock.advance(now);
+        let is_of_another_run = self.run().zip(message.run).is_some_and(|(ours, its)| ours != its);
         if matches!(self.standing, Standing::Superseded)
+            || is_of_another_run
             || !message.is_well_formed()
             || !self.recognize(from, &message)
         {
@@ -25,13 +27,19 @@ impl Replica {
         if message.term > self.term() {
             self.stand_down(message.term);
         }
+        if message.run == self.run() {
+            self.provenance.waived_before =
+                self.provenance.waived_before.max(message.waived_before);
+        }
         match message.body {
             Body::Challenge | Body::Superseded => {}
-            Body::Ask => {
+            Body::Ask { survey, commits } => {
+                commits.into_iter().for_each(|evidence| self.note_evidence(evidence));
                 self.settle();
-                self.send(from, Body::Report(self.report()));
+                self.send(from, Body::Report(self.report(survey)));
             }
             Body::Report(report) => {
+                report.commits.iter().for_each(|evidence| self.note_evidence(evidence.clone()));
                 if let Some(peer) = self.peers.get_mut(&from) {
                     peer.report = Some((self.clock.now, report));
                 }
@@ -59,7 +67,7 @@ impl Replica {
                 peer.stall = message.stall;
                 if sender == Sender::Reborn {
                     self.forget_progress(from);
-                    self.send(from, Body::Ask);
+                    self.begin_survey();
                 }
                 return true;
             }
@@ -87,7 +95,7 @@ impl Replica {
         if matches!(self.standing, Standing::Closed { .. }) || !self.admits(term, &rpc) {
             return;
         }
-        if term >= self.term() && rpc.marks().any(|mark| self.contradicts_commit(mark)) {
+        if term >= self.term() && self.is_from_another_branch(&rpc) {
             self.forked_in = Some(term);
             self.stand_down(term);
             return;
@@ -95,14 +103,10 @@ impl Replica {
         if let Rpc::Canvass { pre_vote: true, log } = &rpc {
             self.give_way(from, log);
         }
-        let waived = matches!(rpc, Rpc::Canvass { .. }) && self.has_a_dead_end();
         let compared_to = rpc.marks().last();
         let queued = self.node.raft.msgs.len();
         let mut message = rpc.into_raft(self.config.replicas);
         (message.from, message.to, message.term) = (from.to_raft(), self.config.me.to_raft(), term);
-        if waived {
-            message.log_term = u64::MAX;
-        }
         self.step(message);
 
         // Raft acknowledges its whole committed log unseen, sure that every leader has it.
@@ -120,24 +124,15 @@ impl Replica {
             Rpc::Heartbeat { commit } => followable && *commit <= self.last().index,
             Rpc::Appended { index } | Rpc::Rejected { index, .. } => *index <= self.last().index,
             Rpc::Canvass { log, .. } => self.may_vote_for(log),
-            Rpc::TakeOver => followable && matches!(self.standing, Standing::Trusted),
+            Rpc::TakeOver => followable && self.standing == Standing::Trusted && !self.is_vetoed(),
             Rpc::Alive | Rpc::Vote { .. } => true,
         }
     }
 
     fn may_vote_for(&self, log: &Outline) -> bool {
-        log.holds(self.commit())
-            && match &self.standing {
-                Standing::CatchingUp { floor, .. } => floor.is_met_by(log),
-                _ => true,
-            }
-    }
-
-    /// Whether our log ends in entries that can never commit. Their term may be the higher one,
-    /// and Raft would then refuse our vote to the only log that can lead.
-    fn has_a_dead_end(&self) -> bool {
-        matches!(&self.standing, Standing::CatchingUp { floor, .. }
-            if Outline::of(self.image()).contradicts(floor.committed))
+        let is_below_floor =
+            matches!(self.standing, Standing::CatchingUp { floor } if log.last() < floor);
+        !is_below_floor && self.known_commits().iter().all(|evidence| log.holds(evidence.mark))
     }
 
     /// Two replicas that time out together would both win the pre-vote, and split the real one.
@@ -149,16 +144,18 @@ impl Replica {
         }
     }
 
-    /// Whether a log with this entry cannot also hold all that was committed here.
-    fn contradicts_commit(&self, theirs: Mark) -> bool {
+    /// Whether the leader that sent this cannot hold all that was committed here.
+    fn is_from_another_branch(&self, rpc: &Rpc) -> bool {
         let commit = self.commit();
-        let compacted = theirs.index + 1 < self.node.raft.raft_log.first_index();
-        if theirs.index > commit.index {
-            theirs.term < commit.term
-        } else if compacted {
-            !Outline::of(self.image()).holds(theirs)
-        } else {
-            theirs != self.mark_at(theirs.index)
+        let contradicts = |theirs: Mark| match theirs.index > commit.index {
+            true => theirs.term < commit.term,
+            false => !self.holds(theirs),
+        };
+        match rpc {
+            Rpc::Install(snapshot) if snapshot.mark.index > commit.index => {
+                !Outline::of_snapshot(snapshot).holds(commit)
+            }
+            _ => rpc.marks().any(contradicts),
         }
     }
 }

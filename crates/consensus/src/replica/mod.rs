@@ -4,18 +4,22 @@ mod inbound;
 mod outbound;
 mod rejoin;
 mod timers;
+mod veto;
 
 use std::collections::BTreeMap;
 
 use raft::{RawNode, StateRole};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use spareline_protocol::{Incarnation, Mark};
+use spareline_protocol::{Incarnation, Mark, RunId};
 
-pub use self::rejoin::has_leapt;
-use self::{rejoin::Standing, timers::Timers};
+use self::{
+    rejoin::{Standing, Survey},
+    timers::Timers,
+    veto::Vetoes,
+};
 use crate::{
-    Config, Declined, Gated, Image, Output, PeerStatus, ReplicaId, Role, Snapshot, Status,
-    Testimony, Write, clock::Clock, outline::Outline, peer::Peer, storage::ImageStorage,
+    Config, Declined, Gated, HardState, Image, Output, PeerStatus, Provenance, ReplicaId, Role,
+    Snapshot, Status, Write, clock::Clock, outline::Outline, peer::Peer, storage::ImageStorage,
 };
 
 const APPEND_BYTES_MAX: u64 = 1 << 20;
@@ -30,8 +34,12 @@ pub struct Replica {
     life: Incarnation,
     peers: BTreeMap<ReplicaId, Peer>,
     standing: Standing,
-    testimony: Testimony,
-    loss_accepted: bool,
+    /// Becomes durable in `settle`, as Raft's own state does.
+    provenance: Provenance,
+    survey: Survey,
+    vetoes: Vetoes,
+    /// An operator lets this process pass the gate with any majority, until the log goes on.
+    is_loss_accepted: bool,
     /// The term of a leader whose log contradicts what was committed here.
     forked_in: Option<u64>,
     /// The term of the `Leading` that no `Following` has ended yet.
@@ -46,13 +54,14 @@ impl Replica {
     /// Starts gated. The first outputs are the disk's snapshot and its known committed entries.
     ///
     /// # Panics
-    /// If `config.me` is not one of `config.replicas`.
+    /// If `config.me` is not one of `config.replicas`, or `config.bad_disks_max` is out of range.
     pub fn new(config: Config, mut image: Image) -> Self {
         assert!(config.me.0 < config.replicas, "a replica is a member of its group");
+        assert!(Config::bad_disks_range(config.replicas).contains(&config.bad_disks_max));
         let mut outputs = Vec::new();
         if !image.is_well_formed() {
             image = Image::default();
-            outputs.push(Output::Persist(Write::erase(0)));
+            outputs.push(Output::Persist(Write::set_aside(HardState::default())));
         }
         if image.snapshot.mark.index > 0 {
             let Snapshot { mark, data, .. } = image.snapshot.clone();
@@ -64,12 +73,14 @@ impl Replica {
         #[cfg(any(test, feature = "sabotage"))]
         let standing = if config.without_gate { Standing::Trusted } else { standing };
         Self {
+            provenance: image.state.provenance,
             node: start_raft(&config, image),
             life: Incarnation(rng.random()),
             peers: others.map(|id| (id, Peer::default())).collect(),
             standing,
-            testimony: Testimony::default(),
-            loss_accepted: false,
+            survey: Survey::default(),
+            vetoes: Vetoes::new(),
+            is_loss_accepted: false,
             forked_in: None,
             leading: None,
             clock: Clock::default(),
@@ -84,7 +95,9 @@ impl Replica {
     #[must_use]
     pub fn drain(&mut self) -> Vec<Output> {
         self.settle();
+        self.review_vetoes();
         self.try_gate();
+        self.settle();
         std::mem::take(&mut self.outputs)
     }
 
@@ -129,28 +142,19 @@ impl Replica {
         Ok(successor)
     }
 
-    /// Replaces the hosts' testimony. Keep it current in every role: a gated peer relies on it.
-    pub fn testify(&mut self, testimony: Testimony) {
-        self.testimony = testimony;
-    }
-
-    /// The operator's override: go on from the best log in reach, whatever the hosts have seen.
-    /// One call serves all the replicas that are waiting together.
-    pub fn accept_loss(&mut self) -> Result<(), Declined> {
-        if !self.gated().is_some_and(|why| why.can_be_overridden()) {
-            return Err(Declined::NothingToAccept);
-        }
-        self.loss_accepted = true;
-        Ok(())
+    /// The run that this log belongs to. An empty disk has none.
+    pub fn run(&self) -> Option<RunId> {
+        self.provenance.run
     }
 
     /// Why this replica takes no full part, if it does not.
     pub fn gated(&self) -> Option<Gated> {
-        match &self.standing {
+        match self.standing {
             Standing::Superseded => Some(Gated::Superseded),
+            _ if let Some(missing) = self.missing_commit() => Some(missing),
             _ if self.is_forked() => Some(Gated::Forked),
-            Standing::Closed { why, .. } => Some(why.clone()),
-            Standing::CatchingUp { floor, .. } => Some(Gated::CatchingUp { to: floor.last }),
+            Standing::Closed(_) => Some(self.why_closed()),
+            Standing::CatchingUp { floor } => Some(Gated::CatchingUp { to: floor }),
             Standing::Trusted => None,
         }
     }

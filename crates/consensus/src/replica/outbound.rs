@@ -30,6 +30,9 @@ impl Replica {
             self.hand_out(rest.take_committed_entries());
             self.node.advance_apply();
         }
+        if self.provenance != self.image().state.provenance {
+            self.persist(Write { state: self.hard_state(), ..Write::default() });
+        }
         let applied = self.mark_at(self.node.raft.raft_log.applied);
         if self.leading.is_none() && self.holds_office() && applied.term == self.term() {
             self.leading = Some(self.term());
@@ -48,7 +51,13 @@ impl Replica {
         let install =
             snapshot.clone().map(|Snapshot { mark, data, .. }| Output::Snapshot { mark, data });
         let truncate_from = truncate_from.filter(|from| *from <= self.image().last().index);
-        self.persist(Write { state: self.hard_state(), snapshot, truncate_from, entries });
+        self.persist(Write {
+            set_aside: false,
+            state: self.hard_state(),
+            snapshot,
+            truncate_from,
+            entries,
+        });
         self.outputs.extend(install);
     }
 
@@ -60,7 +69,12 @@ impl Replica {
     pub(super) fn hard_state(&self) -> HardState {
         let raft = &self.node.raft;
         let vote = ReplicaId::from_raft(raft.vote);
-        HardState { term: raft.term, vote, commit: raft.raft_log.committed }
+        HardState {
+            term: raft.term,
+            vote,
+            commit: raft.raft_log.committed,
+            provenance: self.provenance,
+        }
     }
 
     fn hand_out(&mut self, entries: Vec<eraftpb::Entry>) {
@@ -96,7 +110,9 @@ impl Replica {
         let message = Message {
             ticket: self.peers[&to].issue(self.life),
             echo,
+            run: self.run(),
             term: self.term(),
+            waived_before: self.provenance.waived_before,
             trusted: matches!(self.standing, Standing::Trusted),
             stall: self.clock.stall,
             body,

@@ -1,17 +1,26 @@
-//! A replica's way through the gate. The rules are in [`crate::gate`].
+//! A replica's way through the gate, from its start until it votes as any other.
+//!
+//! 1. It takes no part in Raft, and asks the others until their answers satisfy [`crate::gate`].
+//! 2. It moves to a term in the next block, and needs enough answers again in that block. Whoever
+//!    has answered can then no longer complete a quorum that the earlier process had a part in.
+//!    This step is skipped if every replica has answered and a majority is verified.
+//! 3. It gives up its vote in the current term, which the earlier process may have cast.
+//! 4. It follows a leader, but votes only for a log as good as the best among the answers: its
+//!    floor. Once its own log is that good, it has caught up.
+//!
+//! Timers decide only how soon a step is taken, never whether it is safe.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
-use spareline_protocol::{Incarnation, Now};
+use spareline_protocol::{Mark, Now, RunId};
 
-use super::{Replica, start_raft};
+use super::Replica;
 use crate::{
-    Gated, Image, Output, Write,
+    Gated, InitError, ReplicaId,
     clock::patience,
-    gate::{Floor, Report, Survey},
-    image::COUNTER_MAX,
-    message::Body,
+    gate::{Census, DiskState, TERM_OFFSETS, block_of, later_term},
+    message::{Body, Report},
     outline::Outline,
 };
 
@@ -20,197 +29,229 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 const QUIET_START: Duration = Duration::from_secs(1);
 /// In multiples of the patience due to its sender.
 const REPORT_LIFETIME: u32 = 3;
+/// The time that hosts get to reconnect and veto a log before it is led from.
+const WAIT_FOR_HOSTS: Duration = Duration::from_millis(500);
+/// The time that an absent replica gets to answer, which would save an election.
+const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(1);
 
-/// How far the term leaps past those that may have been used and forgotten. Two leaders of one
-/// term would write different entries under one mark. The leap is random because an earlier life
-/// may have made it too.
-const TERM_LEAP: Range<u64> = 1_000..1_000_000;
-
-/// Whether some replica passed the gate between these terms without the word of all the others.
-/// An entry that no host has heard of may then be missing from the log.
-pub fn has_leapt(from_term: u64, to_term: u64) -> bool {
-    to_term.saturating_sub(from_term) >= TERM_LEAP.start
-}
-
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
     /// Takes no part in Raft.
-    Closed {
-        why: Gated,
-        stage: Stage,
-    },
-    /// Follows a leader, and votes only for a log that meets the floor.
+    Closed(Stage),
+    /// Follows a leader, and votes only for a log that ends at `floor` or later.
     CatchingUp {
-        floor: Floor,
-        term: u64,
+        floor: Mark,
     },
     Trusted,
-    /// Silent for good.
+    /// Another process has taken this replica's place, so this one stays silent.
     Superseded,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     Asking,
-    /// The answers have sufficed since then.
+    /// The answers have been enough since then.
     Satisfied {
         since: Now,
     },
-    /// Every answer must be given again in this term. Until a replica has entered it, it can still
-    /// complete a quorum with a vote or an acknowledgement from our earlier life.
-    Leapt {
-        term: u64,
-    },
+    /// The replica has moved to a new block of terms, and needs enough answers in it.
+    Confirming,
+}
+
+/// One round of questions. Only the answers to the current round are counted.
+///
+/// A new round begins when the term enters another block, so that every answer is given in that
+/// block. One also begins when a peer restarts. Otherwise the answers could come from more bad disks
+/// than were ever bad at the same time: one answers and catches up, then the next goes bad.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Survey {
+    serial: u64,
+    block: u64,
 }
 
 impl Standing {
-    pub const START: Self = Self::Closed { why: Gated::Asking, stage: Stage::Asking };
+    pub const START: Self = Self::Closed(Stage::Asking);
 }
 
 impl Replica {
-    pub(super) fn report(&self) -> Report {
+    /// Whether [`Replica::init`] would succeed now.
+    pub fn may_init(&self, run: RunId) -> Result<(), InitError> {
+        let runs = self.recent_reports().filter_map(|(_, report)| report.run);
+        match self.run().into_iter().chain(runs).find(|&other| other != run) {
+            Some(other) => Err(InitError::OtherRun(other)),
+            None if self.run().is_some() || self.absent().is_empty() => Ok(()),
+            None => Err(InitError::Waiting { absent: self.absent() }),
+        }
+    }
+
+    /// Declares that `run` is new, so that an empty log is complete. Every replica needs this call,
+    /// with the same id. It may be repeated, and changes nothing once any replica has an entry.
+    pub fn init(&mut self, run: RunId) -> Result<(), InitError> {
+        self.may_init(run)?;
+        if self.run().is_none() && self.best_log() == Mark::default() {
+            (self.provenance.run, self.provenance.is_complete) = (Some(run), true);
+        }
+        Ok(())
+    }
+
+    pub(super) fn report(&self, survey: u64) -> Report {
         Report {
-            trusted: matches!(self.standing, Standing::Trusted),
-            term: self.term(),
-            commit: self.commit(),
+            survey,
+            run: self.run(),
+            disk: self.disk_state(),
             log: Outline::of(self.image()),
-            testimony: self.testimony,
-            loss_accepted: self.loss_accepted,
+            commits: self.known_commits(),
         }
     }
 
     pub(super) fn tick_gate(&mut self) {
-        let curious = match self.standing {
-            Standing::Closed { .. } | Standing::CatchingUp { .. } => true,
-            Standing::Trusted => self.is_forked(),
+        let has_questions = match self.standing {
+            Standing::Closed(_) | Standing::CatchingUp { .. } => true,
+            Standing::Trusted => self.leader().is_none() || self.is_vetoed(),
             Standing::Superseded => false,
         };
-        if curious && self.clock.now >= self.timers.ask_at {
+        if has_questions && self.clock.now >= self.timers.ask_at {
             self.ask_all();
         }
+    }
+
+    /// Discards the answers so far, and asks again.
+    pub(super) fn begin_survey(&mut self) {
+        self.survey = Survey { serial: self.survey.serial + 1, block: block_of(self.term()) };
+        self.ask_all();
     }
 
     fn ask_all(&mut self) {
         self.timers.ask_at = self.clock.now + ASK_EVERY;
         for id in self.peers.keys().copied().collect::<Vec<_>>() {
-            self.send(id, Body::Ask);
+            self.send(id, Body::Ask { survey: self.survey.serial, commits: self.known_commits() });
         }
     }
 
-    /// Moves on as far as the evidence allows. Raft must have been settled.
+    /// Moves on as far as the answers allow. Raft must have been settled.
     pub(super) fn try_gate(&mut self) {
-        if self.is_outvoted() {
-            self.start_over();
-            self.standing = Standing::START;
-        }
-        if let Standing::Closed { stage, .. } = self.standing {
-            self.standing = self.survey(stage);
-        }
-        if let Standing::CatchingUp { floor, term } = self.standing {
-            let own = self.report();
-            // A commit in a later term settles what became of the floor's entries.
-            if own.commit.term > term || floor.is_met_by(&own.log) {
-                self.standing = Standing::Trusted;
-            } else if !self.gather(&own).others.iter().any(|peer| floor.is_met_by(&peer.log)) {
-                // Whoever held the floor is gone. A new survey may find a way without it.
-                self.standing = Standing::START;
+        if let Standing::Closed(stage) = self.standing {
+            if self.survey.block != block_of(self.term()) {
+                self.begin_survey();
             }
+            self.standing = self.advance(stage);
         }
-        if self.leader().is_some() && self.commit().term == self.term() {
-            self.loss_accepted = false;
+        if let Standing::CatchingUp { floor } = self.standing {
+            if self.last() >= floor {
+                self.standing = Standing::Trusted;
+                self.provenance.is_complete = true;
+            } else if self.best_log() < floor {
+                // Whoever held the floor is gone. New answers may be enough without it.
+                self.standing = Standing::START;
+                self.begin_survey();
+            }
         }
     }
 
-    fn survey(&mut self, stage: Stage) -> Standing {
-        let own = self.report();
-        let survey = self.gather(&own);
-        let asking = |stage| Standing::Closed { why: Gated::Asking, stage };
-        let floor = match survey.judge() {
-            Ok(floor) => floor,
-            Err(why) => {
-                let why = if self.clock.now < QUIET_START { Gated::Asking } else { why };
-                let stage = if let Stage::Leapt { .. } = stage { stage } else { Stage::Asking };
-                return Standing::Closed { why, stage };
-            }
-        };
+    fn advance(&mut self, stage: Stage) -> Standing {
+        let replicas = self.config.replicas;
+        let counted = self.census(|report| report.survey == self.survey.serial);
         let since = match stage {
+            _ if counted.can_keep_term(replicas) => return self.admit(),
+            Stage::Confirming if self.is_enough(counted) => return self.admit(),
+            Stage::Confirming => return Standing::Closed(stage),
+            _ if !self.is_enough(self.census(|_| true)) => return Standing::START,
             Stage::Asking => self.clock.now,
             Stage::Satisfied { since } => since,
-            Stage::Leapt { term } if survey.others.iter().any(|peer| peer.term < term) => {
-                return asking(stage);
-            }
-            Stage::Leapt { .. } => return self.admit(floor),
         };
-        if self.clock.since(since) < survey.grace() {
-            asking(Stage::Satisfied { since })
-        } else if survey.is_on_a_lost_branch(&floor) {
-            self.start_over();
-            Standing::START
-        } else if survey.needs_fresh_term() {
-            asking(self.leap(survey.witnessed().term))
-        } else {
-            self.admit(floor)
+        let wait = if counted.absent(replicas) == 0 { WAIT_FOR_HOSTS } else { WAIT_FOR_REPLICAS };
+        if self.clock.since(since) < wait || !self.is_enough(counted) {
+            return Standing::Closed(Stage::Satisfied { since });
         }
+        self.skip_terms(self.term(), 1);
+        self.begin_survey();
+        Standing::Closed(Stage::Confirming)
     }
 
-    fn leap(&mut self, witnessed_term: u64) -> Stage {
-        let highest = self.term().max(witnessed_term.min(COUNTER_MAX / 2));
-        let term = highest + self.rng.random_range(TERM_LEAP);
-        self.stand_down(term);
+    /// Moves to a random term, `blocks` after the block of `from`.
+    pub(super) fn skip_terms(&mut self, from: u64, blocks: u64) {
+        let offset = self.rng.random_range(TERM_OFFSETS);
+        self.stand_down(later_term(from, blocks, offset));
         self.settle();
-        self.ask_all();
-        Stage::Leapt { term }
     }
 
-    fn admit(&mut self, floor: Floor) -> Standing {
-        // An earlier life may have voted in this term. A vote for ourselves spends it.
+    fn admit(&mut self) -> Standing {
+        self.provenance.run = self.presumed_run();
+        // A vote for ourselves gives up the vote in this term.
         self.node.raft.vote = self.config.me.to_raft();
         self.restart_election_timer();
-        self.settle();
-        Standing::CatchingUp { floor, term: self.term() }
+        Standing::CatchingUp { floor: self.best_log() }
     }
 
-    fn gather<'a>(&'a self, own: &'a Report) -> Survey<'a> {
-        let mut survey = Survey {
-            own,
-            others: Vec::new(),
-            absent: Vec::new(),
-            remembered: Vec::new(),
-            majority: self.config.majority(),
-        };
-        for (&id, peer) in &self.peers {
-            let lifetime = REPORT_LIFETIME * patience(peer.stall);
-            match &peer.report {
-                Some((at, report)) if self.clock.since(*at) < lifetime => {
-                    survey.others.push(report)
-                }
-                stale => {
-                    survey.absent.push(id);
-                    survey.remembered.extend(stale.iter().map(|(_, report)| report.commit));
-                }
-            }
+    fn is_enough(&self, census: Census) -> bool {
+        let replicas = self.config.replicas;
+        census.is_enough(replicas, self.config.bad_disks_max)
+            || self.is_loss_accepted && census.has_majority(replicas)
+    }
+
+    /// What a closed gate is waiting for.
+    pub(super) fn why_closed(&self) -> Gated {
+        let (replicas, census, absent) =
+            (self.config.replicas, self.census(|_| true), self.absent());
+        let with_replacements = absent.iter().fold(census, |it, _| it.with(DiskState::Incomplete));
+        if self.is_enough(census) || self.clock.now < QUIET_START {
+            Gated::Asking
+        } else if self.presumed_run().is_none() {
+            Gated::NoLog { absent }
+        } else if !census.has_majority(replicas) {
+            Gated::NoMajority { absent }
+        } else if self.is_enough(with_replacements) {
+            Gated::TooFewAnswers { absent }
+        } else {
+            Gated::TooFewLogs { absent }
         }
-        survey
     }
 
-    /// Whether a majority has taken entries from the leader that contradicts us.
-    fn is_outvoted(&self) -> bool {
-        let reports = self.peers.values().filter_map(|peer| peer.report.as_ref());
-        let following = reports.filter(|(_, report)| report.log.last().term == self.term());
-        self.is_forked()
-            && !matches!(self.standing, Standing::Superseded)
-            && following.count() >= self.config.majority()
+    fn disk_state(&self) -> DiskState {
+        match self.standing {
+            _ if !self.provenance.is_complete => DiskState::Incomplete,
+            Standing::Trusted => DiskState::Verified,
+            _ => DiskState::Unverified,
+        }
     }
 
-    /// Gives up a log that the majority went on without, and begins a new life with an empty one.
-    fn start_over(&mut self) {
-        let erase = Write::erase(self.term());
-        let mut image = Image::default();
-        image.apply(&erase);
-        self.outputs.extend([Output::Persist(erase), Output::Reset]);
-        self.node = start_raft(&self.config, image);
-        self.life = Incarnation(self.rng.random());
-        self.peers.values_mut().for_each(|peer| peer.report = None);
-        self.forked_in = None;
+    pub(super) fn census(&self, counts: impl Fn(&Report) -> bool) -> Census {
+        let disks = self.answers().filter(|report| counts(report)).map(|report| report.disk);
+        disks.chain([self.disk_state()]).fold(Census::default(), Census::with)
+    }
+
+    /// Where the best log in reach ends, which may be our own.
+    pub(super) fn best_log(&self) -> Mark {
+        self.answers().map(|report| report.log.last()).fold(self.last(), Mark::max)
+    }
+
+    /// The recent reports of the replicas that belong to no other run.
+    pub(super) fn answers(&self) -> impl Iterator<Item = &Report> {
+        let ours = self.presumed_run();
+        let reports = self.recent_reports().map(|(_, report)| report);
+        reports.filter(move |report| report.run.is_none() || report.run == ours)
+    }
+
+    fn absent(&self) -> Vec<ReplicaId> {
+        let is_absent = |id: &_| self.recent_reports().all(|(other, _)| other != *id);
+        self.peers.keys().copied().filter(is_absent).collect()
+    }
+
+    fn recent_reports(&self) -> impl Iterator<Item = (ReplicaId, &Report)> {
+        self.peers.iter().filter_map(|(&id, peer)| {
+            let (at, report) = peer.report.as_ref()?;
+            (self.clock.since(*at) < REPORT_LIFETIME * patience(peer.stall)).then_some((id, report))
+        })
+    }
+
+    /// The run of our disk or, if that is empty, the run that most of the others belong to.
+    pub(super) fn presumed_run(&self) -> Option<RunId> {
+        self.run().or_else(|| {
+            let mut counts = BTreeMap::<RunId, u32>::new();
+            for run in self.recent_reports().filter_map(|(_, report)| report.run) {
+                *counts.entry(run).or_default() += 1;
+            }
+            counts.into_iter().max_by_key(|&(_, count)| count).map(|(run, _)| run)
+        })
     }
 }

@@ -46,6 +46,9 @@ impl Replica {
             self.tick_leader();
         } else if matches!(self.standing, Standing::Trusted) && self.is_election_due() {
             self.settle();
+            if self.is_vetoed() {
+                return self.stand_down(self.term());
+            }
             self.restart_election_timer();
             self.node.campaign().expect("a voter may campaign");
         }

@@ -7,38 +7,38 @@ use std::{ops::Range, panic::catch_unwind, thread};
 
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{
-    judge::Hosts,
-    world::{Weather, World},
-};
-use crate::{Gated, Image, outline::Outline};
+use super::world::{Weather, World};
+use crate::{Config, Gated, Image};
 
 const FAULTS: usize = 40;
 
 /// What may happen to disks and hosts. Each has its own promise.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Regime {
-    /// Disks are sound and hosts forget. No commit is lost, and any majority resumes.
-    SoundDisks,
-    /// A minority of disks is lost at a time, and no host testifies. No commit is lost.
-    NoWitnesses,
-    /// Any disk is lost at any time. Nothing that a host acted on is lost unnoticed.
-    Witnessed,
+    /// No more disks are bad at a time than the gate allows for, and no host testifies. No commit
+    /// is lost, and the group resumes by itself.
+    FewBadDisks,
+    /// Any disk is emptied at any time, and no host testifies. The group pauses and loses nothing.
+    EmptyDisks,
+    /// Any disk goes back at any time. Nothing that a host acted on is lost without an operator.
+    AnyDisks,
 }
 
 struct Chaos {
     world: World,
     regime: Regime,
     backups: Vec<Vec<Image>>,
-    /// Machines that have not been trusted since their disks were swapped.
+    /// Machines that have not caught up since their disks were swapped.
     amnesiac: Vec<bool>,
 }
 
 impl Chaos {
     fn new(regime: Regime, seed: u64, without_gate: bool) -> Self {
-        let replicas = [3, 5, 3, 5, 3, 3, 1][(seed % 7) as usize];
+        let replicas = [3, 5, 3, 5, 3, 5, 1, 2, 4][(seed % 9) as usize];
         let mut world = World::new(replicas, seed);
         world.without_gate = without_gate;
+        let tolerable = Config::bad_disks_range(replicas as u32);
+        world.bad_disks_max = Some(world.rng.random_range(tolerable));
         let mut world = world.launched();
         let mut draw = |chances: [f64; 3]| *chances.choose(&mut world.rng).unwrap();
         world.weather = Weather {
@@ -50,12 +50,8 @@ impl Chaos {
             delay_ms_max: draw([0.0, 20.0, 80.0]) as u64,
         };
         world.load = draw([0.005, 0.03, 0.1]);
-        world.judge.strict = regime != Regime::Witnessed;
-        world.judge.hosts = match regime {
-            Regime::SoundDisks => Hosts::Wiped,
-            Regime::NoWitnesses => Hosts::Dead,
-            Regime::Witnessed => Hosts::Truthful,
-        };
+        world.judge.strict = regime != Regime::AnyDisks;
+        world.judge.hosts_testify = regime == Regime::AnyDisks;
         let backups = vec![vec![Image::default()]; replicas];
         Self { world, regime, backups, amnesiac: vec![false; replicas] }
     }
@@ -89,12 +85,10 @@ impl Chaos {
 
     fn swap_disk(&mut self, victim: usize) {
         let others_lost = self.world.all().filter(|i| *i != victim && self.amnesiac[*i]).count();
-        let allowed = match self.regime {
-            Regime::SoundDisks => false,
-            Regime::NoWitnesses => others_lost < self.amnesiac.len() / 2,
-            Regime::Witnessed => true,
-        };
-        if allowed {
+        let is_within_bound = Some(others_lost as u32) < self.world.bad_disks_max;
+        if self.regime == Regime::EmptyDisks {
+            self.world.machines[victim].disk = Image::default();
+        } else if self.regime == Regime::AnyDisks || is_within_bound {
             let backups = &self.backups[victim];
             let age =
                 self.world.rng.random_range(0..backups.len()) >> self.world.rng.random_range(0..4);
@@ -123,29 +117,19 @@ impl Chaos {
         world.weather = Weather::default();
         world.load = 0.1;
         world.start_all();
-        if regime == Regime::SoundDisks {
-            (0..world.machines.len() / 2).for_each(|index| world.kill(index));
-        } else if regime == Regime::NoWitnesses {
-            // These hosts heard nothing, so their word protects only the logs that are in reach.
-            world.run(5_000);
-            world.judge.hosts = Hosts::Truthful;
-        }
-        if regime == Regime::Witnessed && !world.makes_progress(20_000) {
-            accept_real_loss(&mut world);
+        // An operator accepts a loss whenever the group asks for it.
+        for _ in 0..3 {
+            if regime == Regime::FewBadDisks || world.makes_progress(20_000) {
+                break;
+            }
+            assert_eq!(world.judge.breach, None);
+            if world.all().all(|index| matches!(world.gated(index), Some(Gated::NoLog { .. }))) {
+                return world;
+            }
+            assert!(world.accept_loss() > 0, "stuck without a remedy: {}", world.describe());
         }
         world.expect_progress();
         world
-    }
-}
-
-/// The only excuse for a pause is an entry that a host acted on and that no disk has.
-fn accept_real_loss(world: &mut World) {
-    let witnessed = world.judge.witnessed();
-    let survives = world.machines.iter().any(|m| Outline::of(&m.disk).holds(witnessed));
-    let missing = |index: &usize| matches!(world.gated(*index), Some(Gated::EntriesMissing { .. }));
-    if let Some(index) = world.all().find(missing).filter(|_| !survives) {
-        world.replica(index).accept_loss().unwrap();
-        world.judge.forgive();
     }
 }
 
@@ -175,24 +159,24 @@ fn failing_seeds(regime: Regime, seeds: Range<u64>, without_gate: bool) -> Vec<u
 }
 
 #[test]
-fn sound_disks_lose_nothing_and_any_majority_resumes() {
-    assert_eq!(failing_seeds(Regime::SoundDisks, seeds(), false), [0; 0]);
+fn few_bad_disks_lose_nothing_and_the_group_resumes_unattended() {
+    assert_eq!(failing_seeds(Regime::FewBadDisks, seeds(), false), [0; 0]);
 }
 
 #[test]
-fn a_minority_of_lost_disks_loses_nothing_without_witnesses() {
-    assert_eq!(failing_seeds(Regime::NoWitnesses, seeds(), false), [0; 0]);
+fn any_number_of_empty_disks_loses_nothing_without_an_operator() {
+    assert_eq!(failing_seeds(Regime::EmptyDisks, seeds(), false), [0; 0]);
 }
 
 #[test]
 fn no_disk_fault_silently_loses_what_a_host_acted_on() {
-    assert_eq!(failing_seeds(Regime::Witnessed, seeds(), false), [0; 0]);
+    assert_eq!(failing_seeds(Regime::AnyDisks, seeds(), false), [0; 0]);
 }
 
 #[test]
 fn the_judge_notices_a_missing_gate() {
     let is_caught = |seed: &u64| {
-        let mut chaos = Chaos::new(Regime::Witnessed, *seed, true);
+        let mut chaos = Chaos::new(Regime::FewBadDisks, *seed, true);
         (0..FAULTS).any(|_| {
             chaos.strike();
             chaos.pass_time();
@@ -200,13 +184,13 @@ fn the_judge_notices_a_missing_gate() {
         })
     };
     let caught = (0..100).filter(is_caught).count();
-    println!("without the gate, {caught} of 100 seeds lose an entry that a host acted on");
+    println!("without the gate, {caught} of 100 seeds lose a commit");
     assert!(caught > 0);
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let [first, second] = [(); 2].map(|()| simulate(Regime::Witnessed, 1, false));
+    let [first, second] = [(); 2].map(|()| simulate(Regime::AnyDisks, 1, false));
     assert_eq!((first.now_ms, first.describe()), (second.now_ms, second.describe()));
     assert_eq!(first.judge.acted, second.judge.acted);
 }

@@ -4,23 +4,14 @@ use std::collections::BTreeMap;
 
 use spareline_protocol::Mark;
 
-use crate::{ReplicaId, Testimony};
+use crate::ReplicaId;
 
 /// The state machine: every entry applied so far, each with the number that was proposed.
 pub type History = Vec<(Mark, u64)>;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Hosts {
-    Truthful,
-    /// They answer, and remember nothing.
-    Wiped,
-    /// Half of them are gone, and the rest remember nothing.
-    Halved,
-    Dead,
-}
-
 pub struct Judge {
-    pub hosts: Hosts,
+    /// Whether the hosts tell the replicas what they have acted on.
+    pub hosts_testify: bool,
     /// Whether commits that no host heard of must survive too.
     pub strict: bool,
     pub acted: History,
@@ -32,7 +23,7 @@ pub struct Judge {
 impl Judge {
     pub fn new() -> Self {
         Self {
-            hosts: Hosts::Truthful,
+            hosts_testify: false,
             strict: true,
             acted: History::new(),
             breach: None,
@@ -41,15 +32,8 @@ impl Judge {
         }
     }
 
-    pub fn witnessed(&self) -> Mark {
+    pub fn last_acted_on(&self) -> Mark {
         self.acted.last().map_or(Mark::default(), |(mark, _)| *mark)
-    }
-
-    pub fn testimony(&self) -> Testimony {
-        let highest =
-            if self.hosts == Hosts::Truthful { self.witnessed() } else { Mark::default() };
-        let can_train = self.hosts != Hosts::Dead;
-        Testimony { enough: can_train && self.hosts != Hosts::Halved, can_train, highest }
     }
 
     pub fn elections(&self) -> usize {
@@ -73,20 +57,19 @@ impl Judge {
         if self.leaders.insert(term, by).is_some() && self.strict {
             self.fail(format!("term {term} was led twice"));
         }
-        if term > self.witnessed().term && !history.starts_with(&self.acted) {
-            self.fail(format!("{by} leads term {term} without {:?}", self.witnessed()));
+        if self.strict && term > self.last_acted_on().term && !history.starts_with(&self.acted) {
+            self.fail(format!("{by} leads term {term} without {:?}", self.last_acted_on()));
         }
     }
 
     /// The hosts hear a leader. They ignore one that is behind what they know.
     pub fn announce(&mut self, by: ReplicaId, history: &History) {
-        if self.hosts == Hosts::Dead || history.last().is_none_or(|last| last.0 <= self.witnessed())
-        {
+        if history.last().is_none_or(|last| last.0 <= self.last_acted_on()) {
             return;
         }
         match history.strip_prefix(self.acted.as_slice()) {
             Some(news) => self.acted.extend_from_slice(news),
-            None => self.fail(format!("{by} went on without {:?}", self.witnessed())),
+            None => self.fail(format!("{by} went on without {:?}", self.last_acted_on())),
         }
     }
 

@@ -10,6 +10,8 @@ pub struct Machine {
     pub disk: Image,
     pub sync_ms: u64,
     pub syncs: u64,
+    /// The logs that it was told to keep a copy of.
+    pub set_aside: Vec<Image>,
     pub process: Option<Process>,
 }
 
@@ -70,6 +72,7 @@ impl Machine {
                 Output::Persist(write) => {
                     process.syncing = false;
                     self.syncs += 1;
+                    self.set_aside.extend(write.set_aside.then(|| self.disk.clone()));
                     self.disk.apply(&write);
                     assert!(self.disk.is_well_formed(), "{write:?} left {:?}", self.disk);
                 }

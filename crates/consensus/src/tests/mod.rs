@@ -6,4 +6,5 @@ mod judge;
 mod machine;
 mod rejoin;
 mod steady;
+mod veto;
 mod world;

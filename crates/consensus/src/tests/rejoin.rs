@@ -1,12 +1,21 @@
-//! The gate, case by case.
+//! The gate, case by case. No host testifies here.
 
-use super::{judge::Hosts, machine::Process, world::World};
-use crate::{Declined, Gated, Image, ReplicaId};
+use spareline_protocol::RunId;
+
+use super::world::{RUN, World};
+use crate::{
+    Declined, Gated, Image, InitError, ReplicaId,
+    message::{Body, Rpc},
+};
 
 fn three(without_gate: bool) -> World {
     let mut world = World::new(3, 7);
     world.without_gate = without_gate;
     world.launched()
+}
+
+fn ids<const N: usize>(indices: [usize; N]) -> Vec<ReplicaId> {
+    indices.map(|index| ReplicaId(index as u32)).into()
 }
 
 fn blackout(world: &mut World) {
@@ -15,7 +24,7 @@ fn blackout(world: &mut World) {
 
 /// Only the leader and one follower hold some commits. The leader dies, and the follower comes
 /// back with an old disk, to meet the replica that never had them.
-fn roll_back_the_only_other_copy(without_gate: bool) -> (World, [usize; 3]) {
+pub fn roll_back_the_only_other_copy(without_gate: bool) -> (World, [usize; 3]) {
     let mut world = three(without_gate);
     let [leader, forgetful, stale] = world.cast();
     let old = world.disk(forgetful);
@@ -33,7 +42,7 @@ fn an_old_disk_does_not_elect_a_stale_peer() {
     assert!(roll_back_the_only_other_copy(true).0.judge.breach.is_some());
 
     let (mut world, [leader, forgetful, _]) = roll_back_the_only_other_copy(false);
-    assert!(matches!(world.gated(forgetful), Some(Gated::EntriesMissing { .. })));
+    assert_eq!(world.gated(forgetful), Some(Gated::TooFewAnswers { absent: ids([leader]) }));
     assert_eq!(world.leader(), None);
     world.start(leader);
     world.expect_progress();
@@ -66,16 +75,36 @@ fn an_old_disk_does_not_acknowledge_a_deposed_leader() {
 }
 
 #[test]
-fn a_restarted_replica_makes_a_majority_while_the_third_is_dead() {
-    let mut world = three(false);
-    world.kill(0);
-    world.run(2_000);
-    world.kill(1);
-    world.run(5_000);
-    world.start(1);
-    assert!(world.makes_progress(2_500));
-    world.start(0);
-    world.expect_progress();
+fn two_of_three_wait_for_the_third_or_for_its_empty_replacement() {
+    for is_replaced in [false, true] {
+        let mut world = three(false);
+        world.kill(0);
+        world.run(2_000);
+        world.start(1);
+        world.start(2);
+        world.run(60_000);
+        assert_eq!(world.leader(), None);
+        assert_eq!(world.gated(1), Some(Gated::TooFewAnswers { absent: ids([0]) }));
+        world.restart_with(0, if is_replaced { Image::default() } else { world.disk(0) });
+        world.expect_progress();
+    }
+}
+
+#[test]
+fn four_of_five_resume_after_a_blackout_unless_two_disks_may_be_bad() {
+    for bad_disks_max in [1, 2] {
+        let mut world = World::new(5, 7);
+        world.bad_disks_max = Some(bad_disks_max);
+        let mut world = world.launched();
+        let old = world.disk(1);
+        world.run(1_000);
+        blackout(&mut world);
+        world.machines[1].disk = old;
+        (1..5).for_each(|index| world.start(index));
+        assert_eq!(world.makes_progress(3_000), bad_disks_max == 1);
+        world.start(0);
+        world.expect_progress();
+    }
 }
 
 #[test]
@@ -86,113 +115,148 @@ fn a_blackout_with_one_bad_disk_loses_nothing() {
         world.weather.compaction = 0.01;
         world.run(3_000);
         blackout(&mut world);
-        world.judge.hosts = Hosts::Wiped;
         world.machines[victim].disk = old;
-        world.launched();
+        world.start_all();
+        world.expect_progress();
     }
 }
 
 #[test]
-fn after_a_blackout_the_group_waits_for_witnesses_but_shows_its_ledger() {
+fn a_waiting_replica_still_shows_its_ledger() {
     let mut world = three(false);
     world.run(1_000);
     blackout(&mut world);
-    world.judge.hosts = Hosts::Dead;
-    world.start_all();
-    world.run(10_000);
-    assert_eq!(world.gated(0), Some(Gated::TooFewWitnesses));
-    assert!(world.processes().all(|process| !process.history.is_empty() && !process.leading));
-    world.judge.hosts = Hosts::Truthful;
-    world.expect_progress();
-}
-
-#[test]
-fn half_of_the_hosts_are_witnesses_enough_only_with_every_replica() {
-    let mut world = three(false);
-    world.run(1_000);
-    blackout(&mut world);
-    world.judge.hosts = Hosts::Halved;
     world.start(0);
-    world.start(1);
+    world.run(500);
+    assert_eq!(world.gated(0), Some(Gated::Asking));
     world.run(10_000);
-    assert_eq!(world.gated(0), Some(Gated::TooFewWitnesses));
-    world.start(2);
-    world.expect_progress();
+    assert_eq!(world.gated(0), Some(Gated::NoMajority { absent: ids([1, 2]) }));
+    assert_eq!(world.accept_loss(), 0);
+    assert!(!world.process(0).history.is_empty());
 }
 
 #[test]
-fn an_empty_disk_and_wiped_hosts_wait_for_the_only_other_copy() {
+fn an_empty_disk_waits_for_the_only_other_copy() {
     let mut world = three(false);
     let [leader, forgetful, stale] = world.cast();
     world.kill(stale);
     world.run(2_000);
     world.kill(leader);
-    world.judge.hosts = Hosts::Wiped;
     world.restart_with(forgetful, Image::default());
     world.start(stale);
     world.run(10_000);
+    assert_eq!(world.gated(forgetful), Some(Gated::TooFewLogs { absent: ids([leader]) }));
     assert_eq!(world.leader(), None);
     world.start(leader);
     world.expect_progress();
 }
 
 #[test]
-fn no_witness_lets_an_empty_disk_make_a_majority() {
+fn an_empty_disk_is_still_known_to_be_incomplete_after_a_restart_in_its_catch_up() {
     let mut world = three(false);
-    let [leader, forgetful, _] = world.cast();
-    world.kill(leader);
-    world.restart_with(forgetful, Image::default());
+    let [leader, refilling, other] = world.cast();
+    // These take several messages to copy.
+    (0..4).for_each(|_| _ = world.replica(leader).propose(vec![1; 1 << 20]).unwrap());
+    world.run(1_000);
+    world.restart_with(refilling, Image::default());
+    world.run_until(5_000, |world| !world.disk(refilling).entries.is_empty()).unwrap();
+    world.start(refilling);
+    world.restart_with(other, Image::default());
     world.run(10_000);
-    assert!(matches!(world.gated(forgetful), Some(Gated::TooFewLogs { .. })));
-    assert_eq!(world.leader(), None);
-    world.start(leader);
+    assert_eq!(world.gated(refilling), Some(Gated::TooFewLogs { absent: Vec::new() }));
+    assert!(!world.process(leader).leading);
+}
+
+#[test]
+fn a_replica_that_is_catching_up_votes_for_no_log_below_the_best_that_it_saw() {
+    let mut world = three(false);
+    let [leader, forgetful, stale] = world.cast();
+    let old = world.disk(forgetful);
+    world.cut(leader, stale);
+    world.run(2_000);
+    world.restart_with(forgetful, old);
+    // Answers get through, but not the leader's entries, nor what it says of its commits.
+    for _ in 0..2_000 {
+        world.in_flight.retain(|_, (from, _, message)| match &mut message.body {
+            Body::Report(crate::message::Report { commits, .. }) | Body::Ask { commits, .. } => {
+                commits.clear();
+                true
+            }
+            Body::Raft { rpc, .. } => from.0 as usize != leader || matches!(rpc, Rpc::Vote { .. }),
+            _ => true,
+        });
+        world.run(5);
+    }
+    assert!(matches!(world.gated(forgetful), Some(Gated::CatchingUp { .. })));
+    world.cuts.clear();
     world.expect_progress();
 }
 
 #[test]
-fn a_first_start_needs_every_replica_and_no_host() {
-    let mut world = World::new(3, 1);
-    world.judge.hosts = Hosts::Dead;
-    world.start(2);
-    world.run(3_000);
-    world.start(0);
-    world.run(10_000);
-    assert_eq!(world.gated(2), Some(Gated::FirstStart { absent: vec![ReplicaId(1)] }));
-    assert_eq!(world.replica(2).accept_loss(), Err(Declined::NothingToAccept));
-    world.launched();
-}
-
-#[test]
-fn empty_disks_do_not_begin_anew_under_hosts_that_remember() {
+fn empty_disks_never_begin_a_run_by_themselves() {
     for replicas in [1, 3, 5] {
         let mut world = World::new(replicas, 1).launched();
-        world.run(100);
         world.all().for_each(|index| world.restart_with(index, Image::default()));
-        world.run(10_000);
-        assert!(world.all().all(|i| matches!(world.gated(i), Some(Gated::EntriesMissing { .. }))));
+        world.run(60_000);
+        assert!(world.all().all(|i| world.gated(i) == Some(Gated::NoLog { absent: Vec::new() })));
+        assert_eq!(world.replica(0).accept_loss(), Err(Declined::NothingToAccept));
     }
 }
 
 #[test]
-fn an_operator_can_accept_a_loss_and_the_lost_entries_stay_lost() {
-    let (mut world, [leader, forgetful, _]) = roll_back_the_only_other_copy(false);
-    let lost = world.judge.acted.last().copied().unwrap();
-    world.replica(forgetful).accept_loss().unwrap();
-    world.judge.forgive();
-    world.expect_progress();
-    world.start(leader);
-    world.expect_progress();
-    assert!(world.processes().all(|process| !process.history.contains(&lost)));
+fn init_needs_every_replica_and_can_be_finished_later() {
+    let mut world = World::new(3, 1);
+    world.start(0);
+    world.start(2);
+    world.run(3_000);
+    assert_eq!(world.replica(2).init(RUN), Err(InitError::Waiting { absent: ids([1]) }));
+    world.start(1);
+    world.run(500);
+    world.replica(2).init(RUN).unwrap();
+    world.run(100);
+    blackout(&mut world);
+    world.start_all();
+    world.run(10_000);
+    assert_eq!(world.leader(), None);
+    assert_eq!(world.replica(0).init(RunId(2)), Err(InitError::OtherRun(RUN)));
+    world.launched();
 }
 
 #[test]
-fn a_damaged_image_is_erased_and_refilled() {
+fn a_repeated_init_does_not_make_an_empty_disk_complete() {
+    let mut world = three(false);
+    blackout(&mut world);
+    (0..2).for_each(|index| world.machines[index].disk = Image::default());
+    world.start_all();
+    world.run(500);
+    world.all().for_each(|index| world.replica(index).init(RUN).unwrap());
+    world.run(10_000);
+    assert_eq!(world.gated(0), Some(Gated::TooFewLogs { absent: Vec::new() }));
+}
+
+#[test]
+fn a_disk_of_another_run_counts_as_absent_and_is_left_alone() {
+    let mut world = World::new(5, 1).launched();
+    let mut foreign = world.disk(0);
+    foreign.state.provenance.run = Some(RunId(2));
+    world.restart_with(0, foreign.clone());
+    world.restart_with(1, Image::default());
+    world.run(10_000);
+    assert_eq!((world.gated(1), world.replica(1).run()), (None, Some(RUN)));
+    assert_eq!(world.disk(0).entries, foreign.entries);
+    world.kill(0);
+    world.expect_progress();
+}
+
+#[test]
+fn a_damaged_image_is_set_aside_and_refilled() {
     let mut world = three(false);
     world.run(500);
     let mut damaged = world.disk(1);
     damaged.entries.remove(1);
-    world.restart_with(1, damaged);
+    world.restart_with(1, damaged.clone());
     world.expect_progress();
+    assert_eq!(world.machines[1].set_aside, [damaged]);
 }
 
 #[test]
@@ -218,46 +282,4 @@ fn a_restarted_replica_has_no_vote_in_the_term_that_it_finds() {
     world.restart_with(follower, Image::default());
     world.expect_progress();
     assert_eq!(world.disk(follower).state.vote, Some(ReplicaId(follower as u32)));
-}
-
-/// What the gate cannot prevent. Two replicas commit entries that no host hears of. Then one falls
-/// asleep, and the other forgets them and goes on with the third. Returns the sleeper.
-fn lose_an_unheard_branch(seed: u64) -> (World, usize, Process) {
-    let mut world = World::new(3, seed).launched();
-    let [forgetful, sleeper, bystander] = world.cast();
-    world.judge.strict = false;
-    world.weather.deafness = 1.0;
-    let old = world.disk(forgetful);
-    world.kill(bystander);
-    world.start(forgetful);
-    world.run(4_000);
-    let process = world.machines[sleeper].process.take().unwrap();
-    world.restart_with(forgetful, old);
-    world.weather.deafness = 0.0;
-    world.start(bystander);
-    world.expect_progress();
-    world.run(500);
-    (world, sleeper, process)
-}
-
-#[test]
-fn a_lost_branch_yields_to_the_one_that_hosts_acted_on_even_with_a_higher_term() {
-    let mut higher_terms = 0;
-    for seed in 0..30 {
-        let (mut world, sleeper, process) = lose_an_unheard_branch(seed);
-        let leader = world.leader().unwrap();
-        higher_terms += u32::from(process.replica.status().term > world.disk(leader).state.term);
-        world.kill(leader);
-        // The sleeper may wake as a leader. What it would tell hosts is beyond the gate.
-        world.weather.deafness = 1.0;
-        world.wake(sleeper, process);
-        world.run(5_000);
-        world.weather.deafness = 0.0;
-        world.start(leader);
-        world.expect_progress();
-        world.load = 0.0;
-        world.run(500);
-        assert!(world.processes().all(|process| process.history == world.judge.acted), "{seed}");
-    }
-    assert!(higher_terms > 0);
 }

@@ -11,8 +11,10 @@ use super::{
     judge::Judge,
     machine::{Machine, Process},
 };
-use crate::{Config, Gated, Image, Message, Replica, ReplicaId, outline::Outline};
+use crate::{Config, Evidence, Gated, Image, Message, Replica, ReplicaId, Role};
+use spareline_protocol::RunId;
 
+pub const RUN: RunId = RunId(1);
 const STRIDE_MS: u64 = 5;
 
 /// Chances per message, or per stride.
@@ -39,6 +41,8 @@ pub struct World {
     /// The chance per stride that a leader proposes.
     pub load: f64,
     pub without_gate: bool,
+    /// In place of the default.
+    pub bad_disks_max: Option<u32>,
     /// By arrival time and a serial number.
     pub in_flight: BTreeMap<(u64, u64), (ReplicaId, ReplicaId, Message)>,
     serial: u64,
@@ -58,17 +62,33 @@ impl World {
             cuts: BTreeSet::new(),
             load: 0.1,
             without_gate: false,
+            bad_disks_max: None,
             in_flight: BTreeMap::new(),
             serial: 0,
             trace: std::env::var_os("TRACE").map(|_| vec![String::new(); replicas]),
         }
     }
 
-    /// Starts every machine, and waits until the group is at work.
+    /// Starts every machine, begins the run, and waits until the group is at work.
     pub fn launched(mut self) -> Self {
         self.start_all();
+        for index in self.all() {
+            while self.replica(index).init(RUN).is_err() {
+                self.run(STRIDE_MS);
+            }
+        }
         self.expect_progress();
         self
+    }
+
+    /// Tells every running replica to accept a loss, as the command does. Returns how many did.
+    pub fn accept_loss(&mut self) -> usize {
+        let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
+        let accepted = processes.filter_map(|process| process.replica.accept_loss().ok()).count();
+        if accepted > 0 {
+            self.judge.forgive();
+        }
+        accepted
     }
 
     pub fn all(&self) -> std::ops::Range<usize> {
@@ -78,6 +98,7 @@ impl World {
     pub fn start(&mut self, index: usize) {
         let replicas = self.machines.len() as u32;
         let mut config = Config::new(ReplicaId(index as u32), replicas, self.rng.random());
+        config.bad_disks_max = self.bad_disks_max.unwrap_or(config.bad_disks_max);
         config.without_gate = self.without_gate;
         self.machines[index].start(config, self.now_ms);
     }
@@ -200,7 +221,7 @@ impl World {
                     println!(
                         "{:>6} c{index} {line}; hosts at {}",
                         self.now_ms,
-                        self.judge.witnessed().index
+                        self.judge.last_acted_on().index
                     );
                     *shown = line;
                 }
@@ -209,24 +230,7 @@ impl World {
         }
     }
 
-    /// Whether a replica has passed the gate in a later term than this leader's, and without its
-    /// commits. Hosts are kept from hearing such a leader: the gate cannot cover news that reaches
-    /// them after they have testified.
-    fn is_overtaken(&self, index: usize) -> bool {
-        let leader = self.machines[index].process.as_ref().filter(|process| process.leading);
-        let Some(&(news, _)) = leader.and_then(|leader| leader.history.last()) else {
-            return false;
-        };
-        let term = self.machines[index].disk.state.term;
-        self.machines.iter().any(|machine| {
-            machine.disk.state.term > term
-                && machine.process.as_ref().is_some_and(|process| process.replica.gated().is_none())
-                && !Outline::of(&machine.disk).holds(news)
-        })
-    }
-
     fn drive(&mut self, index: usize) {
-        let overtaken = self.is_overtaken(index);
         let Some(process) = &mut self.machines[index].process else { return };
         if process.busy_until_ms > self.now_ms || !process.outputs.is_empty() {
             return;
@@ -235,7 +239,12 @@ impl World {
         if self.rng.random_bool(self.weather.compaction) {
             process.compact();
         }
-        if process.leading && !self.rng.random_bool(self.weather.deafness) && !overtaken {
+        if self.judge.hosts_testify {
+            let mark = self.judge.last_acted_on();
+            process.replica.note_evidence(Evidence { run: RUN, mark, source: "a host".into() });
+        }
+        let leads = process.leading && process.replica.status().role == Role::Leader;
+        if leads && !self.rng.random_bool(self.weather.deafness) {
             self.judge.announce(process.id, &process.history);
         }
         let mut called = !process.inbox.is_empty();
@@ -243,7 +252,6 @@ impl World {
             process.replica.receive(now, from, message);
         }
         if called || now >= process.replica.wake_at() {
-            process.replica.testify(self.judge.testimony());
             process.replica.tick(now);
             called = true;
         }

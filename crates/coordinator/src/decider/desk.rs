@@ -124,7 +124,7 @@ impl Decider {
         let gated = self.life.as_ref().ok().and_then(|life| life.coordinator.replica().gated());
         let Some(gated) = gated.filter(|gated| gated.can_be_overridden()) else {
             return Reply::Refused(Refusal::new(
-                "there is no loss to accept: no majority waits for lost entries or for witnesses",
+                "there is no loss to accept: no majority waits for entries that may be lost",
                 "`spareline status` says what the run is waiting for",
             ));
         };

@@ -9,7 +9,7 @@ mod effects;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use desk::Desk;
-use spareline_consensus::{Replica, ReplicaId};
+use spareline_consensus::{InitError, Replica, ReplicaId};
 use spareline_core::coordinator::{self, Coordinator, Event, LinkId};
 use spareline_net::Outbox;
 use spareline_node::{History, Hooks, unix_seconds};
@@ -132,6 +132,7 @@ impl Decider {
                     },
                 }
             }
+            self.init_if_blank().await;
             self.serve_desk();
         }
         if let Some(successor) = self.hand_over_by.and(self.successor()) {
@@ -141,6 +142,18 @@ impl Decider {
         yield_now().await;
         self.links.flush().await;
         Ok(())
+    }
+
+    /// Stands in for `spareline init`: the first coordinator draws the id, and the others take it.
+    async fn init_if_blank(&mut self) {
+        let Ok(life) = &self.life else { return };
+        let (replica, drawn) = (life.coordinator.replica(), RunId(rand::random()));
+        match replica.may_init(drawn) {
+            _ if replica.run().is_some() => {}
+            Ok(()) if self.peers.me == 0 => self.feed(Event::Init(drawn)).await,
+            Err(InitError::OtherRun(run)) => self.feed(Event::Init(run)).await,
+            _ => {}
+        }
     }
 
     fn wake_at(&self) -> Instant {
@@ -263,13 +276,13 @@ impl Decider {
         self.links = Links::default();
         let config = coordinator::Config {
             spec: self.spec.clone(),
-            run: RunId(rand::random()),
             addresses: self.peers.addresses(),
             started_unix_ms: (unix_seconds() * 1000.0) as u64,
             snapshot_every_entries: SNAPSHOT_EVERY_ENTRIES,
         };
         let (me, count) = (ReplicaId(self.peers.me as u32), self.peers.names.len() as u32);
-        let replica = spareline_consensus::Config::new(me, count, rand::random());
+        let mut replica = spareline_consensus::Config::new(me, count, rand::random());
+        replica.bad_disks_max = self.spec.bad_coordinator_disks.unwrap_or(replica.bad_disks_max);
         let coordinator = Coordinator::new(config, Replica::new(replica, image));
         self.life = Ok(Life { coordinator, disk, began: Instant::now() });
         Ok(())

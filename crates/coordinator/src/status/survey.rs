@@ -149,11 +149,9 @@ impl Survey<'_> {
                 (format!("{me} {why}"), "free some space; it then rejoins by itself".into())
             }
             (_, Some(gated), _) => {
-                let how =
-                    if gated.can_be_overridden() { " with `spareline accept-loss`" } else { "" };
                 let absent = gated.absent().iter().map(|replica| replica.0 as usize);
                 let summary = format!("{me} cannot serve yet: {gated}{}", self.missing(absent));
-                (summary, format!("{}{how}", gated.hint()))
+                (summary, gated.hint().into())
             }
             _ if self.current || (is_unbegun && cut_off.is_empty()) => {
                 return (State::Starting, "the log is beginning".into(), None);
@@ -171,7 +169,7 @@ impl Survey<'_> {
                     .into(),
             ),
         };
-        let is_starting = is_new && matches!(gated, Some(Gated::Asking | Gated::FirstStart { .. }));
+        let is_starting = is_new && matches!(gated, Some(Gated::Asking | Gated::NoLog { .. }));
         (if is_starting { State::Starting } else { State::Paused }, summary, Some(hint))
     }
 

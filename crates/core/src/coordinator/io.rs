@@ -1,6 +1,6 @@
 //! Everything that goes into a [`Coordinator`](super::Coordinator), and everything that comes out.
 
-use spareline_consensus::{Message, Write};
+use spareline_consensus::{Evidence, Message, Write};
 use spareline_protocol::{Command, Down, HostId, Mark, Refusal, RunId, RunSpec, Step, Up};
 
 use crate::ledger::Change;
@@ -9,8 +9,6 @@ use crate::ledger::Change;
 pub struct Config {
     /// Begins the log. After that the log's own spec counts, but for [`RunSpec::amended`].
     pub spec: RunSpec,
-    /// Likewise. Draw it at random.
-    pub run: RunId,
     /// Where hosts can reach the coordinators, in the order of their indices.
     pub addresses: Vec<String>,
     /// The wall clock when `now` was zero. It only labels entries for operators.
@@ -52,6 +50,10 @@ pub enum Event {
     Addresses(Vec<String>),
     /// Let another coordinator lead, if this one does.
     HandOver,
+    /// An operator begins this run. Ask [`may_init`](spareline_consensus::Replica::may_init) first.
+    Init(RunId),
+    /// The store shows that an entry was committed. A log that lacks it is not led from.
+    Evidence(Evidence),
     /// An operator accepts that the log may have lost its end.
     AcceptLoss,
 }

@@ -1,22 +1,24 @@
 //! One coordinator: a replica of the log, the ledger that it yields and, in office, the leader.
 
 mod io;
-mod witnesses;
+mod links;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spareline_consensus::{Output, Replica, ReplicaId};
-use spareline_protocol::{Down, Mark, Now, Refusal, RefusalKind, Up};
+use spareline_consensus::{Evidence, Output, Replica, ReplicaId};
+use spareline_protocol::{
+    Down, Hello, Mark, Notice, Now, Refusal, RefusalKind, Request, Testimony, Up,
+};
 
 pub use self::io::*;
-use self::witnesses::Witnesses;
+use self::links::Links;
 use crate::{
     leader::{Action, Leader},
     ledger::{Change, Entry, Ledger},
 };
 
-/// How often the witnesses are summed up.
+/// How often the leader is told of hosts that cannot hear it.
 const HEARING_GAP: Duration = Duration::from_millis(100);
 /// A new leader gets this long to reach the hosts before their complaints count against it.
 const TENURE_MIN: Duration = Duration::from_millis(1500);
@@ -54,7 +56,7 @@ pub struct Coordinator {
     /// while the process ran. This orders its start against the log without any wall clock.
     started_after_index: Option<u64>,
     office: Option<Office>,
-    witnesses: Witnesses,
+    links: Links,
     hearing_at: Now,
     entries_since_snapshot: u64,
     effects: Vec<Effect>,
@@ -69,7 +71,7 @@ impl Coordinator {
             state: State::default(),
             started_after_index: None,
             office: None,
-            witnesses: Witnesses::default(),
+            links: Links::default(),
             hearing_at: Now::ZERO,
             entries_since_snapshot: 0,
             effects: Vec::new(),
@@ -101,7 +103,7 @@ impl Coordinator {
             Event::Wake => self.wake(now),
             Event::Up(link, up) => self.on_up(now, link, up),
             Event::LinkClosed(link) => {
-                let name = self.witnesses.forget(now, link);
+                let name = self.links.forget(now, link);
                 if let Some((leader, ledger)) = self.leading() {
                     leader.on_closed(ledger, link, None);
                     name.into_iter().for_each(|name| leader.on_hung_up(ledger, &name));
@@ -122,7 +124,9 @@ impl Coordinator {
                 self.config.addresses = addresses;
                 self.effects.extend(self.lead().map(Effect::Broadcast));
             }
-            // Both are declined only where there is nothing to do.
+            Event::Evidence(evidence) => self.replica.note_evidence(evidence),
+            // The runtime has asked the replica beforehand whether it would decline these.
+            Event::Init(run) => _ = self.replica.init(run),
             Event::HandOver => _ = self.replica.hand_over(None),
             Event::AcceptLoss => _ = self.replica.accept_loss(),
         }
@@ -140,13 +144,12 @@ impl Coordinator {
     }
 
     fn wake(&mut self, now: Now) {
-        // A replica that has just started has its log to hand out before witnesses are judged.
+        // A replica that has just started has its log to hand out first.
         self.settle(now);
         if now >= self.hearing_at {
             self.hearing_at = now + HEARING_GAP;
-            self.witnesses.expire(now);
-            self.replica.testify(self.witnesses.sum_up(now, self.state.ledger.as_ref()));
-            let adrift = self.witnesses.adrift_count(now);
+            self.links.expire(now);
+            let adrift = self.links.adrift_count(now);
             if adrift > 0
                 && let Some(leader) = self.replica.leader()
                 && leader != self.replica.status().me
@@ -159,7 +162,7 @@ impl Coordinator {
             self.replica.tick(now);
             self.settle(now);
         }
-        let link_count = self.witnesses.count();
+        let link_count = self.links.count();
         if let Some((leader, ledger)) = self.leading()
             && now >= leader.wake_at()
         {
@@ -170,14 +173,24 @@ impl Coordinator {
     fn on_up(&mut self, now: Now, link: LinkId, up: Up) {
         match up {
             Up::Testimony(testimony) => {
-                if self.witnesses.hear(now, link, testimony) {
+                self.note_testimony(now, &testimony);
+                if self.links.hear(link, testimony.name) {
                     self.effects.extend(self.lead().map(|lead| Effect::Down(link, lead)));
                 }
             }
-            Up::Adrift => self.witnesses.note_adrift(now, link),
+            Up::Adrift => self.links.note_adrift(now, link),
             Up::Requests(requests) => {
-                let Some((leader, ledger)) = self.leading() else { return };
                 for (from, request) in requests {
+                    if let Request::Hello(hello) = &request {
+                        // A host behind a captain testifies only here.
+                        self.note_testimony(now, &hello.testimony);
+                        if self.has_lost_state(hello) {
+                            let refusal = Notice::Refused(lost_state(hello));
+                            self.effects.push(Effect::Down(link, Down::To(from, refusal)));
+                            continue;
+                        }
+                    }
+                    let Some((leader, ledger)) = self.leading() else { return };
                     leader.on_request(ledger, link, from, request);
                 }
             }
@@ -189,6 +202,25 @@ impl Coordinator {
         }
     }
 
+    /// If the host knows of a commit that our log lacks, this coordinator has stopped leading by the
+    /// time this returns, so that it never welcomes the host to a shorter log.
+    fn note_testimony(&mut self, now: Now, testimony: &Testimony) {
+        let Testimony { ref name, run: Some(run), mark } = *testimony else { return };
+        if self.replica.run() != Some(run) || !self.replica.holds(mark) {
+            self.replica.note_evidence(Evidence { run, mark, source: format!("host {name}") });
+            self.settle(now);
+        }
+    }
+
+    /// Whether the host's process has acted on entries that an operator has since given up. A process
+    /// that has just started brings its model, and has no state that could be wrong.
+    fn has_lost_state(&self, hello: &Hello) -> bool {
+        self.leader().is_some()
+            && hello.model.is_none()
+            && hello.testimony.run == self.replica.run()
+            && !self.replica.holds(hello.testimony.mark)
+    }
+
     /// A leader that has its peers but not the hosts would fence healthy groups. It makes way for
     /// a follower that those hosts do reach.
     fn on_adrift(&mut self, now: Now, follower: usize, count: u32) {
@@ -197,7 +229,7 @@ impl Coordinator {
             self.leading().is_some_and(|(leader, ledger)| leader.is_receiving(ledger));
         // One host is not worth a change of leader, unless the run stands still without it.
         let is_stalled = self.leading().is_some_and(|(leader, ledger)| leader.is_stalled(ledger));
-        let is_many = count as usize * 4 > self.witnesses.count() && (count > 1 || is_stalled);
+        let is_many = count as usize * 4 > self.links.count() && (count > 1 || is_stalled);
         if is_settled && is_many && !is_receiving {
             let _ = self.replica.hand_over(Some(ReplicaId(follower as u32)));
         }
@@ -276,7 +308,8 @@ impl Coordinator {
 
     /// What the log must hold before this coordinator leads.
     fn opening_entry(&self) -> Option<Entry> {
-        let (run, spec) = (self.config.run, self.config.spec.clone());
+        let run = self.replica.run().expect("a replica passes the gate only with a run");
+        let spec = self.config.spec.clone();
         let Some(ledger) = &self.state.ledger else { return Some(Entry::Begin { run, spec }) };
         // A process that was already running at the last change has the old configuration.
         let is_newer = self.has_started_after(self.state.specified_index);
@@ -292,7 +325,7 @@ impl Coordinator {
         if let (Some(office), Some(ledger)) = (&mut self.office, &self.state.ledger) {
             let leader =
                 office.leader.insert(Leader::new(now, office.term, ledger, inherited_ending));
-            self.witnesses.hung_up().for_each(|name| leader.on_hung_up(ledger, name));
+            self.links.hung_up().for_each(|name| leader.on_hung_up(ledger, name));
             self.effects.extend(self.lead().map(Effect::Broadcast));
         }
     }
@@ -339,4 +372,12 @@ impl Coordinator {
 fn not_leading() -> Refusal {
     Refusal::new("this coordinator is not the leader", "try again in a moment")
         .of_kind(RefusalKind::NotLeader)
+}
+
+fn lost_state(hello: &Hello) -> Refusal {
+    Refusal::new(
+        format!("host {} holds state from steps that `accept-loss` gave up", hello.identity.name),
+        "start the host again; it then gets the state that the log has",
+    )
+    .of_kind(RefusalKind::LogBehind)
 }

@@ -29,12 +29,6 @@ pub(super) struct Applicant {
     since: Now,
 }
 
-impl Applicant {
-    pub fn name(&self) -> &str {
-        &self.hello.identity.name
-    }
-}
-
 impl Leader {
     pub(super) fn on_hello(&mut self, now: Now, ledger: &Ledger, link: LinkId, hello: Box<Hello>) {
         let incarnation = hello.identity.peer.incarnation;
@@ -45,18 +39,7 @@ impl Leader {
             return;
         }
         self.callers.insert((link, incarnation));
-        if has_seen_more(ledger, &hello) {
-            self.halt = Some(Refusal::new(
-                format!(
-                    "host {} has acted on log entry {}, but the coordinators' log ends at {}",
-                    hello.identity.name,
-                    hello.testimony.mark.index,
-                    ledger.mark().index
-                ),
-                "coordinators have come back with old disks; bring back the one with the newest \
-                 disk, or run `spareline resume` to go on without the lost steps",
-            ).of_kind(RefusalKind::LogBehind));
-        } else if let Some(host) = ledger.seating().incarnated(incarnation) {
+        if let Some(host) = ledger.seating().incarnated(incarnation) {
             self.welcome(now, ledger, host, link, *hello);
         } else if hello.model.is_none() {
             self.tell_at(link, incarnation, Notice::Refused(forgotten(&hello)));
@@ -298,13 +281,6 @@ fn vet(ledger: &Ledger, hello: &Hello) -> Result<(), Refusal> {
         )),
         _ => Ok(()),
     }
-}
-
-/// A leader has applied all that any host was ever told, unless the log has lost its end. The
-/// rejoin gate should have prevented that; this is the second line of defence.
-fn has_seen_more(ledger: &Ledger, hello: &Hello) -> bool {
-    let seen = hello.testimony.mark;
-    seen.index > ledger.mark().index && seen.term >= ledger.resumed_in_term()
 }
 
 fn name_taken(hello: &Hello) -> Refusal {

@@ -39,11 +39,6 @@ impl Ballot {
         }
     }
 
-    /// Whether this slot of the roster has voted.
-    pub fn has(&self, slot: Slot) -> bool {
-        self.votes[slot.group.index()][slot.rank.index()].is_some()
-    }
-
     pub fn is_complete(&self) -> bool {
         self.missing == 0 && self.votes.iter().any(|crew| !crew.is_empty())
     }

@@ -7,7 +7,6 @@ use spareline_protocol::{Digest, Ending, GroupId, HostId, Notice, Now, Refusal, 
 use super::{
     Leader, View,
     ballot::Verdict,
-    doubt::Doubt,
     lateness::took,
     links::deaf,
     recovery::{hung_alone, lost_lane, settled_digests},
@@ -31,10 +30,8 @@ impl Leader {
         if let Some(refusal) = self.halt.take() {
             return Some(Entry::End(Ending::Failed(refusal)));
         }
-        match self.weigh_doubt(now, ledger) {
-            Doubt::Open => return None,
-            Doubt::Over if !self.ballot.is_complete() => {}
-            Doubt::Over | Doubt::Stands => return Some(self.count(now, ledger)),
+        if self.ballot.is_complete() {
+            return Some(self.count(now, ledger));
         }
         self.fence(now, ledger)
             .or_else(|| self.admit(now, ledger))

@@ -10,7 +10,6 @@ mod ballot;
 mod briefing;
 mod copies;
 mod decide;
-mod doubt;
 mod lateness;
 mod links;
 mod non_finite;
@@ -69,8 +68,6 @@ pub struct Leader {
 
     ballot: Ballot,
     opened_at: Now,
-    /// The round is older than a restart that the gate could not vouch for. See `doubt`.
-    is_in_doubt: bool,
     /// Unknown if the step began under another leader, or was interrupted by a pause.
     step_began: Option<Now>,
     lateness: Lateness,
@@ -119,7 +116,6 @@ impl Leader {
             recovery: Recovery::new(now, ledger),
             ballot: Ballot::new(ledger),
             opened_at: now,
-            is_in_doubt: spareline_consensus::has_leapt(ledger.mark().term, term),
             step_began: None,
             lateness: Lateness::new(heard_at, ledger.spec().groups as usize),
             links: Links::default(),
@@ -317,7 +313,7 @@ impl Leader {
         let advance = Notice::Advance { mark: ledger.mark(), records, round: ledger.round() };
         self.actions.push(Action::Broadcast(Down::All(advance)));
         self.ballot = Ballot::new(ledger);
-        (self.opened_at, self.voted_at, self.is_in_doubt) = (now, None, false);
+        (self.opened_at, self.voted_at) = (now, None);
         self.links.new_round(is_new_step);
         self.unfit.retain(|&host| {
             ledger

@@ -51,7 +51,6 @@ impl Ledger {
                     self.last_step = None;
                 }
                 self.hold = None;
-                self.resumed_in_term = mark.term;
                 out.push(Change::Resumed);
             }
             Entry::Begin { .. }

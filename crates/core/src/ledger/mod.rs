@@ -58,8 +58,6 @@ pub struct Ledger {
     ending: Option<Ending>,
     /// The last ending, for hosts that were away when it was announced.
     farewell: Option<Ending>,
-    /// The term in which the run was last resumed.
-    resumed_in_term: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +109,6 @@ impl Ledger {
             hold: None,
             ending: None,
             farewell: None,
-            resumed_in_term: 0,
             spec,
         }
     }
@@ -205,10 +202,6 @@ impl Ledger {
 
     pub fn farewell(&self) -> Option<&Ending> {
         self.farewell.as_ref()
-    }
-
-    pub fn resumed_in_term(&self) -> u64 {
-        self.resumed_in_term
     }
 
     /// The settled steps that a host which has heard of `heard` lacks, as far as they are kept.

@@ -1,0 +1,154 @@
+//! What protects the log when more disks have gone bad than the gate allows for.
+//!
+//! Hosts, the store and other replicas know of entries that were committed. A log that lacks one of
+//! them does not campaign, gets no vote, and stops leading. Such evidence can only forbid: nothing
+//! here lets a replica through the gate. While few enough disks are bad, the best log has every
+//! commit, and a veto changes nothing.
+//!
+//! Only an operator can overrule a veto, with [`Replica::accept_loss`].
+
+use std::{collections::BTreeMap, time::Duration};
+
+use raft::StateRole;
+use rand::RngExt;
+use spareline_protocol::{Incarnation, Mark, Now, RunId};
+
+use super::{Replica, Standing, start_raft};
+use crate::{
+    Declined, Evidence, Gated, HardState, Image, Output, Provenance, Snapshot, Write,
+    image::COUNTER_MAX, outline::Outline,
+};
+
+/// Hosts can hear of a commit before a follower does. By this age, the replicas' reports show it.
+const EVIDENCE_SETTLES: Duration = Duration::from_secs(1);
+const EVIDENCE_MAX: usize = 256;
+/// How many blocks of terms an accepted loss skips, to get past those of the logs out of reach. If
+/// a lost log is further ahead than that, it pauses the run again when it turns up.
+const BLOCKS_GIVEN_UP: u64 = 1_000;
+
+/// For each run and term, the last commit that we were told of and do not have, and since when.
+pub(super) type Vetoes = BTreeMap<(RunId, u64), (Evidence, Now)>;
+
+impl Replica {
+    /// Takes note of an entry that was committed. Evidence from another run is ignored.
+    pub fn note_evidence(&mut self, evidence: Evidence) {
+        let key = (evidence.run, evidence.mark.term);
+        let is_new = self.vetoes.get(&key).is_none_or(|(known, _)| known.mark < evidence.mark);
+        if !is_new || !self.is_open(&evidence) {
+            return;
+        }
+        self.vetoes.insert(key, (evidence, self.clock.now));
+        if self.vetoes.len() > EVIDENCE_MAX {
+            self.vetoes.pop_first();
+        }
+        if self.node.raft.state != StateRole::Follower && self.is_vetoed() {
+            self.stand_down(self.term());
+        }
+    }
+
+    /// Whether this replica's log has the entry, and so everything that came before it.
+    pub fn holds(&self, mark: Mark) -> bool {
+        if mark.index >= self.node.raft.raft_log.first_index() {
+            return mark.index <= self.last().index && self.mark_at(mark.index) == mark;
+        }
+        match self.node.snap() {
+            Some(arriving) => Outline::of_snapshot(&Snapshot::from_raft(arriving)),
+            None => Outline::of_snapshot(&self.image().snapshot),
+        }
+        .holds(mark)
+    }
+
+    /// The operator's override: go on from the best log among a majority, and give up whatever was
+    /// committed beyond it. Every replica that is waiting needs this call.
+    pub fn accept_loss(&mut self) -> Result<(), Declined> {
+        if !self.gated().is_some_and(|why| why.can_be_overridden()) {
+            return Err(Declined::NothingToAccept);
+        }
+        let terms = self.known_commits().into_iter().map(|evidence| evidence.mark.term);
+        self.provenance.run = self.presumed_run();
+        self.skip_terms(terms.fold(self.term(), u64::max).min(COUNTER_MAX / 2), BLOCKS_GIVEN_UP);
+        self.provenance.waived_before = self.term();
+        self.is_loss_accepted = true;
+        Ok(())
+    }
+
+    /// The commits that a log must hold to get our vote. Other replicas are told of them too.
+    pub(super) fn known_commits(&self) -> Vec<Evidence> {
+        let source = "a coordinator".into();
+        let own = self.run().map(|run| Evidence { run, mark: self.commit(), source });
+        let told = self.vetoes.values().map(|(evidence, _)| evidence.clone());
+        told.chain(own).filter(|evidence| self.is_binding(evidence)).collect()
+    }
+
+    /// Whether our own log lacks a commit that we were told of.
+    pub(super) fn is_vetoed(&self) -> bool {
+        let mut told = self.vetoes.values().map(|(evidence, _)| evidence);
+        told.any(|evidence| self.is_binding(evidence) && !self.holds(evidence.mark))
+    }
+
+    /// The commit that keeps the run paused, if a majority answers and its best log lacks one.
+    pub(super) fn missing_commit(&self) -> Option<Gated> {
+        let is_led = self.standing == Standing::Trusted && self.leader().is_some();
+        if is_led || !self.census(|_| true).has_majority(self.config.replicas) {
+            return None;
+        }
+        let (best, own) = (self.best_log(), Outline::of(self.image()));
+        let log = self.answers().map(|report| &report.log).find(|log| log.last() == best);
+        let has_settled = |evidence: &Evidence| {
+            let told = self.vetoes.get(&(evidence.run, evidence.mark.term));
+            told.is_none_or(|(_, since)| self.clock.since(*since) >= EVIDENCE_SETTLES)
+        };
+        let missing = self.known_commits().into_iter().filter(has_settled);
+        let missing = missing.filter(|evidence| !log.unwrap_or(&own).holds(evidence.mark));
+        let Evidence { mark, source, .. } = missing.max_by_key(|evidence| evidence.mark)?;
+        Some(Gated::EntriesMissing { committed: mark, shown_by: source, best })
+    }
+
+    /// Drops the evidence that our own commits cover, and acts on an accepted loss.
+    pub(super) fn review_vetoes(&mut self) {
+        let mut vetoes = std::mem::take(&mut self.vetoes);
+        vetoes.retain(|_, (evidence, _)| self.is_open(evidence));
+        self.vetoes = vetoes;
+
+        let (commit, waived_before) = (self.commit(), self.provenance.waived_before);
+        if commit.term >= waived_before {
+            self.is_loss_accepted = false;
+            return;
+        }
+        let went_on_without =
+            |log: &Outline| log.last().term >= waived_before && !log.holds(commit);
+        if self.standing != Standing::Superseded
+            && self.answers().any(|report| went_on_without(&report.log))
+        {
+            self.set_log_aside();
+        }
+    }
+
+    fn is_binding(&self, evidence: &Evidence) -> bool {
+        Some(evidence.run) == self.presumed_run()
+            && evidence.mark.term >= self.provenance.waived_before
+    }
+
+    /// Whether the evidence may yet matter. An empty disk cannot tell which run is its own.
+    fn is_open(&self, evidence: &Evidence) -> bool {
+        let mark = evidence.mark;
+        let is_covered = || mark.index <= self.commit().index && self.holds(mark);
+        self.run().is_none() || self.is_binding(evidence) && !is_covered()
+    }
+
+    /// Gives up a log that an operator chose to go on without, and starts again with an empty one.
+    fn set_log_aside(&mut self) {
+        self.provenance = Provenance { is_complete: false, ..self.provenance };
+        let state =
+            HardState { term: self.term(), provenance: self.provenance, ..HardState::default() };
+        let write = Write::set_aside(state);
+        let mut image = Image::default();
+        image.apply(&write);
+        self.outputs.extend([Output::Persist(write), Output::Reset]);
+        self.node = start_raft(&self.config, image);
+        self.life = Incarnation(self.rng.random());
+        self.standing = Standing::START;
+        self.forked_in = None;
+        self.begin_survey();
+    }
+}

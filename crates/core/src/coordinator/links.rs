@@ -1,0 +1,60 @@
+//! The hosts' connections to this coordinator: who is behind each, and who hears no leader.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::Now;
+
+use super::LinkId;
+
+/// A host that is still adrift says so again sooner than this.
+const ADRIFT_LASTS: Duration = Duration::from_secs(1);
+/// Longer than an election.
+const HANG_UP_LASTS: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(super) struct Links {
+    names: BTreeMap<LinkId, String>,
+    adrift: BTreeMap<LinkId, Now>,
+    /// By name, the hosts whose connections have closed lately.
+    hung_up: BTreeMap<String, Now>,
+}
+
+impl Links {
+    /// Returns whether the link is new.
+    pub fn hear(&mut self, link: LinkId, name: String) -> bool {
+        self.hung_up.remove(&name);
+        self.names.insert(link, name).is_none()
+    }
+
+    pub fn note_adrift(&mut self, now: Now, link: LinkId) {
+        if self.names.contains_key(&link) {
+            self.adrift.insert(link, now);
+        }
+    }
+
+    /// Returns the name of the host whose link it was.
+    pub fn forget(&mut self, now: Now, link: LinkId) -> Option<String> {
+        self.adrift.remove(&link);
+        let name = self.names.remove(&link)?;
+        self.hung_up.insert(name.clone(), now);
+        Some(name)
+    }
+
+    /// The hosts that a leader which fails now may not have seen off.
+    pub fn hung_up(&self) -> impl Iterator<Item = &str> {
+        self.hung_up.keys().map(String::as_str)
+    }
+
+    pub fn expire(&mut self, now: Now) {
+        self.hung_up.retain(|_, at| now < *at + HANG_UP_LASTS);
+    }
+
+    pub fn count(&self) -> usize {
+        self.names.len()
+    }
+
+    pub fn adrift_count(&mut self, now: Now) -> u32 {
+        self.adrift.retain(|_, at| now < *at + ADRIFT_LASTS);
+        self.adrift.len() as u32
+    }
+}
