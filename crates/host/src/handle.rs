@@ -8,31 +8,26 @@ use std::{
 
 use spareline_core::host::{Done, Event};
 use spareline_node::Hooks;
-use spareline_protocol::{Ending, Model, Peer, Refusal, Share};
-use spareline_store::snapshot::{Label, Sink};
+use spareline_protocol::{Ending, Model, Peer, Refusal};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::{
-    Cancel, Next, Options, allocator,
-    desk::Desk,
+    allocator,
+    desk::{Cancel, Desk, Next},
+    error::{crashed, no_resources},
+    options::Options,
+    progress::Progress,
     runtime::{Contact, Local, Runtime, Setup},
+    snapshotter::Snapshotter,
 };
 
-/// With the trainer's, the network's and the snapshots', a host has six threads at most.
+/// Together with the threads of the trainer, the network and the snapshots, a host has at most six.
 const DISK_THREADS_MAX: usize = 3;
-
-/// Copies shares of the trainer's state.
-pub trait Snapshotter: Send + Sync + 'static {
-    /// Writes a share with [`spareline_store::snapshot::write_tensors`].
-    ///
-    /// Called on another thread than the trainer's, one call at a time, and never during a task
-    /// that changes the state. Those tasks wait for it.
-    fn snapshot(&self, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label>;
-}
 
 /// A running host. Dropping it closes its connections, which its peers take for its death.
 pub struct Host {
     desk: Arc<Desk>,
+    progress: Progress,
     local: UnboundedSender<Local>,
     contact: Contact,
     thread: Option<JoinHandle<()>>,
@@ -49,12 +44,14 @@ impl Host {
         allocator::keep_freed_blocks(options.one_heap);
         spareline_node::raise_open_files_limit();
         let desk = Arc::new(Desk::default());
+        let progress = Progress::default();
         let (local, local_inbox) = unbounded_channel();
         let setup = Setup {
             options,
             model,
             snapshotter,
             desk: desk.clone(),
+            progress: progress.clone(),
             local: local.clone(),
             local_inbox,
         };
@@ -64,7 +61,7 @@ impl Host {
             .spawn(move || network_thread(setup, &started))
             .map_err(no_resources)?;
         let contact = outcome.recv().map_err(|_| crashed())??;
-        Ok(Self { desk, local, contact, thread: Some(thread) })
+        Ok(Self { desk, progress, local, contact, thread: Some(thread) })
     }
 
     /// Waits for the next task, for `timeout` at most.
@@ -74,7 +71,8 @@ impl Host {
 
     /// Answers the task that [`Self::next_task`] gave last.
     pub fn finish(&self, done: Done) {
-        // Other answers lead to messages, for which the network thread has to wake anyway.
+        // Only an update takes the shortcut. The other answers lead to messages, for which the
+        // network thread has to wake anyway.
         let answered = match done {
             Done::Applied { .. } => self.contact.shortcut.answer(done),
             _ => Err(done),
@@ -86,7 +84,12 @@ impl Host {
         Cancel(self.desk.clone())
     }
 
-    /// Asks to be relieved. Tasks go on until then, and end with [`Ending::Relieved`].
+    /// The handle through which the trainer reports its collectives and the script's phases.
+    pub fn progress(&self) -> Progress {
+        self.progress.clone()
+    }
+
+    /// Asks the leader to replace this host. Tasks go on until it has, and then end with [`Ending::Relieved`].
     pub fn leave(&self) {
         self.tell(Local::Event(Event::Leave));
     }
@@ -101,7 +104,7 @@ impl Host {
         self.contact.peer
     }
 
-    /// The drill's switches, for the faults that only a trainer can act out.
+    /// A drill's hooks, for the faults that only a trainer can inject.
     pub fn hooks(&self) -> &Hooks {
         &self.contact.hooks
     }
@@ -123,14 +126,14 @@ impl Drop for Host {
 }
 
 fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<Contact, Refusal>>) {
-    /// However this thread stops, the trainer must not wait for it forever.
-    struct LastWord(Arc<Desk>);
-    impl Drop for LastWord {
+    /// Ends the host when this thread stops for any reason, so that the trainer does not wait forever.
+    struct EndOnDrop(Arc<Desk>);
+    impl Drop for EndOnDrop {
         fn drop(&mut self) {
             self.0.end(Ending::Failed(crashed()));
         }
     }
-    let _last_word = LastWord(setup.desk.clone());
+    let _end_on_drop = EndOnDrop(setup.desk.clone());
 
     let mut builder = tokio::runtime::Builder::new_current_thread();
     builder.enable_all().max_blocking_threads(DISK_THREADS_MAX).thread_name("spareline-disk");
@@ -149,18 +152,4 @@ fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<Contact, Refus
     });
     // A write to a stuck disk must not keep the process from ending.
     executor.shutdown_background();
-}
-
-pub(crate) fn no_resources(error: std::io::Error) -> Refusal {
-    Refusal::unavailable(
-        format!("cannot start the host: {error}"),
-        "raise the limits on threads and open files (`ulimit -u`, `ulimit -n`)",
-    )
-}
-
-fn crashed() -> Refusal {
-    Refusal::internal(
-        "the host's network thread has stopped",
-        "restart the host, and report the panic above as a bug",
-    )
 }

@@ -21,13 +21,18 @@
 
 mod allocator;
 mod desk;
+mod error;
 mod finite;
 mod handle;
 mod options;
+mod progress;
 mod runtime;
+mod snapshotter;
 
 pub use desk::{Cancel, Next};
 pub use finite::all_finite;
-pub use handle::{Host, Snapshotter};
+pub use handle::Host;
 pub use options::Options;
-pub use spareline_core::host::{Crew, Done, Layout, Snapshot, StepRole, Sum, Task};
+pub use progress::Progress;
+pub use snapshotter::Snapshotter;
+pub use spareline_core::host::{Crew, Done, Layout, ScriptPhase, Snapshot, StepRole, Sum, Task};

@@ -10,7 +10,7 @@ use std::{
 use spareline_protocol::{Refusal, Step, Wish, is_valid_name};
 
 /// A scheduler may publish the coordinators' names only after it has started the hosts.
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(30);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -39,7 +39,7 @@ pub struct Options {
     pub history: Option<PathBuf>,
     /// The socket of a drill.
     pub hooks: Option<PathBuf>,
-    /// Take over SIGTERM: the first is a [`leave`](crate::Host::leave), the second ends the host.
+    /// Handle SIGTERM. The first signal calls [`leave`](crate::Host::leave), and the second ends the host.
     pub leave_on_sigterm: bool,
     /// Have all threads of the process share one heap, so that what one frees another can use.
     /// It saves tens of megabytes, but suits only a trainer with few threads.
@@ -92,7 +92,7 @@ impl Options {
                 return Ok(ip);
             }
             let (coordinator, error) = failure.expect("there is at least one coordinator");
-            if error.kind() == io::ErrorKind::InvalidInput || started.elapsed() > LOOKUP_PATIENCE {
+            if error.kind() == io::ErrorKind::InvalidInput || started.elapsed() > LOOKUP_TIMEOUT {
                 let cause =
                     format!("cannot find the way to the coordinator {coordinator}: {error}");
                 return Err(Refusal::new(cause, "check the coordinators' addresses: HOST:PORT"));

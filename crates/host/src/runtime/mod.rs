@@ -1,9 +1,9 @@
 //! The network thread: it waits for events, and gives them to the [`Driver`].
 
-mod callers;
+mod context;
 mod driver;
-mod effects;
-mod memory;
+mod inbound;
+mod log_id_file;
 mod peers;
 mod records;
 mod routes;
@@ -20,51 +20,38 @@ use std::{
 use spareline_core::host::{Config, Event, Host as Machine};
 use spareline_net::{Listener, Network, Role, Security};
 use spareline_node::{Folder, History, Hooks};
-use spareline_protocol::{Ending, Identity, Incarnation, Model, Peer, Refusal, RunId};
-use spareline_store::Keeper;
+use spareline_protocol::{Ending, Identity, Incarnation, Model, Peer, Refusal};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc::{self, UnboundedReceiver, UnboundedSender},
     time::{Instant, sleep_until, timeout},
 };
 
+pub(crate) use self::context::Local;
 use self::{
-    callers::Callers,
+    context::{Context, Input},
     driver::{Driver, Shortcut},
-    memory::Memory,
-    peers::{LinkKey, Peers},
-    routes::{RouteNews, Routes},
-    trainer::{Inspection, Trainer},
+    inbound::Inbound,
+    log_id_file::LogIdFile,
+    peers::Peers,
+    routes::Routes,
+    trainer::Trainer,
 };
-use crate::{Options, Snapshotter, desk::Desk, handle::no_resources};
+use crate::{
+    desk::Desk, error::no_resources, options::Options, progress::Progress, snapshotter::Snapshotter,
+};
 
-/// When this many inputs wait, connections are no longer read.
+/// While this many inputs wait, the connections are not read.
 const INBOX_MAX: usize = 64;
-/// How long a host that is dropped tries to get its last words out.
-const FAREWELL_MAX: Duration = Duration::from_millis(500);
-
-/// From the tasks that serve connections.
-enum Input {
-    Event(Event),
-    Route(RouteNews),
-    LinkLost(LinkKey, u64),
-    Inspect(Inspection),
-}
-
-/// From this process's other threads. Each answers something that the runtime asked for, or is
-/// the last, so their queue needs no bound of its own.
-pub(crate) enum Local {
-    Event(Event),
-    /// A snapshot that was taken for an operator has been handed over.
-    Inspected,
-    Shutdown,
-}
+/// How long a host that is dropped tries to send its remaining messages.
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Setup {
     pub options: Options,
     pub model: Model,
     pub snapshotter: Arc<dyn Snapshotter>,
     pub desk: Arc<Desk>,
+    pub progress: Progress,
     pub local: UnboundedSender<Local>,
     pub local_inbox: UnboundedReceiver<Local>,
 }
@@ -76,25 +63,6 @@ pub(crate) struct Contact {
     pub shortcut: Shortcut,
 }
 
-/// What every part of the runtime knows.
-#[derive(Clone)]
-struct Context {
-    network: Network,
-    hooks: Hooks,
-    peer: Peer,
-    /// Set when the host has joined.
-    run: Arc<OnceLock<RunId>>,
-    keeper: Arc<OnceLock<Keeper>>,
-    inputs: mpsc::Sender<Input>,
-}
-
-impl Context {
-    async fn send(&self, input: Input) {
-        // This fails only while the runtime shuts down, and ends the sender with it.
-        let _ = self.inputs.send(input).await;
-    }
-}
-
 pub(crate) struct Runtime {
     driver: Arc<Mutex<Driver>>,
     inbox: mpsc::Receiver<Input>,
@@ -104,14 +72,17 @@ pub(crate) struct Runtime {
 
 impl Runtime {
     pub async fn start(setup: Setup) -> Result<Self, Refusal> {
-        let Setup { options, model, snapshotter, desk, local, local_inbox } = setup;
+        let Setup { options, model, snapshotter, desk, progress, local, local_inbox } = setup;
         let credentials = options.credentials.as_deref();
         let security = Security::from_flags(credentials, Role::Host, options.insecure_network)?;
         let network = Network::new(&options.name, security);
         let (incarnation, run) = (Incarnation(rand::random()), Arc::new(OnceLock::new()));
         let (listen, advertised) = options.addresses()?;
-        let listener =
-            network.listen(listen, Role::Host, callers::vet(incarnation, run.clone()))?;
+        let listener = network.listen(
+            listen,
+            Role::Host,
+            inbound::check_greeting(incarnation, run.clone()),
+        )?;
         let address = SocketAddr::new(advertised, listener.local_address().port());
         let peer = Peer { incarnation, address, trainer_port: options.trainer_port };
 
@@ -122,7 +93,7 @@ impl Runtime {
         }
         let hooks = Hooks::connect(options.hooks.as_deref(), &options.name, Some(peer)).await?;
         network.obey(&hooks);
-        let memory = Memory::open(folder.path(), hooks.clone())?;
+        let log_id_file = LogIdFile::open(folder.path(), hooks.clone())?;
 
         let Options { name, domain, run_name, wish, last_step, coordinators, .. } = options;
         tracing::info!(name, domain, %address, "looking for the leader");
@@ -130,18 +101,18 @@ impl Runtime {
         let (inputs, inbox) = mpsc::channel(INBOX_MAX);
         let context = Context { network, hooks, peer, run, keeper: Arc::default(), inputs };
         let driver = Driver {
-            machine: Machine::new(Config { identity, model, remembered: memory.remembered() }),
+            machine: Machine::new(Config { identity, model, remembered: log_id_file.remembered() }),
             started: Instant::now(),
             pending: VecDeque::new(),
             routes: Routes::new(context.clone(), coordinators),
             peers: Peers::new(context.clone(), options.lane_threads),
-            callers: Callers::new(context.clone()),
-            trainer: Trainer::new(desk.clone(), snapshotter, local.clone()),
+            inbound: Inbound::new(context.clone()),
+            trainer: Trainer::new(desk.clone(), progress, snapshotter, local.clone()),
             context,
             local,
             desk,
             history,
-            memory,
+            log_id_file,
             folder,
         };
         Ok(Self { driver: Arc::new(Mutex::new(driver)), inbox, local_inbox, listener })
@@ -178,12 +149,12 @@ impl Runtime {
         }
         // The trainer's handle is being dropped, so nobody takes the shortcut any more.
         let Some(Ok(driver)) = Arc::into_inner(self.driver).map(Mutex::into_inner) else { return };
-        let farewell = async {
+        let flush = async {
             driver.routes.flushed().await;
-            driver.callers.flushed().await;
+            driver.inbound.flushed().await;
         };
-        // Whoever has not heard by then learns as much from the closed socket.
-        let _ = timeout(FAREWELL_MAX, farewell).await;
+        // A peer that misses those messages still sees the socket close.
+        let _ = timeout(FLUSH_TIMEOUT, flush).await;
     }
 }
 

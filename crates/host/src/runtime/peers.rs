@@ -1,39 +1,32 @@
-//! Outgoing connections to the hosts of the lane: one for gradients, and one for bulk.
+//! Outgoing connections to the hosts of the lane: one for gradients, and one for bulk data.
 //!
-//! Each is dialled when the first frame for it comes, if not before. Frames are lost only together with their
-//! link, and the state machine hears of every lost link.
+//! A link is dialled at the latest when its first frame is sent. Frames are lost only together with
+//! their link, and the state machine hears of every lost link.
 
 use std::{collections::HashMap, time::Duration};
 
 use bytes::Bytes;
 use spareline_core::host::Layout;
 use spareline_net::{Backlog, Connection, DialError, Frame, Introduction, Movers, Outbox, Purpose};
-use spareline_protocol::{Incarnation, Peer, PeerMessage};
+use spareline_protocol::{Peer, PeerMessage};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input};
+use super::context::{Context, Input, LinkKey};
 
-/// A peer that could not be reached is not dialled again sooner. Frames for it wait.
+/// A peer that could not be reached is dialled again after this long. Frames for it wait meanwhile.
 const REDIAL: Duration = Duration::from_millis(50);
-/// Longer than any step, so that only links to former peers are closed.
+/// An idle link is closed after this long. No step takes as long, so only former peers are affected.
 const IDLE_MAX: Duration = Duration::from_secs(300);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// Room for small messages, beside the room for payloads.
 const SLACK_BYTES: usize = 16 << 20;
-/// A smaller gradient is moved sooner than another thread wakes.
+/// A smaller gradient takes less time to send than another thread takes to wake.
 const THREADED_BYTES_MIN: usize = 1 << 20;
 /// From this many groups on, it pays to prepare a block of the sum for its many receivers.
 const MANY_GROUPS_MIN: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct LinkKey {
-    pub incarnation: Incarnation,
-    bulk: bool,
-}
-
 struct Link {
-    /// Tells this link's loss from that of an earlier one to the same peer.
     serial: u64,
     used_at: Instant,
     outbox: Outbox,
@@ -50,7 +43,7 @@ pub(super) struct Peers {
     swept_at: Instant,
     layout: Layout,
     groups: usize,
-    /// A block of the sum goes to the whole roster in a row, and is checksummed only once.
+    /// A block of the sum is sent to all participants in a row, and this lets it be checksummed only once.
     encoded: Option<(PeerMessage, Bytes, Frame)>,
 }
 
@@ -106,7 +99,7 @@ impl Peers {
         sent.is_ok() || !self.lose(key, serial)
     }
 
-    /// Returns whether this is news.
+    /// Closes a link, and returns false if it had been closed or replaced already.
     pub fn lose(&mut self, key: LinkKey, serial: u64) -> bool {
         let is_current = self.links.get(&key).is_some_and(|link| link.serial == serial);
         if is_current {
@@ -120,7 +113,7 @@ impl Peers {
         self.links.values().for_each(|link| link.outbox.abandon());
     }
 
-    /// Lets go of the last payload, which may be a slice of a whole gradient.
+    /// Drops the last payload, which may keep a whole gradient alive.
     pub fn forget_encoded(&mut self) {
         self.encoded = None;
     }
@@ -150,9 +143,9 @@ impl Peers {
         frame
     }
 
-    /// The most that a sound peer can be owed. Queued frames share the state machine's buffers.
+    /// The most that can be queued for a healthy peer. Queued frames share the state machine's buffers.
     fn outbox_bytes_max(&self, bulk: bool) -> usize {
-        // In a replay one host may send the parts of all groups, and a follower wants a few sums.
+        // In a replay one host may send the parts of all groups, and a standby wants a few sums.
         let gradients = self.layout.gradient_bytes().saturating_mul(self.groups + 8);
         SLACK_BYTES.saturating_add(if bulk { self.layout.state_bytes as usize } else { gradients })
     }
@@ -172,7 +165,7 @@ impl Peers {
             if let Err(error) = carry(&context, peer, purpose, backlog).await {
                 tracing::debug!(address = %peer.address, %error, "lost a peer");
             }
-            context.send(Input::LinkLost(key, serial)).await;
+            context.send(Input::LinkLost { key, serial }).await;
         };
         let task = if key.bulk { tokio::spawn(work) } else { self.movers.spawn(work) };
         let task = AbortOnDropHandle::new(task);

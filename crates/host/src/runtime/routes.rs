@@ -1,40 +1,27 @@
-//! Connections towards the leader: one to each coordinator, or one to the captain.
+//! Connections towards the leader: one to each coordinator, or one to the relay.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_core::host::{Event, Route};
 use spareline_net::{Connection, DialError, Frame, Introduction, Outbox, Purpose, Redial};
-use spareline_protocol::{Down, Peer, Refusal, Up};
+use spareline_protocol::{Peer, Refusal, Up};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input};
+use super::context::{Context, Input, RouteNews};
 
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
 
-pub(super) struct RouteNews {
-    route: Route,
-    /// Tells the route's present dialler from one that was stopped while it had news on the way.
-    serial: u64,
-    what: What,
-}
-
-enum What {
-    Opened { name: String, outbox: Outbox },
-    Down(Down),
-    Closed,
-    Incompatible(Refusal),
-}
-
 pub(super) struct Routes {
     context: Context,
-    /// A place in this list names a route, so a retired address leaves a gap.
+    /// A route is an index into this list, so an address that is removed leaves a gap.
     coordinators: Vec<Option<String>>,
-    /// This many came from the user, and are kept: the leader's may not work from here.
+    /// This many addresses came from the user. They are always kept, because the addresses that the
+    /// leader sends may not be reachable from this machine.
     given: usize,
     /// Routes that turned out to lead to a coordinator that another route reaches already.
     aliases: BTreeSet<Route>,
     wants_coordinators: bool,
-    captain: Option<Peer>,
+    relay: Option<Peer>,
     diallers: BTreeMap<Route, Dialler>,
     serials: u64,
     ever_opened: bool,
@@ -54,15 +41,15 @@ impl Routes {
             coordinators: coordinators.into_iter().map(Some).collect(),
             aliases: BTreeSet::new(),
             wants_coordinators: false,
-            captain: None,
+            relay: None,
             diallers: BTreeMap::new(),
             serials: 0,
             ever_opened: false,
         }
     }
 
-    pub fn keep(&mut self, coordinators: bool, captain: Option<Peer>) {
-        (self.wants_coordinators, self.captain) = (coordinators, captain);
+    pub fn keep(&mut self, coordinators: bool, relay: Option<Peer>) {
+        (self.wants_coordinators, self.relay) = (coordinators, relay);
         self.reconcile();
     }
 
@@ -81,7 +68,7 @@ impl Routes {
         self.reconcile().into_iter().map(Event::RouteClosed).collect()
     }
 
-    /// A route that cannot take the message is closed, since the stream would have a gap.
+    /// A route that cannot take the message is closed, because its stream would otherwise have a gap.
     pub fn send(&mut self, route: Route, up: &Up) -> Option<Event> {
         let (_, outbox) = self.diallers.get(&route)?.open.as_ref()?;
         outbox.send(Frame::new(up)).err()?;
@@ -90,29 +77,34 @@ impl Routes {
         Some(Event::RouteClosed(route))
     }
 
-    /// Fails if the host can never join.
-    pub fn hear(&mut self, news: RouteNews) -> Result<Option<Event>, Refusal> {
-        let RouteNews { route, serial, what } = news;
-        let is_alias = matches!((route, &what), (Route::Coordinator(_), What::Opened { name, .. }) if self.reaches(name));
+    /// Returns an error if the coordinator is incompatible, so that the host can never join.
+    pub fn on_news(
+        &mut self,
+        route: Route,
+        serial: u64,
+        news: RouteNews,
+    ) -> Result<Option<Event>, Refusal> {
+        let is_alias = matches!(route, Route::Coordinator(_))
+            && matches!(&news, RouteNews::Opened { name, .. } if self.reaches(name));
         let Some(dialler) = self.diallers.get_mut(&route).filter(|d| d.serial == serial) else {
             return Ok(None);
         };
-        Ok(match what {
-            What::Opened { .. } if is_alias => {
+        Ok(match news {
+            RouteNews::Opened { .. } if is_alias => {
                 self.aliases.insert(route);
                 self.reconcile();
                 None
             }
-            What::Opened { name, outbox } => {
+            RouteNews::Opened { name, outbox } => {
                 tracing::debug!(name, ?route, "connected");
                 dialler.open = Some((name, outbox));
                 self.ever_opened = true;
                 Some(Event::RouteOpened(route))
             }
-            What::Down(down) => dialler.open.is_some().then_some(Event::Down(route, down)),
-            What::Closed => dialler.open.take().map(|_| Event::RouteClosed(route)),
-            What::Incompatible(refusal) if !self.ever_opened => return Err(refusal),
-            What::Incompatible(_) => None,
+            RouteNews::Down(down) => dialler.open.is_some().then_some(Event::Down(route, down)),
+            RouteNews::Closed => dialler.open.take().map(|_| Event::RouteClosed(route)),
+            RouteNews::Incompatible(refusal) if !self.ever_opened => return Err(refusal),
+            RouteNews::Incompatible(_) => None,
         })
     }
 
@@ -129,15 +121,15 @@ impl Routes {
     }
 
     fn wanted(&self) -> BTreeMap<Route, (String, Purpose)> {
-        let places = self.coordinators.iter().enumerate().filter(|_| self.wants_coordinators);
-        let coordinators = places.filter_map(|(place, address)| {
-            Some((Route::Coordinator(place), (address.clone()?, Purpose::Control)))
+        let indices = self.coordinators.iter().enumerate().filter(|_| self.wants_coordinators);
+        let coordinators = indices.filter_map(|(index, address)| {
+            Some((Route::Coordinator(index), (address.clone()?, Purpose::Control)))
         });
-        let captain = self.captain.zip(self.context.run.get()).map(|(captain, &run)| {
-            let call = Introduction { run, from: self.context.peer, to: captain.incarnation };
-            (Route::Captain(captain), (captain.address.to_string(), Purpose::Relay(call)))
+        let relay = self.relay.zip(self.context.run.get()).map(|(relay, &run)| {
+            let call = Introduction { run, from: self.context.peer, to: relay.incarnation };
+            (Route::Captain(relay), (relay.address.to_string(), Purpose::Relay(call)))
         });
-        coordinators.filter(|(route, _)| !self.aliases.contains(route)).chain(captain).collect()
+        coordinators.filter(|(route, _)| !self.aliases.contains(route)).chain(relay).collect()
     }
 
     /// Starts and stops diallers. Returns the routes that were open and no longer are.
@@ -181,7 +173,7 @@ impl Call {
                     }
                     redial.note_failure(&error);
                     if let DialError::Incompatible(refusal) = error {
-                        self.tell(What::Incompatible(refusal)).await;
+                        self.tell(RouteNews::Incompatible(refusal)).await;
                     }
                 }
             }
@@ -191,15 +183,14 @@ impl Call {
 
     async fn carry(&self, connection: Connection) {
         let Connection { peer_name: name, mut reader, writer, .. } = connection;
-        self.tell(What::Opened { name, outbox: writer.spawn(OUTBOX_BYTES_MAX) }).await;
+        self.tell(RouteNews::Opened { name, outbox: writer.spawn(OUTBOX_BYTES_MAX) }).await;
         while let Ok(down) = reader.recv().await {
-            self.tell(What::Down(down)).await;
+            self.tell(RouteNews::Down(down)).await;
         }
-        self.tell(What::Closed).await;
+        self.tell(RouteNews::Closed).await;
     }
 
-    async fn tell(&self, what: What) {
-        let news = RouteNews { route: self.route, serial: self.serial, what };
-        self.context.send(Input::Route(news)).await;
+    async fn tell(&self, news: RouteNews) {
+        self.context.send(Input::Route { route: self.route, serial: self.serial, news }).await;
     }
 }

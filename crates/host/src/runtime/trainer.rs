@@ -1,7 +1,7 @@
 //! The runtime's side of the trainer: its tasks, and snapshots of its state.
 //!
-//! The state machine keeps its own snapshots apart from tasks that change the state. It does not
-//! know of those that operators ask for, so this module keeps them apart.
+//! A snapshot must not overlap with a task that changes the state. The state machine ensures that
+//! for its own snapshots. It does not know of the operators' inspections, so this module does.
 
 use std::{
     collections::VecDeque,
@@ -10,35 +10,30 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use bytes::Bytes;
-use spareline_core::host::{Event, Snapshot, SnapshotId, Task};
+use spareline_core::host::{Event, Snapshot, SnapshotId, Task, TaskProgress};
 use spareline_protocol::{Ending, Inspected, Share, StateId};
 use spareline_store::{
     keeper::Draft,
     snapshot::{Label, Sink, in_memory},
 };
-use tokio::sync::{mpsc::UnboundedSender, oneshot};
+use tokio::sync::mpsc::UnboundedSender;
 
-use super::Local;
-use crate::{Snapshotter, desk::Desk, handle::no_resources};
+use super::context::{Inspection, Local};
+use crate::{desk::Desk, error::no_resources, progress::Progress, snapshotter::Snapshotter};
 
 const INSPECTIONS_MAX: usize = 16;
 
-/// An operator's request for a share. Dropping it answers that there is none.
-pub(super) struct Inspection {
-    pub share: Share,
-    pub reply: oneshot::Sender<(Inspected, Bytes)>,
-}
-
-/// Work for the snapshots' thread, which gives the news that it is done.
+/// Work for the snapshot thread. It returns the message that says that it is done.
 type Order = Box<dyn FnOnce(&dyn Snapshotter) -> Local + Send>;
 
 pub(super) struct Trainer {
     desk: Arc<Desk>,
+    progress: Progress,
+    last_sample: TaskProgress,
     snapshotter: Arc<dyn Snapshotter>,
     local: UnboundedSender<Local>,
-    /// The thread is the snapshots' own: the next update waits for them, so they must never
-    /// queue behind a slow disk. It starts with the first.
+    /// Snapshots have a thread of their own, which starts with the first one. The next update waits
+    /// for them, so they must never queue behind a slow disk.
     orders: Option<mpsc::Sender<Order>>,
     is_changing: bool,
     inspections: VecDeque<Inspection>,
@@ -50,11 +45,14 @@ pub(super) struct Trainer {
 impl Trainer {
     pub fn new(
         desk: Arc<Desk>,
+        progress: Progress,
         snapshotter: Arc<dyn Snapshotter>,
         local: UnboundedSender<Local>,
     ) -> Self {
         Self {
             desk,
+            progress,
+            last_sample: TaskProgress::default(),
             snapshotter,
             local,
             orders: None,
@@ -66,6 +64,7 @@ impl Trainer {
     }
 
     pub fn assign(&mut self, task: Task) {
+        self.progress.on_task_issued();
         self.is_changing = matches!(
             task,
             Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. }
@@ -75,6 +74,13 @@ impl Trainer {
         } else {
             self.desk.assign(task, false);
         }
+    }
+
+    /// Reads the trainer's counters. A trainer that reports nothing causes no events.
+    pub fn sample_progress(&mut self) -> Option<TaskProgress> {
+        let sample = self.progress.sample();
+        let former = std::mem::replace(&mut self.last_sample, sample);
+        [former, sample].iter().any(|it| *it != TaskProgress::default()).then_some(sample)
     }
 
     pub fn cancel(&mut self) {
@@ -88,13 +94,13 @@ impl Trainer {
         self.is_changing = false;
     }
 
-    pub fn snapshot(&mut self, id: SnapshotId, share: Share) {
-        self.order(Box::new(move |state| Local::Event(Event::Snapshot(id, whole(state, share)))));
+    pub fn snapshot(&mut self, id: SnapshotId, chunk: Share) {
+        self.order(Box::new(move |state| Local::Event(Event::Snapshot(id, whole(state, chunk)))));
     }
 
-    pub fn save(&mut self, id: SnapshotId, share: Share, mut draft: Draft) {
+    pub fn save(&mut self, id: SnapshotId, chunk: Share, mut draft: Draft) {
         self.order(Box::new(move |state| {
-            let is_copied = copy(state, share, &mut draft).map(|label| draft.finish(label)).is_ok();
+            let is_copied = copy(state, chunk, &mut draft).map(|label| draft.finish(label)).is_ok();
             Local::Event(Event::Saved(id, is_copied))
         }));
     }
@@ -112,16 +118,16 @@ impl Trainer {
         }
     }
 
-    /// `holds` names the state, if it is a whole slice.
+    /// `holds` names the verified state, if the host has one.
     pub fn serve_inspections(&mut self, holds: Option<StateId>) {
         while !self.is_changing
             && !self.is_inspected
-            && let Some(Inspection { share, reply }) = self.inspections.pop_front()
+            && let Some(Inspection { chunk, reply }) = self.inspections.pop_front()
         {
             let Some(StateId { rank, step, .. }) = holds else { continue };
             self.is_inspected = true;
             let answer = move |state: &dyn Snapshotter| {
-                if let Some(Snapshot { bytes, start, stop, digest }) = whole(state, share) {
+                if let Some(Snapshot { bytes, start, stop, digest }) = whole(state, chunk) {
                     // The operator may have hung up.
                     let _ = reply.send((Inspected { rank, step, start, stop, digest }, bytes));
                 }
@@ -150,15 +156,15 @@ impl Trainer {
     }
 }
 
-fn whole(state: &dyn Snapshotter, share: Share) -> Option<Snapshot> {
-    in_memory(|sink| copy(state, share, sink)).ok()
+fn whole(state: &dyn Snapshotter, chunk: Share) -> Option<Snapshot> {
+    in_memory(|sink| copy(state, chunk, sink)).ok()
 }
 
-fn copy(state: &dyn Snapshotter, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
-    // The share was named by a peer or an operator.
-    ensure!(share.index < share.of, "there is no such share");
-    // An unanswered order would hold up the next update for good.
-    let copied = catch_unwind(AssertUnwindSafe(|| state.snapshot(share, sink)));
+fn copy(state: &dyn Snapshotter, chunk: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
+    // The chunk was named by a peer or an operator.
+    ensure!(chunk.index < chunk.of, "there is no such chunk");
+    // A panic is caught, because an unanswered order would hold up the next update forever.
+    let copied = catch_unwind(AssertUnwindSafe(|| state.snapshot(chunk, sink)));
     let copied = copied.unwrap_or_else(|_| bail!("the trainer panicked"));
-    copied.inspect_err(|error| tracing::warn!(?share, "cannot copy the state: {error:#}"))
+    copied.inspect_err(|error| tracing::warn!(?chunk, "cannot copy the state: {error:#}"))
 }

@@ -4,8 +4,8 @@ use std::{fmt::Display, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use pyo3::prelude::*;
-use spareline_host::{self as host, Cancel, Next, Snapshotter};
+use pyo3::{exceptions::PyValueError, prelude::*};
+use spareline_host::{self as host, Cancel, Next, Progress, ScriptPhase, Snapshotter};
 use spareline_protocol::{Ending, GroupId, Model, Refusal, Share, Step, Wish};
 use spareline_store::snapshot::{Label, Sink};
 
@@ -101,6 +101,7 @@ pub struct Host {
     /// `None` once closed.
     running: Mutex<Option<Arc<host::Host>>>,
     cancel: Cancel,
+    progress: Progress,
     snapshots: Arc<Snapshots>,
     /// That of the latest `Compute`, which an `Exchange` follows.
     group: Mutex<GroupId>,
@@ -123,9 +124,9 @@ impl Host {
         let snapshots = Arc::new(Snapshots::default());
         let start = || host::Host::start(options, Model { parameters, facts }, snapshots.clone());
         let host = py.detach(start).map_err(failure)?;
-        let cancel = host.cancel_token();
+        let (cancel, progress) = (host.cancel_token(), host.progress());
         let running = Mutex::new(Some(Arc::new(host)));
-        Ok(Self { running, cancel, snapshots, group: Mutex::default() })
+        Ok(Self { running, cancel, progress, snapshots, group: Mutex::default() })
     }
 
     /// Waits without the GIL. Raises for Ctrl-C, and if the run cannot go on.
@@ -162,6 +163,34 @@ impl Host {
     /// `look` is called on another thread, with a share's index and the number of shares.
     fn serve_snapshots(&self, py: Python<'_>, look: Py<PyAny>) {
         py.detach(|| *self.snapshots.0.lock() = Some(look));
+    }
+
+    /// Call this once for each collective, send or receive, when it is issued.
+    ///
+    /// This method and the next three are cheap, and any thread may call them at any time.
+    fn count_collective(&self) {
+        self.progress.count_collective();
+    }
+
+    /// Call this before blocking on a collective. Waits may nest and overlap.
+    fn begin_wait(&self) {
+        self.progress.begin_wait();
+    }
+
+    /// Call this once for each `begin_wait`, also if the collective has failed.
+    fn end_wait(&self) {
+        self.progress.end_wait();
+    }
+
+    /// Says that the script is in `"user_code"` or in `"load_batch"`, or with `None` in neither.
+    fn set_script_phase(&self, phase: Option<&str>) -> PyResult<()> {
+        let parse = |name| match name {
+            "user_code" => Ok(ScriptPhase::UserCode),
+            "load_batch" => Ok(ScriptPhase::LoadBatch),
+            _ => Err(PyValueError::new_err(format!("there is no script phase named {name:?}"))),
+        };
+        self.progress.set_script_phase(phase.map(parse).transpose()?);
+        Ok(())
     }
 
     fn leave(&self) -> PyResult<()> {

@@ -1,7 +1,8 @@
-//! What a host's folder remembers: its run, and the latest log entry that it acted on.
+//! The file in which a host keeps its run and the ID of the latest log entry that it acted on.
 //!
-//! Coordinators that cannot trust their own disks go by these marks. The record is far smaller
-//! than a sector and is overwritten in place, so a step pays one `pwrite` and never an `fsync`.
+//! Hosts show these IDs to coordinators, so that a coordinator whose disk has gone back in time
+//! notices. The record is far smaller than a sector and is overwritten in place, so a step pays for
+//! one `pwrite` and never waits for an `fsync`.
 
 use std::{
     fs::File,
@@ -20,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 const FILE_NAME: &str = "mark";
 const RECORD_BYTES: usize = 32;
 
-pub(super) struct Memory {
+pub(super) struct LogIdFile {
     file: Arc<File>,
     hooks: Hooks,
     remembered: Option<(RunId, Mark)>,
@@ -29,7 +30,7 @@ pub(super) struct Memory {
     _syncer: AbortOnDropHandle<()>,
 }
 
-impl Memory {
+impl LogIdFile {
     pub fn open(dir: &Path, hooks: Hooks) -> Result<Self, Refusal> {
         let path = dir.join(FILE_NAME);
         let opened =
@@ -70,7 +71,7 @@ impl Memory {
         }
     }
 
-    /// A host with a bad disk is a poorer witness, but it can still train.
+    /// A failed write is only logged, because a host with a bad disk can still train.
     fn write(&mut self, run: RunId, mark: Mark, sync: bool) {
         self.remembered = Some((run, mark));
         let written =
@@ -86,7 +87,7 @@ impl Memory {
     }
 }
 
-/// One sync at a time, which covers all the writes before it.
+/// Runs one sync at a time. Each sync covers all the writes before it.
 async fn keep_synced(file: Arc<File>, dir: PathBuf, wanted: Arc<Notify>) {
     let mut unsynced_dir = Some(dir);
     loop {
@@ -127,11 +128,11 @@ mod tests {
     #[tokio::test]
     async fn the_mark_outlives_a_restart_and_a_rejoin() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Memory::open(dir.path(), Hooks::default()).unwrap();
-        let mut memory = open();
-        assert_eq!(memory.remembered(), None);
-        memory.join(RunId(9));
-        memory.remember(MARK, false);
+        let open = || LogIdFile::open(dir.path(), Hooks::default()).unwrap();
+        let mut file = open();
+        assert_eq!(file.remembered(), None);
+        file.join(RunId(9));
+        file.remember(MARK, false);
         open().join(RunId(9));
         assert_eq!(open().remembered(), Some((RunId(9), MARK)));
     }

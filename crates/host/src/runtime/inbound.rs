@@ -1,4 +1,4 @@
-//! Incoming connections: peers, the members of a captain's crew, and operators.
+//! Incoming connections: from peers, from the hosts that this one relays for, and from operators.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -13,17 +13,17 @@ use spareline_protocol::{Incarnation, Inspected, Peer, Refusal, RunId, Share};
 use tokio::{sync::oneshot, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, Input, trainer::Inspection};
+use super::context::{Context, Input, Inspection};
 
 const MEMBER_OUTBOX_BYTES_MAX: usize = 16 << 20;
 const INSPECTOR_IDLE_MAX: Duration = Duration::from_secs(60);
 /// Beyond this many, the names of peers that are no longer connected are forgotten.
 const NAMES_MAX: usize = 4096;
-/// After a payload of this size a reader lets the others have a turn.
+/// After a payload of this size a reader yields, so that it does not starve the other readers.
 const TURN_BYTES: usize = 64 << 10;
 
-/// Refuses a caller who meant an earlier process at this address, or another run.
-pub(super) fn vet(
+/// Refuses a connection that is meant for an earlier process at this address, or for another run.
+pub(super) fn check_greeting(
     incarnation: Incarnation,
     run: Arc<OnceLock<RunId>>,
 ) -> impl Fn(&Greeting) -> Result<(), Refusal> {
@@ -39,7 +39,7 @@ pub(super) fn vet(
     }
 }
 
-pub(super) struct Callers {
+pub(super) struct Inbound {
     context: Context,
     members: BTreeMap<MemberId, (Outbox, AbortOnDropHandle<()>)>,
     member_ids: u64,
@@ -47,7 +47,7 @@ pub(super) struct Callers {
     names: HashMap<Incarnation, Arc<str>>,
 }
 
-impl Callers {
+impl Inbound {
     pub fn new(context: Context) -> Self {
         Self { context, members: BTreeMap::new(), member_ids: 0, names: HashMap::new() }
     }
@@ -94,7 +94,7 @@ impl Callers {
         self.members.get(&member).is_some_and(|(outbox, _)| outbox.send(frame).is_ok())
     }
 
-    /// Returns whether it was open.
+    /// Returns whether the connection was open.
     pub fn close_member(&mut self, member: MemberId) -> bool {
         self.members.remove(&member).is_some()
     }
@@ -129,7 +129,7 @@ async fn read_peer(context: Context, peer: Peer, name: Arc<str>, mut connection:
             tokio::task::yield_now().await;
         }
     };
-    // Closing tells the sender, whose state machine then deals with what was lost.
+    // The sender sees the connection close, and then resends what may have been lost.
     if error.kind() == io::ErrorKind::InvalidData {
         tracing::warn!(peer = &*name, %error, "closing a connection that carried damaged data");
     }
@@ -144,9 +144,9 @@ async fn read_member(context: Context, member: MemberId, mut reader: FrameReader
 
 async fn serve_inspector(context: Context, mut connection: Connection) -> io::Result<()> {
     loop {
-        let share: Share = timeout(INSPECTOR_IDLE_MAX, connection.reader.recv()).await??;
+        let chunk: Share = timeout(INSPECTOR_IDLE_MAX, connection.reader.recv()).await??;
         let (reply, answer) = oneshot::channel();
-        context.send(Input::Inspect(Inspection { share, reply })).await;
+        context.send(Input::Inspect(Inspection { chunk, reply })).await;
         match answer.await {
             Ok((inspected, bytes)) => {
                 connection.writer.send_with_payload(&Some(inspected), bytes).await?;
