@@ -8,6 +8,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 |---|---|
 | **The step** | |
 | [Direct exchange, or a chain](direct-or-chain.md) | Four ways to add gradients, from 8 to 480 groups. |
+| [One failure detector](one-failure-detector.md) | Hosts say what they are doing, and one rule replaces five. |
 | [How long to wait for a host](how-long-to-wait.md) | Quick eviction against false eviction. |
 | [Hosts outside the roster pull committed sums](followers-pull-sums.md) | Why one fault moves one slice. |
 | [Sharing a link](sharing-a-link.md) | Gradients, followers and resyncs on one wire. |

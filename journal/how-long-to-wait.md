@@ -18,6 +18,7 @@ its usual time, a silent host costs nothing, so it is not fenced until it would 
 
 `experiments/eviction/run.sh` runs 8 groups of 4 hosts with 200 ms steps for a minute, on 4 to 8
 cores of a 32-core Xeon VM that was busy with other work. Two seeds; both are shown.
+(At commit 4156e9a the script still built the three rules itself.)
 
 | | patient | adaptive | reckless |
 |---|---|---|---|

@@ -1,34 +1,25 @@
 #!/usr/bin/env bash
 # Quick eviction against false eviction: see journal/how-long-to-wait.md.
 #
-#   experiments/eviction/run.sh [CORES] [SEEDS] [SCENARIOS]    from the repository's root
+#   experiments/eviction/run.sh "BINARY..." [CORES] [SEEDS] [SCENARIOS]    from the repository's root
 #
-# Builds the leader with three rules for `Tempo::haste`, and runs each on a few cores: with real
-# faults, with hiccups, and with noisy neighbours but no faults.
+# Runs each build of the `spareline` command in turn on a few cores: with real faults, with hiccups,
+# and with noisy neighbours but no faults.
 set -euo pipefail
-cores=${1:-0-3}
-seeds=${2:-1 2}
-scenarios=${3:-failing hiccups healthy}
+binaries=$1
+cores=${2:-0-3}
+seeds=${3:-1 2}
+scenarios=${4:-failing hiccups healthy}
 here=$PWD/experiments/eviction
 work=$(mktemp -d)
 noise=()
 trap 'kill "${noise[@]}" 2>/dev/null; rm -rf "$work"' EXIT
 
-git archive HEAD --prefix=source/ | tar -x -C "$work"
-tempo=crates/core/src/leader/tempo.rs
-grep -q '^        self.haste$' $tempo || { echo "$tempo has changed: mend this script" >&2; exit 1; }
-declare -A rules=([patient]='self.patience' [adaptive]='self.haste' [reckless]='Duration::from_millis(150)')
-for rule in "${!rules[@]}"; do
-    sed "s/^        self.haste\$/        ${rules[$rule]}/" $tempo >"$work/source/$tempo"
-    (cd "$work/source" && cargo build --quiet --release -p spareline-cli 2>/dev/null)
-    cp "$work/source/target/release/spareline" "$work/$rule"
-done
-
 measure() {
     for seed in $seeds; do
-        for rule in patient adaptive reckless; do
-            echo "== $1, $rule, seed $seed"
-            taskset -c "$cores" "$work/$rule" drill "$here/$1.toml" --seed "$seed" --dir "$work/run" 2>&1 |
+        for binary in $binaries; do
+            echo "== $1, $binary, seed $seed"
+            taskset -c "$cores" "$binary" drill "$here/$1.toml" --seed "$seed" --dir "$work/run" 2>&1 |
                 grep -E '^  (hang|pause) host|resyncs|goodput|error' || true
             echo "  fences: $(grep -c '"fenced"' "$work/run/history/c0.jsonl")"
             rm -rf "$work/run"

@@ -71,7 +71,7 @@ fn write_history(history: &History, ledger: &Ledger, index: u64, change: &Change
         Change::Catalog(CatalogChange::Durable { step }) => Event::Durable { step: *step },
         Change::Restore { id, step } => Event::Restore { id: *id, step: *step },
         Change::Fault { fault, fenced: Some(group), .. } => {
-            let (host, why) = (name(ledger, fault.host), fault.cause.to_string());
+            let (host, why) = (name(ledger, fault.host), fault.reason());
             return history.note(
                 index,
                 "fenced",
@@ -100,8 +100,11 @@ fn log(ledger: &Ledger, change: &Change) {
         }
         Change::Dismissed(host) => info!(host = name(host), "a drained host left"),
         Change::Fault { fault, slot, fenced } => {
-            let (slot, why) = (slot.map(tracing::field::display), fault.cause.to_string());
+            let (slot, why) = (slot.map(tracing::field::display), fault.reason());
             warn!(host = name(&fault.host), slot, why, fenced = fenced.is_some(), "a host failed");
+        }
+        Change::Outage { groups } => {
+            warn!(?groups, "too many groups fell silent at once, so no host is blamed");
         }
         Change::Roster { epoch, roster, .. } if roster.is_empty() => {
             info!(epoch = epoch.0, "training paused")

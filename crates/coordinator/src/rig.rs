@@ -77,7 +77,7 @@ impl Rig {
     pub fn fail(&mut self, slot: &str, cause: Cause, after_s: f64) {
         self.t += after_s;
         let slot: Slot = slot.parse().unwrap();
-        let faults = vec![Fault { host: self.ledger.seating().holder(slot).unwrap(), cause }];
+        let faults = vec![Fault::new(self.ledger.seating().holder(slot).unwrap(), cause)];
         let mut roster = self.ledger.roster().clone();
         roster.remove(slot.group);
         self.reshape(Lineup { roster, faults, ..Lineup::default() });

@@ -56,7 +56,7 @@ pub struct Testimony {
 pub enum Request {
     Hello(Box<Hello>),
     /// Also the heartbeat.
-    Report(Report),
+    Report(Box<Report>),
     Vote(Vote),
     Inventory(Box<Inventory>),
 }
@@ -125,22 +125,9 @@ pub struct Report {
     pub gathered_permille: u16,
     /// The donor of the latest piece of a resync.
     pub donor: Option<Incarnation>,
-    /// Goes up with every block received and every task done.
-    pub progress: u32,
-    /// The trainer is building or warming up its model, which may rightly take minutes.
-    pub preparing: bool,
-    /// The longest that this has taken it so far.
-    pub prepared_in: Duration,
-    /// How long it has had the sum for its next update, without finishing that update.
-    pub update_due_for: Duration,
-    /// How long its work on the step in flight had to wait for copies of its state.
-    pub held_up: Duration,
-    /// The version of the crew that it is warming up with at this moment.
-    pub warming_for: Option<u64>,
-    /// How long it last took to do that.
-    pub warmed_in: Duration,
-    /// The trainer was told to give up a task a while ago and has not, or hangs in an update.
-    pub stuck: bool,
+    /// The peers that have not answered its pings, and for how long. A host pings only while it
+    /// has been waiting for others for longer than usual.
+    pub unanswered: Vec<(Incarnation, Duration)>,
     /// The host has not heard the leader for a while. If this arrives, its path works one way.
     pub deaf: bool,
     pub trouble: Option<Trouble>,
@@ -189,17 +176,7 @@ pub enum TroubleKind {
     Failed,
     /// These peers do not answer. None is named if a trainer has given up its own exchange for no
     /// reason that the host can find.
-    Unreachable { peers: Vec<Incarnation>, reception: Reception },
-}
-
-/// Whether a host that cannot reach some peers can reach others. Ordered by how much it suggests
-/// that the fault is the host's own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Reception {
-    Good,
-    Unknown,
-    Patchy,
-    None,
+    Unreachable { peers: Vec<Incarnation> },
 }
 
 /// The host holds the whole sum of this round, and will apply it if the step commits.

@@ -92,7 +92,7 @@ timeouts! {
     start_max, "start_max_s" = 20_000;
     /// A restore goes ahead without further hosts once none has arrived for this long.
     restore_wait, "restore_wait_s" = 1_000;
-    /// How long a clean stop waits for its last checkpoint.
+    /// A clean stop gives up its last checkpoint when that has made no progress for this long.
     final_save, "final_save_s" = 120_000;
     /// A new host is refused if another host of its name still sends heartbeats after this long.
     duplicate_name, "duplicate_name_s" = 8_000;

@@ -123,6 +123,9 @@ impl World {
         let Some(machine) = &mut coordinator.machine else { return };
         let was_leading = machine.leader().is_some();
         coordinator.effects.extend(machine.handle(now, event));
+        if let Some((leader, ledger)) = machine.leader().zip(machine.ledger()) {
+            leader.check_invariants(ledger);
+        }
         let (wake_at, is_leading) = (machine.wake_at(), machine.leader().is_some());
         if is_leading && !was_leading {
             self.judge_election(node);

@@ -125,6 +125,10 @@ impl World {
                     format!("understudy {} for {slot}", name(host))
                 }
                 Change::Dismissed(host) => format!("dismiss {}", name(host)),
+                // The shorter traces leave out the measurements, which any change would shift.
+                Change::Fault { fault, .. } if world.trace.detail >= Detail::Events => {
+                    format!("blame {}: {}", name(fault.host), fault.reason())
+                }
                 Change::Fault { fault, .. } => {
                     format!("blame {}: {}", name(fault.host), fault.cause)
                 }

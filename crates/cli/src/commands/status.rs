@@ -136,7 +136,8 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 7
     };
     let hosts = status.hosts.iter().filter(is_listed).map(|host| {
         let slot = host.slot.map(|slot| format!(", {slot}")).unwrap_or_default();
-        let fault = host.fault.as_ref().map(|fault| format!(", as {fault}")).unwrap_or_default();
+        let fault =
+            host.fault.as_ref().map(|fault| format!("; evicted: {fault}")).unwrap_or_default();
         format!("{} ({}{slot}): {}{fault}", host.name, host.domain, host.condition)
     });
     let tiers = [("disks", Some(status.checkpoints.disks)), ("store", status.checkpoints.store)];
@@ -214,7 +215,7 @@ mod tests {
                 domain: "d2".into(),
                 slot: None,
                 condition: Condition::Down,
-                fault: Some("it went silent".into()),
+                fault: Some("no heartbeat for 0.8 s, limit 0.7 s".into()),
                 address: None,
                 incarnation: None,
                 step: None,
@@ -238,7 +239,7 @@ mod tests {
         checkpoints  disks: step 100, 20 behind
         resyncs      g2r1 on h6: 40% from h1
         hosts        4 training, 1 following, 1 resyncing, 1 down
-                     h5 (d2): down, as it went silent
+                     h5 (d2): down; evicted: no heartbeat for 0.8 s, limit 0.7 s
         ");
     }
 }

@@ -41,7 +41,7 @@ pub fn take_census(status: &mut Status, ledger: &Ledger, view: Option<View>, det
                 domain: seating.domain_name(record.domain).to_owned(),
                 slot: record.slot(),
                 condition,
-                fault: record.blamed.map(|cause| cause.to_string()),
+                fault: record.blamed.map(|cause| record.evidence.explain(cause)),
                 address: Some(record.peer.address),
                 incarnation: Some(record.peer.incarnation.to_string()),
                 step: view.and_then(|view| view.holding(host)).map(|holding| holding.step),

@@ -91,8 +91,16 @@ impl Timeline {
             }
             Change::Fault { fault, slot: Some(slot), fenced } => {
                 let name = &ledger.seating().host(fault.host).name;
-                self.fault(*slot, fenced.is_some(), format!("{slot} on {name}: {}", fault.cause));
+                self.fault(
+                    *slot,
+                    fenced.is_some(),
+                    format!("{slot} on {name}: {}", fault.reason()),
+                );
             }
+            Change::Outage { groups } => self.disturb(|incident| {
+                incident.groups.extend(groups.iter());
+                incident.add_cause("Too many groups fell silent at once to blame any host".into());
+            }),
             Change::Seated { slot: Some(slot), .. } => self.seated(*slot),
             Change::Joined(host) => {
                 self.just_joined = Some(*host);

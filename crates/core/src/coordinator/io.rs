@@ -3,6 +3,7 @@
 use spareline_consensus::{Evidence, Message, Write};
 use spareline_protocol::{Command, Down, HostId, Mark, Refusal, RunId, RunSpec, Step, Up};
 
+pub use crate::leader::{CommandId, LinkId};
 use crate::ledger::Change;
 
 #[derive(Clone, Debug)]
@@ -16,14 +17,6 @@ pub struct Config {
     /// The log is compacted after this many entries.
     pub snapshot_every_entries: u64,
 }
-
-/// A control connection, from a host or a captain. The runtime numbers them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u64);
-
-/// Pairs a [`Command`] with its answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct CommandId(pub u64);
 
 /// From one coordinator to another.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]

@@ -259,7 +259,7 @@ impl Coordinator {
         for action in leader.take_actions() {
             let effect = match action {
                 Action::Propose(entry) => {
-                    self.propose(now, entry);
+                    self.propose(now, *entry);
                     continue;
                 }
                 Action::Send(link, down) => Effect::Down(link, down),

@@ -36,6 +36,7 @@ mod control;
 mod io;
 mod lifecycle;
 mod machine;
+mod probe;
 mod rendezvous;
 mod replica;
 mod reporter;

@@ -11,8 +11,6 @@ use super::view::{ClusterView, Role};
 pub struct Reporter {
     /// Why the host cannot go on. It stands until the leader responds or the cause goes away.
     trouble: Option<Trouble>,
-    /// Counts finished tasks and received blocks.
-    progress: u32,
     last_sent: Report,
     /// The shards on this host's disk, which every new leader needs to hear of.
     pub inventory: Option<Inventory>,
@@ -61,14 +59,6 @@ impl Reporter {
     /// Makes a standby tell a new session about its state without waiting for a heartbeat.
     pub fn on_welcome(&mut self) {
         self.last_sent.holding = None;
-    }
-
-    pub fn progress(&self) -> u32 {
-        self.progress
-    }
-
-    pub fn count_progress(&mut self) {
-        self.progress = self.progress.wrapping_add(1);
     }
 
     /// Whether it is worth building a report between two heartbeats. A participant's votes show

@@ -28,11 +28,6 @@ pub enum Job {
 }
 
 impl Job {
-    /// Whether the trainer is building or compiling its model, which can take minutes.
-    pub fn is_initialization(self) -> bool {
-        matches!(self, Self::Prepare(_) | Self::WarmUp(_))
-    }
-
     pub fn changes_state(self) -> bool {
         matches!(self, Self::Prepare(_) | Self::Seed | Self::Install | Self::Apply(_))
     }
@@ -60,18 +55,10 @@ pub struct InFlight {
     started_during: Step,
 }
 
-/// How long the trainer's tasks have taken.
-#[derive(Debug, Default)]
-pub struct Timings {
-    pub longest_initialization: Duration,
-    pub last_rendezvous: Duration,
-    pub fastest_pass: Option<Duration>,
-}
-
 #[derive(Debug, Default)]
 pub struct Trainer {
     in_flight: Option<InFlight>,
-    timings: Timings,
+    fastest_pass: Option<Duration>,
 }
 
 impl Trainer {
@@ -83,8 +70,8 @@ impl Trainer {
         self.in_flight.map(|task| task.job)
     }
 
-    pub fn timings(&self) -> &Timings {
-        &self.timings
+    pub fn fastest_pass(&self) -> Option<Duration> {
+        self.fastest_pass
     }
 
     pub fn is_idle(&self) -> bool {
@@ -128,16 +115,9 @@ impl Trainer {
     /// Makes the trainer idle, and returns the task that `done` answers.
     pub fn finish(&mut self, now: Now, done: &Done) -> Option<InFlight> {
         let task = self.in_flight.take()?;
-        let (took, timings) = (now.saturating_sub(task.started_at), &mut self.timings);
-        match (task.job, done) {
-            (job, _) if job.is_initialization() => {
-                timings.longest_initialization = timings.longest_initialization.max(took);
-            }
-            (Job::Rendezvous(_), Done::Warm { .. }) => timings.last_rendezvous = took,
-            (Job::Compute(..), Done::Computed { .. }) if task.status == Status::Wanted => {
-                timings.fastest_pass = Some(timings.fastest_pass.unwrap_or(took).min(took));
-            }
-            _ => {}
+        if matches!(done, Done::Computed { .. }) && task.status == Status::Wanted {
+            let took = now.saturating_sub(task.started_at);
+            self.fastest_pass = Some(self.fastest_pass.unwrap_or(took).min(took));
         }
         Some(task)
     }

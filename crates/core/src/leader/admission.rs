@@ -7,14 +7,9 @@ use spareline_protocol::{
     is_valid_name,
 };
 
-use super::{Action, Leader, Presence, Session};
-use crate::{
-    coordinator::LinkId,
-    ledger::{Entry, Ledger, Role},
-};
+use super::{Action, Leader, LinkId, Presence, Session};
+use crate::ledger::{Entry, Ledger, Role};
 
-/// A process that is still heard this long after another claimed its name is not its ghost.
-const NAME_CLASH_AFTER: Duration = Duration::from_secs(8);
 /// A host that has no captain after this long holds up no other.
 const MOVING_IN_MAX: Duration = Duration::from_secs(2);
 const JOINS_PER_ENTRY_MAX: usize = 2048;
@@ -55,7 +50,7 @@ impl Leader {
     /// A connection has closed: the link itself, or that of one host behind a captain's link.
     pub(crate) fn on_closed(&mut self, ledger: &Ledger, link: LinkId, only: Option<Incarnation>) {
         let (first, last) = only.map_or((Incarnation(0), Incarnation(u64::MAX)), |one| (one, one));
-        let (now, patience) = (self.now(), self.sessions.patience);
+        let (now, patience) = (self.now(), self.sessions.timing.heartbeat_timeout);
         let mut is_urgent = false;
         for (_, caller) in self.callers.extract_if((link, first)..=(link, last), |_| true) {
             if self.lobby.get(&caller).is_some_and(|applicant| applicant.link == link) {
@@ -89,7 +84,7 @@ impl Leader {
     /// Whether hosts are streaming in. Those that still wait for room hear no leader, and a
     /// change of leader would not help them.
     pub(crate) fn is_receiving(&self, ledger: &Ledger) -> bool {
-        ledger.is_gathering() && self.recovery.has_arrivals(self.now())
+        ledger.is_gathering() && self.recovery.has_arrivals(self.now(), &ledger.spec().timeouts)
     }
 
     /// How many to admit now. In a crowd, those who are in must be seated and move behind their
@@ -117,7 +112,7 @@ impl Leader {
                 let hint = "start every host with the same model and the same initial state";
                 refused.push((identity.peer.incarnation, Refusal::new(difference, hint)));
             } else if namesake.is_some_and(|host| view.is_alive(host)) {
-                if now > *since + NAME_CLASH_AFTER {
+                if now > *since + view.timeouts().duplicate_name {
                     refused.push((identity.peer.incarnation, name_taken(hello)));
                 }
             } else if let Some(chosen_since) = names.get(&identity.name) {
@@ -204,7 +199,7 @@ impl Leader {
                 |host| view.is_alive(host) && view.seated_holding(host).is_some_and(is_near);
             let crew_version = ledger.seating().crew_version(group);
             // One that an earlier leader has told to is waiting for the rest.
-            let has_begun = |host| view.session(host).report.warming_for == Some(crew_version);
+            let has_begun = |host| view.is_in_rendezvous(host);
             if ledger.roster().contains(group)
                 || crew.iter().all(|host| host.is_some_and(is_there))
                 || view.crew(group).any(has_begun)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use spareline_protocol::{Digest, GroupId, HostId, Rank, Slot, Vote};
 
-use super::tempo::median;
+use super::timing::median;
 use crate::ledger::Ledger;
 
 #[derive(Debug)]
@@ -43,15 +43,31 @@ impl Ballot {
         self.missing == 0 && self.votes.iter().any(|crew| !crew.is_empty())
     }
 
+    /// Whether there is a place for each slot of the participants, and `missing` counts the empty ones.
+    pub fn fits(&self, ledger: &Ledger) -> bool {
+        let mut rows = ledger.spec().group_ids().zip(&self.votes);
+        rows.all(|(group, row)| row.is_empty() != ledger.roster().contains(group))
+            && self.votes.iter().flatten().filter(|vote| vote.is_none()).count() == self.missing
+    }
+
     fn all(&self) -> impl Iterator<Item = &Vote> {
         self.votes.iter().flatten().flatten()
     }
 
-    /// The slowest rank of a group, and how long it computed.
-    pub fn slowest(&self, group: GroupId) -> Option<(Rank, Duration)> {
-        let votes = self.votes[group.index()].iter().zip(0..);
-        let times = votes.filter_map(|(vote, rank)| Some((Rank(rank), vote.as_ref()?.took)));
-        times.max_by_key(|&(_, took)| took)
+    /// The slowest rank of a group, and how long the group took for its gradient. Time in user
+    /// code, data loading or a snapshot does not count, and a rank that waited is not the slowest.
+    pub fn slowest(&self, group: GroupId) -> Option<(Slot, Duration)> {
+        let votes =
+            || self.votes[group.index()].iter().zip(0..).filter_map(|(it, n)| it.zip(Some(n)));
+        let own_time = |(it, _): &(Vote, u32)| it.took.saturating_sub(it.excused + it.blocked);
+        let (_, rank) = votes().max_by_key(own_time)?;
+        let took = votes().map(|(vote, _)| vote.took).max()?;
+        Some((Slot { group, rank: Rank(rank) }, took.saturating_sub(self.excused(group))))
+    }
+
+    fn excused(&self, group: GroupId) -> Duration {
+        let votes = self.votes.get(group.index()).into_iter().flatten().flatten();
+        votes.map(|vote| vote.excused).max().unwrap_or_default()
     }
 
     /// The host whose parts most of a lane's reducers had to wait for, and for how long.
@@ -59,7 +75,7 @@ impl Ballot {
         let waits = self.votes.iter().filter_map(|crew| crew.get(rank.index())?.as_ref()?.waited);
         let group = majority(waits.clone().map(|(group, _)| group))?;
         let lags = waits.filter_map(|(named, lag)| (named == group).then_some(lag));
-        Some((Slot { group, rank }, median(lags)?))
+        Some((Slot { group, rank }, median(lags)?.saturating_sub(self.excused(group))))
     }
 
     /// The hosts of a lane measured the same sum, so any will do. Ranks are added in order.

@@ -33,7 +33,7 @@ impl Leader {
         // While a run gathers, its lanes change with every arrival and are of no use yet.
         if slot.is_none() {
             self.sessions[host].told_lane = 0;
-        } else if !(ledger.is_loading() && ledger.roster().is_empty()) {
+        } else if !ledger.is_loading() || ledger.phase().is_working() {
             self.tell_lane(ledger, host);
         }
     }

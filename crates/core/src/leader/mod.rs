@@ -6,37 +6,46 @@
 //! deposed leader can do no harm: it gets nothing applied.
 
 mod admission;
+mod attempt;
 mod ballot;
 mod briefing;
 mod copies;
 mod decide;
-mod lateness;
-mod links;
+mod detector;
 mod non_finite;
 mod recovery;
 mod requests;
+mod response;
 mod sessions;
 mod staffing;
-mod stalls;
-mod tempo;
-mod trouble;
+#[cfg(test)]
+mod testing;
+mod timing;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Slot, Step};
+use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Step};
 
-pub use self::sessions::{Presence, Session, View};
 use self::{
-    admission::Applicant, ballot::Ballot, lateness::Lateness, links::Links, non_finite::NonFinite,
-    recovery::Recovery, sessions::Sessions, tempo::Tempo,
+    admission::Applicant,
+    attempt::Attempts,
+    ballot::Ballot,
+    detector::{LinkHistory, Observations, Stragglers},
+    non_finite::NonFinite,
+    recovery::Recovery,
+    sessions::Sessions,
+    timing::TimingStats,
+};
+pub use self::{
+    requests::CommandId,
+    sessions::{LinkId, Presence, Session, View},
 };
 use crate::{
     archive::{Archivist, HostView, Order, Scene},
-    coordinator::{CommandId, LinkId},
-    ledger::{Change, Entry, Fault, Ledger, Phase, Role},
+    ledger::{Change, Entry, Evidence, Fault, Ledger, Phase, Role},
 };
 
 /// Each wake walks over every host, so a larger run is looked at less often.
@@ -50,7 +59,7 @@ const OVERSLEPT_MIN: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub(crate) enum Action {
-    Propose(Entry),
+    Propose(Box<Entry>),
     Send(LinkId, Down),
     Broadcast(Down),
     Rejected { from: HostId, step: Step, why: &'static str },
@@ -62,19 +71,16 @@ pub struct Leader {
     lobby: BTreeMap<Incarnation, Applicant>,
     /// Who has said hello on each link, so that its closing costs no walk over all hosts.
     callers: BTreeSet<(LinkId, Incarnation)>,
-    tempo: Tempo,
     archivist: Archivist,
     recovery: Recovery,
 
     ballot: Ballot,
-    opened_at: Now,
+    attempts: Attempts,
     /// Unknown if the step began under another leader, or was interrupted by a pause.
     step_began: Option<Now>,
-    lateness: Lateness,
-    links: Links,
+    stragglers: Stragglers,
+    links: LinkHistory,
     non_finite: NonFinite,
-    /// Hosts in the roster that ought to go, but that the quorum cannot spare.
-    unfit: BTreeSet<HostId>,
     /// Groups with a host that wants to leave, and for which no understudy was to be had.
     unrelieved: GroupSet,
 
@@ -105,22 +111,20 @@ impl Leader {
     pub(crate) fn new(now: Now, term: u64, ledger: &Ledger, inherited_ending: bool) -> Self {
         let hosts = ledger.seating().hosts().len();
         let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
-        let tempo = Tempo::new(now, ledger.spec(), ledger.step_time());
+        let timing = TimingStats::new(now, ledger.spec(), ledger.step_time());
         let all = (0..hosts).map(|_| Session::awaited(heard_at)).collect();
         Self {
-            sessions: Sessions { all, patience: tempo.patience() },
+            sessions: Sessions { all, timing },
             lobby: BTreeMap::new(),
             callers: BTreeSet::new(),
-            tempo,
             archivist: Archivist::new(now, term),
             recovery: Recovery::new(now, ledger),
             ballot: Ballot::new(ledger),
-            opened_at: now,
+            attempts: Attempts::first(heard_at),
             step_began: None,
-            lateness: Lateness::new(heard_at, ledger.spec().groups as usize),
-            links: Links::default(),
+            stragglers: Stragglers::default(),
+            links: LinkHistory::default(),
             non_finite: NonFinite::default(),
-            unfit: BTreeSet::new(),
             unrelieved: GroupSet::default(),
             halt: None,
             stopping_since: None,
@@ -150,7 +154,43 @@ impl Leader {
     /// Whether the run ought to be training, and is not.
     pub(crate) fn is_stalled(&self, ledger: &Ledger) -> bool {
         ledger.phase() == Phase::BelowQuorum
-            || self.lateness.is_long_overdue(self.sessions.view(self.now(), ledger), &self.tempo)
+            || self.attempts.is_long_overdue(self.sessions.view(self.now(), ledger))
+    }
+
+    fn observations<'a>(&'a self, now: Now, ledger: &'a Ledger) -> Observations<'a> {
+        let Self { attempts, links, stragglers, .. } = self;
+        Observations { view: self.sessions.view(now, ledger), attempts, links, stragglers }
+    }
+
+    /// Checks what must hold between any two events. The simulator calls this after each one.
+    ///
+    /// # Panics
+    ///
+    /// If the leader's state contradicts itself or the ledger.
+    pub fn check_invariants(&self, ledger: &Ledger) {
+        let (seating, timing) = (ledger.seating(), &self.sessions.timing);
+        assert_eq!(self.sessions.all.len(), seating.hosts().len(), "each host has one session");
+        assert!(self.ballot.fits(ledger), "only the participants vote, and each is counted once");
+        assert_eq!(
+            ledger.phase().is_working(),
+            !ledger.roster().is_empty(),
+            "a paused run is idle"
+        );
+        assert!(timing.blocking_timeout <= timing.heartbeat_timeout, "the timeouts are in order");
+        for ((_, record), session) in seating.hosts().zip(&self.sessions.all) {
+            if let Some(link) = session.link {
+                assert!(!session.closed, "a connected host does not count as closed");
+                let is_known = self.callers.contains(&(link, record.peer.incarnation));
+                assert!(is_known, "the leader will notice when a host's connection closes");
+            }
+        }
+        for (&incarnation, applicant) in &self.lobby {
+            assert!(seating.incarnated(incarnation).is_none(), "no host waits to join twice");
+            assert!(
+                self.callers.contains(&(applicant.link, incarnation)),
+                "applicants are connected"
+            );
+        }
     }
 
     pub(crate) fn wake_at(&self) -> Now {
@@ -191,10 +231,10 @@ impl Leader {
             self.relay(ledger, orders);
         }
         if self.clock >= self.beat_at {
-            self.beat_at = self.clock + self.tempo.pace_beats(link_count);
-            self.tempo.update(now);
-            self.sessions.patience = self.tempo.patience();
-            self.actions.push(Action::Broadcast(Down::Beat { patience: self.tempo.patience() }));
+            let timing = &mut self.sessions.timing;
+            self.beat_at = self.clock + timing.beat_gap(link_count);
+            timing.update(now, &ledger.spec().timeouts, link_count);
+            self.actions.push(Action::Broadcast(Down::Beat { patience: timing.heartbeat_timeout }));
             self.call_out(now, ledger);
             self.name_lenders(now, ledger);
         }
@@ -220,7 +260,7 @@ impl Leader {
             #[cfg(feature = "sabotage")]
             self.actions.extend(crate::sabotage::early_news(ledger, &entry).map(Action::Broadcast));
             self.proposal = Some(id);
-            self.actions.push(Action::Propose(entry));
+            self.actions.push(Action::Propose(Box::new(entry)));
         }
     }
 
@@ -255,20 +295,21 @@ impl Leader {
         let (mut is_new_round, mut is_new_step, mut is_routine) = (false, false, true);
         for change in changes {
             match *change {
-                Change::Committed { .. } | Change::Replayed { .. } => {
-                    is_new_step = true;
-                    self.lateness.begin_step(now);
-                }
-                Change::Roster { ref entered, ref roster, .. } => {
+                Change::Committed { .. } | Change::Replayed { .. } => is_new_step = true,
+                Change::Roster { ref roster, ref left, ref entered, .. } => {
                     is_new_round = true;
-                    self.lateness.admit(now, entered);
+                    self.attempts.record_round(now, roster, left, entered);
                     self.step_began = self.step_began.filter(|_| !roster.is_empty());
+                }
+                Change::Restore { .. } => {
+                    self.attempts = Attempts::first(now);
+                    self.sessions.all.iter_mut().for_each(|session| session.watched_since = now);
                 }
                 Change::Joined(host) => self.on_joined(now, ledger, host),
                 Change::Seated { host, .. } | Change::Understudy { host, .. } => {
-                    (self.sessions[host].seated_at, self.sessions[host].progressed_at) = (now, now);
+                    (self.sessions[host].seated_at, self.sessions[host].watched_since) = (now, now);
                 }
-                Change::Fault { fault, slot, .. } => self.on_blamed(now, ledger, fault, slot),
+                Change::Fault { fault, .. } => self.on_blamed(now, ledger, fault),
                 Change::Ended(_) => self.inherited_ending = false,
                 _ => {}
             }
@@ -276,7 +317,6 @@ impl Leader {
         }
         // Seats go first, so that a replaced host never sees its old group's new round as its own.
         if !is_routine {
-            self.lateness.note_renewed_crews(self.sessions.view(now, ledger));
             ledger.seating().hosts().for_each(|(host, _)| self.brief(ledger, host));
         }
         if is_new_round || is_new_step {
@@ -296,14 +336,13 @@ impl Leader {
         }
     }
 
-    fn on_blamed(&mut self, now: Now, ledger: &Ledger, fault: Fault, slot: Option<Slot>) {
-        let strikes = ledger.seating().host(fault.host).strikes;
-        let bench = staffing::bench_time(fault.cause, strikes, self.tempo.step.get());
-        self.sessions[fault.host].benched_until = now + bench;
-        // Its crew starts over, and may have been waiting for it until now.
-        let crew = slot.iter().flat_map(|slot| ledger.seating().crew(slot.group)).flatten();
-        for &mate in crew.filter(|&&mate| mate != fault.host) {
-            self.sessions[mate].progressed_at = now;
+    fn on_blamed(&mut self, now: Now, ledger: &Ledger, Fault { host, cause, evidence }: Fault) {
+        let (failures, timeouts) = (ledger.seating().host(host).strikes, &ledger.spec().timeouts);
+        let step = self.sessions.timing.step.get();
+        self.sessions[host].benched_until =
+            now + response::quarantine(cause, failures, step, timeouts);
+        if let Evidence::BrokenLink { peer, .. } = evidence {
+            self.links.record(now, timeouts.link_memory, host, peer);
         }
     }
 
@@ -313,17 +352,10 @@ impl Leader {
         let advance = Notice::Advance { mark: ledger.mark(), records, round: ledger.round() };
         self.actions.push(Action::Broadcast(Down::All(advance)));
         self.ballot = Ballot::new(ledger);
-        (self.opened_at, self.voted_at) = (now, None);
-        self.links.new_round(is_new_step);
-        self.unfit.retain(|&host| {
-            ledger
-                .seating()
-                .host(host)
-                .slot()
-                .is_some_and(|slot| ledger.roster().contains(slot.group))
-        });
+        self.voted_at = None;
         if is_new_step {
-            self.step_began = (!ledger.roster().is_empty()).then_some(now);
+            self.attempts = Attempts::first(now);
+            self.step_began = ledger.phase().is_working().then_some(now);
             self.has_announced_step = true;
         }
     }
@@ -361,8 +393,8 @@ impl Leader {
             position: ledger.position(),
             committed: ledger.committed(),
             loading: ledger.is_loading().then_some(ledger.position()),
-            paused: ledger.roster().is_empty(),
-            step_time: self.tempo.step.get(),
+            paused: view.is_paused(),
+            step_time: view.timing().step.get(),
             hosts: &hosts.collect::<Vec<_>>(),
             digests: &|step| ledger.steps().digests(step),
             step_log: &|step| ledger.steps().spans_until(step).to_vec(),
@@ -374,7 +406,9 @@ impl Leader {
         for order in orders {
             match order {
                 Order::Tell(host, duty) => self.tell(ledger, host, Notice::Duty(duty)),
-                Order::Propose(entry) => self.actions.push(Action::Propose(Entry::Catalog(entry))),
+                Order::Propose(entry) => {
+                    self.actions.push(Action::Propose(Box::new(Entry::Catalog(entry))))
+                }
             }
         }
     }

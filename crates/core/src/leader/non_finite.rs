@@ -1,19 +1,13 @@
 //! Tells a host that produces NaNs from a model that has blown up.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{
     GroupId, GroupSet, HostId, Now, Refusal, RefusalKind, Slot, Step, TroubleKind,
 };
 
-use super::{View, lateness::took, trouble::fresh_trouble};
+use super::View;
 use crate::ledger::{Cause, Fault};
-
-/// How long one step is tried on host after host, in case the machines come to their senses.
-const RETRIES_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub(super) struct NonFinite {
@@ -37,8 +31,8 @@ struct Retries {
 
 impl Retries {
     /// The groups with work that has failed on two hosts, once there has been time to try them all.
-    fn hopeless(&self, now: Now) -> impl Iterator<Item = GroupId> {
-        let is_time_up = now > self.since + RETRIES_MAX;
+    fn hopeless(&self, view: View) -> impl Iterator<Item = GroupId> {
+        let is_time_up = view.now > self.since + view.timeouts().non_finite_retry;
         let slots = self.failed_on.iter().filter(move |(_, hosts)| is_time_up && hosts.len() > 1);
         slots.map(|(slot, _)| slot.group)
     }
@@ -48,11 +42,11 @@ impl NonFinite {
     /// Blames nobody until some group has shown that a finite gradient is to be had.
     pub fn judge(&mut self, view: View) -> Result<Vec<Fault>, Refusal> {
         let (roster, step) = (view.ledger.roster(), view.ledger.position().next());
-        let has = |host, kind| fresh_trouble(view, host) == Some(&kind);
+        let has = |host, kind| view.trouble(host) == Some(&kind);
         if view.workers().any(|(_, host)| has(host, TroubleKind::Overflow)) {
             return Err(blown_up(format!("the gradients of step {step} add up to infinity")));
         }
-        self.suspects.retain(|&host, _| took(view, host).is_none());
+        self.suspects.retain(|&host, _| view.took(host).is_none());
         let failed: Vec<_> =
             view.workers().filter(|&(_, host)| has(host, TroubleKind::NonFinite)).collect();
         let groups: GroupSet = failed.iter().map(|&(group, _)| group).collect();
@@ -67,7 +61,7 @@ impl NonFinite {
         if sound.is_empty() && has_spoken_for_all && !is_known_finite {
             return Err(blown_up(format!("every group's gradient for step {step} is not finite")));
         }
-        let is_done = |group| view.crew(group).all(|host| took(view, host).is_some());
+        let is_done = |group| view.has_gradient(group);
         if !sound.is_empty() && !sound.iter().any(is_done) {
             return Ok(Vec::new());
         }
@@ -104,9 +98,9 @@ impl NonFinite {
                     cause = Cause::BadBatch;
                 }
             }
-            faults.extend(hosts.into_iter().map(|host| Fault { host, cause }));
+            faults.extend(hosts.into_iter().map(|host| Fault::new(host, cause)));
         }
-        poisoned.extend(self.retries.hopeless(view.now));
+        poisoned.extend(self.retries.hopeless(view));
         if view.ledger.spec().groups as usize - poisoned.len() < view.quorum() {
             return Err(blown_up(format!(
                 "at step {}, the gradients of {poisoned:?} are not finite on any host, and too \

@@ -2,27 +2,10 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank};
+use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank, Timeouts};
 
-use super::{Presence, View, ballot::majority};
-use crate::ledger::{Cause, Fault, Ledger};
-
-/// How long hosts may be cut off before their state is given up. A restore costs minutes.
-pub(super) const OUTAGE_GRACE: Duration = Duration::from_secs(15);
-/// A host whose connection was merely reset is back within this.
-const RECONNECT_GRACE: Duration = Duration::from_millis(700);
-/// Hosts that start together rarely arrive further apart.
-const GATHERING_QUIET_MIN: Duration = Duration::from_secs(3);
-/// Those that are slow to start, as when they import PyTorch, also arrive further apart.
-const GATHERING_QUIET_MAX: Duration = Duration::from_secs(20);
-/// After a blackout, hosts that have not called this long after the last one did are taken for dead.
-const BLACKOUT_QUIET: Duration = Duration::from_secs(1);
-/// A replay is twice as slow if one group misses it, so it pays to wait a little.
-const LOADING_QUIET: Duration = Duration::from_secs(1);
-/// TCP backs off during an outage, so hosts come back from one up to this far apart.
-const RETURN_QUIET: Duration = Duration::from_secs(3);
-/// A host that keeps coming and going must not put off the repair for good.
-const RETURN_WAVE_MAX: Duration = Duration::from_secs(8);
+use super::{Presence, View, ballot::majority, detector::is_stuck_behind};
+use crate::ledger::{Cause, Ledger};
 
 #[derive(Debug)]
 pub(super) struct Recovery {
@@ -31,29 +14,27 @@ pub(super) struct Recovery {
     /// How long the first host took to come.
     start_up: Option<Duration>,
     ready_count: usize,
+    /// Since when some rank has had no live copy of its state.
     lost_since: Option<Now>,
-    /// From the first of a wave of hosts that came back to a paused run, until no more are expected.
-    wave: Option<Range<Now>>,
+    /// From the first return of a silent host to a paused run, until no more are expected. TCP
+    /// backs off during an outage, so hosts return from one seconds apart.
+    returns: Option<Range<Now>>,
 }
 
 impl Recovery {
     pub fn new(now: Now, ledger: &Ledger) -> Self {
         // The first hosts to come back from an outage may well have brought on this election.
-        let is_paused = ledger.roster().is_empty() && !ledger.is_gathering();
-        let wave = is_paused.then(|| now..now + RETURN_QUIET);
-        Self { arrival_at: now, start_up: None, ready_count: 0, lost_since: None, wave }
+        let is_paused = !ledger.phase().is_working() && !ledger.is_gathering();
+        let returns = is_paused.then(|| now..now + ledger.spec().timeouts.outage_return);
+        Self { arrival_at: now, start_up: None, ready_count: 0, lost_since: None, returns }
     }
 
-    /// A silent host has spoken again, while the run is paused.
-    pub fn note_return(&mut self, now: Now) {
-        let wave = self.wave.take().filter(|wave| now < wave.end + RETURN_QUIET);
-        let start = wave.map_or(now, |wave| wave.start);
-        self.wave = Some(start..(now + RETURN_QUIET).min(start + RETURN_WAVE_MAX));
-    }
-
-    /// Whether an outage is ending. The hosts that are still silent then are about to speak.
-    pub fn expects_returns(&self, now: Now) -> bool {
-        self.wave.as_ref().is_some_and(|wave| wave.contains(&now))
+    /// Records that a silent host has spoken again while the run is paused.
+    pub fn note_return(&mut self, now: Now, timeouts: &Timeouts) {
+        let earlier = self.returns.take().filter(|it| now < it.end + timeouts.outage_return);
+        let start = earlier.map_or(now, |it| it.start);
+        let end = (now + timeouts.outage_return).min(start + timeouts.outage_return_max);
+        self.returns = Some(start..end);
     }
 
     pub fn note_arrival(&mut self, now: Now) {
@@ -61,51 +42,67 @@ impl Recovery {
         self.arrival_at = now;
     }
 
-    fn gathering_quiet(&self) -> Duration {
-        (self.start_up.unwrap_or_default() * 3).clamp(GATHERING_QUIET_MIN, GATHERING_QUIET_MAX)
+    /// Records how a paused run is doing. The queries below depend on this having been called.
+    pub fn observe(&mut self, view: View) {
+        if !view.is_paused() {
+            self.lost_since = None;
+            return;
+        }
+        let ready_count = ready_groups(view).len();
+        if ready_count > std::mem::replace(&mut self.ready_count, ready_count) {
+            self.arrival_at = view.now;
+        }
+        let is_quiet = view.now > self.arrival_at + view.timeouts().restore_wait;
+        let is_lost = !view.ledger.is_loading()
+            && (lost_lane(view).is_some() || is_quiet && is_blackout(view));
+        self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(view.now));
     }
 
-    /// Whether a run that is being started should wait for more hosts before it improvises.
+    /// Whether an outage is ending, so that the hosts that are still silent are about to speak.
+    pub fn expects_returns(&self, now: Now) -> bool {
+        self.returns.as_ref().is_some_and(|returns| returns.contains(&now))
+    }
+
+    /// Hosts that are slow to start, as when they import PyTorch, also arrive further apart.
+    fn start_wait(&self, timeouts: &Timeouts) -> Duration {
+        (self.start_up.unwrap_or_default() * 3).max(timeouts.start_min).min(timeouts.start_max)
+    }
+
+    /// Whether a run that is being started should wait for more hosts before it fills empty slots.
     pub fn is_gathering(&self, view: View) -> bool {
-        view.ledger.is_gathering() && (self.has_arrivals(view.now) || !view.has_hands_for_quorum())
+        view.ledger.is_gathering()
+            && (self.has_arrivals(view.now, view.timeouts()) || !view.has_hands_for_quorum())
     }
 
-    pub fn has_arrivals(&self, now: Now) -> bool {
-        now < self.arrival_at + self.gathering_quiet()
+    pub fn has_arrivals(&self, now: Now, timeouts: &Timeouts) -> bool {
+        now < self.arrival_at + self.start_wait(timeouts)
     }
 
     /// The groups that a paused run can go on with, once it is no use waiting for more.
-    pub fn roster(&mut self, view: View) -> Option<GroupSet> {
-        let spec = view.ledger.spec();
-        let ready: GroupSet =
-            spec.group_ids().filter(|&group| view.is_group_ready(group)).collect();
-        if ready.len() > std::mem::replace(&mut self.ready_count, ready.len()) {
-            self.arrival_at = view.now;
-        }
-        let quiet = match (view.ledger.is_gathering(), view.ledger.is_loading()) {
+    pub fn roster(&self, view: View) -> Option<GroupSet> {
+        let (spec, ready) = (view.ledger.spec(), ready_groups(view));
+        let wait = match (view.ledger.is_gathering(), view.ledger.is_loading()) {
             _ if ready.len() == spec.groups as usize => Duration::ZERO,
-            (true, _) => self.gathering_quiet(),
-            (_, true) => LOADING_QUIET,
+            (true, _) => self.start_wait(&spec.timeouts),
+            // A replay takes twice as long if one group misses it.
+            (_, true) => spec.timeouts.restore_wait,
             _ => spec.heartbeat(),
         };
-        (ready.len() >= view.quorum() && view.now >= self.arrival_at + quiet).then_some(ready)
+        (ready.len() >= view.quorum() && view.now >= self.arrival_at + wait).then_some(ready)
     }
 
-    /// Whether a slice has been without a live copy for long enough to be sure.
-    pub fn needs_restore(&mut self, view: View) -> bool {
-        let is_open = view.ledger.roster().is_empty() && !view.ledger.is_loading();
-        let is_quiet = view.now > self.arrival_at + BLACKOUT_QUIET;
-        if !is_open || lost_lane(view).is_none() && !(is_quiet && is_blackout(view)) {
-            self.lost_since = None;
-            return false;
-        }
+    /// Whether a rank has been without a live copy for long enough to be sure.
+    pub fn needs_restore(&self, view: View) -> bool {
+        // A copy may have moved since the last reports, and hosts are checking their disks.
+        let is_sure = |since| view.now > since + view.ledger.spec().heartbeat() * 3;
         let is_away = |(host, _)| !view.is_alive(host);
-        if self.expects_returns(view.now) && view.ledger.seating().hosts().any(is_away) {
-            return false;
-        }
-        // A copy may have moved since the last reports, and keepers are checking their disks.
-        view.now > *self.lost_since.get_or_insert(view.now) + view.ledger.spec().heartbeat() * 3
+        self.lost_since.is_some_and(is_sure)
+            && !(self.expects_returns(view.now) && view.ledger.seating().hosts().any(is_away))
     }
+}
+
+fn ready_groups(view: View) -> GroupSet {
+    view.ledger.spec().group_ids().filter(|&group| view.is_group_ready(group)).collect()
 }
 
 /// Whether a quorum's worth of seats have lost their state, and no host has shown this leader any.
@@ -125,12 +122,12 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
         let silent_for = view.session(host).silent_for(view.now);
         let has_copy = view.copy(host).is_some();
         match view.presence(host) {
-            Presence::Alive => has_copy && !hangs_short_of_state(view, host),
-            Presence::Closed => silent_for < RECONNECT_GRACE && has_copy,
+            Presence::Alive => has_copy && !is_stuck_behind(view, host),
+            Presence::Closed => silent_for < view.timeouts().reconnect && has_copy,
             Presence::Awaited | Presence::Silent => {
                 let is_unknown = view.session(host).told_seat.is_none()
                     && seating.host(host).blamed != Some(Cause::Closed);
-                silent_for < OUTAGE_GRACE && (has_copy || is_unknown)
+                silent_for < view.timeouts().outage && (has_copy || is_unknown)
             }
         }
     };
@@ -139,24 +136,6 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
         .filter_map(|(host, record)| record.role.place().map(|slot| slot.rank).or(view.copy(host)))
         .collect();
     view.ledger.spec().ranks().find(|rank| !hopes.contains(rank))
-}
-
-/// The hosts of a lone group that hang in an update, which nobody else can then make. Until they
-/// are fenced, the run does not count as paused. The first update may be compiling, so it is spared.
-pub(super) fn hung_alone(view: View) -> Vec<Fault> {
-    if view.ledger.roster().len() != 1 || view.ledger.step_time().is_zero() {
-        return Vec::new();
-    }
-    let hangs = |host| view.has_copy(host) && hangs_short_of_state(view, host);
-    let hung = view.workers().filter(|&(_, host)| hangs(host) && lost_lane(view).is_some());
-    hung.map(|(_, host)| Fault { host, cause: Cause::Hung }).collect()
-}
-
-/// Whether the host has the last sum, but has not applied it for as long as an outage is waited out.
-fn hangs_short_of_state(view: View, host: HostId) -> bool {
-    let grace = OUTAGE_GRACE + view.ledger.step_time() * 3;
-    view.holding(host).is_some_and(|held| held.step < view.ledger.position())
-        && view.session(host).report.update_due_for > grace
 }
 
 /// By rank, the digests of a held run's state, once its hosts have caught up and agree.

@@ -1,14 +1,16 @@
 //! What hosts and operators tell the leader. It takes note here, and decides on its next wake.
 
 use spareline_protocol::{
-    Command, Computed, HostId, Incarnation, Now, Refusal, Report, Request, Step, Vote,
+    Activity, Blocker, Command, Computed, HostId, Incarnation, Now, Refusal, Report, Request, Step,
+    Vote,
 };
 
-use super::{Action, Leader};
-use crate::{
-    coordinator::{CommandId, LinkId},
-    ledger::{Entry, Ledger},
-};
+use super::{Action, Leader, LinkId};
+use crate::ledger::{Entry, Ledger, Phase};
+
+/// Pairs a [`Command`] with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CommandId(pub u64);
 
 const COMMANDS_WAITING_MAX: usize = 4096;
 
@@ -22,13 +24,14 @@ impl Leader {
     ) {
         let now = self.now();
         let host = ledger.seating().incarnated(from);
-        let was_silent = |host| self.sessions[host].silent_for(now) > self.sessions.patience;
-        if ledger.roster().is_empty() && host.is_some_and(was_silent) {
-            self.recovery.note_return(now);
+        let view = self.sessions.view(now, ledger);
+        let was_silent = |host| view.session(host).silent_for(now) > view.patience;
+        if host.is_some_and(was_silent) && view.is_paused() {
+            self.recovery.note_return(now, view.timeouts());
         }
         match (request, host.filter(|&host| self.sessions[host].link == Some(link))) {
             (Request::Hello(hello), _) => self.on_hello(now, ledger, link, hello),
-            (Request::Report(report), Some(host)) => self.on_report(now, ledger, host, report),
+            (Request::Report(report), Some(host)) => self.on_report(now, ledger, host, *report),
             (Request::Vote(vote), Some(host)) => self.on_vote(ledger, host, vote),
             (Request::Inventory(inventory), Some(host)) => {
                 self.archivist.on_inventory(now, host, *inventory);
@@ -38,23 +41,17 @@ impl Leader {
     }
 
     fn on_report(&mut self, now: Now, ledger: &Ledger, host: HostId, report: Report) {
-        let session = &mut self.sessions[host];
-        let has_progressed = report.progress != session.report.progress;
         if let Some(slot) = ledger.seating().host(host).slot() {
-            self.tempo.note_gap(slot.group, session.silent_for(now));
-            if has_progressed && report.holding.is_some_and(|held| held.step < ledger.position()) {
-                self.lateness.note_fetching(now, slot.group, self.opened_at);
-            }
+            let gap = self.sessions[host].silent_for(now);
+            self.sessions.timing.record_gap(slot.group, gap);
         }
+        let session = &mut self.sessions[host];
         session.heard_at = now;
         if !report.leaving {
             session.staying_at = now;
         }
         if !report.deaf {
             session.hearing_at = now;
-        }
-        if has_progressed {
-            session.progressed_at = now;
         }
         let is_urgent = report.trouble != session.report.trouble;
         session.report = report;
@@ -76,8 +73,11 @@ impl Leader {
             return;
         }
         // The vote says more than the last heartbeat did.
-        self.sessions[host].progressed_at = self.now();
         let report = &mut self.sessions[host].report;
+        let Activity { collectives, group_version, times, .. } = report.activity;
+        let waits_for = Some(Blocker::Leader);
+        report.activity =
+            Activity { waits_for, collectives, group_version, times, ..Activity::default() };
         report.computed = Some(Computed { step: vote.step, took: vote.took });
         if let Some(holding) = &mut report.holding {
             (holding.step, holding.digest, holding.reach) =
@@ -91,7 +91,7 @@ impl Leader {
     }
 
     pub(crate) fn on_command(&mut self, ledger: &Ledger, id: CommandId, command: Command) {
-        let in_flight = !ledger.roster().is_empty() && ledger.position() == ledger.committed();
+        let in_flight = ledger.phase() == Phase::Training;
         let soon = Step(ledger.committed().0 + u64::from(in_flight));
         let entry = match command {
             _ if self.commands.len() >= COMMANDS_WAITING_MAX => {

@@ -5,12 +5,17 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{GroupId, GroupSet, Holding, HostId, Incarnation, Now, Report};
-
-use crate::{
-    coordinator::LinkId,
-    ledger::{Ledger, Role},
+use spareline_protocol::{
+    Activity, GroupId, GroupSet, Holding, HostId, HostPhase, Incarnation, Now, Report, Timeouts,
+    TroubleKind,
 };
+
+use super::timing::TimingStats;
+use crate::ledger::{Ledger, Role};
+
+/// A control connection, from a host or a relay. The runtime numbers them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
 
 #[derive(Debug)]
 pub struct Session {
@@ -22,7 +27,8 @@ pub struct Session {
     /// Its own connection closed, which nearly always means that the process died.
     pub(super) closed: bool,
     pub report: Report,
-    pub(super) progressed_at: Now,
+    /// When it last connected, was assigned, or was told to restore a checkpoint.
+    pub(super) watched_since: Now,
     /// When this leader gave it its seat.
     pub(super) seated_at: Now,
     /// When it last reported that it hears the leader.
@@ -57,7 +63,7 @@ impl Session {
             heard_at,
             closed: false,
             report: Report::default(),
-            progressed_at: heard_at,
+            watched_since: heard_at,
             seated_at: Now::ZERO,
             hearing_at: heard_at,
             staying_at: heard_at,
@@ -78,12 +84,12 @@ impl Session {
 pub(super) struct Sessions {
     /// By [`HostId`].
     pub all: Vec<Session>,
-    pub patience: Duration,
+    pub timing: TimingStats,
 }
 
 impl Sessions {
     pub fn view<'a>(&'a self, now: Now, ledger: &'a Ledger) -> View<'a> {
-        View { now, ledger, sessions: self, patience: self.patience }
+        View { now, ledger, sessions: self, patience: self.timing.heartbeat_timeout }
     }
 }
 
@@ -114,6 +120,71 @@ pub struct View<'a> {
 impl<'a> View<'a> {
     pub fn session(&self, host: HostId) -> &'a Session {
         &self.sessions[host]
+    }
+
+    pub(super) fn timing(&self) -> &'a TimingStats {
+        &self.sessions.timing
+    }
+
+    pub(super) fn timeouts(&self) -> &'a Timeouts {
+        &self.ledger.spec().timeouts
+    }
+
+    /// Whether no group is working on a step.
+    pub(super) fn is_paused(&self) -> bool {
+        !self.ledger.phase().is_working()
+    }
+
+    /// The group in which the host holds a slot.
+    pub(super) fn group(&self, host: HostId) -> Option<GroupId> {
+        self.ledger.seating().host(host).slot().map(|slot| slot.group)
+    }
+
+    pub(super) fn participates(&self, host: HostId) -> bool {
+        self.group(host).is_some_and(|group| self.ledger.roster().contains(group))
+    }
+
+    /// How often the host has been blamed recently.
+    pub(super) fn failures(&self, host: HostId) -> u32 {
+        self.ledger.seating().host(host).strikes
+    }
+
+    /// What the host is doing. It counts as idle until it has heard of its group's latest change.
+    pub(super) fn activity(&self, host: HostId) -> Activity {
+        let (seating, activity) = (self.ledger.seating(), self.session(host).report.activity);
+        let version =
+            seating.host(host).role.place().map_or(0, |it| seating.crew_version(it.group));
+        if activity.group_version == version { activity } else { Activity::default() }
+    }
+
+    pub(super) fn is_in_rendezvous(&self, host: HostId) -> bool {
+        let Activity { phase, cancelled_for, .. } = self.activity(host);
+        phase == HostPhase::Rendezvous && cancelled_for.is_none()
+    }
+
+    /// What the host says has gone wrong, unless the leader has dealt with it already.
+    pub(super) fn trouble(&self, host: HostId) -> Option<&'a TroubleKind> {
+        let trouble = self.session(host).report.trouble.as_ref()?;
+        let version = self.ledger.seating().crew_version(self.group(host)?);
+        let is_open = match trouble.kind {
+            TroubleKind::Unreachable { .. } | TroubleKind::Overflow => {
+                trouble.epoch == self.ledger.epoch()
+            }
+            _ => trouble.crew_version == version,
+        };
+        is_open.then_some(&trouble.kind)
+    }
+
+    /// How long the host took for the gradient of the step in flight, if it has that gradient.
+    pub(super) fn took(&self, host: HostId) -> Option<Duration> {
+        let report = &self.session(host).report;
+        let wanted = (self.ledger.restore(), self.ledger.position().next());
+        report.computed.filter(|done| (report.restore, done.step) == wanted).map(|done| done.took)
+    }
+
+    pub(super) fn has_gradient(&self, group: GroupId) -> bool {
+        let mut hosts = self.ledger.seating().crew(group).iter();
+        hosts.all(|host| host.is_some_and(|host| self.took(host).is_some()))
     }
 
     pub fn presence(&self, host: HostId) -> Presence {
@@ -161,9 +232,9 @@ impl<'a> View<'a> {
         session.report.leaving && is_settled() || self.ledger.seating().host(host).draining
     }
 
-    /// A paused run cannot afford to be choosy.
+    /// Whether the host is in quarantine. A paused run needs every host, so it has none.
     pub fn is_benched(&self, host: HostId) -> bool {
-        self.now < self.session(host).benched_until && !self.ledger.roster().is_empty()
+        self.now < self.session(host).benched_until && !self.is_paused()
     }
 
     /// The rule behind the fourth promise: only a host with the current state may contribute.
@@ -172,7 +243,8 @@ impl<'a> View<'a> {
         self.is_alive(host)
             && self.is_current(host)
             && report.warm_for == Some(self.ledger.seating().crew_version(group))
-            && !(report.stuck || report.deaf)
+            && report.activity.cancelled_for.is_none_or(|time| time <= self.patience)
+            && !report.deaf
     }
 
     pub(super) fn is_ready(&self, host: HostId, group: GroupId) -> bool {

@@ -2,34 +2,21 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{HostId, Rank, Slot, Wish};
+use spareline_protocol::{HostId, HostPhase, Rank, Slot, Wish};
 
 use super::{
     Presence, View,
     copies::Copies,
-    recovery::OUTAGE_GRACE,
-    stalls::{Stalls, is_held_up},
+    detector::{Severity, Suspicion, is_busy},
+    response::replacement_timeout,
 };
 use crate::{
-    ledger::{Cause, Fault, HostRecord, Lineup, Phase, Role},
+    ledger::{Cause, HostRecord, Lineup, Phase, Role},
     placement::{Floor, Health, Move, Occupant, Spare},
 };
 
-/// More faults than this are a habit.
+/// A host with more recent failures than this is replaced whatever their cause.
 const ACCIDENTS_MAX: u32 = 2;
-
-/// How long a host is not relied on after a fault. One accident is free; a habit is not.
-pub(super) fn bench_time(cause: Cause, strikes: u32, step_time: Duration) -> Duration {
-    // The host's return shows that an outage is over. Other faults show only by trying again.
-    let (free_strikes, doublings_max) = match cause {
-        Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite | Cause::BadBatch => {
-            (0, 4)
-        }
-        _ => (1, 3),
-    };
-    let Some(doublings) = strikes.checked_sub(free_strikes + 1) else { return Duration::ZERO };
-    step_time.max(Duration::from_secs(1)) * (1 << doublings.min(doublings_max))
-}
 
 /// Leaves out the spares with a habit of failing, as far as enough others remain.
 fn keep_the_best(spares: &mut Vec<Spare>, needed: usize) {
@@ -43,9 +30,7 @@ fn keep_the_best(spares: &mut Vec<Spare>, needed: usize) {
 /// Decides the seats of groups outside the roster, and the understudies of those in it.
 pub(super) struct Staffing<'a> {
     pub view: View<'a>,
-    pub step_time: Duration,
-    /// Hosts in the roster that ought to go, but that the quorum cannot spare.
-    pub unfit: &'a BTreeSet<HostId>,
+    pub suspicions: &'a [Suspicion],
     pub gathering: bool,
     pub expects_returns: bool,
 }
@@ -62,14 +47,13 @@ impl Staffing<'_> {
             .filter(|&(host, record)| record.role != Role::Dismissed && view.is_leaving(host));
         let leavers: Vec<_> = leavers.map(|(host, _)| host).collect();
         let has_understudies = !ledger.seating().understudies().is_empty();
-        if is_whole && leavers.is_empty() && self.unfit.is_empty() && !has_understudies {
+        if is_whole && leavers.is_empty() && self.suspicions.is_empty() && !has_understudies {
             return false;
         }
 
         // One kind of change an entry, so that none of them can undo another.
         let mut copies = Copies::of(view);
-        lineup.faults = self.stalls(&copies).faults();
-        if lineup.faults.is_empty() && !self.review_understudies(&copies, lineup) {
+        if !self.review_understudies(&copies, lineup) {
             let floor = self.floor(&copies);
             if !is_whole {
                 lineup.moves = self.sparing(&mut copies, floor.fill());
@@ -83,12 +67,8 @@ impl Staffing<'_> {
                 self.see_off(&floor, &leavers, &mut copies, lineup);
             }
         }
-        let Lineup { faults, moves, understudies, dismissed, .. } = lineup;
-        faults.len() + moves.len() + understudies.len() + dismissed.len() > 0
-    }
-
-    fn stalls<'a>(&'a self, copies: &'a Copies) -> Stalls<'a> {
-        Stalls { view: self.view, copies, step_time: self.step_time }
+        let Lineup { moves, understudies, dismissed, .. } = lineup;
+        moves.len() + understudies.len() + dismissed.len() > 0
     }
 
     fn is_working(&self, slot: Slot) -> bool {
@@ -120,15 +100,14 @@ impl Staffing<'_> {
                     && !view.is_leaving(holder)
                     && seating.host(holder).blamed.is_none()
             });
-            let is_set = |host| view.has_copy(host) && !view.session(host).report.preparing;
+            let is_set = |host| {
+                view.has_copy(host) && view.session(host).report.activity.phase != HostPhase::Init
+            };
             let is_outrun = rival.is_some_and(is_set);
             let is_free = rival.is_none()
                 && holder.is_none_or(|holder| self.is_dispensable(copies, holder, slot.rank));
             if is_gone || view.is_leaving(host) || is_outrun && !self.is_working(slot) {
                 lineup.understudies.push((slot, None));
-            } else if self.stalls(copies).is_stalled(host, slot.rank) {
-                lineup.understudies.push((slot, None));
-                lineup.faults.push(Fault { host, cause: Cause::Hung });
             } else if !self.is_working(slot) && (is_set(host) || is_free) {
                 lineup.moves.push(Move { host, slot });
             }
@@ -139,8 +118,9 @@ impl Staffing<'_> {
     /// Finds understudies for hosts that may have to go, and lets go of those that are not needed.
     fn see_off(&self, floor: &Floor, leavers: &[HostId], copies: &mut Copies, lineup: &mut Lineup) {
         let (view, seating) = (self.view, self.view.ledger.seating());
-        let dawdlers = self.stalls(copies).dawdlers();
-        for &host in leavers.iter().chain(self.unfit).chain(&dawdlers) {
+        // These hosts are slow to start, or would have been evicted if the quorum could spare them.
+        let suspects = self.suspicions.iter().filter(|it| it.severity != Severity::Failed);
+        for host in leavers.iter().copied().chain(suspects.map(|it| it.fault.host)) {
             let slot = seating.host(host).slot();
             if let Some(slot) = slot
                 && !seating.understudies().contains_key(&slot)
@@ -177,10 +157,7 @@ impl Staffing<'_> {
         let (view, ledger) = (self.view, self.view.ledger);
         let (spec, seating) = (ledger.spec(), ledger.seating());
         let seated = || seating.hosts().filter(|(_, record)| record.slot().is_some());
-        let silent = seated().filter(|&(host, _)| view.presence(host) == Presence::Silent);
-        // When most hosts fall silent at once, the network is more likely at fault than they are.
-        let is_outage = silent.count() * 2 > seated().count();
-        let grace = if is_outage { OUTAGE_GRACE } else { view.patience * 2 };
+        let grace = replacement_timeout(view);
 
         let occupant = |slot: Slot| {
             let host = seating.holder(slot)?;
@@ -196,9 +173,8 @@ impl Staffing<'_> {
                 && !view.is_benched(host)
                 // Nobody is seen off during a stop, which may need every hand for a last restore.
                 && (!view.is_leaving(host) || ledger.phase() == Phase::Stopping)
-                && !(view.session(host).report.stuck || view.session(host).report.deaf)
-                // It is still at the task that it lost its seat over.
-                && !view.session(host).report.preparing
+                && !view.session(host).report.deaf
+ && !is_busy(view, host)
         });
         let spares = idle.map(|(host, record)| Spare {
             host,
@@ -226,27 +202,24 @@ impl Staffing<'_> {
     fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {
         let view = self.view;
         let (session, record) = (view.session(host), view.ledger.seating().host(host));
-        let ranks = view.ledger.spec().hosts_per_group;
         let is_unfit = || match record.blamed {
             Some(
                 Cause::Hung | Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite,
             ) => true,
-            // A crew that computes in collectives is late as one. Its hosts are tried in turn.
-            Some(Cause::Late) => {
-                session.report.stuck
-                    || record.strikes > ACCIDENTS_MAX && record.strikes % ranks == slot.rank.0
-            }
-            Some(Cause::Corrupt | Cause::TrainerFailed | Cause::FellBehind | Cause::BadBatch) => {
-                record.strikes > ACCIDENTS_MAX
-            }
+            Some(
+                Cause::Late
+                | Cause::Corrupt
+                | Cause::TrainerFailed
+                | Cause::FellBehind
+                | Cause::BadBatch,
+            ) => record.strikes > ACCIDENTS_MAX,
             Some(Cause::Closed | Cause::Silent) | None => false,
         };
         // A silent captain silences its crew, who need time to notice and call in themselves.
         let is_muted = session.relayed
             && view.crew(slot.group).next().is_some_and(|captain| !view.is_alive(captain));
         let grace = if is_muted { grace * 3 } else { grace };
-        let has_to_resync = view.seated_holding(host).is_none() && !view.ledger.is_loading();
-        let is_behind = !view.is_current(host) || is_held_up(&session.report);
+        let is_stuck = |it: &Suspicion| it.fault.host == host && it.is_lasting();
         match view.presence(host) {
             _ if self.is_working(slot) => Health::Sound,
             // A connection that an outage has worn out may deliver its backlog and then close.
@@ -258,11 +231,7 @@ impl Staffing<'_> {
             Presence::Alive if is_unfit() && view.now < session.benched_until + grace => {
                 Health::Failed
             }
-            // One without the state has nothing over a spare, whoever was blamed.
-            Presence::Alive if session.report.stuck && (is_unfit() || has_to_resync) => {
-                Health::Failed
-            }
-            Presence::Alive if record.blamed == Some(Cause::Hung) && is_behind => Health::Failed,
+            Presence::Alive if self.suspicions.iter().any(is_stuck) => Health::Failed,
             Presence::Alive => Health::Sound,
         }
     }

@@ -126,18 +126,21 @@ impl Ledger {
     }
 
     fn line_up(&mut self, lineup: Lineup, out: &mut Vec<Change>) {
-        let Lineup { roster, redo, faults, moves, understudies, dismissed } = lineup;
+        let Lineup { roster, redo, faults, cut_off, moves, understudies, dismissed } = lineup;
         let index = self.mark.index;
         for fault in faults {
             let slot = self.seating.host(fault.host).slot();
             let group = slot.map(|slot| slot.group);
-            self.seating.blame(fault.host, fault.cause, self.position);
+            self.seating.blame(fault, self.position);
             if let Some(group) = group {
                 self.seating.renew_crew(group, index);
             }
             let fenced =
                 group.filter(|&group| self.roster.contains(group) && !roster.contains(group));
             out.push(Change::Fault { fault, slot, fenced });
+        }
+        if !cut_off.is_empty() {
+            out.push(Change::Outage { groups: cut_off });
         }
         let relieves = moves.iter().any(|Move { slot, .. }| roster.contains(slot.group));
         self.set_roster(roster, redo || relieves, out);

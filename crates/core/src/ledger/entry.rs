@@ -1,6 +1,6 @@
 //! What the log holds, and what applying it brings about.
 
-use std::{fmt, time::Duration};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
@@ -9,6 +9,7 @@ use spareline_protocol::{
 };
 
 use super::{CatalogChange, CatalogEntry};
+use super::{Cause, Evidence};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The ledger ignores an entry that no longer fits.
@@ -77,6 +78,8 @@ pub struct Lineup {
     /// Start a new epoch even if nothing else calls for one.
     pub redo: bool,
     pub faults: Vec<Fault>,
+    /// The groups that leave because of an outage, for which no host is blamed.
+    pub cut_off: GroupSet,
     pub moves: Vec<Move>,
     /// `None` sends a slot's understudy back to the spares.
     pub understudies: Vec<(Slot, Option<HostId>)>,
@@ -88,43 +91,18 @@ pub struct Lineup {
 pub struct Fault {
     pub host: HostId,
     pub cause: Cause,
+    pub evidence: Evidence,
 }
 
-/// Why a host's group cannot take part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cause {
-    Closed,
-    Silent,
-    /// Far behind its peers in one step. It may only have had a hiccup, or be waiting for a mate.
-    Late,
-    Hung,
-    Slow,
-    Unreachable,
-    Deaf,
-    Corrupt,
-    NonFinite,
-    /// The same batch gave a non-finite gradient on another host before.
-    BadBatch,
-    TrainerFailed,
-    FellBehind,
-}
+impl Fault {
+    /// A fault that needed no measuring.
+    pub fn new(host: HostId, cause: Cause) -> Self {
+        Self { host, cause, evidence: Evidence::Reported }
+    }
 
-impl fmt::Display for Cause {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Closed => "its connection closed",
-            Self::Silent => "it went silent",
-            Self::Hung => "its work did not finish",
-            Self::Late => "it was far behind its peers",
-            Self::Slow => "it was slow step after step",
-            Self::Unreachable => "its lane could not reach it",
-            Self::Deaf => "it did not hear the leader",
-            Self::Corrupt => "its state was corrupt",
-            Self::NonFinite => "its gradient was not finite",
-            Self::BadBatch => "its batch gives a non-finite gradient on any host",
-            Self::TrainerFailed => "its trainer gave up",
-            Self::FellBehind => "it fell behind",
-        })
+    /// Why the host was blamed, for operators.
+    pub fn reason(&self) -> String {
+        self.evidence.explain(self.cause)
     }
 }
 
@@ -148,6 +126,10 @@ pub enum Change {
         fault: Fault,
         slot: Option<Slot>,
         fenced: Option<GroupId>,
+    },
+    /// So many groups fell silent at once that the run pauses, and no host is blamed.
+    Outage {
+        groups: GroupSet,
     },
     /// A new epoch. An empty roster pauses the run.
     Roster {

@@ -6,6 +6,7 @@
 mod apply;
 mod catalog;
 mod entry;
+mod evidence;
 mod seating;
 mod step_log;
 
@@ -13,6 +14,7 @@ use std::{collections::VecDeque, time::Duration};
 
 pub use catalog::*;
 pub use entry::*;
+pub use evidence::*;
 pub use seating::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
@@ -81,6 +83,13 @@ pub enum Phase {
     /// Held, and saving in order to stop.
     Stopping,
     Ended(Ending),
+}
+
+impl Phase {
+    /// Whether groups are working on a step. In every other phase the run is paused.
+    pub fn is_working(&self) -> bool {
+        matches!(self, Self::Training | Self::Replaying)
+    }
 }
 
 impl Ledger {

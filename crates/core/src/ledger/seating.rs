@@ -8,7 +8,7 @@ use spareline_protocol::{
     Step, Wish,
 };
 
-use super::Cause;
+use super::{Cause, Evidence, Fault};
 
 /// A host that has done this many steps without a fault starts afresh.
 const STRIKES_EXPIRE_AFTER_STEPS: u64 = 2_000;
@@ -22,6 +22,8 @@ pub struct HostRecord {
     pub role: Role,
     /// Its latest fault, until it is seated anew or its group is admitted again.
     pub blamed: Option<Cause>,
+    /// The measurements behind `blamed`.
+    pub evidence: Evidence,
     pub strikes: u32,
     struck_at: Step,
     /// An operator has asked for it to leave.
@@ -171,6 +173,7 @@ impl Seating {
             wish,
             role: Role::Spare,
             blamed: None,
+            evidence: Evidence::default(),
             strikes: 0,
             struck_at: Step(0),
             draining: false,
@@ -224,14 +227,14 @@ impl Seating {
         self.crew_versions[group.index()] = index;
     }
 
-    pub(super) fn blame(&mut self, host: HostId, cause: Cause, step: Step) {
+    pub(super) fn blame(&mut self, Fault { host, cause, evidence }: Fault, step: Step) {
         let record = &mut self.hosts[host.index()];
         if step.0 > record.struck_at.0 + STRIKES_EXPIRE_AFTER_STEPS {
             record.strikes = 0;
         }
         record.strikes += 1;
         record.struck_at = step;
-        record.blamed = Some(cause);
+        (record.blamed, record.evidence) = (Some(cause), evidence);
     }
 
     pub(super) fn pardon(&mut self, host: HostId) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_core::host::{Done, Event, Snapshot, Task};
+use spareline_core::host::{Done, Event, Snapshot, Task, TaskProgress};
 use spareline_protocol::{Peer, Share, Slot};
 
 use super::{Errand, buffer::pack};
@@ -29,6 +29,8 @@ struct Running {
     task: Task,
     done_at: Time,
     is_cancelled: bool,
+    /// When it had done its own part, and began to wait for the rest of its group.
+    blocked_since: Option<Time>,
 }
 
 impl Trainer {
@@ -79,7 +81,8 @@ impl World {
         let trainer = &mut self.hosts[node.0].trainer;
         let overlaps =
             trainer.running.is_some() || changes_state(&task) && trainer.snapshots_open > 0;
-        trainer.running = Some(Running { task, done_at: self.now + takes, is_cancelled: false });
+        let done_at = self.now + takes;
+        trainer.running = Some(Running { task, done_at, is_cancelled: false, blocked_since: None });
         trainer.tasks_begun += 1;
         if overlaps {
             self.breach(
@@ -146,14 +149,31 @@ impl World {
         if running.is_cancelled || is_broken && self.dice.chance(0.3) || self.gives_up(node) {
             self.answer(node, Done::Failed);
         } else if !has_met {
+            self.report_collective(node, true);
             self.look_again(POLL, node);
         } else if company.is_empty() {
             let done = self.perform(node, &[]);
             self.answer(node, done);
         } else {
             let nodes: Vec<_> = company.into_iter().map(Self::node_of).collect();
+            nodes.iter().for_each(|&node| self.report_collective(node, false));
             let results: Vec<_> = nodes.iter().map(|&node| self.perform(node, &nodes)).collect();
             nodes.into_iter().zip(results).for_each(|(node, done)| self.answer(node, done));
+        }
+    }
+
+    /// Tells the host about the one collective with which the simulated trainer ends a task.
+    fn report_collective(&mut self, node: Node, is_blocked: bool) {
+        let running = self.hosts[node.0].trainer.running.as_mut();
+        if let Some(running) = running.filter(|it| !matches!(it.task, Task::Exchange { .. })) {
+            let blocked = self.now - *running.blocked_since.get_or_insert(self.now);
+            let event = Event::Progress(TaskProgress {
+                collectives: 1,
+                blocked,
+                is_blocked,
+                ..TaskProgress::default()
+            });
+            self.after(Duration::ZERO, node, Local::Host(Errand::Event(Box::new(event))));
         }
     }
 

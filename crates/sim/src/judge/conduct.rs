@@ -14,7 +14,7 @@ impl World {
         secs(7) + self.shape.step_time() * 8
     }
 
-    pub(super) fn judge_blame(&mut self, by: Node, Fault { host, cause }: Fault) {
+    pub(super) fn judge_blame(&mut self, by: Node, Fault { host, cause, .. }: Fault) {
         self.judge.counts.fences += 1;
         let name = self.host_name(by, host);
         self.judge.last_mentioned = self.named(&name);

@@ -131,13 +131,12 @@ impl Relay {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::Report;
 
     use super::*;
     use crate::host::testing::{ms, peer, vote};
 
     fn report() -> Request {
-        Request::Report(Report::default())
+        Request::Report(Box::default())
     }
 
     #[test]

@@ -7,8 +7,9 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Blocker, Digest, Duty, Ending, Hello, Holding, HostPhase, Incarnation, Mark, Notice, Now, Peer,
-    PeerMessage, Report, Request, Round, Seat, StateId, StepRecord, Testimony, TroubleKind,
+    Activity, Blocker, Digest, Duty, Ending, Hello, Holding, HostPhase, Incarnation, Mark, Notice,
+    Now, Peer, PeerMessage, Report, Request, Round, Seat, StateId, StepRecord, Testimony,
+    TroubleKind,
 };
 
 use super::{
@@ -17,6 +18,7 @@ use super::{
     control::{ControlPlane, NewSession},
     io::{Config, Effect, Event, Leeway},
     lifecycle::Lifecycle,
+    probe::Probe,
     rendezvous::Rendezvous,
     replica::{Chunk, Discard, Replica, ShardLocations},
     reporter::Reporter,
@@ -39,6 +41,7 @@ pub struct Host {
     control: ControlPlane,
     reporter: Reporter,
     activity: ActivityTracker,
+    probe: Probe,
     /// The task in flight.
     trainer: Trainer,
     /// The model state, and the committed sums that advance it.
@@ -62,6 +65,7 @@ impl Host {
             control: ControlPlane::new(me.incarnation),
             reporter: Reporter::default(),
             activity: ActivityTracker::new(),
+            probe: Probe::default(),
             trainer: Trainer::default(),
             replica: Replica::default(),
             snapshots: Snapshots::default(),
@@ -184,6 +188,7 @@ impl Host {
             Event::MemberClosed(member) => self.control.on_member_closed(member, out),
             Event::FromPeer { peer, message, payload } => {
                 self.step.on_heard(now, peer.incarnation, self.control.heartbeat_timeout(), out);
+                self.probe.on_heard(peer.incarnation);
                 self.on_frame(now, peer, message, payload);
             }
             Event::PeerLost(peer) => self.on_connection_lost(peer),
@@ -310,7 +315,6 @@ impl Host {
                     Ordering::Greater => self.step.defer(layout, peer, message, payload),
                     Ordering::Equal if self.step.stage().is_none() => {}
                     Ordering::Equal => {
-                        self.reporter.count_progress();
                         self.activity.on_data_received(now);
                         if let Err(trouble) =
                             self.step.receive(now, view, peer, &message, payload, out)
@@ -330,7 +334,6 @@ impl Host {
             PeerMessage::Sum { at, block } => {
                 // A standby keeps receiving sums even if its trainer hangs, so they prove nothing.
                 if view.is_participant() {
-                    self.reporter.count_progress();
                     self.activity.on_data_received(now);
                 }
                 self.backpressure.on_data_received(now);
@@ -365,7 +368,6 @@ impl Host {
         let progress =
             self.activity.on_task_finished(now, !is_cancelled && !matches!(done, Done::Failed));
         self.step.charge(task.job, &progress);
-        self.reporter.count_progress();
         if let Err(reason) = self.on_answer(now, task, done) {
             self.discard(reason);
         }
@@ -431,7 +433,8 @@ impl Host {
 
     fn on_heartbeat(&mut self, now: Now) {
         let (testimony, timeout) = (self.testimony(), self.control.heartbeat_timeout());
-        let (view, out) = (&self.view, &mut self.out);
+        let (activity, view, out) = (self.current_activity(now), &self.view, &mut self.out);
+        self.probe.on_heartbeat(now, timeout, &activity, view, out);
         self.next_heartbeat = now + view.heartbeat();
         self.control.on_heartbeat(now, &testimony, out);
         self.replica.expire(now, view, timeout);
@@ -452,6 +455,7 @@ impl Host {
             self.next_heartbeat = now;
             self.control.on_process_paused(now, pause);
             self.step.on_process_paused();
+            self.probe.reset();
             self.activity.on_process_paused(now, pause);
         }
     }
@@ -640,7 +644,7 @@ impl Host {
     /// fourth during the first half of the pass. Then it takes what it needs to finish in time.
     fn save_budget(&self, now: Now) -> Leeway {
         let gradient_bytes = self.replica.layout().map_or(0, Layout::gradient_bytes);
-        let half_a_pass = self.trainer.timings().fastest_pass.unwrap_or_default() / 2;
+        let half_a_pass = self.trainer.fastest_pass().unwrap_or_default() / 2;
         Leeway {
             room_bytes: gradient_bytes.max(SAVE_BUFFER_BYTES_MIN),
             time: half_a_pass.saturating_sub(self.step.elapsed(now)),
@@ -659,7 +663,7 @@ impl Host {
             && (is_heartbeat || self.reporter.may_have_news(&self.view))
             && let Some(report) = self.reporter.submit(self.report(now), is_heartbeat)
         {
-            self.control.send(Request::Report(report), &mut self.out);
+            self.control.send(Request::Report(Box::new(report)), &mut self.out);
         }
         self.control.flush_if_due(now, &mut self.out);
     }
@@ -688,33 +692,25 @@ impl Host {
             Holding { rank, step: state.step, digest: state.digest, reach }
         });
         let (gathered_permille, source) = self.replica.fetch_progress();
-        let (job, timings) = (self.trainer.job(), self.trainer.timings());
-        let group_version = self.view.group_version().unwrap_or_default();
         Report {
             restore: self.view.round.restore,
             holding,
             warm_for: self.rendezvous.ready_for(now),
             computed: self.step.computed(),
-            activity: self.activity.report(now, self.trainer.in_flight(), group_version),
+            activity: self.current_activity(now),
             gathered_permille,
             donor: source,
-            progress: self.reporter.progress(),
-            preparing: job.is_some_and(Job::is_initialization),
-            prepared_in: timings.longest_initialization,
-            update_due_for: self.replica.update_ready_for(now),
-            held_up: self.step.snapshot_delay(),
-            warming_for: if let Some(Job::Rendezvous(version)) = job {
-                Some(version)
-            } else {
-                None
-            },
-            warmed_in: timings.last_rendezvous,
-            stuck: self.is_stuck(now),
+            unanswered: self.probe.unanswered(now, self.control.heartbeat_timeout()),
             deaf: self.control.leader_silent_for(now) > self.control.heartbeat_timeout(),
             trouble: self.reporter.trouble().cloned(),
             unsaved: self.snapshots.failed_save(),
             leaving: self.lifecycle.wants_to_leave(),
         }
+    }
+
+    fn current_activity(&self, now: Now) -> Activity {
+        let group_version = self.view.group_version().unwrap_or_default();
+        self.activity.report(now, self.trainer.in_flight(), group_version)
     }
 
     /// What the host is waiting for, given that the trainer is idle.

@@ -49,15 +49,13 @@ pub struct Verified {
     pub step: Step,
     pub digest: Digest,
     verified_at: Now,
-    /// Since when the host has had the sum of the next step.
-    update_ready_at: Option<Now>,
     /// The host has taken this state to another group, and its history does not say so yet.
     has_unrecorded_move: bool,
 }
 
 impl Verified {
     fn new(now: Now, step: Step, digest: Digest) -> Self {
-        Self { step, digest, verified_at: now, update_ready_at: None, has_unrecorded_move: false }
+        Self { step, digest, verified_at: now, has_unrecorded_move: false }
     }
 }
 
@@ -122,11 +120,6 @@ impl Replica {
     /// Whether the state is verified, and the sum of its next step is at hand.
     pub fn has_update_ready(&self) -> bool {
         self.verified().is_some_and(|Verified { step, .. }| self.sums.reach(step) > step)
-    }
-
-    pub fn update_ready_for(&self, now: Now) -> Duration {
-        let since = self.verified().and_then(|verified| verified.update_ready_at);
-        now.saturating_sub(since.unwrap_or(now))
     }
 
     /// While the run is paused no step checks the state, but peers and checkpoints still copy it.
@@ -341,11 +334,6 @@ impl Replica {
         }
         if self.sums.needs_requests() && !self.sums.request(now, &view.recovery_sources(), out) {
             return Err(Discard::SumUnavailable);
-        }
-        if self.has_update_ready()
-            && let Some(verified) = self.verified_mut()
-        {
-            verified.update_ready_at.get_or_insert(now);
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Epoch, GroupId, Incarnation, Now, PeerMessage, Reception, Slot, Step, TroubleKind, Vote,
+    Epoch, GroupId, Incarnation, Now, PeerMessage, Slot, Step, TroubleKind, Vote,
 };
 
 use super::{all_reduce::AllReduce, link_monitor::LinkMonitor, participants::Participants};
@@ -82,7 +82,7 @@ impl Attempt {
             round: (round.epoch, round.step),
             group_count: round.parts().count() as u32,
             exchange,
-            links: LinkMonitor::new(view, slot, &hosts),
+            links: LinkMonitor::new(&hosts),
             hosts,
             vote: None,
         })
@@ -226,8 +226,7 @@ impl Attempt {
                     matches!(*state, TrainerExchange::Running { since } if now > since + timeout);
                 let others =
                     (0..hosts.count()).filter(|&it| (has_failed || is_late) && it != hosts.me);
-                let unnamed =
-                    TroubleKind::Unreachable { peers: Vec::new(), reception: Reception::Unknown };
+                let unnamed = TroubleKind::Unreachable { peers: Vec::new() };
                 links.probe(now, hosts, others, timeout, out).or(has_failed.then_some(unnamed))
             }
         }

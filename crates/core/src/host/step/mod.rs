@@ -76,10 +76,6 @@ impl CurrentStep {
         self.gradients.as_ref().map_or(Duration::ZERO, |it| now.saturating_sub(it.requested_at))
     }
 
-    pub fn snapshot_delay(&self) -> Duration {
-        self.gradients.as_ref().map_or(Duration::ZERO, |gradients| gradients.snapshot_delay)
-    }
-
     /// Starts an attempt if the host takes part in the new round. It starts before the host has
     /// its gradient, because faster peers may send theirs at any moment.
     ///

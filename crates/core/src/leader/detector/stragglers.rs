@@ -1,0 +1,85 @@
+//! Groups that meet every deadline, but slow each step by more than they contribute to it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{GroupId, Slot};
+
+use super::{Severity, Suspicion};
+use crate::{
+    leader::{
+        View,
+        ballot::Ballot,
+        timing::{TimingStats, median},
+    },
+    ledger::{Cause, Evidence, Ledger},
+};
+
+/// A straggler is slow in this many steps in a row.
+const SLOW_STEPS_MIN: u32 = 5;
+
+/// The groups that were slow in the latest step.
+#[derive(Debug, Default)]
+pub(in crate::leader) struct Stragglers(BTreeMap<GroupId, Streak>);
+
+#[derive(Debug)]
+struct Streak {
+    /// The streak ends when the group is evicted, or any of its hosts is replaced.
+    group_version: u64,
+    steps: u32,
+    slowest: Slot,
+    took: Duration,
+    limit: Duration,
+    peers_took: Duration,
+}
+
+impl Stragglers {
+    /// Records the times in a complete ballot, here and in `timing`.
+    pub fn record(&mut self, ledger: &Ledger, ballot: &Ballot, timing: &mut TimingStats) {
+        // A replay deals out work unevenly.
+        if ledger.position() < ledger.committed() {
+            return;
+        }
+        let groups: Vec<_> = ledger.roster().iter().filter_map(|it| ballot.slowest(it)).collect();
+        let times = groups.iter().map(|&(_, took)| took);
+        let peers_took = median(times.clone()).unwrap_or_default();
+        let longest = times.max().unwrap_or_default();
+        timing.slowest.push(longest);
+        timing.spread.push(longest - peers_took);
+
+        // Leaving out one of n groups pays once it stretches the step by more than 1/(n-1).
+        let step = timing.step.get().saturating_sub(timing.spread.get()).max(peers_took);
+        let pays_from = step / (groups.len() as u32 - 1).max(1);
+        let limit =
+            peers_took + pays_from.max(peers_took / 4).max(ledger.spec().timeouts.straggler_min);
+        let senders: Vec<_> = ledger.spec().ranks().filter_map(|it| ballot.laggard(it)).collect();
+        let earlier = std::mem::take(&mut self.0);
+        for (slot, computed) in groups {
+            // A slow link delays the step as a slow processor does, but only receivers can see it.
+            let sent = senders.iter().filter(|(sender, _)| sender.group == slot.group);
+            let sent = sent.map(|&(sender, lag)| (sender, peers_took + lag));
+            let last_sent = sent.max_by_key(|&(_, took)| took).unwrap_or((slot, computed));
+            // Where ranks wait for each other, the slowest rank makes them all send late.
+            let slowest = if computed > limit { slot } else { last_sent.0 };
+            let took = computed.max(last_sent.1);
+            let group_version = ledger.seating().crew_version(slot.group);
+            let streak = earlier.get(&slot.group).filter(|it| it.group_version == group_version);
+            let steps = 1 + streak.map_or(0, |streak| streak.steps);
+            if took > limit {
+                let streak = Streak { group_version, steps, slowest, took, limit, peers_took };
+                self.0.insert(slot.group, streak);
+            }
+        }
+    }
+
+    pub fn suspicions(&self, view: View) -> Vec<Suspicion> {
+        let seating = view.ledger.seating();
+        let suspect = |(&group, streak): (&GroupId, &Streak)| {
+            let Streak { group_version, steps, slowest, took, limit, peers_took } = *streak;
+            let host = seating.holder(slowest).filter(|&host| view.participates(host))?;
+            let evidence = Evidence::Straggler { steps, took, limit, peers_took };
+            (steps >= SLOW_STEPS_MIN && group_version == seating.crew_version(group))
+                .then(|| Suspicion::new(Severity::Slow, host, Cause::Slow, evidence))
+        };
+        self.0.iter().filter_map(suspect).collect()
+    }
+}

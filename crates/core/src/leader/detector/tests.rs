@@ -1,0 +1,249 @@
+//! One table for each rule. Each row stages a cluster, and lists the suspicions that it must raise.
+
+use spareline_protocol::{
+    Blocker, Digest, GroupId,
+    HostPhase::{self, *},
+    Vote,
+};
+
+use super::{
+    Severity::{Blocking, Failed, Slow},
+    *,
+};
+use crate::{
+    leader::{
+        ballot::Ballot,
+        testing::{Cluster, NOW, ms},
+    },
+    ledger::Cause::{
+        self, Closed, Corrupt, Deaf, FellBehind, Hung, Late, Silent, TrainerFailed, Unreachable,
+    },
+};
+
+type Row = (&'static str, fn(&mut Cluster), &'static [(&'static str, Cause, Severity)]);
+
+#[track_caller]
+fn check(rows: &[Row]) {
+    for (name, stage, expected) in rows {
+        let mut cluster = Cluster::new();
+        stage(&mut cluster);
+        let found = cluster.suspicions().into_iter();
+        let found: Vec<_> = found.map(|it| (it.fault.host, it.fault.cause, it.severity)).collect();
+        let expected = expected.iter().map(|&(slot, cause, how)| (cluster.host(slot), cause, how));
+        assert_eq!(found, expected.collect::<Vec<_>>(), "{name}");
+    }
+}
+
+/// Stages the ranks of g1: whether each is blocked, and how many collectives it has entered.
+fn in_collectives(cluster: &mut Cluster, phase: HostPhase, millis: u64, ranks: [(bool, u32); 3]) {
+    for (slot, (is_blocked, entered)) in ["g1r0", "g1r1", "g1r2"].into_iter().zip(ranks) {
+        let activity = cluster.doing(slot, phase, millis);
+        activity.waits_for = is_blocked.then_some(Blocker::Collective);
+        (activity.collectives, activity.blocked) = (entered, ms(millis / 2));
+    }
+}
+
+fn deaf(cluster: &mut Cluster, slot: &str, millis: u64) {
+    let session = cluster.session(slot);
+    (session.report.deaf, session.hearing_at) = (true, NOW - ms(millis));
+}
+
+fn unreachable(cluster: &mut Cluster, slot: &str, peers: &[&str]) {
+    cluster.complains(slot, TroubleKind::Unreachable { peers: cluster.incarnations(peers) });
+}
+
+fn unanswered(cluster: &mut Cluster, slot: &str, peers: &[&str], millis: u64) {
+    let silences = cluster.incarnations(peers).into_iter().map(|peer| (peer, ms(millis)));
+    cluster.session(slot).report.unanswered = silences.collect();
+}
+
+/// Records steps in which g1r1 takes this long, of which some is excused, and its group waits for it.
+fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
+    let Cluster { ledger, leader } = cluster;
+    let mut ballot = Ballot::new(ledger);
+    for slot in ledger.spec().slots() {
+        let (took, excused, blocked) = match (slot.group, slot.rank.0) {
+            (GroupId(1), 1) => (took_ms, excused_ms, 0),
+            (GroupId(1), _) => (took_ms + 1, 0, took_ms - 1000),
+            _ => (1000, 0, 0),
+        };
+        let [took, excused, blocked] = [took, excused, blocked].map(ms);
+        let (epoch, step, digest) = (ledger.epoch(), Step(2), Digest(0));
+        let (norm_squared, loss, waited) = (0.0, None, None);
+        ballot.cast(
+            slot,
+            Vote { epoch, step, digest, norm_squared, loss, took, excused, blocked, waited },
+        );
+    }
+    (0..count).for_each(|_| leader.stragglers.record(ledger, &ballot, &mut leader.sessions.timing));
+}
+
+#[test]
+#[rustfmt::skip]
+fn connections_heartbeats_and_what_hosts_say() {
+    check(&[
+        ("healthy", |_| {}, &[]),
+        ("a short silence", |c| c.silent("g1r1", 340), &[]),
+        ("silent while the step waits", |c| c.silent("g1r1", 360), &[("g1r1", Silent, Blocking)]),
+        ("past the heartbeat timeout", |c| c.silent("g1r1", 710), &[("g1r1", Silent, Failed)]),
+        ("silent early in a step", |c| { c.silent("g1r1", 1300); c.leader.attempts.began_at = NOW }, &[]),
+        ("a silent standby", |c| { c.evict(&[1], None); c.silent("g1r1", 5000) }, &[]),
+        ("a death excuses the rest of the group",
+            |c| { c.session("g1r0").closed = true; c.silent("g1r1", 900); c.complains("g1r2", TroubleKind::Failed) },
+            &[("g1r0", Closed, Failed)]),
+        ("corrupt", |c| c.complains("g1r1", TroubleKind::Corrupt), &[("g1r1", Corrupt, Failed)]),
+        ("no state", |c| c.session("g1r1").report.holding = None, &[("g1r1", FellBehind, Failed)]),
+        ("deaf", |c| deaf(c, "g1r1", 800), &[("g1r1", Deaf, Blocking)]),
+        ("a standby that is briefly deaf", |c| { c.evict(&[1], None); deaf(c, "g1r1", 800) }, &[]),
+        ("a standby that stays deaf", |c| { c.evict(&[1], None); deaf(c, "g1r1", 7000) }, &[("g1r1", Deaf, Failed)]),
+        ("not finite in a pause",
+            |c| { c.evict(&[0, 2, 3], None); c.complains("g1r1", TroubleKind::NonFinite) },
+            &[("g1r1", Cause::NonFinite, Failed)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_participant_has_a_deadline_for_each_phase() {
+    check(&[
+        ("within the margin", |c| _ = c.doing("g1r1", Compute, 1240), &[]),
+        ("late", |c| _ = c.doing("g1r1", Compute, 1260), &[("g1r1", Late, Blocking)]),
+        ("a second lateness costs the slot, so the margin is longer",
+            |c| { c.evict(&[], Some(("g1r1", Late))); c.doing("g1r1", Compute, 1300); }, &[]),
+        ("late again",
+            |c| { c.evict(&[], Some(("g1r1", Late))); c.doing("g1r1", Compute, 1400); }, &[("g1r1", Hung, Blocking)]),
+        ("noisy heartbeats lengthen the margin",
+            |c| { c.leader.sessions.timing.record_gap(GroupId(1), ms(200)); c.doing("g1r1", Compute, 1300); }, &[]),
+        ("so do groups that replace each other",
+            |c| { c.leader.attempts.admissions = 3; c.doing("g1r1", Compute, 1900); }, &[]),
+        ("few groups have finished",
+            |c| (1..7).for_each(|group| _ = c.doing(&format!("g{group}r0"), Compute, 5000)), &[]),
+        ("a long update", |c| _ = c.doing("g1r1", Update, 1100), &[]),
+        ("a hung update", |c| _ = c.doing("g1r1", Update, 1200), &[("g1r1", Late, Blocking)]),
+        ("a new process group", |c| _ = c.doing("g1r1", Rendezvous, 3000), &[]),
+        ("serving a snapshot", |c| _ = c.doing("g1r1", Snapshot, 1900), &[]),
+        ("hung in a snapshot", |c| _ = c.doing("g1r1", Snapshot, 2000), &[("g1r1", Late, Blocking)]),
+        ("fetching the last step", |c| _ = c.doing("g1r1", Resync, 100), &[]),
+        ("fetching it for too long",
+            |c| { c.doing("g1r1", Resync, 100); c.leader.attempts.round_began_at = NOW - ms(9500) },
+            &[("g1r1", Late, Blocking)]),
+        ("an evaluation", |c| _ = c.doing("g1r1", UserCode, 600_000), &[]),
+        ("a slow batch", |c| _ = c.doing("g1r1", LoadBatch, 60_000), &[]),
+        ("an endless evaluation", |c| _ = c.doing("g1r1", UserCode, 1_900_000), &[("g1r1", Late, Blocking)]),
+        ("a task that is not aborted",
+            |c| c.session("g1r1").report.activity.cancelled_for = Some(ms(800)), &[("g1r1", Hung, Failed)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn the_rank_that_the_others_wait_for_is_named() {
+    check(&[
+        ("the one that is not blocked",
+            |c| in_collectives(c, Compute, 2000, [(true, 3), (false, 9), (true, 3)]), &[("g1r1", Late, Blocking)]),
+        ("the one that is behind its lane, though another has entered fewer",
+            |c| {
+                in_collectives(c, Compute, 2000, [(true, 8), (true, 20), (true, 80)]);
+                for (slot, entered) in [("g0r0", 10), ("g0r1", 100), ("g0r2", 100)] {
+                    c.session(slot).report.activity.collectives = entered;
+                }
+            },
+            &[("g1r1", Late, Blocking)]),
+        ("the one that has hardly waited",
+            |c| { in_collectives(c, Compute, 2000, [(true, 5); 3]); c.session("g1r0").report.activity.blocked = ms(10) },
+            &[("g1r0", Late, Blocking)]),
+        ("without any sign, the one that was assigned first",
+            |c| { in_collectives(c, Compute, 2000, [(true, 5); 3]); ["g1r1", "g1r2"].iter().for_each(|it| c.session(it).seated_at = NOW) },
+            &[("g1r0", Late, Blocking)]),
+        ("none while one rank evaluates",
+            |c| { in_collectives(c, Compute, 9000, [(false, 0), (true, 1), (true, 1)]); c.doing("g1r0", UserCode, 9000); }, &[]),
+        ("without collectives, each late rank",
+            |c| ["g1r0", "g1r2"].iter().for_each(|it| _ = c.doing(it, Compute, 2000)),
+            &[("g1r0", Late, Blocking), ("g1r2", Late, Blocking)]),
+        ("in a standby's rendezvous",
+            |c| { c.evict(&[1], None); in_collectives(c, Rendezvous, 12_100, [(false, 0), (true, 1), (true, 1)]) },
+            &[("g1r0", Hung, Failed)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_standby_has_a_longer_deadline() {
+    fn standby(cluster: &mut Cluster, blamed: Option<Cause>, phase: HostPhase, millis: u64) -> &mut spareline_protocol::Activity {
+        cluster.evict(&[1], blamed.map(|cause| ("g1r1", cause)));
+        cluster.doing("g1r1", phase, millis)
+    }
+    check(&[
+        ("idle with the current state", |c| _ = standby(c, None, Idle, 600_000), &[]),
+        ("a slow resync", |c| _ = standby(c, None, Resync, 8900), &[]),
+        ("a stalled resync", |c| _ = standby(c, None, Resync, 9100), &[("g1r1", Hung, Failed)]),
+        ("a failure doubles the limit", |c| _ = standby(c, Some(Silent), Resync, 17_000), &[]),
+        ("a wait from before an outage",
+            |c| { standby(c, None, Resync, 60_000).waits_for = Some(Blocker::Peers); c.session("g1r1").watched_since = NOW }, &[]),
+        ("no source to resync from",
+            |c| { standby(c, None, Resync, 60_000); (0..8).for_each(|group| c.session(&format!("g{group}r1")).report.holding = None); c.evict(&[0, 2], None) }, &[]),
+        ("a slow start is raced", |c| _ = standby(c, None, Init, 7000), &[("g1r1", Cause::Slow, Slow)]),
+        ("an endless start", |c| _ = standby(c, None, Init, 201_000), &[("g1r1", Hung, Failed)]),
+        ("slow to leave a broken collective", |c| standby(c, None, Compute, 5000).cancelled_for = Some(ms(4000)), &[]),
+        ("late, and then not aborting",
+            |c| standby(c, Some(Late), Compute, 2000).cancelled_for = Some(ms(800)), &[("g1r1", Hung, Failed)]),
+        ("late, and still in that update", |c| _ = standby(c, Some(Late), Update, 1800), &[("g1r1", Hung, Failed)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn the_end_of_a_broken_link_with_more_broken_links_is_named() {
+    check(&[
+        ("several peers name one host",
+            |c| ["g2r1", "g3r1"].iter().for_each(|it| unreachable(c, it, &["g1r1"])), &[("g1r1", Unreachable, Blocking)]),
+        ("the accused cannot reach its own group either",
+            |c| { unreachable(c, "g2r1", &["g1r1"]); unanswered(c, "g1r1", &["g1r0"], 300) }, &[("g1r1", Unreachable, Blocking)]),
+        ("it was in a broken link before",
+            |c| { unreachable(c, "g2r1", &["g1r1"]); let ends = (c.host("g7r1"), c.host("g1r1")); c.leader.links.record(NOW, ms(1), ends.0, ends.1) },
+            &[("g1r1", Unreachable, Blocking)]),
+        ("a silent peer explains itself",
+            |c| { unreachable(c, "g2r1", &["g1r1"]); c.silent("g1r1", 400) }, &[("g1r1", Silent, Blocking)]),
+        ("a link that nothing needs", |c| unanswered(c, "g1r1", &["g1r0"], 5000), &[]),
+        ("a link that a rendezvous needs",
+            |c| { c.evict(&[1], None); in_collectives(c, Rendezvous, 2000, [(true, 1); 3]); unanswered(c, "g1r0", &["g1r1", "g1r2"], 1500) },
+            &[("g1r0", Unreachable, Failed)]),
+        ("a reduction that fails once", |c| unreachable(c, "g1r1", &[]), &[]),
+        ("and again after a redo",
+            |c| { unreachable(c, "g1r1", &[]); c.leader.attempts.redos = 1 }, &[("g1r1", TrainerFailed, Blocking)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_straggler_is_slow_in_five_steps_in_a_row() {
+    check(&[
+        ("four slow steps", |c| steps(c, 4, 1500, 0), &[]),
+        ("five", |c| steps(c, 5, 1500, 0), &[("g1r1", Cause::Slow, Slow)]),
+        ("a good step between", |c| { steps(c, 4, 1500, 0); steps(c, 1, 1000, 0); steps(c, 4, 1500, 0) }, &[]),
+        ("worth waiting for", |c| steps(c, 9, 1200, 0), &[]),
+        ("slow batches", |c| steps(c, 9, 5000, 4000), &[]),
+    ]);
+}
+
+#[test]
+fn a_reduction_is_redone_later_each_time() {
+    for (stalled_ms, redos, is_stalled) in [(6900, 0, false), (7100, 0, true), (7100, 1, false)] {
+        let mut cluster = Cluster::new();
+        let Cluster { ledger, leader } = &mut cluster;
+        (leader.attempts.round_began_at, leader.attempts.redos) = (NOW - ms(60_000), redos);
+        leader.sessions.all.iter_mut().for_each(|it| it.report.activity.elapsed = ms(stalled_ms));
+        assert_eq!(is_reduction_stalled(leader.observations(NOW, ledger)), is_stalled);
+    }
+}
+
+#[test]
+fn a_suspicion_says_what_was_measured() {
+    let mut cluster = Cluster::new();
+    in_collectives(&mut cluster, Compute, 4200, [(true, 1), (false, 0), (true, 1)]);
+    cluster.doing("g1r1", Update, 4200);
+    assert_eq!(
+        cluster.suspicions()[0].fault.reason(),
+        "in update for 4.2 s, limit 1.15 s, its peers took 0.3 s, 2 other ranks were blocked in collectives"
+    );
+}

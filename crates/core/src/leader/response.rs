@@ -1,0 +1,214 @@
+//! What the leader does about the detector's suspicions.
+//!
+//! - **Outages.** A symptom that many hosts share is more likely the network's or the leader's.
+//! - **Quorum.** A host that may yet finish its work is not evicted if the run would have to pause.
+//! - **Back-off.** A host that fails repeatedly is quarantined, for longer each time.
+
+use std::time::Duration;
+
+use spareline_protocol::{GroupSet, Timeouts};
+
+use super::{
+    Presence, View,
+    detector::{Severity, Suspicion},
+};
+use crate::{
+    ledger::{Cause, Evidence, Fault, Lineup},
+    placement::Move,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Moment {
+    /// A change now makes the participants redo the reduction.
+    DuringStep,
+    /// Every vote is in, so a change costs nothing.
+    AtCommit,
+}
+
+/// Adds to `lineup` the evictions and replacements that the suspicions call for, and removes from
+/// `suspicions` those that an outage explains.
+pub(super) fn respond(
+    view: View,
+    suspicions: &mut Vec<Suspicion>,
+    moment: Moment,
+    lineup: &mut Lineup,
+) {
+    discount_outages(view, suspicions);
+    let of = |severity| suspicions.iter().filter(move |it| it.severity == severity);
+    if moment == Moment::AtCommit {
+        let stragglers = of(Severity::Slow).filter(|it| view.participates(it.fault.host));
+        return stragglers.for_each(|it| evict_above_quorum(view, lineup, &[it.fault]));
+    }
+    // A standby that cannot be replaced stays suspected, but its failure is logged only once.
+    let is_logged = |it: &Suspicion| {
+        it.is_lasting()
+            && view.ledger.seating().host(it.fault.host).blamed == Some(it.fault.cause)
+            && !view.participates(it.fault.host)
+    };
+    of(Severity::Failed).filter(|it| !is_logged(it)).for_each(|it| evict(view, lineup, it.fault));
+    if !lineup.faults.is_empty() {
+        // Silence that stops the whole run is an outage. Nobody is blamed for it, not even the
+        // hosts whose last heartbeat happened to be the oldest.
+        let quiet = view.quiet_groups(view.patience / 2);
+        let heard = lineup.roster.without(&quiet);
+        if heard.len() < view.quorum() && lineup.faults.iter().any(|it| it.cause == Cause::Silent) {
+            lineup.faults.retain(|fault| fault.cause != Cause::Silent);
+            (lineup.roster, lineup.cut_off) = (heard, quiet);
+        }
+        return;
+    }
+
+    let mut blocking = Vec::from_iter(of(Severity::Blocking).map(|it| it.fault));
+    blocking.sort_by_key(|fault| (view.group(fault.host), fault.host));
+    blocking.dedup_by_key(|fault| fault.host);
+    for group in blocking.chunk_by(|a, b| view.group(a.host) == view.group(b.host)) {
+        // Groups normally return at a commit, which this one may keep from ever coming.
+        if lineup.roster.len() == view.quorum() {
+            let reserve = view.reserve().filter(|&group| !lineup.roster.contains(group));
+            let last_failure = |&it: &_| view.crew(it).map(|h| view.session(h).benched_until).max();
+            lineup.roster.extend(reserve.min_by_key(last_failure));
+        }
+        evict_above_quorum(view, lineup, group);
+    }
+    // For the same reason, a replacement that is ready does not wait for the commit.
+    for relief in ready_replacements(view) {
+        let holder = view.ledger.seating().holder(relief.slot);
+        if let Some(fault) = blocking.iter().find(|fault| Some(fault.host) == holder) {
+            lineup.moves.push(relief);
+            lineup.faults.extend((!lineup.faults.contains(fault)).then_some(fault));
+        }
+    }
+}
+
+/// Drops the suspicions whose symptom is too widespread to be the fault of these hosts.
+fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
+    if suspicions.is_empty() {
+        return;
+    }
+    let participants = view.ledger.roster().len();
+    // Heartbeats are not in step, so the groups whose timeout is nearly due count too.
+    let nearly_silent =
+        view.timing().blocking_timeout.saturating_sub(view.ledger.spec().heartbeat());
+    let is_hiccup = view.quiet_groups(nearly_silent).len() > (participants / 8).max(1);
+    let alive = || view.ledger.seating().hosts().filter(|&(host, _)| view.is_alive(host));
+    let deaf = alive().filter(|&(host, _)| view.session(host).report.deaf);
+    let is_leader_mute = deaf.count() * 2 > alive().count();
+    let quitters =
+        suspicions.iter().filter(|it| matches!(it.fault.evidence, Evidence::GaveUp { .. }));
+    let quitters: GroupSet = quitters.filter_map(|it| view.group(it.fault.host)).collect();
+    suspicions.retain(|it| match (it.fault.cause, it.severity) {
+        // At the quorum, only the full heartbeat timeout counts.
+        (Cause::Silent, Severity::Blocking) => !is_hiccup && participants > view.quorum(),
+        (Cause::Late | Cause::Hung, Severity::Blocking) => !is_hiccup,
+        (Cause::TrainerFailed, Severity::Blocking) => quitters.len() * 2 <= participants,
+        (Cause::Deaf, _) => !is_leader_mute,
+        _ => true,
+    });
+}
+
+/// How long a host must be silent before it loses its slot, which is longer if most hosts are.
+pub(super) fn replacement_timeout(view: View) -> Duration {
+    let assigned = || view.ledger.spec().group_ids().flat_map(|group| view.crew(group));
+    let silent = assigned().filter(|&host| view.presence(host) == Presence::Silent);
+    if silent.count() * 2 > assigned().count() { view.timeouts().outage } else { view.patience * 2 }
+}
+
+/// How long a host is not relied on after its latest failure.
+pub(super) fn quarantine(
+    cause: Cause,
+    failures: u32,
+    step: Duration,
+    timeouts: &Timeouts,
+) -> Duration {
+    // A crash or an outage is over when the host returns. The faults named here may persist
+    // unseen, and only another costly attempt would show that.
+    let (free_failures, doublings_max) = match cause {
+        Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite | Cause::BadBatch => {
+            (0, 4)
+        }
+        _ => (1, 3),
+    };
+    let Some(doublings) = failures.checked_sub(free_failures + 1) else { return Duration::ZERO };
+    step.max(timeouts.quarantine_min) * (1 << doublings.min(doublings_max))
+}
+
+/// The replacements that are ready to take over a participant's slot.
+pub(super) fn ready_replacements(view: View<'_>) -> impl Iterator<Item = Move> + '_ {
+    let replacements = view.ledger.seating().understudies().iter();
+    replacements.map(|(&slot, &host)| Move { host, slot }).filter(move |relief| {
+        view.ledger.roster().contains(relief.slot.group)
+            && view.is_ready(relief.host, relief.slot.group)
+    })
+}
+
+/// Logs a fault once for each host, and evicts the host's group or withdraws it as a replacement.
+pub(super) fn evict(view: View, lineup: &mut Lineup, fault: Fault) {
+    if lineup.faults.iter().any(|logged| logged.host == fault.host) {
+        return;
+    }
+    let record = view.ledger.seating().host(fault.host);
+    match (record.slot(), record.role.place()) {
+        (Some(slot), _) => lineup.roster.remove(slot.group),
+        (None, relieved) => lineup.understudies.extend(relieved.map(|slot| (slot, None))),
+    }
+    lineup.faults.push(fault);
+}
+
+fn evict_above_quorum(view: View, lineup: &mut Lineup, faults_of_group: &[Fault]) {
+    if lineup.roster.len() > view.quorum() {
+        faults_of_group.iter().for_each(|&fault| evict(view, lineup, fault));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{GroupId, HostPhase::Compute};
+
+    use super::*;
+    use crate::leader::testing::{Cluster, NOW, ms};
+
+    /// A name, a staged cluster, the groups that must then be out, and the hosts that are blamed.
+    type Row = (&'static str, fn(&mut Cluster), &'static [u32], &'static [&'static str]);
+
+    #[test]
+    #[rustfmt::skip]
+    fn outages_and_the_quorum_limit_evictions() {
+        let rows: &[Row] = &[
+            ("one quiet group", |c| c.silent("g1r1", 400), &[1], &["g1r1"]),
+            ("two are a hiccup", |c| { c.silent("g1r1", 400); c.silent("g2r0", 300) }, &[], &[]),
+            ("until the full timeout", |c| { c.silent("g1r1", 800); c.silent("g2r0", 800) }, &[1, 2], &["g1r1", "g2r0"]),
+            ("an outage pauses at once, and blames nobody",
+                |c| { c.silent("g1r1", 800); c.silent("g2r0", 400); c.silent("g3r0", 400) }, &[1, 2, 3], &[]),
+            ("if most hosts are deaf, the leader is at fault",
+                |c| c.leader.sessions.all.iter_mut().for_each(|it| (it.report.deaf, it.hearing_at) = (true, NOW - ms(900))), &[], &[]),
+            ("the quorum keeps a late host",
+                |c| { c.evict(&[6, 7], None); c.silent("g6r0", 900); c.silent("g7r0", 900); c.doing("g1r1", Compute, 3000); }, &[6, 7], &[]),
+            ("but not a dead one", |c| { c.evict(&[6, 7], None); c.session("g1r1").closed = true }, &[1, 6, 7], &["g1r1"]),
+            ("the group that failed longest ago takes its place",
+                |c| { c.evict(&[6, 7], None); c.session("g6r0").benched_until = NOW; c.doing("g1r1", Compute, 3000); }, &[1, 6], &["g1r1"]),
+            ("a stalled standby is blamed only once",
+                |c| { c.evict(&[1], Some(("g1r1", Cause::Hung))); c.doing("g1r1", Compute, 9000).cancelled_for = Some(ms(8000)) }, &[1], &[]),
+        ];
+        for (name, stage, absent, blamed) in rows {
+            let mut cluster = Cluster::new();
+            stage(&mut cluster);
+            let view = cluster.leader.view(NOW, &cluster.ledger);
+            let mut lineup = Lineup { roster: cluster.ledger.roster().clone(), ..Lineup::default() };
+            respond(view, &mut cluster.suspicions(), Moment::DuringStep, &mut lineup);
+            let out: Vec<_> = (0..8).filter(|&it| !lineup.roster.contains(GroupId(it))).collect();
+            let slots: Vec<_> = lineup.faults.iter().map(|it| cluster.slot(it.host).to_string()).collect();
+            assert!(out == *absent && slots == *blamed, "{name}: {out:?} {slots:?}");
+        }
+    }
+
+    #[test]
+    fn each_failure_doubles_the_quarantine() {
+        for (cause, seconds) in
+            [(Cause::Closed, [0, 1, 2, 4, 8, 8]), (Cause::Slow, [1, 2, 4, 8, 16, 16])]
+        {
+            let after =
+                |failures| quarantine(cause, failures, ms(40), &Timeouts::default()).as_secs();
+            assert_eq!([1, 2, 3, 4, 5, 6].map(after), seconds);
+        }
+    }
+}

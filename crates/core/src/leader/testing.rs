@@ -1,0 +1,158 @@
+//! A cluster frozen at one instant, for the table tests of the detector and the response.
+
+use std::time::Duration;
+
+use spareline_protocol::{
+    Activity, Computed, Digest, GroupId, GroupSet, Holding, HostId, HostPhase, Identity,
+    Incarnation, Mark, Now, Peer, Report, RunId, RunSpec, Slot, Step, Trouble, TroubleKind, Wish,
+};
+
+use super::{
+    Leader, LinkId, Session,
+    detector::{Suspicion, detect},
+};
+use crate::{
+    ledger::{Cause, Entry, Fault, Ledger, Lineup, Tally},
+    placement::Move,
+};
+
+pub const NOW: Now = Duration::from_secs(10_000);
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// Eight groups of three ranks on a quiet network, with a quorum of six and steps of 1 s. The
+/// second step began 2 s ago, and every host has its gradient.
+pub struct Cluster {
+    pub ledger: Ledger,
+    pub leader: Leader,
+}
+
+impl Cluster {
+    pub fn new() -> Self {
+        let spec = RunSpec { groups: 8, hosts_per_group: 3, min_groups: 6, ..RunSpec::default() };
+        let ledger = Ledger::new(RunId(1), spec.clone(), Mark::default());
+        let mut cluster = Self { leader: Leader::new(Now::ZERO, 1, &ledger, false), ledger };
+        let identity = |n: usize| Identity {
+            name: format!("h{n}"),
+            domain: "d".into(),
+            run_name: None,
+            peer: Peer {
+                incarnation: Incarnation(n as u64),
+                address: ([127, 0, 0, 1], 1).into(),
+                trainer_port: 0,
+            },
+            wish: Wish::Any,
+            last_step: None,
+        };
+        cluster.append(Entry::Join {
+            hosts: (0..spec.slot_count()).map(identity).collect(),
+            model: None,
+        });
+        let moves = spec.slots().zip(0..).map(|(slot, n)| Move { host: HostId(n), slot }).collect();
+        let lineup = Lineup { roster: spec.group_ids().collect(), ..Lineup::default() };
+        cluster.append(Entry::Reshape {
+            epoch: cluster.ledger.epoch(),
+            lineup: Lineup { moves, ..lineup.clone() },
+        });
+        let (epoch, digests) = (cluster.ledger.epoch(), vec![Digest(0); 3]);
+        let tally = Tally {
+            epoch,
+            step: Step(1),
+            digests,
+            norm_squared: 0.0,
+            loss: None,
+            step_time: ms(1000),
+        };
+        cluster.append(Entry::Commit { tally, lineup });
+
+        cluster.leader = Leader::new(NOW - ms(9000), 1, &cluster.ledger, false);
+        cluster.leader.attempts = super::Attempts::first(NOW - ms(2000));
+        let timing = &mut cluster.leader.sessions.timing;
+        (0..9).for_each(|_| timing.spread.push(ms(10)));
+        timing.update(NOW, &spec.timeouts, 0);
+        for (slot, session) in spec.slots().zip(&mut cluster.leader.sessions.all) {
+            let holding =
+                Some(Holding { rank: slot.rank, step: Step(1), digest: Digest(0), reach: Step(1) });
+            let computed = Some(Computed { step: Step(2), took: ms(1000) });
+            session.report = Report { holding, computed, ..Report::default() };
+            for (phase, took) in [
+                (HostPhase::Init, 2000),
+                (HostPhase::Rendezvous, 1000),
+                (HostPhase::Update, 300),
+                (HostPhase::Compute, 1000),
+            ] {
+                session.report.activity.times.record(phase, ms(took));
+            }
+            (session.link, session.heard_at, session.hearing_at) = (Some(LinkId(0)), NOW, NOW);
+            session.watched_since = Now::ZERO;
+        }
+        cluster.brief_hosts();
+        cluster
+    }
+
+    fn append(&mut self, entry: Entry) {
+        self.ledger.apply(Mark { term: 1, index: self.ledger.mark().index + 1 }, entry);
+    }
+
+    fn brief_hosts(&mut self) {
+        for (slot, session) in self.ledger.spec().slots().zip(&mut self.leader.sessions.all) {
+            let version = self.ledger.seating().crew_version(slot.group);
+            (session.report.warm_for, session.report.activity.group_version) =
+                (Some(version), version);
+        }
+    }
+
+    /// Evicts the groups, and blames the host in one slot if there is a cause.
+    pub fn evict(&mut self, groups: &[u32], blamed: Option<(&str, Cause)>) {
+        let roster = self
+            .ledger
+            .roster()
+            .without(&groups.iter().copied().map(GroupId).collect::<GroupSet>());
+        let faults =
+            blamed.iter().map(|&(slot, cause)| Fault::new(self.host(slot), cause)).collect();
+        let lineup = Lineup { roster, faults, ..Lineup::default() };
+        self.append(Entry::Reshape { epoch: self.ledger.epoch(), lineup });
+        self.brief_hosts();
+    }
+
+    pub fn host(&self, slot: &str) -> HostId {
+        self.ledger.seating().holder(slot.parse::<Slot>().unwrap()).unwrap()
+    }
+
+    pub fn session(&mut self, slot: &str) -> &mut Session {
+        let host = self.host(slot);
+        &mut self.leader.sessions[host]
+    }
+
+    /// Has a host report that it has been in this phase for so long, and has no gradient.
+    pub fn doing(&mut self, slot: &str, phase: HostPhase, millis: u64) -> &mut Activity {
+        let report = &mut self.session(slot).report;
+        (report.activity.phase, report.activity.elapsed, report.computed) =
+            (phase, ms(millis), None);
+        report.warm_for.take_if(|_| phase == HostPhase::Rendezvous);
+        &mut report.activity
+    }
+
+    pub fn silent(&mut self, slot: &str, millis: u64) {
+        self.session(slot).heard_at = NOW - ms(millis);
+    }
+
+    pub fn complains(&mut self, slot: &str, kind: TroubleKind) {
+        let (epoch, report) = (self.ledger.epoch(), &mut self.session(slot).report);
+        report.trouble = Some(Trouble { epoch, crew_version: report.activity.group_version, kind });
+    }
+
+    pub fn incarnations(&self, slots: &[&str]) -> Vec<Incarnation> {
+        slots.iter().map(|slot| Incarnation(self.host(slot).0.into())).collect()
+    }
+
+    pub fn suspicions(&self) -> Vec<Suspicion> {
+        detect(self.leader.observations(NOW, &self.ledger))
+    }
+
+    pub fn slot(&self, host: HostId) -> Slot {
+        self.ledger.seating().host(host).slot().unwrap()
+    }
+}

@@ -1,0 +1,163 @@
+//! Timing statistics: how long steps take here, and how far apart healthy heartbeats are.
+//!
+//! The detector derives its deadlines from these measurements, within the run's [`Timeouts`].
+
+use std::{collections::VecDeque, time::Duration};
+
+use spareline_protocol::{GroupId, Now, RunSpec, Timeouts};
+
+/// A new leader uses the short timeouts only after it has seen this many rounds of heartbeats.
+const HEARTBEATS_TO_LEARN: u32 = 30;
+/// Keeps the leader's own heartbeats to a small share of a core when it has many connections.
+const BEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
+const SAMPLES_MAX: usize = 9;
+
+pub(super) fn median(values: impl IntoIterator<Item = Duration>) -> Option<Duration> {
+    let mut values: Vec<_> = values.into_iter().collect();
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(middle).1)
+}
+
+/// The median of the last few samples, which one fault does not move.
+#[derive(Debug, Default)]
+pub(super) struct MovingMedian {
+    samples: VecDeque<Duration>,
+    value: Duration,
+}
+
+impl MovingMedian {
+    pub fn push(&mut self, sample: Duration) {
+        if self.samples.len() == SAMPLES_MAX {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(sample);
+        self.value = median(self.samples.iter().copied()).unwrap_or_default();
+    }
+
+    pub fn get(&self) -> Duration {
+        self.value
+    }
+
+    /// The largest recent sample, or `None` until there are enough samples to rely on.
+    pub fn largest(&self) -> Option<Duration> {
+        self.samples.iter().max().copied().filter(|_| self.samples.len() > SAMPLES_MAX / 2)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct TimingStats {
+    /// The time from one commit to the next.
+    pub step: MovingMedian,
+    /// How long the slowest group takes for its gradient.
+    pub slowest: MovingMedian,
+    /// How much longer the slowest group takes than the median group.
+    pub spread: MovingMedian,
+    /// A host that sends no heartbeat for this long counts as silent.
+    pub heartbeat_timeout: Duration,
+    /// The shorter heartbeat timeout for a host that an overdue step is waiting for.
+    pub blocking_timeout: Duration,
+    grace: Duration,
+    heartbeat_interval: Duration,
+    began: Now,
+    /// By group, the longest gap between heartbeats in this window and in the previous one.
+    gaps: Vec<[Duration; 2]>,
+    window_began: Now,
+}
+
+impl TimingStats {
+    pub fn new(now: Now, spec: &RunSpec, step_time: Duration) -> Self {
+        let mut stats = Self {
+            step: MovingMedian::default(),
+            slowest: MovingMedian::default(),
+            spread: MovingMedian::default(),
+            heartbeat_timeout: Duration::ZERO,
+            blocking_timeout: Duration::ZERO,
+            grace: Duration::ZERO,
+            heartbeat_interval: spec.heartbeat(),
+            began: now,
+            gaps: vec![Default::default(); spec.groups as usize],
+            window_began: now,
+        };
+        if !step_time.is_zero() {
+            stats.step.push(step_time);
+        }
+        stats.update(now, &spec.timeouts, 0);
+        stats
+    }
+
+    /// The least that a host of this group may be late by. Whatever has recently delayed
+    /// heartbeats, in this group or in two others, may delay a trainer too.
+    pub fn grace(&self, group: GroupId) -> Duration {
+        let [recent, earlier] = self.gaps[group.index()];
+        self.grace.max(self.noise(recent.max(earlier)))
+    }
+
+    /// The delay to expect on a cluster whose heartbeats have been this far apart.
+    fn noise(&self, gap: Duration) -> Duration {
+        gap.saturating_sub(self.heartbeat_interval) * 4
+    }
+
+    /// The time between the leader's own heartbeats, when it has this many connections.
+    pub fn beat_gap(&self, link_count: usize) -> Duration {
+        self.heartbeat_interval.max(BEAT_GAP_PER_LINK * link_count as u32)
+    }
+
+    /// Records the time between two heartbeats of a host. A very long gap was an outage, and
+    /// says nothing about the usual noise.
+    pub fn record_gap(&mut self, group: GroupId, gap: Duration) {
+        if gap < self.heartbeat_timeout * 2 {
+            let longest = &mut self.gaps[group.index()][0];
+            *longest = gap.max(*longest);
+        }
+    }
+
+    /// Derives the timeouts from the recent gaps. The worst group is ignored, so that one failing
+    /// group does not slow the detection of the next fault.
+    pub fn update(&mut self, now: Now, timeouts: &Timeouts, link_count: usize) {
+        if now > self.window_began + timeouts.noise_window {
+            self.window_began = now;
+            self.gaps.iter_mut().for_each(|gaps| *gaps = [Duration::ZERO, gaps[0]]);
+        }
+        let mut gaps: Vec<_> = self.gaps.iter().map(|gaps| gaps[0].max(gaps[1])).collect();
+        gaps.sort_unstable();
+        let (usual, interval) = (gaps[(gaps.len() - 1) / 2], self.heartbeat_interval);
+        let noise = self.noise(gaps[gaps.len().saturating_sub(2)]);
+        let heartbeat = (usual * 5 / 2).max(self.beat_gap(link_count) * 4);
+        let heartbeat = heartbeat.max(timeouts.heartbeat_min).min(timeouts.heartbeat_max);
+        let blocking = (interval + noise).max(interval * 3).max(timeouts.blocking_min);
+        let has_learnt = now >= self.began + interval * HEARTBEATS_TO_LEARN;
+        self.heartbeat_timeout = heartbeat;
+        self.blocking_timeout = if has_learnt { blocking.min(heartbeat) } else { heartbeat };
+        self.grace = if has_learnt { noise } else { heartbeat }.max(timeouts.late_min);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn noise_in_several_groups_raises_the_timeouts_but_one_failing_group_does_not() {
+        // The gaps of four groups; then the blocking timeout, the heartbeat timeout, and the grace of g0 and g1.
+        for (gaps_ms, expected_ms) in [
+            ([600, 600, 100, 600], [1500, 1500, 2000, 2000]),
+            ([100, 200, 100, 220], [500, 700, 400, 400]),
+            ([100, 1300, 100, 100], [350, 700, 100, 4800]),
+            ([100, 200, 100, 100], [350, 700, 100, 400]),
+        ] {
+            let spec = RunSpec { groups: 4, ..RunSpec::default() };
+            let mut it = TimingStats::new(Now::ZERO, &spec, Duration::ZERO);
+            for (group, gap) in spec.group_ids().zip(gaps_ms) {
+                it.record_gap(group, Duration::from_millis(gap));
+            }
+            it.update(Now::from_secs(3), &spec.timeouts, 0);
+            let found = [
+                it.blocking_timeout,
+                it.heartbeat_timeout,
+                it.grace(GroupId(0)),
+                it.grace(GroupId(1)),
+            ];
+            assert_eq!(found.map(|it| it.as_millis()), expected_ms);
+        }
+    }
+}
