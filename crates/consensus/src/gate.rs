@@ -7,7 +7,7 @@
 //!
 //! The count alone is not enough, because a vote or an acknowledgement of the earlier process can
 //! still complete a quorum later. `replica::rejoin` has the steps that rule this out.
-//! `tests::model` checks the count and those steps exhaustively, with the functions of this module.
+//! `tests::model` checks the count and those steps exhaustively.
 
 use std::ops::Range;
 

@@ -4,6 +4,7 @@ mod chaos;
 mod hostile;
 mod judge;
 mod machine;
+mod model;
 mod rejoin;
 mod steady;
 mod veto;

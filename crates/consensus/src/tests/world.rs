@@ -73,9 +73,11 @@ impl World {
     pub fn launched(mut self) -> Self {
         self.start_all();
         for index in self.all() {
-            while self.replica(index).init(RUN).is_err() {
-                self.run(STRIDE_MS);
-            }
+            let may_init = |world: &Self| {
+                world.processes().nth(index).is_some_and(|it| it.replica.may_init(RUN).is_ok())
+            };
+            self.run_until(5_000, may_init);
+            self.replica(index).init(RUN).unwrap();
         }
         self.expect_progress();
         self
