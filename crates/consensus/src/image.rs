@@ -27,6 +27,8 @@ pub struct Provenance {
     pub is_complete: bool,
     /// An operator has given up the commits of earlier terms that the log does not hold.
     pub waived_before: u64,
+    /// A commit that no log in reach holds. It is kept so that a restart does not end the pause.
+    pub missing: Option<Mark>,
 }
 
 /// One entry of the log. Raft's own have no data.

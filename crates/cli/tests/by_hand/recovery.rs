@@ -48,6 +48,36 @@ fn a_majority_with_old_disks_waits_until_the_newer_disk_is_back() {
 }
 
 #[test]
+fn backups_from_a_clean_stop_are_not_believed_once_a_host_knows_better() {
+    let hosts = ["h0", "h1", "h2"];
+    let mut cluster = Cluster::training();
+    let stop_and_copy_logs = |cluster: &mut Cluster, to| {
+        cluster.run("stop --wait");
+        hosts.iter().for_each(|name| _ = cluster.exit_code(name));
+        cluster.kill(&COORDINATORS);
+        copy_logs(cluster, &COORDINATORS, "log.redb", to);
+    };
+    stop_and_copy_logs(&mut cluster, "old");
+    cluster.start(&COORDINATORS);
+    cluster.start(&hosts);
+    let step = cluster.until_whole().step;
+    stop_and_copy_logs(&mut cluster, "new");
+
+    copy_logs(&cluster, &COORDINATORS, "old", "log.redb");
+    cluster.start(&COORDINATORS);
+    cluster.until("nobody knows better yet", |status| status.state == State::Stopped);
+    cluster.start(&hosts);
+    let paused = cluster.until("a host objects", |status| status.summary.contains("was committed"));
+    assert_eq!(paused.state, State::Paused);
+
+    cluster.kill(&COORDINATORS);
+    copy_logs(&cluster, &COORDINATORS, "new", "log.redb");
+    cluster.start(&COORDINATORS);
+    assert!(cluster.until_whole().step > step);
+    cluster.audit();
+}
+
+#[test]
 fn an_operator_may_accept_the_loss_of_the_log_s_end() {
     let (mut cluster, _) = with_old_disks();
     assert!(cluster.refusal("accept-loss").contains("needs --yes"));
@@ -90,18 +120,13 @@ fn two_of_three_coordinators_wait_until_the_third_is_replaced() {
 /// c0 and c1 run on disks from before the step that is returned. c2 has a sound one, and is dead.
 fn with_old_disks() -> (Cluster, u64) {
     let mut cluster = Cluster::training();
-    let copy_logs = |cluster: &Cluster, from, to| {
-        for name in ["c0", "c1"] {
-            fs::copy(cluster.path(name).join(from), cluster.path(name).join(to)).unwrap();
-        }
-    };
     cluster.run("hold --wait");
-    copy_logs(&cluster, "log.redb", "backup");
+    copy_logs(&cluster, &["c0", "c1"], "log.redb", "backup");
     cluster.run("resume");
     cluster.until_whole();
     let step = cluster.until_whole().step.0;
     cluster.kill(&COORDINATORS);
-    copy_logs(&cluster, "backup", "log.redb");
+    copy_logs(&cluster, &["c0", "c1"], "backup", "log.redb");
 
     cluster.start(&["c0", "c1"]);
     let gated =
@@ -111,4 +136,10 @@ fn with_old_disks() -> (Cluster, u64) {
     assert_eq!(cluster.get("c0", "/readyz").unwrap().0, 503);
     assert_eq!(cluster.get("c0", "/healthz").unwrap().0, 200);
     (cluster, step)
+}
+
+fn copy_logs(cluster: &Cluster, names: &[&str], from: &str, to: &str) {
+    for name in names {
+        fs::copy(cluster.path(name).join(from), cluster.path(name).join(to)).unwrap();
+    }
 }

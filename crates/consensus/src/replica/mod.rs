@@ -18,8 +18,9 @@ use self::{
     veto::Vetoes,
 };
 use crate::{
-    Config, Declined, Gated, HardState, Image, Output, PeerStatus, Provenance, ReplicaId, Role,
-    Snapshot, Status, Write, clock::Clock, outline::Outline, peer::Peer, storage::ImageStorage,
+    Config, Declined, Evidence, Gated, HardState, Image, Output, PeerStatus, Provenance, ReplicaId,
+    Role, Snapshot, Status, Write, clock::Clock, outline::Outline, peer::Peer,
+    storage::ImageStorage,
 };
 
 const APPEND_BYTES_MAX: u64 = 1 << 20;
@@ -72,7 +73,7 @@ impl Replica {
         let standing = Standing::START;
         #[cfg(any(test, feature = "sabotage"))]
         let standing = if config.without_gate { Standing::Trusted } else { standing };
-        Self {
+        let mut replica = Self {
             provenance: image.state.provenance,
             node: start_raft(&config, image),
             life: Incarnation(rng.random()),
@@ -88,7 +89,12 @@ impl Replica {
             config,
             rng,
             outputs,
+        };
+        if let Provenance { run: Some(run), missing: Some(mark), .. } = replica.provenance {
+            let source = "a note on this coordinator's disk".into();
+            replica.note_evidence(Evidence { run, mark, source });
         }
+        replica
     }
 
     /// What the driver must now do, in order.

@@ -104,11 +104,17 @@ impl Replica {
         Some(Gated::EntriesMissing { committed: mark, shown_by: source, best })
     }
 
-    /// Drops the evidence that our own commits cover, and acts on an accepted loss.
+    /// Drops the evidence that our own commits cover, saves what keeps the run paused, and acts on an
+    /// accepted loss.
     pub(super) fn review_vetoes(&mut self) {
         let mut vetoes = std::mem::take(&mut self.vetoes);
         vetoes.retain(|_, (evidence, _)| self.is_open(evidence));
         self.vetoes = vetoes;
+        if !self.is_vetoed() {
+            self.provenance.missing = None;
+        } else if let Some(Gated::EntriesMissing { committed, .. }) = self.missing_commit() {
+            self.provenance.missing.get_or_insert(committed);
+        }
 
         let (commit, waived_before) = (self.commit(), self.provenance.waived_before);
         if commit.term >= waived_before {

@@ -58,6 +58,10 @@ fn late_evidence_at_any_replica_stops_a_log_that_has_grown_past_it() {
         world.start(told);
         world.run(10_000);
         assert!(is_paused_for(&world, mark), "{}", world.describe());
+        // So do their disks.
+        world.all().for_each(|index| world.start(index));
+        world.run(10_000);
+        assert!(is_paused_for(&world, mark), "{}", world.describe());
         assert_eq!(world.judge.elections(), elections);
     }
 }

@@ -2,6 +2,8 @@
 
 mod io;
 mod links;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

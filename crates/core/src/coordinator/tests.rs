@@ -1,0 +1,128 @@
+//! What a single coordinator makes of the hosts' testimony.
+
+use std::time::Duration;
+
+use spareline_consensus::{Gated, Image, Replica, ReplicaId};
+use spareline_protocol::{
+    Down, Hello, Identity, Incarnation, Mark, Model, Notice, Now, Peer, RefusalKind, Request,
+    RunId, RunSpec, Testimony, Up, Wish,
+};
+
+use super::{Config, Coordinator, Effect, Event, LinkId};
+
+const RUN: RunId = RunId(7);
+
+struct Rig {
+    coordinator: Coordinator,
+    now: Now,
+    notices: Vec<Notice>,
+}
+
+impl Rig {
+    fn leading() -> Self {
+        let config = Config {
+            spec: RunSpec::default(),
+            addresses: vec!["c0".into()],
+            started_unix_ms: 0,
+            snapshot_every_entries: 100,
+        };
+        let replica = spareline_consensus::Config::new(ReplicaId(0), 1, 0);
+        let coordinator = Coordinator::new(config, Replica::new(replica, Image::default()));
+        let mut rig = Self { coordinator, now: Now::ZERO, notices: Vec::new() };
+        rig.feed(Event::Init(RUN));
+        assert!(rig.coordinator.leader().is_some());
+        rig
+    }
+
+    /// Hands over the event, and lets two seconds pass.
+    fn feed(&mut self, event: Event) {
+        for event in [event].into_iter().chain((0..80).map(|_| Event::Wake)) {
+            self.now += Duration::from_millis(25);
+            for effect in self.coordinator.handle(self.now, event) {
+                if let Effect::Down(_, Down::To(_, notice)) = effect {
+                    self.notices.push(notice);
+                }
+            }
+        }
+    }
+
+    /// A mark of another branch of the log, at an index that this log has reached too.
+    fn lost_mark(&self) -> Mark {
+        let mark = self.coordinator.ledger().unwrap().mark();
+        Mark { term: mark.term - 1, ..mark }
+    }
+
+    fn has_welcomed(&self) -> bool {
+        self.notices.iter().any(|notice| matches!(notice, Notice::Welcome { .. }))
+    }
+
+    fn is_vetoed(&self) -> bool {
+        let gated = self.coordinator.replica().gated();
+        self.coordinator.leader().is_none() && matches!(gated, Some(Gated::EntriesMissing { .. }))
+    }
+}
+
+fn testimony(run: RunId, mark: Mark) -> Testimony {
+    Testimony { name: "h0".into(), run: Some(run), mark }
+}
+
+/// As a captain relays it. A process that has trained before leaves out its model.
+fn hello(testimony: Testimony, is_new_process: bool) -> Event {
+    let incarnation = Incarnation(1);
+    let identity = Identity {
+        name: testimony.name.clone(),
+        domain: "d0".into(),
+        run_name: None,
+        peer: Peer { incarnation, address: ([127, 0, 0, 1], 1).into(), trainer_port: 0 },
+        wish: Wish::Any,
+        last_step: None,
+    };
+    let hello = Hello {
+        identity,
+        testimony,
+        model: is_new_process.then(|| Model { parameters: 1, facts: Vec::new() }),
+        session: 1,
+        relayed: true,
+        heard: Default::default(),
+        lane_version: 0,
+        report: Default::default(),
+    };
+    Event::Up(LinkId(0), Up::Requests(vec![(incarnation, Request::Hello(Box::new(hello)))]))
+}
+
+#[test]
+fn a_host_that_connects_with_a_lost_commit_stops_the_leader() {
+    let mut rig = Rig::leading();
+    rig.feed(Event::Up(LinkId(0), Up::Testimony(testimony(RUN, rig.lost_mark()))));
+    assert!(rig.is_vetoed());
+}
+
+#[test]
+fn a_host_behind_a_captain_stops_the_leader_before_it_is_answered() {
+    for is_new_process in [false, true] {
+        let mut rig = Rig::leading();
+        rig.feed(hello(testimony(RUN, rig.lost_mark()), is_new_process));
+        assert!(rig.is_vetoed());
+        assert_eq!(rig.notices, []);
+    }
+}
+
+#[test]
+fn a_host_of_another_run_is_refused_and_stops_nothing() {
+    let mut rig = Rig::leading();
+    rig.feed(hello(testimony(RunId(8), Mark { term: u64::MAX, index: 99 }), true));
+    assert!(rig.coordinator.leader().is_some());
+    assert!(matches!(&rig.notices[..], [Notice::Refused(it)] if it.kind == RefusalKind::OtherRun));
+}
+
+#[test]
+fn after_an_accepted_loss_a_host_that_acted_on_it_must_restart() {
+    let mut rig = Rig::leading();
+    let lost = testimony(RUN, rig.lost_mark());
+    rig.feed(hello(lost.clone(), false));
+    rig.feed(Event::AcceptLoss);
+    rig.feed(hello(lost.clone(), false));
+    assert!(matches!(&rig.notices[..], [Notice::Refused(it)] if it.kind == RefusalKind::LogBehind));
+    rig.feed(hello(lost, true));
+    assert!(rig.has_welcomed());
+}
