@@ -1,11 +1,14 @@
 use std::io::{self, BufWriter, Write};
 
-use spareline_coordinator::admin::{Span, write_steps};
+use spareline_coordinator::{
+    admin::{Span, write_steps},
+    status::{Detail, Eviction},
+};
 use spareline_protocol::GroupId;
 
 use crate::{exit::Exit, options, runtime};
 
-/// Print which groups took part in each committed step
+/// Print which groups took part in each committed step, and why hosts were evicted
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -20,18 +23,36 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let spans = runtime::block_on(async { Ok(args.cluster.client()?.log().await?) })?;
     let mut out = BufWriter::new(io::stdout().lock());
-    if args.json {
-        write_steps(&spans, &mut out)?;
-    } else {
-        for Span { first, last, groups } in spans {
-            let steps = format!("{first}-{last}");
-            writeln!(out, "steps {steps:15} {:3} groups: {}", groups.len(), ranges(&groups))?;
+    runtime::block_on(async {
+        let client = args.cluster.client()?;
+        let spans = client.log().await?;
+        if args.json {
+            write_steps(&spans, &mut out)?;
+        } else {
+            write_text(&spans, &client.status(Detail::Hosts).await?.evictions, &mut out)?;
         }
-    }
+        Ok(())
+    })?;
     out.flush()?;
     Ok(Exit::Success)
+}
+
+/// Writes each span of steps, followed by the evictions that came during or right after it.
+fn write_text(spans: &[Span], evictions: &[Eviction], mut out: impl Write) -> io::Result<()> {
+    let mut evictions = evictions.iter().peekable();
+    for span in spans.iter().map(Some).chain([None]) {
+        while let Some(it) =
+            evictions.next_if(|it| span.is_none_or(|span| it.after_step < span.first))
+        {
+            writeln!(out, "  after step {}, evicted {it}", it.after_step)?;
+        }
+        if let Some(Span { first, last, groups }) = span {
+            let steps = format!("{first}-{last}");
+            writeln!(out, "steps {steps:15} {:3} groups: {}", groups.len(), ranges(groups))?;
+        }
+    }
+    Ok(())
 }
 
 fn ranges(groups: &[GroupId]) -> String {
@@ -44,7 +65,27 @@ fn ranges(groups: &[GroupId]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use spareline_protocol::Step;
+
     use super::*;
+
+    #[test]
+    fn an_eviction_stands_before_the_steps_that_lack_its_group() {
+        let span = |first, last, groups| Span {
+            first: Step(first),
+            last: Step(last),
+            groups: (0..groups).map(GroupId).collect(),
+        };
+        let (slot, reason) = ("g1r0".parse().ok(), "its connection closed".into());
+        let eviction = Eviction { number: 1, after_step: Step(7), slot, host: "h1".into(), reason };
+        let mut out = Vec::new();
+        write_text(&[span(1, 7, 2), span(8, 9, 1)], &[eviction], &mut out).unwrap();
+        insta::assert_snapshot!(String::from_utf8(out).unwrap(), @r"
+        steps 1-7               2 groups: g0-g1
+          after step 7, evicted g1r0 on h1: its connection closed
+        steps 8-9               1 groups: g0
+        ");
+    }
 
     #[test]
     fn neighbours_are_written_as_a_range() {

@@ -14,6 +14,8 @@ use crate::{exit::Exit, options, runtime};
 const WATCH_GAP: Duration = Duration::from_secs(1);
 /// Without `--hosts`, no list is longer than this.
 const LINES_MAX: usize = 8;
+/// `spareline log` lists the earlier ones.
+const EVICTIONS_SHOWN: usize = 3;
 
 /// Show how a run is doing, and whether to act
 #[derive(clap::Args)]
@@ -111,7 +113,7 @@ fn render(status: &Status, all_hosts: bool) -> String {
     lines.join("\n")
 }
 
-fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 7] {
+fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 8] {
     let staleness = if status.current {
         String::new()
     } else {
@@ -140,6 +142,8 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 7
             host.fault.as_ref().map(|fault| format!("; evicted: {fault}")).unwrap_or_default();
         format!("{} ({}{slot}): {}{fault}", host.name, host.domain, host.condition)
     });
+    let evictions = status.evictions.iter().rev().take(EVICTIONS_SHOWN);
+    let evictions = evictions.map(|it| format!("after step {}, {it}", it.after_step));
     let tiers = [("disks", Some(status.checkpoints.disks)), ("store", status.checkpoints.store)];
     [
         ("run", vec![format!("{}{staleness}", status.run)]),
@@ -159,6 +163,7 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 7
             "checkpoints",
             tiers.into_iter().filter_map(|(name, tier)| Some(describe_tier(name, tier?))).collect(),
         ),
+        ("evictions", evictions.collect()),
         ("resyncs", resyncs.collect()),
         (
             "hosts",
@@ -176,7 +181,7 @@ fn describe_tier(name: &str, tier: Tier) -> String {
 
 #[cfg(test)]
 mod tests {
-    use spareline_coordinator::status::{Census, CoordinatorStatus, Resync, Standing};
+    use spareline_coordinator::status::{Census, CoordinatorStatus, Eviction, Resync, Standing};
     use spareline_protocol::{Epoch, GroupId, Step};
 
     use super::*;
@@ -220,6 +225,13 @@ mod tests {
                 incarnation: None,
                 step: None,
             }],
+            evictions: vec![Eviction {
+                number: 1,
+                after_step: Step(118),
+                slot: Some(slot),
+                host: "h5".into(),
+                reason: "no heartbeat for 0.8 s, limit 0.7 s".into(),
+            }],
             resyncs: vec![Resync {
                 host: "h6".into(),
                 slot,
@@ -237,6 +249,7 @@ mod tests {
         groups       2 of 3 in epoch 2; pauses below 2
         coordinators c0 leader (10.0.0.1:7400)
         checkpoints  disks: step 100, 20 behind
+        evictions    after step 118, g2r1 on h5: no heartbeat for 0.8 s, limit 0.7 s
         resyncs      g2r1 on h6: 40% from h1
         hosts        4 training, 1 following, 1 resyncing, 1 down
                      h5 (d2): down; evicted: no heartbeat for 0.8 s, limit 0.7 s

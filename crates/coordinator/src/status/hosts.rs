@@ -6,10 +6,11 @@ use spareline_core::{
 };
 use spareline_protocol::HostId;
 
-use super::{Census, Condition, Detail, HostStatus, Resync, Status};
+use super::{Census, Condition, Detail, Eviction, HostStatus, Resync, Status};
 
 /// A step is overdue when it takes this much longer than three usual ones.
 const OVERDUE_S: f64 = 5.0;
+const EVICTIONS_IN_SUMMARY: usize = 5;
 
 /// Without a leader's `view`, this goes by the log alone.
 pub fn take_census(status: &mut Status, ledger: &Ledger, view: Option<View>, detail: Detail) {
@@ -53,6 +54,16 @@ pub fn take_census(status: &mut Status, ledger: &Ledger, view: Option<View>, det
     };
     census.ready_groups = ledger.spec().group_ids().filter(is_ready).count() as u32;
     status.census = census;
+
+    let count = if detail == Detail::Hosts { usize::MAX } else { EVICTIONS_IN_SUMMARY };
+    let faults = ledger.faults().iter().skip(ledger.faults().len().saturating_sub(count));
+    status.evictions.extend(faults.map(|record| Eviction {
+        number: record.number,
+        after_step: record.after,
+        slot: record.slot,
+        host: seating.host(record.fault.host).name.clone(),
+        reason: record.fault.reason(),
+    }));
 }
 
 fn condition(ledger: &Ledger, view: Option<View>, host: HostId, record: &HostRecord) -> Condition {

@@ -52,6 +52,8 @@ pub struct Status {
     /// Every host that has ever joined. Empty at [`Detail::Summary`].
     pub hosts: Vec<HostStatus>,
     pub resyncs: Vec<Resync>,
+    /// The latest evictions, oldest first: 256 of them, or 5 at [`Detail::Summary`].
+    pub evictions: Vec<Eviction>,
     pub checkpoints: Checkpoints,
     pub warnings: Vec<String>,
 }
@@ -222,6 +224,28 @@ pub struct Resync {
     pub progress: f32,
     /// The host that gave the latest share.
     pub donor: Option<String>,
+}
+
+/// A host that the leader blamed, and why.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Eviction {
+    /// Counts the run's evictions, from 1.
+    pub number: u64,
+    /// The last step that was committed before it.
+    pub after_step: Step,
+    pub slot: Option<Slot>,
+    pub host: String,
+    /// What the leader measured, and the limit that applied.
+    pub reason: String,
+}
+
+impl std::fmt::Display for Eviction {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.slot {
+            Some(slot) => write!(f, "{slot} on {}: {}", self.host, self.reason),
+            None => write!(f, "{}: {}", self.host, self.reason),
+        }
+    }
 }
 
 /// The newest complete checkpoint of each tier.

@@ -4,11 +4,14 @@ use spareline_protocol::{
     Ending, GroupId, GroupSet, HostId, Identity, Mark, Slot, Step, StepRecord,
 };
 
-use super::{CatalogEntry, Change, Entry, Hold, Ledger, Lineup, Placed, Role, Tally};
+use super::{
+    CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Ledger, Lineup, Placed, Role, Tally,
+};
 use crate::placement::Move;
 
 /// A host that has missed more steps than this resyncs.
 const RECENT_STEPS_MAX: usize = 64;
+const FAULTS_KEPT_MAX: usize = 256;
 
 impl Ledger {
     /// Applies the next entry of the log. One that was overtaken by another changes nothing.
@@ -132,6 +135,7 @@ impl Ledger {
             let slot = self.seating.host(fault.host).slot();
             let group = slot.map(|slot| slot.group);
             self.seating.blame(fault, self.position);
+            self.remember(fault);
             if let Some(group) = group {
                 self.seating.renew_crew(group, index);
             }
@@ -162,6 +166,15 @@ impl Ledger {
         }
         let is_whole = |group| self.seating.crew(group).iter().all(Option::is_some);
         assert!(self.roster.iter().all(is_whole), "only whole groups are in the roster");
+    }
+
+    fn remember(&mut self, fault: Fault) {
+        let number = 1 + self.faults.back().map_or(0, |last| last.number);
+        let slot = self.seating.host(fault.host).role.place();
+        if self.faults.len() == FAULTS_KEPT_MAX {
+            self.faults.pop_front();
+        }
+        self.faults.push_back(FaultRecord { number, after: self.committed(), slot, fault });
     }
 
     fn seat(&mut self, host: HostId, slot: Slot, out: &mut Vec<Change>) {

@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{HostId, HostPhase, Slot};
+use spareline_protocol::{HostId, HostPhase, Slot, Step};
 
 /// Why a host's group cannot take part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,18 @@ impl fmt::Display for Cause {
             Self::FellBehind => "it fell behind",
         })
     }
+}
+
+/// A fault as the ledger remembers it for operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultRecord {
+    /// Counts the run's faults, from 1.
+    pub number: u64,
+    /// The last step that was committed before the fault.
+    pub after: Step,
+    /// The slot that the host held, or was about to take over.
+    pub slot: Option<Slot>,
+    pub fault: super::Fault,
 }
 
 /// The measurements behind a [`Fault`](super::Fault). The log keeps them for operators.

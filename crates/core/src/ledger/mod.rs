@@ -50,6 +50,8 @@ pub struct Ledger {
     absences: Vec<u64>,
     /// For hosts that reconnect.
     recent: VecDeque<StepRecord>,
+    /// The latest faults, oldest first.
+    faults: VecDeque<FaultRecord>,
     diverged: Vec<Step>,
     loss: Option<f32>,
     step_time: Duration,
@@ -111,6 +113,7 @@ impl Ledger {
             position: Step(0),
             absences: vec![0; spec.groups as usize],
             recent: VecDeque::new(),
+            faults: VecDeque::new(),
             diverged: Vec::new(),
             loss: None,
             step_time: Duration::ZERO,
@@ -191,6 +194,11 @@ impl Ledger {
     /// The step after which the hosts' training script ends.
     pub fn last_step(&self) -> Option<Step> {
         self.last_step
+    }
+
+    /// The latest faults, oldest first.
+    pub fn faults(&self) -> &VecDeque<FaultRecord> {
+        &self.faults
     }
 
     pub fn loss(&self) -> Option<f32> {

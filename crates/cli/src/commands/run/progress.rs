@@ -1,11 +1,11 @@
 //! The lines that tell the terminal how the run is doing.
 
 use std::{
-    collections::BTreeMap,
+    collections::BTreeSet,
     time::{Duration, Instant},
 };
 
-use spareline_coordinator::status::{HostStatus, State, Status};
+use spareline_coordinator::status::{State, Status};
 use spareline_protocol::GroupId;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
@@ -13,10 +13,10 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Progress {
     reported_at: Option<Instant>,
-    /// The hosts that each group last trained with. A host that fails soon loses its slot.
-    members: BTreeMap<GroupId, Vec<String>>,
-    /// What was last said about each group that is out.
-    reasons: BTreeMap<GroupId, String>,
+    /// The number of the latest eviction seen, or `None` until the leader has been heard.
+    last_eviction: Option<u64>,
+    /// The groups that were said to be out, and not yet to be back.
+    absent: BTreeSet<GroupId>,
 }
 
 impl Progress {
@@ -29,34 +29,27 @@ impl Progress {
             lines.push(progress_line(status));
             self.reported_at = Some(now);
         }
-        // Only the leader knows the hosts' conditions, and at the end every group is out.
-        if status.current
-            && matches!(status.state, State::Training | State::Reduced | State::Paused)
-        {
-            lines.extend((0..status.groups).filter_map(|g| self.news_of(GroupId(g), status)));
+        if status.current {
+            self.report_evictions(status, &mut lines);
         }
         lines
     }
 
-    fn news_of(&mut self, group: GroupId, status: &Status) -> Option<String> {
-        let is_member = |host: &&HostStatus| host.slot.is_some_and(|slot| slot.group == group);
-        if status.roster.contains(&group) {
-            let names = status.hosts.iter().filter(is_member).map(|host| host.name.clone());
-            self.members.insert(group, names.collect());
-            return self.reasons.remove(&group).map(|_| format!("{group} is back"));
+    fn report_evictions(&mut self, status: &Status, lines: &mut Vec<String>) {
+        // A run that is resumed brings along the evictions of its past, which are no news.
+        let latest = status.evictions.last().map_or(0, |eviction| eviction.number);
+        let seen = self.last_eviction.replace(latest).unwrap_or(latest);
+        for eviction in status.evictions.iter().filter(|eviction| eviction.number > seen) {
+            if let Some(slot) = eviction.slot {
+                self.absent.insert(slot.group);
+                lines.push(format!(
+                    "{} is out ({}: {})",
+                    slot.group, eviction.host, eviction.reason
+                ));
+            }
         }
-        let former = self.members.get(&group).map_or(&[][..], Vec::as_slice);
-        let hosts = status.hosts.iter().filter(|h| is_member(h) || former.contains(&h.name));
-        let faults: Vec<_> = hosts
-            .filter_map(|host| Some(format!("{}: {}", host.name, host.fault.as_ref()?)))
-            .collect();
-        let reason = faults.join("; ");
-        if reason.is_empty() || self.reasons.get(&group) == Some(&reason) {
-            return None;
-        }
-        let line = format!("{group} is out ({reason})");
-        self.reasons.insert(group, reason);
-        Some(line)
+        let back = self.absent.extract_if(.., |group| status.roster.contains(group));
+        lines.extend(back.map(|group| format!("{group} is back")));
     }
 }
 
@@ -95,9 +88,24 @@ fn rounded(seconds: f64) -> String {
 
 #[cfg(test)]
 mod tests {
+    use spareline_coordinator::status::Eviction;
     use spareline_protocol::Step;
 
     use super::*;
+
+    #[test]
+    fn an_eviction_is_reported_once_even_if_its_group_is_already_back() {
+        let (mut progress, mut lines) = (Progress::default(), Vec::new());
+        let mut status = Status { roster: vec![GroupId(1)], ..Status::default() };
+        for number in [1, 2] {
+            let (slot, host, reason) =
+                ("g1r0".parse().ok(), "h1".into(), format!("reason {number}"));
+            status.evictions.push(Eviction { number, after_step: Step(0), slot, host, reason });
+            progress.report_evictions(&status, &mut lines);
+            progress.report_evictions(&status, &mut lines);
+        }
+        assert_eq!(lines, ["g1 is out (h1: reason 2)", "g1 is back"]);
+    }
 
     #[test]
     fn a_line_has_the_step_the_loss_the_pace_and_the_time_left() {
