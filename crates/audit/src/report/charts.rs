@@ -2,7 +2,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Report, html::Escaped, seconds};
+use super::{
+    findings::Report,
+    format::{Escaped, seconds},
+};
 use crate::timeline::{TimedCommit, Timeline};
 
 const WIDTH: f64 = 1060.0;

@@ -2,22 +2,17 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Report, charts::Charts, median_and_worst, or_dash, percent, seconds};
+use super::{
+    charts::Charts,
+    findings::Report,
+    format::{Escaped, median_and_worst, or_dash, percent, seconds},
+};
 use crate::{Check, Incident, Verdict};
 
 const NAMES_SHOWN_MAX: usize = 3;
 const EVICTIONS_SHOWN_MAX: usize = 20;
 
 pub struct Page<'a>(pub &'a Report);
-
-/// Text from the record, which must not be able to inject markup.
-pub struct Escaped<'a>(pub &'a str);
-
-impl Display for Escaped<'_> {
-    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        f.write_str(&self.0.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;"))
-    }
-}
 
 impl Display for Page<'_> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {

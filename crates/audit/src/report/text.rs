@@ -2,7 +2,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Report, median_and_worst, or_dash, percent, seconds};
+use super::{
+    findings::Report,
+    format::{median_and_worst, or_dash, percent, seconds},
+};
 use crate::Verdict;
 
 const EVICTIONS_SHOWN_MAX: usize = 5;
