@@ -21,7 +21,7 @@ good. All five promises held in each; only `groups_at_end` told.
    at 200 Mbit/s its steps took 79 ms, and sending one sum took 640 ms. Followers fell behind,
    resynced and fell behind again. A host reached 657 MB against a budget of 162 MB, most
    likely by the sums queued for them. Now a follower of a lone group says when it lags, and the vote waits
-   (`core/src/host/lag.rs`). This breaks "nobody waits for a follower" on purpose: the alternative
+   (`core/src/host/backpressure.rs`). This breaks "nobody waits for a follower" on purpose: the alternative
    is a run that stays one fault away from a restore. We considered computing the wait from
    `link_mbit`, but real links have no such setting.
 2. *Shares went stale in the queue.* A joiner can hold back only a few steps. It asked for 16

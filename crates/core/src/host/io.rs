@@ -1,4 +1,4 @@
-//! Everything that goes into a [`Host`](super::Host), and everything that comes out.
+//! The events that go into a host's state machine, and the effects that come out of it.
 
 use std::time::Duration;
 
@@ -10,23 +10,25 @@ use spareline_protocol::{
 
 use super::task::{Done, Snapshot, Task, TaskProgress};
 
+/// What a host knows when its process starts.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub identity: Identity,
     pub model: Model,
-    /// The run and the mark that the host's folder remembers.
+    /// The run and the latest log ID that are stored in the host's data folder.
     pub remembered: Option<(RunId, Mark)>,
 }
 
 /// A connection towards the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Route {
-    /// By its place in the list of coordinators.
+    /// A direct connection, by the coordinator's index in the host's list.
     Coordinator(usize),
+    /// A connection through the host that relays for this one.
     Captain(Peer),
 }
 
-/// A connection from a member of this captain's crew. The runtime numbers them.
+/// A connection from a host that this one relays for. The runtime numbers these connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MemberId(pub u64);
 
@@ -34,15 +36,19 @@ pub struct MemberId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SnapshotId(pub u64);
 
+/// Something that has happened to a host.
 #[derive(Debug)]
 pub enum Event {
-    /// The time that [`Host::wake_at`](super::Host::wake_at) named has come.
+    /// The time that `Host::wake_at` returned has come.
     Wake,
     RouteOpened(Route),
     RouteClosed(Route),
+    /// A message from a coordinator or from this host's relay.
     Down(Route, Down),
+    /// A message from a host that this one relays for.
     FromMember(MemberId, Up),
     MemberClosed(MemberId),
+    /// A frame from another host of the lane.
     FromPeer {
         peer: Peer,
         message: PeerMessage,
@@ -54,18 +60,20 @@ pub enum Event {
     Progress(TaskProgress),
     /// The trainer has answered its task.
     Done(Done),
-    /// `None` if the trainer could not take it.
+    /// Answers [`Effect::Snapshot`], with `None` if the trainer could not copy the chunk.
     Snapshot(SnapshotId, Option<Snapshot>),
-    /// The state has been copied for this [`Effect::Save`], or (`false`) the trainer could not.
+    /// Answers [`Effect::Save`], with `false` if the trainer could not copy the chunk.
     Saved(SnapshotId, bool),
-    /// The verified bytes of a shard, or `None` if no holder gave them.
+    /// Answers [`Effect::Fetch`] with the shard's verified bytes, or `None` if no holder had them.
     Fetched(ShardId, Option<Bytes>),
+    /// The shards on this host's disk have changed.
     Inventory(Inventory),
     /// The process was asked to stop.
     Leave,
 }
 
-/// To be carried out in order: a record must be written before the message that depends on it.
+/// Something that the runtime must do. Effects must be carried out in order, because a record has
+/// to be written before a message that depends on it is sent.
 #[derive(Debug)]
 pub enum Effect {
     /// From now on keep exactly these routes open, dialling again when one closes.
@@ -75,39 +83,44 @@ pub enum Effect {
     },
     /// The leader's list of coordinator addresses, which may be newer than the host's own.
     Coordinators(Vec<String>),
+    /// Send a message towards the leader.
     Up(Route, Up),
-    /// The same message to each of these members.
+    /// Send the same message to each of these hosts, which this one relays for.
     ToMembers(Vec<MemberId>, Down),
     CloseMember(MemberId),
-    /// Frames for these peers will follow, so their connections may as well be opened now.
+    /// Open connections to these peers now, because frames for them will follow.
     Connect(Vec<Peer>),
     ToPeer {
         peer: Peer,
         message: PeerMessage,
         payload: Bytes,
     },
-    /// The round was aborted: `Part` and `Summed` frames that still wait need not be sent.
+    /// The round was aborted. `Part` and `Summed` frames that are still queued need not be sent.
     Abandon,
-    /// While this is true, bulk traffic waits.
+    /// While this is true, resync and checkpoint traffic must leave the link to the gradients.
     Exchanging(bool),
+    /// Give the trainer this task. It is idle.
     Task(Task),
-    /// The running task's result is no longer wanted. It must still be answered.
+    /// Tell the trainer to give up its task. It must still answer the task.
     Cancel,
-    /// Copy a share of the state on another thread.
+    /// Copy a chunk of the state into memory, on another thread.
     Snapshot(SnapshotId, Share),
-    /// Copy a share likewise, but straight to the keeper, which makes it durable.
+    /// Copy a chunk of the state on another thread, and write it to disk as this shard.
     Save(SnapshotId, ShardId, Leeway),
-    /// Have the keeper get this shard, from its own disk or from a holder.
+    /// Read this shard from the host's own disk, or from one of its holders.
     Fetch(Source),
+    /// Pass this order of the leader on to the host's shard store.
     Chore(Chore),
-    /// The host belongs to this run. Comes before any other use of the folder.
+    /// The host has joined this run. This comes before any other effect that uses the data folder.
     Joined(RunId, Box<RunSpec>),
-    /// Keep this mark on disk. One host of each group also syncs it, in the background.
+    /// Write this log ID to disk. One host of each group also syncs it, in the background.
     Remember {
         mark: Mark,
         sync: bool,
     },
+    /// Append a line to the host's history, with the latest log ID.
     Record(Mark, Record),
+    /// The host has no more work, and its process should exit.
     End(Ending),
 }
 
@@ -130,31 +143,14 @@ pub struct Leeway {
 /// A line of the host's history.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
-    Applied {
-        step: Step,
-        slot: Slot,
-        digest: Digest,
-        contributed: bool,
-    },
-    Resynced {
-        step: Step,
-        slot: Slot,
-        digest: Digest,
-        bytes: u64,
-    },
-    Restored {
-        step: Step,
-        slot: Slot,
-        digest: Digest,
-    },
+    /// A committed step was applied. It `contributed` if the sum has a gradient of its own.
+    Applied { step: Step, slot: Slot, digest: Digest, contributed: bool },
+    /// The state was copied from peers, or was taken along to another group.
+    Resynced { step: Step, slot: Slot, digest: Digest, bytes: u64 },
+    /// The state was seeded, or was loaded from a checkpoint.
+    Restored { step: Step, slot: Slot, digest: Digest },
     /// The state was dropped, and must be fetched again.
-    Discarded {
-        step: Step,
-        why: &'static str,
-    },
-    Rejected {
-        from: Incarnation,
-        step: Step,
-        why: &'static str,
-    },
+    Discarded { step: Step, why: &'static str },
+    /// A gradient from a fenced host was dropped.
+    Rejected { from: Incarnation, step: Step, why: &'static str },
 }

@@ -39,11 +39,7 @@ impl Rendezvous {
     }
 
     pub fn on_warmed_up(&mut self, slot: Slot, ready_at: Now) {
-        let stage = match self.stage {
-            Stage::Joined { version, .. } => Stage::Joined { slot, version },
-            _ => Stage::WarmedUp(slot),
-        };
-        (self.stage, self.ready_at) = (stage, ready_at);
+        (self.stage, self.ready_at) = (Stage::WarmedUp(slot), ready_at);
     }
 
     pub fn on_joined(&mut self, version: u64, ready_at: Now) {

@@ -1,39 +1,41 @@
 //! What a host asks of its *trainer*: the simulated worker, PyTorch, or anything else.
 //!
 //! A trainer does one [`Task`] at a time, on its own thread, and answers each with a [`Done`].
-//! Beside that it lets another thread take a [`Snapshot`] of any share of its state. Snapshots
-//! overlap only with tasks that leave the state alone.
+//! It also lets another thread take a [`Snapshot`] of any chunk of its state. A snapshot overlaps
+//! only with tasks that do not change the state.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{Digest, GroupId, Part, Peer, Round, RunSpec, Slot, Step};
 
+/// Work for a trainer. Each variant names the [`Done`] that answers it.
 #[derive(Clone, Debug)]
 pub enum Task {
-    /// Make room for the slice of `slot.rank`. Its content may be anything. Gives `Prepared`.
+    /// Allocate the model state of `slot.rank`. Its content may be anything. Gives `Prepared`.
     Prepare { slot: Slot, spec: Box<RunSpec> },
     /// Set the state to step 0: the seed, or the run's origin. Gives `Changed`.
     Seed,
-    /// Overwrite the state in these snapshots, in order. Gives `Changed`.
+    /// Overwrite parts of the state with these snapshots, in order. Gives `Changed`.
     Install(Vec<Bytes>),
-    /// Gives `Digest`.
+    /// Compute the checksum of the state. Gives `Digest`.
     Digest,
-    /// Get ready to compute with this crew, so that nobody waits for that later. Gives `Warm`,
-    /// or `Failed`.
+    /// Form the process group with these hosts, or run a warm-up pass alone if there are none, so
+    /// that no step has to wait for that. Gives `Warm` or `Failed`.
     Warm(Crew),
-    /// Compute one part, leaving the state as it is. Gives `Computed`, or `Failed`.
+    /// Run the forward and backward pass on one batch, without changing the state. Gives
+    /// `Computed` or `Failed`.
     Compute { step: Step, part: Part, crew: Crew },
-    /// Only with [`Layout::own_exchange`]: add up the round's parts in ascending group order with
-    /// the rest of the roster. Gives `Exchanged`, `Overflowed` or `Failed`.
+    /// Only with [`Layout::own_exchange`]: all-reduce the gradients with the other participants,
+    /// adding in ascending order of group. Gives `Exchanged`, `Overflowed` or `Failed`.
     Exchange { round: Round, lane: Vec<Option<Peer>>, parts: Vec<(GroupId, Bytes)> },
-    /// Only with [`Layout::measures_sum`]: find this rank's share of the squared norm of the
+    /// Only with [`Layout::measures_sum`]: find this rank's part of the squared norm of the
     /// averaged gradient. Gives `Measured`.
     Measure(Sum),
-    /// Apply a settled step. Gives `Applied`.
+    /// Run the optimizer on the sum of a committed step. Gives `Applied`.
     ///
-    /// A joiner applies steps to a state of which it has only some shares (`whole` is false), so
-    /// the update of a share may depend only on that share, on share 0 and on this task.
+    /// During a resync the host has only some chunks of the state, and `whole` is false. So the
+    /// update of a chunk may depend only on that chunk, on chunk 0 and on this task.
     Apply { step: Step, sum: Sum, norm_squared: f64, whole: bool, role: StepRole },
 }
 
@@ -48,6 +50,7 @@ pub enum StepRole {
     FirstParticipant,
 }
 
+/// A trainer's answer to a [`Task`].
 #[derive(Clone, Debug)]
 pub enum Done {
     Prepared(Layout),
@@ -61,16 +64,17 @@ pub enum Done {
         /// Laid out as the [`Layout`] says.
         gradient: Bytes,
         finite: bool,
-        /// Taken *after* the gradient, so that damage which reached the gradient shows in it.
+        /// The state's checksum, taken *after* the pass. It then shows any corruption that may
+        /// have reached the gradient.
         digest: Digest,
         loss: Option<f32>,
     },
     Exchanged(Bytes),
-    /// The parts add up to something that is not finite.
+    /// The gradients add up to something that is not finite.
     Overflowed,
     Measured(f64),
-    /// The digests matter only for a whole state. Without `before`, damage between the vote and
-    /// the update would pass for part of the update.
+    /// The state's checksums before and after the update. They are ignored during a resync. Without
+    /// `before`, corruption between the vote and the update would look like part of the update.
     Applied {
         before: Digest,
         after: Digest,
@@ -117,7 +121,8 @@ pub enum ScriptPhase {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Crew {
     pub slot: Slot,
-    /// The same on all of them, and never used for other hosts or another attempt.
+    /// All hosts of the group have the same version. It is never reused, so it can name their
+    /// rendezvous.
     pub version: u64,
     /// Empty for the warm-up that a host does alone, as soon as it is given a slot.
     pub peers: Vec<Peer>,
@@ -131,9 +136,9 @@ pub struct Layout {
     /// It ends with this many bytes that are taken from the lowest group, such as the
     /// statistics of a batch norm.
     pub carried_bytes: usize,
-    /// Roughly. It decides into how many shares a resync is cut.
+    /// The approximate size of the state. It decides into how many chunks a resync is cut.
     pub state_bytes: u64,
-    /// The most shares that the state can usefully be cut into.
+    /// The most chunks that the state can usefully be cut into.
     pub shares_max: u32,
     /// The trainer moves gradients between groups itself, as over NCCL.
     pub own_exchange: bool,
@@ -150,13 +155,13 @@ impl Layout {
 /// The sum of a step's gradients, not yet divided.
 #[derive(Clone, Debug)]
 pub struct Sum {
-    /// Joined, these are laid out like a gradient. Each summed block holds whole floats.
+    /// Concatenated, these are laid out like a gradient. Each summed block holds whole floats.
     pub blocks: Vec<Bytes>,
     /// The number of groups in it.
     pub count: u32,
 }
 
-/// An immutable copy of one share of the state.
+/// An immutable copy of one chunk of the state.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     /// A safetensors file that says by itself where its tensors belong.
@@ -164,6 +169,6 @@ pub struct Snapshot {
     /// The parameters in it, as indices into the whole model.
     pub start: u64,
     pub stop: u64,
-    /// Taken from the copy, not from the live state.
+    /// The checksum of the copy, not of the live state.
     pub digest: Digest,
 }

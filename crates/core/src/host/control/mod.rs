@@ -142,7 +142,8 @@ impl ControlPlane {
     pub fn maintain_session(&mut self, now: Now, out: &mut Vec<Effect>) -> Option<NewSession> {
         let has_moved = self.client.choose_route(now);
         if has_moved {
-            self.relay.discard_batch();
+            // The members' sessions restart too, so their waiting requests are out of date.
+            self.relay.take_batch();
             match self.client.route() {
                 Some(Route::Coordinator(_)) => {
                     self.relay.broadcast(|| self.client.announcement(), out);

@@ -57,10 +57,6 @@ impl Relay {
         std::mem::take(&mut self.batch)
     }
 
-    pub fn discard_batch(&mut self) {
-        self.batch.clear();
-    }
-
     pub fn on_heard(&mut self, now: Now, member: MemberId) {
         self.members.entry(member).or_default().heard_at = now;
     }

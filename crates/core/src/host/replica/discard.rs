@@ -31,18 +31,20 @@ impl Discard {
     /// The reason as the host's history gives it.
     pub fn why(self) -> &'static str {
         match self {
-            Self::RankChanged => "it was given another rank",
-            Self::Restored => "the run fell back to a checkpoint",
-            Self::Outdated => "it is a spare, and the run has moved on",
-            Self::TooFarBehind => "it fell too far behind",
-            Self::SumUnavailable => "no peer has the steps that it missed",
-            Self::BadCopy => "it was put together wrongly",
-            Self::TrainerFailed => "the trainer failed while changing it",
-            Self::Outvoted => "it lost the digest vote",
-            Self::CorruptAfterCompute => "it changed between two updates",
-            Self::CorruptBeforeUpdate => "it changed between the vote and the update",
-            Self::CorruptWhilePaused => "it changed while the run was paused",
-            Self::CorruptByLog => "the log has another digest for it",
+            Self::RankChanged => "the host was assigned to another rank",
+            Self::Restored => "the run was restored from a checkpoint",
+            Self::Outdated => "the host is a spare, and a step committed without it",
+            Self::TooFarBehind => "the host fell too many steps behind the run",
+            Self::SumUnavailable => "no peer has the gradient sum of a step that the host missed",
+            Self::BadCopy => "the copied state does not have the expected digest",
+            Self::TrainerFailed => "the trainer failed while it changed or checked the state",
+            Self::Outvoted => "the state's digest differs from that of the other groups",
+            Self::CorruptAfterCompute => {
+                "the state changed between an update and the end of the next pass"
+            }
+            Self::CorruptBeforeUpdate => "the state changed between the vote and the update",
+            Self::CorruptWhilePaused => "the state changed while the run was paused",
+            Self::CorruptByLog => "the state's digest differs from the one in the log",
         }
     }
 
