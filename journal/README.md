@@ -14,6 +14,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [Sharing a link](sharing-a-link.md) | Gradients, followers and resyncs on one wire. |
 | [A host's memory](host-memory.md) | Where the budget of four gradients went. |
 | [One rule for a lane's last copy](the-last-copy.md) | Four guards became one, once spares could lend. |
+| [A host made of components](a-host-made-of-components.md) | From 44 fields to 14, with the simulator's traces as the proof. |
 | [Borrow spares by default](spare-policy.md) | What decides six weeks. |
 | [What the planner lacked](what-the-planner-lacked.md) | Why it was up to 8 points off a drill. |
 | **The log** | |

@@ -127,7 +127,6 @@ impl Relay {
 
 #[cfg(test)]
 mod tests {
-
     use super::*;
     use crate::host::testing::{ms, peer, vote};
 
