@@ -128,6 +128,7 @@ class Done:
             carried_bytes: int,
             state_bytes: int,
             shares_max: int,
+            update_may_span_shares: bool,
             own_exchange: bool,
             measures_sum: bool,
         ) -> None: ...

@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from typing import TYPE_CHECKING, Any, get_args
+from typing import TYPE_CHECKING, Any, Literal, get_args
 
 import torch
 from torch import nn
@@ -98,6 +98,7 @@ class Run:
         self._batch_id: BatchId | None = None
         self._started = False
         self._rank = 0
+        self._phase: str | None = None
         #: The group that this host last computed in. It can change after a fault.
         self.group: int | None = None
         #: The number of the step that the latest batch is for, counted from 1 over the whole run.
@@ -161,14 +162,15 @@ class Run:
             self._trainer.begin_warmup_pass(shared)
             # Compiling and autotuning happen now, while no other group waits for this one.
             yield from self._offer(batch, _WARMUP_BATCH)
-            del batch
             self._trainer.check_unchanged()
             connection = self._join(shared, steps)
             while isinstance(task := self._serve(connection), Task.Compute):
                 self._waiting, self.group = None, task.members.group
                 if batch_id := self._trainer.begin(task):
                     self.current_step, self._rank = task.step, batch_id.rank
-                    yield from self._offer(load(batch_id), batch_id)
+                    with self._reporting("load_batch"):
+                        batch = load(batch_id)
+                    yield from self._offer(batch, batch_id)
                 else:
                     connection.host.answer(Done.Failed())
         except GeneratorExit:
@@ -215,9 +217,28 @@ class Run:
 
     @contextmanager
     def evaluating(self) -> Iterator[None]:
-        """Marks an evaluation, which one group may run alone. It leaves the buffers unchanged."""
-        with self._trainer.state.buffers.preserved():
+        """Marks code that may take long on one group only, such as an evaluation or an export.
+
+        The other groups wait for it, for up to the run's `user_code_s`, and no host is evicted.
+        What the block does to the model's buffers is undone.
+        """
+        with self._trainer.state.buffers.preserved(), self._reporting("user_code"):
             yield
+
+    @contextmanager
+    def _reporting(self, phase: Literal["user_code", "load_batch"]) -> Iterator[None]:
+        """Tells the failure detector what this host is doing, so that the right limit applies."""
+        connection, outer = self._connection, self._phase
+        if connection is None or outer is not None:
+            yield
+            return
+        self._phase = phase
+        connection.host.set_script_phase(phase)
+        try:
+            yield
+        finally:
+            self._phase = None
+            connection.host.set_script_phase(None)
 
     def _offer(self, batch: Any, batch_id: BatchId) -> Iterator[Any]:
         self._trainer.clear()
@@ -286,6 +307,7 @@ class Run:
     def _close(self) -> None:
         if self._connection is not None:
             self._connection.close()
+            self._connection = None
         if self._exchange is not None:
             self._exchange.close(patience_s=1)
         if self._setup.crew is not None:

@@ -54,6 +54,11 @@ def local_offset(tensor: Tensor) -> int:
     return rows_before * (tensor.numel() // rows)
 
 
+def storage_address(tensor: Tensor) -> int:
+    """The same for a tensor and all views of it."""
+    return local(tensor).untyped_storage().data_ptr()
+
+
 def as_bytes(tensor: Tensor) -> Tensor:
     """The elements in row-major order. A view, if the tensor is contiguous."""
     if tensor.numel() == 0:

@@ -82,6 +82,10 @@ def main() -> None:
             while (args.out / f"{name}.hang").exists():
                 time.sleep(0.02)
             if commit := run.step(loss, divide_by=tokens, stats={"load": load, "tokens": tokens}):
+                if run.is_main_group and (args.out / "evaluate").exists():
+                    with run.evaluating():
+                        time.sleep(8)
+                        (args.out / "evaluate").unlink(missing_ok=True)
                 assert commit.step == run.current_step
                 line = {"step": commit.step, "loss": commit.loss, "is_main": run.is_main}
                 line |= {"own_tokens": tokens, "tokens": commit.stats["tokens"]}

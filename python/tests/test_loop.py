@@ -4,20 +4,26 @@ import re
 from collections import defaultdict
 from contextlib import closing
 from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 import torch
 
 import mixture
-from cluster import Cluster, lines
+from cluster import Cluster, SecuredCluster, lines
 from reference import parts_of
 
 SCRIPT = Path(mixture.__file__)
 
 
-def test_a_group_that_is_left_out_is_told_and_a_stop_is_no_finish(cluster: Cluster):
+def test_an_evaluation_a_hang_and_a_stop_before_the_last_step(cluster: Cluster):
     cluster.launch("--groups 2", SCRIPT, cluster.out, "--steps", "1000000")
     cluster.train(groups=2)
+    (evaluate := cluster.out / "evaluate").touch()
+    cluster.until("one group had evaluated", lambda: not evaluate.exists())
+    cluster.train(groups=2)
+    assert not cluster.events("fenced")
+
     hang = cluster.out / f"{cluster.holder(0)}.hang"
     hang.touch()
     cluster.train(groups=1)
@@ -49,6 +55,15 @@ def test_a_sharded_run_and_changes_of_its_settings(cluster: Cluster, tmp_path_fa
             new.launch(options, SCRIPT, new.out, "--steps=1", f"--lr={rate}")
             new.finish()
             assert reports(new)[1][0]["lr"] == pytest.approx(expected)
+
+
+def test_a_slow_resync_ends_although_on_step_reads_across_shares(tmp_path):
+    with closing(SecuredCluster(tmp_path)) as cluster:
+        cluster.deploy(3, "--measure", groups=2, resync_mbit=40)
+        cluster.train(groups=2)
+        cluster.send(SIGKILL, cluster.holder(0))
+        cluster.until("the spare had resynced", lambda: cluster.events("resynced"))
+        cluster.train(groups=2)
 
 
 def reports(cluster: Cluster) -> dict[int, list[dict]]:

@@ -238,6 +238,43 @@ class OptimizerThatCountsInAnAttribute(Script):
         self.optimizer = self.Decaying(self.model.parameters())
 
 
+@refused(r"tensors in `Averaging\.average`")
+class OptimizerThatKeepsTensorsInAnAttribute(Script):
+    class Averaging(torch.optim.SGD):
+        def step(self):
+            self.average = [p.grad.clone() for p in self.param_groups[0]["params"]]
+
+    def set_up(self):
+        self.optimizer = self.Averaging(self.model.parameters())
+
+
+@supported
+class WrappedOptimizerAndADisabledScaler(Script):
+    class Wrapper(torch.optim.Optimizer):
+        """Like accelerate's, it skips `Optimizer.__init__`."""
+
+        def __init__(self, inner):
+            self.inner, self.state, self.param_groups = inner, inner.state, inner.param_groups
+            self.step, self.zero_grad, self.state_dict = (
+                lambda: inner.step(),
+                inner.zero_grad,
+                inner.state_dict,
+            )
+
+    def set_up(self):
+        self.optimizer = self.Wrapper(self.optimizer)
+        self.options["state"] = {"scaler": torch.amp.GradScaler("cpu", enabled=False)}
+
+
+@supported
+class AttributeThatIsAViewOfAParameter(Script):
+    def change_model(self, model):
+        model.transposed = model[0].weight.detach().T
+
+    def loss(self, batch):
+        return super().loss(batch @ self.model.transposed)
+
+
 class Container:
     """Shaped like torchtitan's and accelerate's schedulers, which wrap torch's."""
 

@@ -138,6 +138,7 @@ impl Shape {
             carried_bytes: self.carried_words * 4 + self.ballast_bytes,
             state_bytes: u64::from(self.shares_max) << 20,
             shares_max: self.shares_max,
+            update_may_span_shares: false,
             own_exchange: self.own_exchange,
             measures_sum: self.measures_sum,
         }

@@ -1,12 +1,14 @@
 """Tensors that a model's `state_dict` leaves out: non-persistent buffers and plain attributes."""
 
+from typing import Any
+
 import torch
 from torch import Tensor, nn
 
 from spareline.errors import refusal
 from spareline.state import digest
-from spareline.state.model import Place, modules
-from spareline.tensors import DTYPE_NAMES, is_sharded
+from spareline.state.model import Place, buffer_places, modules
+from spareline.tensors import DTYPE_NAMES, is_sharded, storage_address
 
 
 class Constants:
@@ -20,13 +22,17 @@ class Constants:
     def __init__(self, model: nn.Module) -> None:
         self._places: dict[str, Place] = {}
         self._empty_buffers: dict[str, Place] = {}
+        saved = [*model.parameters(), *(getattr(*each) for each in buffer_places(model).values())]
+        # A view of a saved tensor changes with it, and needs no saving of its own.
+        saved_storages = set(map(storage_address, saved))
         for prefix, module in modules(model):
             unsaved = module._non_persistent_buffers_set
             for key, value in module._buffers.items():
                 if value is None and key not in unsaved:
                     self._empty_buffers[prefix + key] = (module, key)
             for key in [*sorted(unsaved), *vars(module)]:
-                if _can_be_state(getattr(module, key, None)):
+                tensor: Any = getattr(module, key, None)
+                if _can_be_state(tensor) and storage_address(tensor) not in saved_storages:
                     self._places[prefix + key] = (module, key)
         self._reader = digest.Reader()
         self._known = {name: getattr(*place) for name, place in self._places.items()}

@@ -19,6 +19,7 @@ from spareline.state.constants import Constants
 from spareline.state.digest import Pending, Reader, of_values
 from spareline.state.extras import Extras
 from spareline.state.model import parameters
+from spareline.state.optimizers import owners_of
 from spareline.state.shard import Content, Piece, Shard
 from spareline.tensors import Staging, local, local_offset
 
@@ -62,7 +63,7 @@ class State:
         self.extras = Extras(model, optimizers, extras, self.attributes)
         self._setup = Content()
         self._setup_digest = 0
-        self._owners = _owners(self.parameters, optimizers)
+        self._owners = owners_of(self.parameters, optimizers)
         self.frozen: dict[str, Tensor] = {
             name: p for name, p in self.parameters.items() if not p.requires_grad
         }
@@ -266,35 +267,3 @@ def _device_of(named: Mapping[str, nn.Parameter]) -> torch.device:
                 "move the whole model to the CPU, or to one CUDA device for each process",
             )
     return device
-
-
-def _owners(
-    named: Mapping[str, nn.Parameter], optimizers: Sequence[Optimizer]
-) -> dict[str, Optimizer]:
-    names = {id(parameter): name for name, parameter in named.items()}
-    owners = {}
-    for optimizer in optimizers:
-        kind = type(optimizer).__name__
-        if isinstance(optimizer, torch.optim.LBFGS | torch.optim.SparseAdam):
-            raise refusal(
-                f"{kind} cannot step from one dense gradient",
-                "use an optimizer that can, such as AdamW or SGD",
-            )
-        strays: list[object] = [key for key in optimizer.state if id(key) not in names]
-        strays += optimizer.state_dict().keys() - {"state", "param_groups"}
-        if strays:
-            raise refusal(
-                f"`{strays[0]}` in the state of {kind} cannot be saved: it is no parameter's",
-                "keep what all parameters share in the optimizer's param_groups",
-            )
-        for index, group in enumerate(optimizer.param_groups):
-            for parameter in group["params"]:
-                name = names.get(id(parameter))
-                if name is None or name in owners:
-                    raise refusal(
-                        f"a tensor of shape {list(parameter.shape)} in param_groups[{index}] of "
-                        f"{kind} is not a parameter of the model, or has two optimizers",
-                        "build the optimizer from model.parameters(), after any sharding",
-                    )
-                owners[name] = optimizer
-    return owners

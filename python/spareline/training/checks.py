@@ -56,7 +56,8 @@ class LoopChecks:
 
     def end_warmup(self) -> None:
         """Looks for objects that the warm-up pass used, and that `Run` knows nothing of."""
-        if any(scaler._scale is not None for scaler in _instances(torch.amp.GradScaler)):
+        scalers = _instances(torch.amp.GradScaler)
+        if any(scaler.is_enabled() and scaler._scale is not None for scaler in scalers):
             raise refusal(
                 "the loop scales its loss with a GradScaler, which Spareline does not support",
                 "use bfloat16 autocast, which needs no scaling, and GradScaler(enabled=False)",

@@ -13,7 +13,6 @@ from spareline.state import tree
 
 # Deep enough for a wrapper around a list of schedulers, each of which has an optimizer.
 _SEARCH_DEPTH = 4
-_STEP_IT_YOURSELF = "step it in Run(on_step=...), and leave it out of Run(schedulers=[...])"
 
 
 class Schedulers:
@@ -31,7 +30,9 @@ class Schedulers:
         *,
         has_on_step: bool,
     ) -> None:
-        steppable = {name: each for name, each in state.items() if hasattr(each, "step")}
+        steppable = {
+            name: each for name, each in state.items() if callable(getattr(each, "step", None))
+        }
         #: The entries of `state` that describe the schedule, whoever steps them.
         self.names = [
             name for name, each in steppable.items() if _is_scheduler(name, each, optimizers)
@@ -44,7 +45,9 @@ class Schedulers:
             stepped = {k: v for k, v in stepped.items() if not isinstance(v, ReduceLROnPlateau)}
         else:
             # Without `on_step`, nothing else could step the entries that were not recognized.
-            stepped = steppable
+            stepped = {
+                k: v for k, v in steppable.items() if k in self.names or not _needs_argument(v)
+            }
         if chosen is None and not self.names and not stepped:
             for optimizer in optimizers:
                 _check_has_no_scheduler(optimizer, has_on_step=has_on_step)
@@ -126,11 +129,18 @@ def _step_function(name: str, scheduler: Any) -> Callable[[int], object]:
     # timm's schedulers are told the number of updates, unless they count in epochs.
     if hasattr(scheduler, "step_update") and not getattr(scheduler, "t_in_epochs", False):
         return lambda step: scheduler.step_update(step)
-    try:
-        inspect.signature(scheduler.step).bind()
-    except TypeError as error:
+    if _needs_argument(scheduler):
         raise refusal(
-            f"Spareline cannot step state[{name!r}], a {type(scheduler).__name__}: {error}",
-            _STEP_IT_YOURSELF,
-        ) from None
+            f"Spareline cannot step state[{name!r}], because {type(scheduler).__name__}.step"
+            f"{inspect.signature(scheduler.step)} needs an argument",
+            "step it in Run(on_step=...), and leave it out of Run(schedulers=[...])",
+        )
     return lambda _: scheduler.step()
+
+
+def _needs_argument(steppable: Any) -> bool:
+    try:
+        inspect.signature(steppable.step).bind()
+    except TypeError:
+        return True
+    return False

@@ -230,14 +230,15 @@ class Trainer:
         if self._crew is not None and seat.rank != self._crew.seat.rank:
             self._crew.start_over()
         self._seat = seat
-        # A joiner applies steps while it has only some shares. Tensors among the extras, such as
-        # an average of the weights, may depend on all of them, so then there is only one.
+        # A host that resyncs applies steps while it has only some shares of the state. An average
+        # of the weights in `state` depends on all of them, so such a state is sent as one share.
         entangled = self._update.runs_user_code and self.state.extras_hold_tensors()
         return Done.Prepared(
             summed_bytes=self.gradients.layout.summed_bytes,
             carried_bytes=self.state.buffers.size_bytes,
             state_bytes=self.state.size_bytes(),
             shares_max=1 if entangled else len(self.state.parameters),
+            update_may_span_shares=self._update.runs_user_code,
             own_exchange=self._setup.exchange != "spareline",
             measures_sum=self._measures(),
         )

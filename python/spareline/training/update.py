@@ -15,6 +15,7 @@ from spareline import _native
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import refusal
 from spareline.gradients.packing import Gradients
+from spareline.state.optimizers import unsaved_tensors, with_wrapped
 from spareline.state.state import State
 from spareline.tensors import local
 from spareline.training.metrics import MetricsFormat
@@ -57,7 +58,10 @@ class Update:
         self._on_step = on_step
         self._group_sizes = self._count_parameters()
         self._stepping = False
-        self._guards = [each.register_step_pre_hook(self._guard) for each in optimizers]
+        # A wrapper that skips `Optimizer.__init__` has no hooks, but the optimizer inside it does.
+        everyone = [each for optimizer in optimizers for each in with_wrapped(optimizer)]
+        hookable = [each for each in everyone if hasattr(each, "_optimizer_step_pre_hooks")]
+        self._guards = [each.register_step_pre_hook(self._guard) for each in hookable]
 
     @property
     def runs_user_code(self) -> bool:
@@ -104,8 +108,16 @@ class Update:
 
     def try_optimizers(self) -> None:
         """Steps the optimizers for the warm-up pass. The caller must undo that."""
+        before = list(map(unsaved_tensors, self._optimizers))
         with self._keeping_changes(), self._schedulers.unchanged_by("an optimizer's hook"):
             self._step_optimizers()
+        for optimizer, digests in zip(self._optimizers, before, strict=True):
+            for name, digest in unsaved_tensors(optimizer).items():
+                if digests.get(name) != digest:
+                    raise refusal(
+                        f"a step changes the tensors in `{name}`, which are not saved",
+                        "keep them in the `state` of the optimizer that is passed to the Run",
+                    )
 
     def close(self) -> None:
         for guard in self._guards:
@@ -158,6 +170,8 @@ class Update:
 
 
 def _is_customized(optimizer: Optimizer) -> bool:
+    if not type(optimizer).__module__.startswith("torch.optim."):
+        return True
     hooks = len(optimizer._optimizer_step_pre_hooks) + len(optimizer._optimizer_step_post_hooks)
     # One of the hooks is the guard against a step of the loop's own.
-    return hooks > 1 or not type(optimizer).__module__.startswith("torch.optim.")
+    return hooks > 1

@@ -66,6 +66,7 @@ pub enum Done {
         carried_bytes: usize,
         state_bytes: u64,
         shares_max: u32,
+        update_may_span_shares: bool,
         own_exchange: bool,
         measures_sum: bool,
     },
@@ -226,6 +227,7 @@ impl From<Done> for host::Done {
                 carried_bytes,
                 state_bytes,
                 shares_max,
+                update_may_span_shares,
                 own_exchange,
                 measures_sum,
             } => Self::Prepared(host::Layout {
@@ -233,6 +235,7 @@ impl From<Done> for host::Done {
                 carried_bytes,
                 state_bytes,
                 shares_max,
+                update_may_span_shares,
                 own_exchange,
                 measures_sum,
             }),

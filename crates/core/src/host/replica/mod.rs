@@ -76,6 +76,9 @@ pub struct Replica {
     /// A checkpoint that is being fetched before the log names it. It can start even before the
     /// trainer has allocated the memory.
     prefetch: Option<Load>,
+    /// For the next resync only, because a large state may not arrive in time as one chunk. See
+    /// [`Layout::update_may_span_shares`].
+    resyncs_in_one_chunk: bool,
 }
 
 /// What the replica holds.
@@ -316,7 +319,11 @@ impl Replica {
         let has_heard_of_round = view.round.step > Step(0);
         if matches!(state, State::Empty) && !view.is_spare() && has_heard_of_round {
             if !view.round.loading {
-                let resync = Resync::new(now, at.step, layout, spec, slot.group.index());
+                let mut layout = *layout;
+                if std::mem::take(&mut self.resyncs_in_one_chunk) {
+                    layout.shares_max = 1;
+                }
+                let resync = Resync::new(now, at.step, &layout, spec, slot.group.index());
                 *state = State::Resyncing(Box::new(resync));
             } else if at.step > Step(0) {
                 *state = State::Loading(self.prefetch.take().unwrap_or_else(|| Load::new(at)));
@@ -480,7 +487,7 @@ impl Replica {
         digest: Digest,
         out: &mut Vec<Effect>,
     ) -> Result<(), Discard> {
-        let Some(Memory { slot, state, .. }) = &mut self.memory else { return Ok(()) };
+        let Some(Memory { slot, layout, state }) = &mut self.memory else { return Ok(()) };
         let (slot, committed) = (*slot, view.last_committed());
         let restored = (committed, Record::Restored { step: committed, slot, digest });
         let (step, record) = match state {
@@ -496,6 +503,10 @@ impl Replica {
             State::Resyncing(resync) if resync.expected_digest() == digest => {
                 let (step, bytes) = (resync.step(), resync.received_bytes());
                 (step, Record::Resynced { step, slot, digest, bytes })
+            }
+            State::Resyncing(_) if layout.update_may_span_shares => {
+                self.resyncs_in_one_chunk = true;
+                return Err(Discard::BadCopy);
             }
             State::Empty | State::Loading(_) | State::Resyncing(_) => return Err(Discard::BadCopy),
         };

@@ -1,0 +1,76 @@
+"""Which optimizer owns each parameter, and whether all that an optimizer knows can be saved."""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from spareline.errors import refusal
+from spareline.state import digest
+from spareline.tensors import DTYPE_NAMES, storage_address
+
+_SAVED_ATTRIBUTES = ("state", "param_groups", "defaults")
+
+
+def with_wrapped(optimizer: Optimizer) -> list[Optimizer]:
+    """The optimizer and those that it wraps, as accelerate's wrapper and Lookahead do."""
+    inner = [each for each in vars(optimizer).values() if isinstance(each, Optimizer)]
+    return [optimizer, *(each for wrapped in inner for each in with_wrapped(wrapped))]
+
+
+def unsaved_tensors(optimizer: Optimizer) -> dict[str, int]:
+    """The digest of each tensor that the optimizer keeps outside its `state` and `param_groups`."""
+    trained = {storage_address(p) for group in optimizer.param_groups for p in group["params"]}
+    digests = {}
+    for each in with_wrapped(optimizer):
+        attributes = {k: v for k, v in vars(each).items() if k not in _SAVED_ATTRIBUTES}
+        if each.state is not optimizer.state:
+            attributes["state"] = each.state
+        for key, value in attributes.items():
+            tensors = [t for t in _tensors_in(value) if storage_address(t) not in trained]
+            if tensors:
+                named = {str(index): tensor for index, tensor in enumerate(tensors)}
+                digests[f"{type(each).__name__}.{key}"] = digest.of_tensors(named)
+    return digests
+
+
+def _tensors_in(value: object, depth: int = 3) -> Iterator[Tensor]:
+    if isinstance(value, Tensor) and value.layout == torch.strided and value.dtype in DTYPE_NAMES:
+        yield value
+    elif depth > 0 and isinstance(value, list | tuple | dict):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _tensors_in(item, depth - 1)
+
+
+def owners_of(
+    named: Mapping[str, nn.Parameter], optimizers: Sequence[Optimizer]
+) -> dict[str, Optimizer]:
+    """The optimizer of each parameter that has one."""
+    names = {id(parameter): name for name, parameter in named.items()}
+    owners = {}
+    for optimizer in optimizers:
+        kind = type(optimizer).__name__
+        if isinstance(optimizer, torch.optim.LBFGS | torch.optim.SparseAdam):
+            raise refusal(
+                f"{kind} cannot step from one dense gradient",
+                "use an optimizer that can, such as AdamW or SGD",
+            )
+        strays: list[object] = [key for key in optimizer.state if id(key) not in names]
+        strays += optimizer.state_dict().keys() - {"state", "param_groups"}
+        if strays:
+            raise refusal(
+                f"`{strays[0]}` in the state of {kind} cannot be saved: it is no parameter's",
+                "keep what all parameters share in the optimizer's param_groups",
+            )
+        for index, group in enumerate(optimizer.param_groups):
+            for parameter in group["params"]:
+                name = names.get(id(parameter))
+                if name is None or name in owners:
+                    raise refusal(
+                        f"a tensor of shape {list(parameter.shape)} in param_groups[{index}] of "
+                        f"{kind} is not a parameter of the model, or has two optimizers",
+                        "build the optimizer from model.parameters(), after any sharding",
+                    )
+                owners[name] = optimizer
+    return owners
