@@ -90,7 +90,7 @@ class Run:
 
 def measure(groups: int, script_options: list[str], kills: int) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        run = Run(Path(folder), groups, script_options)
+        run = Run(Path(folder) / "run", groups, script_options)
         try:
             step_s = median_gap(run.full_steps(0, WARM_UP_STEPS + STEPS)[WARM_UP_STEPS:])
             print(f"{groups} group(s): {step_s * 1000:.1f} ms a step")
@@ -98,7 +98,7 @@ def measure(groups: int, script_options: list[str], kills: int) -> None:
                 print(f"  kill of h{index}: {run.kill(f'h{index}', step_s)}")
             run.launcher.send_signal(signal.SIGINT)
             run.launcher.wait()
-            audit = subprocess.run([SPARELINE, "audit", folder], capture_output=True)
+            audit = subprocess.run([SPARELINE, "audit", run.folder], capture_output=True)
             print("  audit:", "passed" if audit.returncode == 0 else audit.stdout.decode())
         finally:
             run.launcher.kill()

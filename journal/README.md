@@ -20,6 +20,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | **The log** | |
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
 | [The rejoin gate](rejoin-gate.md) | Raft on disks that forget. |
+| [A run begins only when an operator says so](beginning-a-run.md) | `spareline init`, and the store's veto. |
 | [A damaged log must not open as an older one](a-damaged-log.md) | Why every write is committed twice. |
 | [Count disks, and let hosts only veto](counting-disks.md) | Raft on disks that forget, and its model check. |
 | [The rejoin gate](rejoin-gate.md) | The first rule for such disks, which lost commits. |

@@ -106,6 +106,8 @@ class Job:
                 f"--groups={self._workload.groups}",
                 "--set=checkpoint_every_steps=0",  # torchft saves none either.
             )
+        spareline = Path(sys.executable).with_name("spareline")
+        subprocess.run([spareline, "init", f"--coordinators={addresses}"], check=True)
         return addresses
 
     def _start_lighthouse(self, tuning: Torchft) -> int:

@@ -35,7 +35,8 @@ metadata:
     app.kubernetes.io/component: coordinator
 spec:
   serviceName: spareline-coordinator
-  replicas: 3
+  # With five, the run goes on while one is down and another restarts. With three it would pause.
+  replicas: 5
   # The first pod would never be ready alone.
   podManagementPolicy: Parallel
   selector:

@@ -60,7 +60,9 @@ spec:
             - name: SPARELINE_COORDINATORS
               value: "spareline-coordinator-0.spareline-coordinator:7400,\
                 spareline-coordinator-1.spareline-coordinator:7400,\
-                spareline-coordinator-2.spareline-coordinator:7400"
+                spareline-coordinator-2.spareline-coordinator:7400,\
+                spareline-coordinator-3.spareline-coordinator:7400,\
+                spareline-coordinator-4.spareline-coordinator:7400"
             - {name: SPARELINE_LISTEN, value: "$(POD_IP):7401"}
             - {name: SPARELINE_CREDENTIALS, value: /etc/spareline/credentials}
             - {name: SPARELINE_DIR, value: /var/lib/spareline/data}

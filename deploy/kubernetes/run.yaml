@@ -20,3 +20,5 @@ data:
     spareline-coordinator-0 = "spareline-coordinator-0.spareline-coordinator:7400"
     spareline-coordinator-1 = "spareline-coordinator-1.spareline-coordinator:7400"
     spareline-coordinator-2 = "spareline-coordinator-2.spareline-coordinator:7400"
+    spareline-coordinator-3 = "spareline-coordinator-3.spareline-coordinator:7400"
+    spareline-coordinator-4 = "spareline-coordinator-4.spareline-coordinator:7400"

@@ -6,6 +6,7 @@
 #
 # RUN_DIR is on a file system that all nodes share, and holds run.toml with its [run] table. Tasks
 # beyond the run's slots are its spares. To resume a run, submit it again with the same RUN_DIR.
+# Only the first job begins a run. It leaves the file RUN_DIR/initialized, and no later job does.
 #
 #SBATCH --job-name=spareline
 #SBATCH --ntasks-per-node=1
@@ -73,7 +74,15 @@ export SPARELINE_CONFIG=$run_dir/run.toml SPARELINE_CREDENTIALS=$run_dir/credent
 [[ -d $SPARELINE_CREDENTIALS ]] || spareline credentials "$SPARELINE_CREDENTIALS" >/dev/null
 
 mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
-nodes=("${nodes[@]:0:${#nodes[@]} < 3 ? 1 : 3}")
+# A run keeps the number of coordinators that it began with.
+count=$((${#nodes[@]} >= 5 ? 5 : ${#nodes[@]} >= 3 ? 3 : 1))
+[[ ! -e $run_dir/initialized ]] || count=$(<"$run_dir/initialized")
+if ((${#nodes[@]} < count)); then
+    printf 'error: %s\n\nhint: %s\n' "this run has $count coordinators" \
+        "submit it with --nodes $count or more" >&2
+    exit 2
+fi
+nodes=("${nodes[@]:0:count}")
 addresses=()
 for node in "${nodes[@]}"; do
     address=$(sinfo --noheader --Node --nodes "$node" --Format NodeAddr:255 | awk 'NR == 1 {print $1}')
@@ -91,6 +100,23 @@ srun "${survive[@]}" --job-name coordinators --output "$run_dir/logs/c%t.log" \
     --nodes ${#nodes[@]} --ntasks ${#nodes[@]} --ntasks-per-node 1 \
     --nodelist "$(IFS=, && echo "${nodes[*]}")" bash -c coordinator &
 coordinators=$!
+
+# Hosts start only once the file is there. So a job that is requeued before that has trained
+# nothing, and one that is requeued later never takes lost folders for a new run.
+if [[ ! -e $run_dir/initialized ]]; then
+    spareline init --timeout-s 600 &
+    init=$! status=0
+    wait -n -p ended "$coordinators" "$init" || status=$?
+    if [[ $ended != "$init" ]] || ((status != 0)); then
+        echo "the run has not begun; see $run_dir/logs" >&2
+        exit 1
+    fi
+    echo "$count" >"$run_dir/initialized.new"
+    sync "$run_dir/initialized.new"
+    mv "$run_dir/initialized.new" "$run_dir/initialized"
+    sync "$run_dir"
+fi
+
 srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N-task%t.log" \
     bash -c 'host "$@"' host "$@" &
 hosts=$!

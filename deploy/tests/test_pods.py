@@ -31,10 +31,10 @@ def without_dns(text: str) -> str:
 
 
 class Pod:
-    def __init__(self, spareline: Path, keys: Path, stateful_set: dict, nth: int, ip: str) -> None:
-        self.name, self.ip = f"{stateful_set['metadata']['name']}-{nth}", ip
+    def __init__(self, spareline: Path, keys: Path, workload: dict, nth: int, ip: str) -> None:
+        self.name, self.ip = f"{workload['metadata']['name']}-{nth}", ip
         self.root = keys.parent / self.name
-        spec = stateful_set["spec"]["template"]["spec"]
+        spec = workload["spec"]["template"]["spec"]
         self.container = spec["containers"][0]
         self.mount(spec["volumes"], keys)
         fields = {"metadata.name": self.name, "status.podIP": ip, "spec.nodeName": f"node{nth}"}
@@ -42,8 +42,14 @@ class Pod:
         for variable in self.container["env"]:
             value = variable.get("value") or fields[variable["valueFrom"]["fieldRef"]["fieldPath"]]
             self.env[variable["name"]] = self.expand(value)
-        args = map(self.expand, self.container["args"])
-        self.process = subprocess.Popen([spareline, *args], env=self.env)
+        self.command = [spareline, *map(self.expand, self.container["args"])]
+        self.process = subprocess.Popen(self.command, env=self.env)
+
+    def restart_with_an_empty_volume(self) -> None:
+        self.process.kill()
+        self.process.wait()
+        shutil.rmtree(self.expand("/var/lib/spareline/data"))
+        self.process = subprocess.Popen(self.command, env=self.env)
 
     def mount(self, volumes: list[dict], keys: Path) -> None:
         sources = {volume["name"]: volume for volume in volumes}
@@ -75,11 +81,11 @@ def pods(spareline, tmp_path):
     subprocess.run([spareline, "credentials", tmp_path / "keys"], check=True)
     pods: list[Pod] = []
     try:
-        for file in ["coordinators.yaml", "hosts.yaml"]:
-            stateful_set = manifest(file, "StatefulSet")
-            for nth in range(stateful_set["spec"]["replicas"]):
+        workloads = [manifest(file, "StatefulSet") for file in ["coordinators.yaml", "hosts.yaml"]]
+        for workload in [*workloads, manifest("init.yaml", "Job")]:
+            for nth in range(workload["spec"].get("replicas", 1)):
                 ip = f"{NETWORK}.{len(pods) + 1}"
-                pods.append(Pod(spareline, tmp_path / "keys", stateful_set, nth, ip))
+                pods.append(Pod(spareline, tmp_path / "keys", workload, nth, ip))
         yield {pod.name: pod for pod in pods}
     finally:
         for pod in pods:
@@ -103,6 +109,7 @@ def test_the_pods_train_pass_their_probes_and_leave_on_sigterm(
         return now.get("state") == "training" and now["step"] > step
 
     wait_until("it trains", lambda: trains_beyond(3))
+    assert pods["spareline-init-0"].process.wait(timeout=120) == 0
     for pod in (pod for pod in pods.values() if "coordinator" in pod.name):
         wait_until(f"{pod.name} is ready", lambda pod=pod: pod.passes("readinessProbe"))
         assert pod.passes("livenessProbe")
@@ -119,3 +126,10 @@ def test_the_pods_train_pass_their_probes_and_leave_on_sigterm(
         host.terminate()
     assert [host.wait(timeout=120) for host in hosts] == [0] * len(hosts)
     wait_until("it has stopped", lambda: status().get("state") == "stopped")
+
+    coordinators = [pod for pod in pods.values() if "coordinator" in pod.name]
+    for pod in coordinators:
+        pod.process.kill()
+    for pod in coordinators:
+        pod.restart_with_an_empty_volume()
+    wait_until("they wait, and do not begin anew", lambda: status().get("has_no_log"))

@@ -154,6 +154,14 @@ def test_a_job_survives_faults_stops_in_time_and_resumes(slurm, wait_until):
         "spareline audit run --groups 2 --ranks 2 --min-groups 1 --seed 7 --parameters 10000"
     )
 
+    # A job that finds the coordinators' folders gone must not begin anew.
+    assert (slurm.folder / "run/initialized").read_text() == "5\n"
+    slurm.shell("rm -r run/coordinators")
+    job = slurm.submit()
+    wait_until("it waits", lambda: slurm.status().get("has_no_log"))
+    wait_until("it names the cause", lambda: slurm.status()["state"] == "paused")
+    slurm.shell(f"scancel {job}")
+
 
 def test_a_job_with_an_impossible_run_fails_at_once(slurm, wait_until):
     (slurm.folder / "run/run.toml").write_text(RUN.replace("min_groups = 1", "min_groups = 3"))

@@ -152,6 +152,7 @@ class SecuredCluster(Cluster):
         (self.dir / "run.json").write_text(json.dumps(described))
         options = [f"--store={self.dir / 'store'}", *(f"--set={k}={v}" for k, v in run.items())]
         self.launcher = self._spawn("c0", SPARELINE, "coordinator", *options)
+        self.command("init")
         for index in range(hosts):
             self._spawn(f"h{index}", sys.executable, SCRIPT, self.out, *script_options.split())
 

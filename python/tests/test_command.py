@@ -2,6 +2,7 @@
 
 import os
 import shlex
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -108,8 +109,36 @@ def test_hosts_join_under_torchrun_and_answer_ctrl_c(cluster: Cluster):
     ],
 )
 def test_bad_input_gets_a_hint(tmp_path, options, cause):
-    command = [SPARELINE, "run", "--dir", tmp_path, *options]
+    command = [SPARELINE, "run", "--dir", tmp_path / "run", *options]
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 2
     assert cause in done.stderr
     assert "hint:" in done.stderr
+
+
+def test_a_run_begins_only_in_a_new_folder_and_only_once(cluster: Cluster):
+    cluster.dir.mkdir()
+    cluster.start("--groups 2")
+    cluster.finish(2)
+    assert "exists but holds no run" in cluster.output()
+    cluster.dir.rmdir()
+
+    options = f"--groups 2 --store {cluster.out / 'store'}"
+    cluster.start(options)
+    cluster.train(groups=2)
+    cluster.stop()
+    commits = cluster.commits()
+
+    shutil.rmtree(cluster.dir / "nodes")
+    cluster.start(options)
+    cluster.finish(2)
+    assert "has begun before" in cluster.output()
+    assert cluster.commits() == commits
+
+    shutil.rmtree(cluster.dir)
+    cluster.start(options)
+    cluster.finish(2)
+    assert "the store already has the run" in cluster.output()
+
+    cluster.start(f"{options} --from-store {cluster.out / 'store'}")
+    cluster.train(groups=2)

@@ -51,7 +51,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts the coordinators. A store in `spec` is taken to be inside the cluster's folder.
+    /// Starts the coordinators and begins the run. A store in `spec` is taken to be inside the cluster's folder.
     pub fn start(site: &Site, mut spec: RunSpec, keeps_histories: bool) -> Result<Self> {
         let mut builder = tempfile::Builder::new();
         let dir = builder.prefix("spareline-bench-").disable_cleanup(site.keep);
@@ -67,6 +67,9 @@ impl Cluster {
         let client = Client::new(addresses.clone(), Network::new("bench", Security::Loopback));
         let mut cluster = Self { addresses, client, nodes: BTreeMap::new(), dir, keeps_histories };
         COORDINATORS.into_iter().try_for_each(|name| cluster.start_coordinator(name))?;
+        let mut init = Command::new(std::env::current_exe()?.with_file_name("spareline"));
+        let init = init.arg("init").arg("--config").arg(cluster.file("run", "toml")).output()?;
+        anyhow::ensure!(init.status.success(), "{}", String::from_utf8_lossy(&init.stderr));
         Ok(cluster)
     }
 

@@ -1,6 +1,6 @@
 //! A coordinator's runtime: its disk, its connections, its admin API and its status page.
 //!
-//! Every decision is [`spareline_core::coordinator::Coordinator`]'s. A [`Server`] runs one on two
+//! Every decision is [`spareline_core::coordinator::Coordinator`]'s. A [`Server`] runs one on three
 //! threads:
 //!
 //! ```text
@@ -8,7 +8,8 @@
 //! peers ── peers ──┼──── decider ───┤
 //! operators ─ admin┘        ▲       └── chronicle: history, log, timeline
 //!                           │
-//! browsers ── http ─────────┘  (the second thread; the decider never waits for it)
+//! browsers ── http ─────────┤  (the second thread; the decider never waits for it)
+//! the store ─ store_watch ───┘  (the third, likewise)
 //! ```
 
 pub mod admin;
@@ -22,6 +23,7 @@ mod peers;
 mod rig;
 mod server;
 pub mod status;
+mod store_watch;
 mod timeline;
 
 pub use server::{Config, Error, Server};

@@ -22,6 +22,7 @@ use crate::{
     http::Page,
     links::{self, Doorkeeper},
     peers::Peers,
+    store_watch::StoreWatch,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -121,7 +122,9 @@ async fn serve(
     let hooks = Hooks::connect(config.hooks.as_deref(), &config.name, None).await?;
     network.obey(&hooks);
     let writers = Arc::new(links::start_writers(&config.spec));
-    let decider = Decider::new(config.spec, folder.path().into(), peers.clone(), history, hooks)?;
+    let (spec, dir) = (config.spec, folder.path().into());
+    let decider = Decider::new(spec.clone(), dir, peers.clone(), history, hooks.clone())?;
+    let store = StoreWatch::start(spec, peers.clone(), hooks, inbox.clone()).await?;
 
     let http_address = page.as_ref().map(Page::address);
     let _page = page.map(|page| page.spawn(inbox.clone(), peers.clone())).transpose()?;
@@ -132,7 +135,7 @@ async fn serve(
     let http = http_address.map(tracing::field::display);
     tracing::info!(name = config.name, address = %listen, http, "the coordinator is listening");
     let _ = ready.send(http_address);
-    Ok(tokio::spawn(decider.run(inputs)).await.map_err(|_| Error::Crashed)??)
+    Ok(tokio::spawn(decider.run(inputs, store)).await.map_err(|_| Error::Crashed)??)
 }
 
 async fn accept(

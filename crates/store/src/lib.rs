@@ -20,7 +20,7 @@ use bytes::Bytes;
 use spareline_protocol::Shard;
 
 pub use crate::{
-    durable::{Pace, Store, StoreError},
+    durable::{Pace, RunIndex, Store, StoreError, StoredRun},
     export::{Contents, Export},
     keeper::{Keeper, KeeperEvent},
     origin::read_origin,

@@ -10,8 +10,9 @@ use crate::{exit::Exit, options, runtime};
 
 /// Run one of a run's coordinators
 ///
-/// A run has 1, 3 or 5. Start them and the hosts in any order. To resume a run, start them again
-/// on the same folders. On SIGTERM or Ctrl-C a leader hands over before it exits.
+/// A run has 1, 3 or 5. Start them and the hosts in any order, and run `spareline init` once to
+/// begin a new run. To resume a run, start them again on the same folders. On SIGTERM or Ctrl-C a
+/// leader hands over before it exits.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

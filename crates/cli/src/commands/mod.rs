@@ -9,6 +9,7 @@ mod credentials;
 mod demo;
 mod drill;
 mod host;
+mod init;
 mod log;
 mod plan;
 mod run;
@@ -22,6 +23,7 @@ pub enum Command {
     Demo(demo::Args),
     Run(run::Args),
     Coordinator(coordinator::Args),
+    Init(init::Args),
     Host(host::Args),
     Checkpoint(checkpoint::Args),
     Credentials(credentials::Args),
@@ -41,6 +43,7 @@ impl Command {
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Coordinator(args) => coordinator::run(args),
+            Self::Init(args) => init::run(args),
             Self::Status(args) => status::run(args),
             Self::Log(args) => log::run(args),
             Self::Steer(command) => steer::run(command),

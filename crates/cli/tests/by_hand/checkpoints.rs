@@ -41,8 +41,13 @@ impl Run {
         let host_flags = format!("--compute-ms 5 {host_flags}");
         let hosts = (0..2 * ranks).map(|nth| node("host", &format!("h{nth}"), &host_flags));
         let coordinator_flags = format!("--history history.jsonl {coordinator_flags}");
+        let is_new = !dir.join("c0").exists();
         let coordinator = node("coordinator", "c0", &coordinator_flags);
-        Self { dir: dir.to_owned(), hosts: hosts.collect(), coordinator, _port: port }
+        let run = Self { dir: dir.to_owned(), hosts: hosts.collect(), coordinator, _port: port };
+        if is_new {
+            output(dir, "init --config run.toml", 0);
+        }
+        run
     }
 
     fn steps_of(&self, event: &str) -> Vec<u64> {

@@ -45,6 +45,7 @@ impl Cluster {
     pub fn training() -> Self {
         let mut cluster = Self::new();
         cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+        cluster.run("init");
         cluster.until_whole();
         cluster
     }

@@ -153,6 +153,7 @@ async fn with_credentials_each_role_can_do_only_its_own_work() {
     assert!(cluster.refusal("credentials keys").contains("exists already"));
     cluster.flags = "--credentials keys";
     cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+    cluster.run("init");
     let (address, call) = call_to_h0(&cluster.until_whole());
 
     // What a thief would find on a host, under every name that might help.

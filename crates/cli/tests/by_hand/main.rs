@@ -6,6 +6,7 @@ mod checkpoints;
 mod cluster;
 mod command;
 mod hosts;
+mod init;
 mod monitoring;
 mod operating;
 mod plan;

@@ -78,6 +78,7 @@ fn with_credentials_only_operators_see_the_page() {
     cluster.run(&format!("credentials keys --page-name {}", cluster.ip));
     cluster.flags = "--credentials keys";
     cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+    cluster.run("init");
     cluster.until_whole();
     assert_eq!(cluster.get("c0", "/status"), None);
 

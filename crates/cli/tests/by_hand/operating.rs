@@ -12,6 +12,7 @@ fn nodes_start_in_any_order_and_the_status_says_who_is_missing() {
     let alone = cluster.until("c2 misses the others", |status| status.summary.contains("c0, c1"));
     assert_eq!((alone.state, alone.current), (State::Starting, false));
     cluster.start(&["c0", "c1"]);
+    cluster.run("init");
     cluster.until("hosts are missed", |status| status.summary.contains("1 of 3 groups are ready"));
     cluster.start(&["h2", "h1"]);
     cluster.until_whole();
@@ -64,6 +65,7 @@ fn the_commands_of_the_runbook_work_as_written() {
     for name in COORDINATORS {
         cluster.start_with(name, &format!("--set store={}", cluster.path("store").display()));
     }
+    cluster.run("init");
     cluster.start(&["h0", "h1", "gpu-17"]);
     cluster.until_whole();
     cluster.start(&["h3"]);

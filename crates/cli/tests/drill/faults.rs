@@ -342,3 +342,17 @@ fn a_pause_that_a_kill_has_ended_is_no_loss_of_the_majority() {
     )
     .passes();
 }
+
+#[test]
+fn a_run_whose_every_disk_is_emptied_stays_paused_and_names_the_remedy() {
+    let drill = Drill::new(
+        "run = { seconds = 3 }
+         fault = [{ at_s = 2, do = 'kill', target = 'everything', for_s = 0.1, disk = 'empty' }]",
+    )
+    .passes();
+    let notes = drill.json("report.json")["notes"].to_string();
+    assert!(notes.contains("no final log can be read") && notes.contains("has a log"), "{notes}");
+    let struck_t = drill.strikes()[0]["t"].as_f64().unwrap();
+    let is_later = |event: &serde_json::Value| event["t"].as_f64().unwrap() > struck_t + 1.0;
+    assert!(!drill.events("committed").iter().any(is_later), "a new run has begun");
+}

@@ -154,6 +154,21 @@ impl Client {
         }
     }
 
+    /// The replies of all coordinators, and an error for each that does not answer in time.
+    pub(super) async fn ask_each(&self, request: &Request) -> Vec<Result<Reply, Error>> {
+        let mut all: Vec<_> = self.lines.iter().map(|line| Err(line.silence())).collect();
+        let mut replies = self.ask_all(request);
+        while let Some((nth, reply)) = replies.recv().await {
+            all[nth] = reply;
+        }
+        all
+    }
+
+    pub(super) async fn ask_one(&self, nth: usize, request: &Request) -> Result<Reply, Error> {
+        let line = &self.lines[nth];
+        timeout(self.timeout, line.ask(request)).await.unwrap_or_else(|_| Err(line.silence()))
+    }
+
     fn ask_all(&self, request: &Request) -> mpsc::Receiver<(usize, Result<Reply, Error>)> {
         let (sender, replies) = mpsc::channel(self.lines.len().max(1));
         for (nth, line) in self.lines.iter().cloned().enumerate() {
@@ -176,6 +191,10 @@ impl Client {
 }
 
 impl Line {
+    fn silence(&self) -> Error {
+        Error::Unavailable(format!("{}: no answer", self.address))
+    }
+
     async fn ask(&self, request: &Request) -> Result<Reply, Error> {
         self.exchange(&mut *self.connection.lock().await, request).await
     }
@@ -230,7 +249,7 @@ fn sum_up(errors: Vec<Error>) -> Error {
     Error::Unavailable(words)
 }
 
-fn unexpected() -> Error {
+pub(super) fn unexpected() -> Error {
     let hint = "run the same release of Spareline on every machine";
     Error::Refused(Refusal::new("a coordinator answered another question than was asked", hint))
 }

@@ -1,15 +1,17 @@
 //! What operators can ask of the coordinators, over their main port.
 
 mod client;
+mod init;
 mod serve;
 
 use std::{io, sync::Arc};
 
 pub use client::{Client, Error};
+pub use init::{Init, Initialized};
 use serde::{Deserialize, Serialize};
 pub(crate) use serve::{ask, serve};
 use spareline_core::ledger::Catalog;
-use spareline_protocol::{Command, GroupId, Refusal, Step};
+use spareline_protocol::{Command, GroupId, Refusal, RunId, Step};
 
 use crate::status::{Detail, Status};
 
@@ -22,6 +24,13 @@ pub(crate) enum Request {
     Catalog,
     Command(Command),
     AcceptLoss,
+    /// What this coordinator's disk holds. This and the next two make up [`Client::init`].
+    Disk,
+    /// Whether the store lacks the run. Its folder may be made only for a run that has not begun.
+    CheckStore {
+        may_create: bool,
+    },
+    Init(RunId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,10 +38,21 @@ pub(crate) enum Reply {
     Status(Arc<Status>),
     Log(Vec<Span>),
     Catalog(Catalog),
+    Disk(DiskContents),
     Done,
     Refused(Refusal),
     /// Only the leader can answer, and this coordinator is not sure to be it.
     NotLeader,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct DiskContents {
+    pub coordinator: String,
+    /// The names of all the run's coordinators.
+    pub coordinators: Vec<String>,
+    /// The run that the disk belongs to, if any.
+    pub run: Option<RunId>,
+    pub has_entries: bool,
 }
 
 /// Consecutive steps of the log that list the same groups.

@@ -117,6 +117,15 @@ impl Decider {
                 self.feed(Event::Command(id, command)).await;
             }
             Request::AcceptLoss => drop(asker.send(self.accept_loss().await)),
+            Request::Disk => {
+                drop(asker.send(self.disk_contents().map_or_else(Reply::Refused, Reply::Disk)));
+            }
+            Request::CheckStore { may_create } => self.check_store(may_create, asker),
+            Request::Init(run) => {
+                drop(
+                    asker.send(self.init(run).await.map_or_else(Reply::Refused, |()| Reply::Done)),
+                );
+            }
         }
     }
 
@@ -183,7 +192,7 @@ impl Decider {
         }
     }
 
-    fn status(&self, detail: Detail, current: bool) -> Status {
+    pub(super) fn status(&self, detail: Detail, current: bool) -> Status {
         let survey = Survey {
             spec: &self.spec,
             peers: &self.peers,
@@ -193,6 +202,7 @@ impl Decider {
                 Err(outage) => Err(outage.why.as_str()),
             },
             current,
+            earlier_run: self.startup.earlier_run(&self.spec),
             timeline: &self.chronicle.timeline,
         };
         let mut status = survey.status(detail);

@@ -5,15 +5,17 @@
 
 mod desk;
 mod effects;
+mod start;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use desk::Desk;
-use spareline_consensus::{InitError, Replica, ReplicaId};
+use spareline_consensus::{Replica, ReplicaId};
 use spareline_core::coordinator::{self, Coordinator, Event, LinkId};
 use spareline_net::Outbox;
 use spareline_node::{History, Hooks, unix_seconds};
-use spareline_protocol::{Now, Refusal, RunId, RunSpec, Up};
+use spareline_protocol::{Now, Refusal, RunSpec, Up};
+use spareline_store::StoredRun;
 use tokio::{
     sync::{mpsc, oneshot},
     task::yield_now,
@@ -26,6 +28,7 @@ use crate::{
     disk::{Contents, Disk, OpenError},
     links::{Link, Links},
     peers::{CoordinatorMessage, Peers},
+    store_watch::StoreWatch,
     timeline::Story,
 };
 
@@ -48,6 +51,8 @@ pub enum Input {
     PeerMoved,
     Peer(usize, CoordinatorMessage),
     Admin(Request, oneshot::Sender<Reply>),
+    /// What the store has of this run.
+    Stored(Vec<StoredRun>),
     Story(oneshot::Sender<Story>),
     Stop,
 }
@@ -65,6 +70,7 @@ pub struct Decider {
     life: Result<Life, Outage>,
     chronicle: Chronicle,
     desk: Desk,
+    startup: start::Startup,
     /// Set once a leader has been told to stop.
     hand_over_by: Option<Instant>,
     is_stopping: bool,
@@ -108,6 +114,7 @@ impl Decider {
             life: Err(Outage { why: String::new(), retry_at: Instant::now() }),
             chronicle: Chronicle::new(history),
             desk: Desk::default(),
+            startup: start::Startup::default(),
             hand_over_by: None,
             is_stopping: false,
         };
@@ -116,7 +123,14 @@ impl Decider {
     }
 
     /// Must run as a spawned task: only then does yielding put it behind the readers.
-    pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) -> Result<(), Refusal> {
+    pub async fn run(
+        mut self,
+        mut inputs: mpsc::Receiver<Input>,
+        store: StoreWatch,
+    ) -> Result<(), Refusal> {
+        self.startup.store = Some(store);
+        // The gate gives hosts a moment to be heard. The wait for the store must not use it up.
+        self.life.iter_mut().for_each(|life| life.began = Instant::now());
         while !self.may_stop() {
             let until = self.wake_at().min(self.desk.wake_at().unwrap_or(self.wake_at()));
             if let Ok(input) = timeout_at(until, inputs.recv()).await {
@@ -127,12 +141,15 @@ impl Decider {
                 match self.life {
                     Ok(_) => self.feed(Event::Wake).await,
                     Err(_) => match Disk::check_room(&self.dir, &self.hooks) {
-                        Ok(()) => self.begin_life()?,
+                        Ok(()) => {
+                            self.begin_life()?;
+                            self.feed_stored().await;
+                        }
                         Err(error) => self.end_life(&error.into()),
                     },
                 }
             }
-            self.init_if_blank().await;
+            self.log_wait();
             self.serve_desk();
         }
         if let Some(successor) = self.hand_over_by.and(self.successor()) {
@@ -142,18 +159,6 @@ impl Decider {
         yield_now().await;
         self.links.flush().await;
         Ok(())
-    }
-
-    /// Stands in for `spareline init`: the first coordinator draws the id, and the others take it.
-    async fn init_if_blank(&mut self) {
-        let Ok(life) = &self.life else { return };
-        let (replica, drawn) = (life.coordinator.replica(), RunId(rand::random()));
-        match replica.may_init(drawn) {
-            _ if replica.run().is_some() => {}
-            Ok(()) if self.peers.me == 0 => self.feed(Event::Init(drawn)).await,
-            Err(InitError::OtherRun(run)) => self.feed(Event::Init(run)).await,
-            _ => {}
-        }
     }
 
     fn wake_at(&self) -> Instant {
@@ -197,7 +202,10 @@ impl Decider {
     async fn take(&mut self, input: Input) -> Result<(), Refusal> {
         match input {
             Input::LinkOpened(id, link) => self.links.insert(id, link),
-            Input::Up(id, up) if self.links.contains(id) => self.feed(Event::Up(id, up)).await,
+            Input::Up(id, up) if self.links.contains(id) => {
+                self.startup.note_host(&up);
+                self.feed(Event::Up(id, up)).await;
+            }
             Input::Up(..) => {}
             Input::LinkClosed(id) => {
                 if self.links.remove(id) {
@@ -220,6 +228,10 @@ impl Decider {
                 self.desk.hear(peer, probe, term)
             }
             Input::Admin(request, reply) => self.receive(request, reply).await,
+            Input::Stored(runs) => {
+                self.startup.stored = runs;
+                self.feed_stored().await;
+            }
             Input::Story(reply) => drop(reply.send(self.chronicle.timeline.story(unix_seconds()))),
             Input::Stop => {
                 self.is_stopping = true;

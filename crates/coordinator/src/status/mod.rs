@@ -25,6 +25,9 @@ pub struct Status {
     pub summary: String,
     /// What an operator should do, if anything.
     pub hint: Option<String>,
+    /// Every coordinator answers, and none has a log. Either the run is new and waits for
+    /// `spareline init`, or their disks are lost.
+    pub has_no_log: bool,
     /// The last committed step.
     pub step: Step,
     /// The step after which the training script ends, if it has named one.

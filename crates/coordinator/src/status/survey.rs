@@ -8,7 +8,7 @@ use spareline_core::{
     ledger::{self, Ledger, Phase},
 };
 use spareline_node::unix_seconds;
-use spareline_protocol::{Ending, Now, RunSpec, Step};
+use spareline_protocol::{Ending, Now, Refusal, RunSpec, Step};
 
 use super::{
     Checkpoints, CoordinatorStatus, Detail, RestoreProgress, Standing, State, Status, Tier,
@@ -29,6 +29,8 @@ pub struct Survey<'a> {
     /// With its clock, or why it is out of service.
     pub coordinator: Result<(&'a Coordinator, Now), &'a str>,
     pub current: bool,
+    /// What shows that this run has begun before, in case no coordinator has a log.
+    pub earlier_run: Option<Refusal>,
     pub timeline: &'a Timeline,
 }
 
@@ -58,6 +60,8 @@ impl Survey<'_> {
             coordinators: self.coordinators(replica.as_ref()),
             ..Status::default()
         };
+        let gated = replica.as_ref().and_then(|replica| replica.gated.as_ref());
+        status.has_no_log = matches!(gated, Some(Gated::NoLog { absent }) if absent.is_empty());
         if let Some(ledger) = ledger {
             read_ledger(&mut status, ledger);
             take_census(&mut status, ledger, self.view(ledger), detail);
@@ -148,6 +152,11 @@ impl Survey<'_> {
             (Err(why), ..) => {
                 (format!("{me} {why}"), "free some space; it then rejoins by itself".into())
             }
+            (_, Some(Gated::NoLog { absent }), _)
+                if self.earlier_run.is_some() || absent.is_empty() =>
+            {
+                return self.without_log(absent.iter().map(|replica| replica.0 as usize));
+            }
             (_, Some(gated), _) => {
                 let absent = gated.absent().iter().map(|replica| replica.0 as usize);
                 let summary = format!("{me} cannot serve yet: {gated}{}", self.missing(absent));
@@ -171,6 +180,19 @@ impl Survey<'_> {
         };
         let is_starting = is_new && matches!(gated, Some(Gated::Asking | Gated::NoLog { .. }));
         (if is_starting { State::Starting } else { State::Paused }, summary, Some(hint))
+    }
+
+    /// No coordinator that answers has a log.
+    fn without_log(&self, absent: impl Iterator<Item = usize>) -> Verdict {
+        let Some(Refusal { cause, hint, .. }) = &self.earlier_run else {
+            let hint = "if the run is new, run `spareline init`; if it is not, the coordinators \
+                        have lost their folders, and need them back";
+            let summary = "no coordinator has a log; waiting for `spareline init`";
+            return (State::Starting, summary.into(), Some(hint.into()));
+        };
+        let summary =
+            format!("no coordinator that answers has a log, but {cause}{}", self.missing(absent));
+        (State::Paused, summary, Some(hint.clone()))
     }
 
     /// The end of a sentence that names these coordinators, if there are any.

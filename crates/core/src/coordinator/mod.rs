@@ -1,5 +1,7 @@
 //! One coordinator: a replica of the log, the ledger that it yields and, in office, the leader.
 
+#[cfg(test)]
+mod clock_tests;
 mod io;
 mod links;
 #[cfg(test)]

@@ -7,7 +7,10 @@ use spareline_coordinator::admin::Span;
 use spareline_protocol::{Peer, Rank, Step};
 
 use super::Drill;
-use crate::harvest::{self, Parameters};
+use crate::{
+    harvest::{self, Parameters},
+    scenario::Disk,
+};
 
 /// How long the harvest is tried with the faults that are still in force.
 const HARVEST_WAIT: Duration = Duration::from_secs(10);
@@ -19,6 +22,12 @@ impl Drill {
     /// A scenario may end with every coordinator, or every copy of a slice, dead or paused. Only
     /// then are its remaining faults undone, as there is no other way to read the outcome.
     pub(super) async fn harvest(&mut self, last: Step) -> anyhow::Result<()> {
+        if self.has_erased_the_log() {
+            self.note(
+                "the faults emptied every coordinator's disk, so no final log can be read".into(),
+            );
+            return Ok(());
+        }
         let mut crop = Crop::default();
         if !self.gather_for(HARVEST_WAIT, last, &mut crop).await? {
             if self.director.has_faults_in_force() {
@@ -36,6 +45,13 @@ impl Drill {
         let latest_t = self.histories.latest.as_ref().map(|commit| commit.t);
         self.description.ended_t = self.description.ended_t.filter(|&t| Some(t) > latest_t);
         Ok(())
+    }
+
+    /// Whether the scenario has itself destroyed every copy of the log. The run must then stay paused.
+    fn has_erased_the_log(&self) -> bool {
+        let mut erasures = self.scenario.faults.iter().filter(|it| it.disk == Some(Disk::Empty));
+        self.lookout.view().status.has_no_log
+            && erasures.any(|fault| fault.targets.iter().any(|target| target.can_be_coordinator()))
     }
 
     async fn gather_for(

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
-use spareline_coordinator::status::State;
+use anyhow::{Context, bail};
+use spareline_coordinator::{admin::Init, status::State};
 use spareline_node::unix_seconds;
 use spareline_protocol::{Command, Step};
 
@@ -30,7 +30,8 @@ impl Drill {
 
         let status = self.lookout.view().status.clone();
         if !matches!(status.state, State::Training | State::Reduced | State::Held) {
-            self.note(format!("at the end: {}", status.summary));
+            let hint = status.hint.map(|hint| format!("; {hint}")).unwrap_or_default();
+            self.note(format!("at the end: {}{hint}", status.summary));
         }
 
         self.sample();
@@ -79,6 +80,19 @@ impl Drill {
         self.hold.is_empty()
     }
 
+    /// Begins the run. This happens once: coordinators that later come back empty must wait.
+    async fn initialize(&mut self) -> anyhow::Result<()> {
+        let (client, init) = (self.lookout.client().clone(), Init::within(self.patience()));
+        let mut beginning = tokio::task::JoinSet::new();
+        beginning.spawn(async move { client.init(init).await });
+        loop {
+            match beginning.try_join_next() {
+                Some(outcome) => return outcome?.map(drop).context("cannot begin the run"),
+                None => self.turn().await?,
+            }
+        }
+    }
+
     async fn launch(&mut self) -> anyhow::Result<()> {
         let layout = std::sync::Arc::clone(&self.stage.layout);
         let (name, cluster) = (&self.scenario.name, &self.scenario.cluster);
@@ -93,6 +107,7 @@ impl Drill {
         let deadline = Instant::now() + self.patience();
 
         self.stage.launch(layout.coordinators());
+        self.initialize().await?;
         if let Some(steps) = self.scenario.run.steps {
             // In the log before there is any host, so that no run can be too quick for it.
             self.ask_to_hold(Step(steps));

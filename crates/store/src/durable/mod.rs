@@ -8,6 +8,7 @@
 mod manifest;
 mod open;
 mod pace;
+mod runs;
 
 use std::{collections::BTreeMap, ops::Range, path::PathBuf, sync::Arc};
 
@@ -17,7 +18,10 @@ use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::Hooks;
 use spareline_protocol::{CheckpointId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
-pub use self::pace::Pace;
+pub use self::{
+    pace::Pace,
+    runs::{RunIndex, StoredRun},
+};
 use crate::{blocking, buffer_for, is_sound};
 
 const MANIFEST: &str = "manifest.json";
@@ -68,7 +72,7 @@ pub struct Store {
 impl Store {
     /// Subjects every request to a drill's faults.
     #[must_use]
-    pub(crate) fn obeying(self, hooks: Hooks) -> Self {
+    pub fn obeying(self, hooks: Hooks) -> Self {
         Self { hooks, ..self }
     }
 

@@ -30,6 +30,27 @@ impl Store {
         Self::open(location)
     }
 
+    /// Like [`Self::open`], for a run that is about to begin. It makes a missing folder only where
+    /// the folder above it holds something, because a volume that is not mounted looks like an
+    /// empty or a missing folder, and may well have this run's checkpoints.
+    pub fn open_for_new_run(location: &str) -> Result<Self, Refusal> {
+        let missing = folder_of(location).filter(|folder| folder.symlink_metadata().is_err());
+        if let Some(folder) = missing {
+            let folder = std::path::absolute(folder).map_err(|error| refuse(location, &error))?;
+            let siblings = folder.parent().and_then(|parent| parent.read_dir().ok());
+            if siblings.is_none_or(|mut siblings| siblings.next().is_none()) {
+                return Err(Refusal::unavailable(
+                    format!(
+                        "the store {location} is absent: the folder above it is empty or missing"
+                    ),
+                    "mount the store's volume; if the store is new, make its folder",
+                ));
+            }
+            std::fs::create_dir_all(folder).map_err(|error| refuse(location, &error))?;
+        }
+        Self::open(location)
+    }
+
     /// Like [`Self::open`], with settings that take the place of the variables of their names.
     pub fn open_with(location: &str, settings: &[(&str, &str)]) -> Result<Self, Refusal> {
         if let Some(folder) = folder_of(location) {

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{Read, Seek, SeekFrom},
+    io::{self, Read, Seek, SeekFrom},
     path::{self, Path, PathBuf},
 };
 
@@ -21,6 +21,8 @@ use crate::config;
 
 const LOCK: &str = "run.lock";
 const CONFIG: &str = "run.toml";
+/// In a folder that `spareline run` has made, until its run has begun. No host starts before that.
+const UNINITIALIZED: &str = "uninitialized";
 
 pub struct RunFolder {
     path: PathBuf,
@@ -34,7 +36,13 @@ pub struct RunFolder {
 impl RunFolder {
     pub async fn open(args: &Args) -> anyhow::Result<Self> {
         let path = path::absolute(&args.dir)?;
-        let before = saved_config(&path)?;
+        let mut before = saved_config(&path)?;
+        if path.join(UNINITIALIZED).exists() {
+            // Nothing has trained, so the flags of the attempt that failed do not bind this one.
+            before.run = None;
+        } else if before.run.is_none() && path.exists() {
+            return Err(not_made_here(&path).into());
+        }
         let store = Some(path.join("store").to_string_lossy().into_owned());
         let fresh = RunSpec { groups: 2, store, ..RunSpec::default() };
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh))?;
@@ -76,6 +84,17 @@ impl RunFolder {
             ..Default::default()
         };
         Ok(run.save(&self.path)?)
+    }
+
+    /// Whether the run has yet to begin.
+    pub fn is_new(&self) -> bool {
+        self.path.join(UNINITIALIZED).exists()
+    }
+
+    /// From here on, coordinators with empty folders mean lost data, and never a new run.
+    pub fn mark_as_begun(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join(UNINITIALIZED))?;
+        File::open(&self.path)?.sync_all()
     }
 
     pub fn config(&self) -> PathBuf {
@@ -140,6 +159,7 @@ fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
 fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
     let settings = |spec: &RunSpec| {
         [
+            ("run-name", spec.name.clone()),
             ("groups", spec.groups.to_string()),
             ("hosts-per-group", spec.hosts_per_group.to_string()),
             ("min-groups", spec.min_groups.to_string()),
@@ -156,8 +176,26 @@ fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
     }
 }
 
+fn not_made_here(path: &Path) -> Refusal {
+    Refusal::new(
+        format!("{} exists but holds no run, as does a volume that is not mounted", path.display()),
+        format!(
+            "to begin a new run, pass a --dir that does not exist yet, such as {}",
+            path.join("run").display()
+        ),
+    )
+}
+
+fn make_if_missing(path: &Path) -> io::Result<()> {
+    if !path.exists() {
+        fs::create_dir_all(path)?;
+        File::create(path.join(UNINITIALIZED))?;
+    }
+    Ok(())
+}
+
 fn lock(path: &Path) -> Result<File, Refusal> {
-    let file = fs::create_dir_all(path).and_then(|()| File::create(path.join(LOCK)));
+    let file = make_if_missing(path).and_then(|()| File::create(path.join(LOCK)));
     let file = file.map_err(|error| {
         let cause = format!("cannot use {} for the run: {error}", path.display());
         Refusal::new(cause, "pass a folder that this user may write to as --dir")

@@ -15,6 +15,7 @@ use crate::{exit::Exit, runtime::block_on};
 
 /// Train a PyTorch script on this machine, and restart whatever dies.
 ///
+/// It begins a new run only if the folder does not exist yet, and the store lacks a run of that name.
 /// Running it again on the same folder resumes the run, with the settings that it had. Ctrl-C
 /// finishes the step and saves; a second one stops at once.
 #[derive(clap::Args)]
@@ -27,6 +28,9 @@ pub struct Args {
     /// Where the run keeps its log, its checkpoints and its record
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
+    /// Tells this run from others in the same store [default: run]
+    #[arg(long, value_name = "NAME")]
+    run_name: Option<String>,
     /// Data-parallel replicas [default: 2]
     #[arg(long, value_name = "N")]
     groups: Option<u32>,
@@ -95,6 +99,7 @@ impl Args {
     /// The flags, laid over the settings that the run had or would have by default.
     fn spec(&self, before: RunSpec) -> Result<RunSpec, Refusal> {
         let spec = RunSpec {
+            name: self.run_name.clone().unwrap_or(before.name),
             groups: self.groups.unwrap_or(before.groups),
             hosts_per_group: self.hosts_per_group.unwrap_or(before.hosts_per_group),
             min_groups: self.min_groups.unwrap_or(before.min_groups),

@@ -9,7 +9,7 @@ use std::{
 use anyhow::anyhow;
 use rustix::process::Signal;
 use spareline_coordinator::{
-    admin::Client,
+    admin::{Client, Init},
     status::{Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
@@ -17,12 +17,13 @@ use spareline_node::{StopSignals, local::Port};
 use spareline_protocol::{Command, Refusal};
 
 use super::{Args, folder::RunFolder, process::Node, progress::Progress};
-use crate::exit::Exit;
+use crate::{commands::init, exit::Exit};
 
 const TICK: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// After the end, how long a host without the final weights has to notice. It may be hung.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
+const INIT_TIMEOUT: Duration = Duration::from_secs(120);
 const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
 
 pub struct Supervisor {
@@ -72,12 +73,40 @@ impl Supervisor {
     }
 
     pub async fn run(mut self) -> anyhow::Result<Exit> {
+        if self.folder.is_new() {
+            self.initialize().await?;
+        }
         let outcome = self.supervise().await;
+        if self.status.has_no_log {
+            return outcome;
+        }
         match self.client.log().await {
             Ok(log) => self.folder.write_steps(&log)?,
             Err(error) => tracing::debug!(%error, "steps.jsonl is not written"),
         }
         outcome
+    }
+
+    /// Begins the run. Hosts start only afterwards, so a folder that is still marked as new cannot
+    /// hold a committed step.
+    async fn initialize(&mut self) -> anyhow::Result<()> {
+        let client = self.client.clone();
+        let mut beginning = std::pin::pin!(client.init(Init::within(INIT_TIMEOUT)));
+        loop {
+            self.start_due()?;
+            if let Ok(outcome) = tokio::time::timeout(TICK, &mut beginning).await {
+                init::explain(outcome)?;
+                return Ok(self.folder.mark_as_begun()?);
+            }
+            for (index, exit) in self.reap() {
+                self.on_exit(index, exit)?;
+            }
+        }
+    }
+
+    fn reap(&mut self) -> Vec<(usize, ExitStatus)> {
+        let nodes = self.nodes.iter_mut().enumerate();
+        nodes.filter_map(|(index, node)| Some((index, node.reap()?))).collect()
     }
 
     async fn supervise(&mut self) -> anyhow::Result<Exit> {
@@ -120,7 +149,8 @@ impl Supervisor {
 
     fn start_due(&mut self) -> anyhow::Result<()> {
         let mut has_started = false;
-        for node in &mut self.nodes {
+        let is_new = self.folder.is_new();
+        for node in self.nodes.iter_mut().filter(|node| !(is_new && node.is_host())) {
             has_started |= node.start_if_due()?;
         }
         if has_started {
@@ -135,12 +165,19 @@ impl Supervisor {
 
     async fn tend(&mut self) -> anyhow::Result<()> {
         // Exits are gathered first, so that the status that explains them is no older than they.
-        let nodes = self.nodes.iter_mut().enumerate();
-        let exits: Vec<_> = nodes.filter_map(|(index, node)| Some((index, node.reap()?))).collect();
+        let exits = self.reap();
         if let Ok(status) =
             self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Hosts).await
         {
             self.observe(status);
+        }
+        if self.status.has_no_log {
+            return Err(Refusal::new(
+                format!("the run has begun before, but {} has no log", self.folder.nodes().display()),
+                "bring the coordinators' folders back; if they are gone, pass a new folder as --dir, \
+                 with --from-store to go on from the last checkpoint",
+            )
+            .into());
         }
         if !exits.is_empty() {
             self.publish()?;

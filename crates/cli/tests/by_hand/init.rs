@@ -1,0 +1,163 @@
+//! A run begins only on `spareline init`, and the store can veto both that and a log that is behind.
+
+use std::{fs, process::Stdio};
+
+use spareline_coordinator::status::State;
+
+use crate::{
+    cluster::{COORDINATORS, Cluster},
+    command::eventually,
+};
+
+const HOSTS: [&str; 3] = ["h0", "h1", "h2"];
+
+fn with_store(store: &str) -> Cluster {
+    let cluster = Cluster::new();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    let config = config.replace("[run]", &format!("[run]\nstore = '{store}'"));
+    fs::write(cluster.path("run.toml"), config).unwrap();
+    cluster
+}
+
+/// A run that is training, with a checkpoint in its store.
+fn with_a_stored_checkpoint() -> Cluster {
+    let mut cluster = with_store("store");
+    cluster.start(&COORDINATORS);
+    cluster.run("init");
+    cluster.start(&HOSTS);
+    cluster.until_whole();
+    cluster.run("checkpoint save --durable");
+    cluster
+}
+
+fn wipe(cluster: &mut Cluster, names: &[&str]) {
+    cluster.kill(names);
+    names.iter().for_each(|name| fs::remove_dir_all(cluster.path(name)).unwrap());
+}
+
+#[test]
+fn coordinators_wait_for_init_and_say_so() {
+    let mut cluster = Cluster::new();
+    cluster.start(&COORDINATORS);
+    cluster.start(&HOSTS);
+    let waiting = cluster.until("they wait", |status| status.has_no_log);
+    assert_eq!((waiting.state, waiting.run_id), (State::Starting, None));
+    let asks_for_init = |text: String| text.contains("waiting for `spareline init`").then_some(());
+    eventually("the log says so", || asks_for_init(cluster.log_of("c1")));
+    eventually("the page says so", || asks_for_init(cluster.get("c2", "/status")?.1));
+
+    let only_one = format!("init --coordinators {}:7400", cluster.ip);
+    assert!(cluster.refusal(&only_one).contains("c1 is not listed"));
+    cluster.run("init");
+    let run = cluster.until_whole().run_id;
+    cluster.run("init");
+    assert_eq!(cluster.until_whole().run_id, run);
+    cluster.audit();
+}
+
+#[test]
+fn several_inits_that_come_before_the_coordinators_begin_one_run() {
+    let mut cluster = Cluster::new();
+    let inits = [(); 3].map(|()| cluster.command("init").stderr(Stdio::piped()).spawn().unwrap());
+    assert_eq!(cluster.try_run("init --timeout-s 0").status.code(), Some(1));
+    cluster.start(&COORDINATORS);
+    let outputs = inits.map(|init| init.wait_with_output().unwrap());
+    let run = cluster.until("it has begun", |status| status.current).run_id.unwrap();
+    for output in outputs {
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains(&run), "{said}");
+    }
+}
+
+#[test]
+fn an_absent_store_is_not_taken_for_an_empty_one() {
+    let mut cluster = with_store("mount-point/store");
+    fs::create_dir(cluster.path("mount-point")).unwrap();
+    cluster.start(&COORDINATORS);
+    let refused = cluster.try_run("init");
+    assert_eq!(refused.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("is absent"));
+    assert_eq!(fs::read_dir(cluster.path("mount-point")).unwrap().count(), 0);
+    cluster.until("they still wait", |status| status.has_no_log);
+
+    fs::create_dir(cluster.path("mount-point/store")).unwrap();
+    cluster.run("init");
+}
+
+#[test]
+fn a_run_that_lost_every_disk_goes_on_only_from_its_store() {
+    let mut cluster = with_a_stored_checkpoint();
+    let lost = cluster.until_whole().run_id.unwrap();
+    wipe(&mut cluster, &COORDINATORS);
+    wipe(&mut cluster, &HOSTS);
+    cluster.start(&COORDINATORS);
+    cluster.start(&HOSTS);
+    let paused = cluster.until("they wait", |status| status.has_no_log);
+    assert_eq!(paused.state, State::Paused);
+    let remedy = format!("--from-store store --from-run {lost}");
+    assert!(paused.hint.unwrap().contains(&remedy));
+    assert!(cluster.refusal("init --skip-store-check").contains("the store already has the run"));
+
+    cluster.kill(&COORDINATORS);
+    COORDINATORS.into_iter().for_each(|name| cluster.start_with(name, &remedy));
+    cluster.run("init");
+    assert_ne!(cluster.until_whole().run_id.unwrap(), lost);
+}
+
+/// Every coordinator comes back with a backup that was made after a stop, and the run had gone on
+/// since. No host is left that could say so. Returns what the store holds.
+fn with_old_logs_of_a_stopped_run() -> (Cluster, String) {
+    let mut cluster = with_a_stored_checkpoint();
+    let stop = |cluster: &mut Cluster| {
+        cluster.run("stop --wait");
+        HOSTS.into_iter().for_each(|name| assert_eq!(cluster.exit_code(name), Some(0)));
+        cluster.kill(&COORDINATORS);
+    };
+    let copy_logs = |cluster: &Cluster, from, to| {
+        for name in COORDINATORS {
+            fs::copy(cluster.path(name).join(from), cluster.path(name).join(to)).unwrap();
+        }
+    };
+    stop(&mut cluster);
+    copy_logs(&cluster, "log.redb", "backup");
+    cluster.start(&COORDINATORS);
+    cluster.start(&HOSTS);
+    cluster.until_whole();
+    stop(&mut cluster);
+    copy_logs(&cluster, "backup", "log.redb");
+    HOSTS.into_iter().for_each(|name| fs::remove_dir_all(cluster.path(name)).unwrap());
+    let stored = cluster.run("checkpoint list --store store");
+    (cluster, stored)
+}
+
+fn until_the_store_vetoes(cluster: &Cluster) {
+    let vetoed = cluster.until("the veto", |status| status.summary.contains("the store shows"));
+    assert_eq!((vetoed.state, vetoed.current), (State::Paused, false));
+    assert!(vetoed.hint.unwrap().contains("spareline accept-loss"));
+}
+
+#[test]
+fn a_log_that_is_behind_the_store_is_not_led_from_even_after_a_stop() {
+    let (mut cluster, stored) = with_old_logs_of_a_stopped_run();
+    let history = |cluster: &Cluster| fs::read(cluster.path("history/h0.jsonl")).unwrap();
+    let before = history(&cluster);
+    cluster.start(&COORDINATORS);
+    cluster.start(&HOSTS);
+    until_the_store_vetoes(&cluster);
+    assert!(history(&cluster) == before, "a host has been put to work");
+    assert_eq!(cluster.run("checkpoint list --store store"), stored);
+
+    cluster.run("accept-loss --yes");
+    cluster.until_whole();
+}
+
+#[test]
+fn a_store_that_is_mounted_late_stops_a_leader_whose_log_is_behind() {
+    let (mut cluster, stored) = with_old_logs_of_a_stopped_run();
+    fs::rename(cluster.path("store"), cluster.path("unmounted")).unwrap();
+    cluster.start(&COORDINATORS);
+    cluster.until("nothing shows the loss", |status| status.current);
+    fs::rename(cluster.path("unmounted"), cluster.path("store")).unwrap();
+    until_the_store_vetoes(&cluster);
+    assert_eq!(cluster.run("checkpoint list --store store"), stored);
+}

@@ -1,0 +1,147 @@
+//! Beginning a run. Coordinators never do that by themselves, because empty disks may also be
+//! volumes that failed to mount.
+//!
+//! Every coordinator must answer, none may have a log entry, and the store must lack the run. Then
+//! each is given the same run id. An attempt that is interrupted leaves that id on some disks, and
+//! the next attempt takes it up.
+
+use std::time::Duration;
+
+use spareline_protocol::{ErrorClass, Refusal, RunId};
+use tokio::time::{Instant, sleep};
+
+use super::{Client, DiskContents, Error, Reply, Request};
+
+const RETRY: Duration = Duration::from_millis(50);
+/// Longer than a store's client takes to give up.
+const STORE_CHECK_MAX: Duration = Duration::from_secs(60);
+/// Coordinators that were started together with the command answer sooner than this.
+const QUIET_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Init {
+    /// How long to wait for the coordinators.
+    pub timeout: Duration,
+    /// Begin even if no coordinator can read the store. One that finds the run there still refuses.
+    pub skip_store_check: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Initialized {
+    Now(RunId),
+    /// A coordinator has the log of this run, and nothing was changed.
+    Earlier(RunId),
+}
+
+/// Whether some coordinator must be able to read the store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StoreRule {
+    Required,
+    Optional,
+    /// It need not, and a store that is absent must not be created.
+    RunHasBegun,
+}
+
+impl Init {
+    pub fn within(timeout: Duration) -> Self {
+        Self { timeout, skip_store_check: false }
+    }
+}
+
+impl Client {
+    /// Begins a new run, and returns once its id is on every coordinator's disk. Waits for
+    /// coordinators that have not started yet.
+    pub async fn init(&self, init: Init) -> Result<Initialized, Error> {
+        let (began, mut told) = (Instant::now(), String::new());
+        loop {
+            let why = match self.try_init(init).await {
+                Err(Error::Unavailable(why)) if began.elapsed() < init.timeout => why,
+                Err(Error::Unavailable(why)) => {
+                    return Err(Error::Refused(Refusal::unavailable(
+                        format!("the run has not begun after {} s: {why}", init.timeout.as_secs()),
+                        "start every coordinator, then run `spareline init` again",
+                    )));
+                }
+                outcome => return outcome,
+            };
+            if began.elapsed() > QUIET_WAIT && why != told {
+                tracing::info!("waiting to begin the run: {why}");
+                told = why;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn try_init(&self, init: Init) -> Result<Initialized, Error> {
+        let (disks, absent) = self.disks().await?;
+        if let Some(run) = disks.iter().find(|disk| disk.has_entries).and_then(|disk| disk.run) {
+            self.check_store(StoreRule::RunHasBegun).await?;
+            return Ok(Initialized::Earlier(run));
+        }
+        if !absent.is_empty() {
+            return Err(Error::Unavailable(absent.join("; ")));
+        }
+        check_all_are_listed(&disks)?;
+        let rule = if init.skip_store_check { StoreRule::Optional } else { StoreRule::Required };
+        self.check_store(rule).await?;
+        let run = disks.iter().find_map(|disk| disk.run).unwrap_or_else(|| RunId(rand::random()));
+        // In the order of their names, so that the first one decides between two such commands.
+        let mut order: Vec<_> = (0..disks.len()).collect();
+        order.sort_by_key(|&nth| &disks[nth].coordinator);
+        for nth in order {
+            self.ask_one(nth, &Request::Init(run)).await.map_err(wait_if_unavailable)?;
+        }
+        Ok(Initialized::Now(run))
+    }
+
+    /// What the coordinators that answer have, and why each of the others does not answer.
+    async fn disks(&self) -> Result<(Vec<DiskContents>, Vec<String>), Error> {
+        let (mut disks, mut absent) = (Vec::new(), Vec::new());
+        for reply in self.ask_each(&Request::Disk).await {
+            match reply.map_err(wait_if_unavailable) {
+                Ok(Reply::Disk(disk)) => disks.push(disk),
+                Ok(_) => return Err(super::client::unexpected()),
+                Err(Error::Unavailable(why)) => absent.push(why),
+                Err(refused) => return Err(refused),
+            }
+        }
+        Ok((disks, absent))
+    }
+
+    /// Refuses if any coordinator finds the run in the store.
+    async fn check_store(&self, rule: StoreRule) -> Result<(), Error> {
+        let client = self.clone().with_timeout(STORE_CHECK_MAX);
+        let request = Request::CheckStore { may_create: rule != StoreRule::RunHasBegun };
+        let (mut has_looked, mut failure) = (false, None);
+        for reply in client.ask_each(&request).await {
+            match reply {
+                Ok(_) => has_looked = true,
+                Err(Error::Refused(found)) if found.kind.class() != ErrorClass::Unavailable => {
+                    return Err(Error::Refused(found));
+                }
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.filter(|_| rule == StoreRule::Required && !has_looked).map_or(Ok(()), Err)
+    }
+}
+
+fn check_all_are_listed(disks: &[DiskContents]) -> Result<(), Error> {
+    let mut names = disks.iter().flat_map(|disk| &disk.coordinators);
+    match names.find(|&name| disks.iter().all(|disk| disk.coordinator != *name)) {
+        Some(name) => Err(Error::Refused(Refusal::new(
+            format!("a run begins only with every coordinator, and {name} is not listed"),
+            "pass --config, or list all of them in --coordinators",
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn wait_if_unavailable(error: Error) -> Error {
+    match error {
+        Error::Refused(why) if why.kind.class() == ErrorClass::Unavailable => {
+            Error::Unavailable(why.cause)
+        }
+        error => error,
+    }
+}

@@ -1,0 +1,206 @@
+//! Reads the store, which can show that a log is behind or that a run is not new.
+//!
+//! This has a thread of its own, so that a slow store or a large manifest never delays a step. It
+//! writes nothing, except that it makes the folder of a new store for `spareline init`.
+
+use std::{io, sync::Arc, thread, time::Duration};
+
+use spareline_node::Hooks;
+use spareline_protocol::{Refusal, RunSpec};
+use spareline_store::{RunIndex, Store, StoreError, StoredRun};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, timeout},
+};
+
+use crate::{
+    admin::Reply,
+    decider::{Inbox, Input},
+    peers::Peers,
+};
+
+/// The store is read often just after a start, when it may be mounted late, and seldom later.
+const READ_GAP_MIN: Duration = Duration::from_millis(500);
+const READ_GAP_MAX: Duration = Duration::from_secs(30);
+/// A coordinator that starts waits this long for the store before it goes on without it.
+const FIRST_READ_MAX: Duration = Duration::from_secs(3);
+const CHECKS_WAITING_MAX: usize = 16;
+
+/// The decider's handle on the thread, which ends when this is dropped.
+pub struct StoreWatch(mpsc::Sender<Check>);
+
+/// `spareline init` asks whether the store lacks the run.
+struct Check {
+    may_create: bool,
+    asker: oneshot::Sender<Reply>,
+}
+
+struct Watcher {
+    spec: RunSpec,
+    peers: Arc<Peers>,
+    hooks: Hooks,
+    index: RunIndex,
+    /// Kept only for a bucket, whose client has connections. A folder may be mounted anew.
+    bucket: Option<Store>,
+}
+
+impl StoreWatch {
+    /// Returns once the inbox has what the store shows, or the store has had its time.
+    pub async fn start(
+        spec: RunSpec,
+        peers: Arc<Peers>,
+        hooks: Hooks,
+        inbox: Inbox,
+    ) -> io::Result<Self> {
+        let (sender, checks) = mpsc::channel(CHECKS_WAITING_MAX);
+        let (has_read, first_read) = oneshot::channel();
+        let watcher = Watcher { spec, peers, hooks, index: RunIndex::default(), bucket: None };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let watch = move || runtime.block_on(watcher.run(checks, inbox, has_read));
+        thread::Builder::new().name("store-watch".into()).spawn(watch)?;
+        if timeout(FIRST_READ_MAX, first_read).await.is_err() {
+            tracing::warn!(
+                "the store is slow to answer; the log is checked against it when it does"
+            );
+        }
+        Ok(Self(sender))
+    }
+
+    /// Answers [`Reply::Done`] if the store lacks the run. If too many are asking, it hangs up.
+    pub fn check(&self, may_create: bool, asker: oneshot::Sender<Reply>) {
+        let _ = self.0.try_send(Check { may_create, asker });
+    }
+}
+
+impl Watcher {
+    async fn run(
+        mut self,
+        mut checks: mpsc::Receiver<Check>,
+        inbox: Inbox,
+        has_read: oneshot::Sender<()>,
+    ) {
+        let (began, mut has_read) = (Instant::now(), Some(has_read));
+        loop {
+            match self.read().await {
+                Ok(runs) => drop(inbox.send(Input::Stored(runs)).await),
+                // The archivist warns of a store that fails. Here it only means no evidence.
+                Err(refusal) => tracing::debug!(why = refusal.cause, "cannot read the store"),
+            }
+            drop(has_read.take());
+            let gap = (began.elapsed() / 10).clamp(READ_GAP_MIN, READ_GAP_MAX);
+            match timeout(gap, checks.recv()).await {
+                Ok(Some(Check { may_create, asker })) => {
+                    let verdict = self.check(may_create).await;
+                    let _ = asker.send(verdict.map_or_else(Reply::Refused, |()| Reply::Done));
+                }
+                Ok(None) => return,
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// This coordinator's run as the store has it. Without a log, the runs that it could be.
+    async fn read(&mut self) -> Result<Vec<StoredRun>, Refusal> {
+        let Some(store) = self.open(Store::open)? else { return Ok(Vec::new()) };
+        let runs = match self.peers.run.get() {
+            Some(&run) => self.index.read(&store, run).await.map(Vec::from_iter),
+            None => self.read_all(&store).await.map(|(runs, _)| namesakes(&self.spec, runs)),
+        };
+        runs.map_err(|error| self.unreadable(&error))
+    }
+
+    /// Every run that can be read, and why one of the others cannot.
+    async fn read_all(
+        &mut self,
+        store: &Store,
+    ) -> Result<(Vec<StoredRun>, Option<StoreError>), StoreError> {
+        let (mut runs, mut failure) = (Vec::new(), None);
+        for run in store.runs().await? {
+            match self.index.read(store, run).await {
+                Ok(run) => runs.extend(run),
+                Err(error) => failure = Some(error),
+            }
+        }
+        Ok((runs, failure))
+    }
+
+    /// Refuses with bad input if the store has the run, and as unavailable if it cannot tell.
+    async fn check(&mut self, may_create: bool) -> Result<(), Refusal> {
+        let opened = self.open(if may_create { Store::open_for_new_run } else { Store::open });
+        let opened = opened.map_err(|why| Refusal::unavailable(why.cause, why.hint));
+        let Some(store) = opened? else { return Ok(()) };
+        let (runs, failure) =
+            self.read_all(&store).await.map_err(|error| self.unreadable(&error))?;
+        if let Some(run) = namesakes(&self.spec, runs).first() {
+            return Err(already_stored(&self.spec, run));
+        }
+        failure.map_or(Ok(()), |error| Err(self.unreadable(&error)))
+    }
+
+    fn open(&mut self, open: fn(&str) -> Result<Store, Refusal>) -> Result<Option<Store>, Refusal> {
+        let Some(location) = &self.spec.store else { return Ok(None) };
+        let store = self.bucket.take().map_or_else(|| open(location), Ok)?;
+        self.bucket = location.starts_with("s3://").then(|| store.clone());
+        Ok(Some(store.obeying(self.hooks.clone())))
+    }
+
+    fn unreadable(&self, error: &StoreError) -> Refusal {
+        let location = self.spec.store.as_deref().unwrap_or_default();
+        Refusal::unavailable(
+            format!("cannot read the store {location}: {error}"),
+            "let a coordinator read the store, or pass --skip-store-check to `spareline init` if \
+             you are sure that the run is new",
+        )
+    }
+}
+
+/// The runs with this spec's name that no other run, nor the spec itself, continues.
+fn namesakes(spec: &RunSpec, mut runs: Vec<StoredRun>) -> Vec<StoredRun> {
+    let own_origin = spec.origin.as_ref().map(|origin| origin.run);
+    let successors = runs.iter().filter(|run| run.name == spec.name);
+    let continued: Vec<_> = successors.filter_map(|run| run.origin).chain(own_origin).collect();
+    runs.retain(|run| run.name == spec.name && !continued.contains(&run.id));
+    runs
+}
+
+/// Why a run that the store has must not begin anew, and what to do instead.
+pub fn already_stored(spec: &RunSpec, run: &StoredRun) -> Refusal {
+    let (StoredRun { id, name, step, .. }, store) =
+        (run, spec.store.as_deref().unwrap_or_default());
+    Refusal::new(
+        format!("the store already has the run {name:?} ({id}), with a checkpoint of step {step}"),
+        format!(
+            "to resume it, give the coordinators their folders back; if those are gone, start \
+             anew with `--from-store {store} --from-run {id}`; for an unrelated run, choose \
+             another --run-name"
+        ),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{Mark, Origin, RunId, Step};
+
+    use super::*;
+
+    #[test]
+    fn a_run_may_keep_the_name_of_the_one_that_it_continues_but_only_once() {
+        let stored = |id, name: &str, origin: Option<u64>| StoredRun {
+            id: RunId(id),
+            name: name.into(),
+            origin: origin.map(RunId),
+            step: Step(5),
+            mark: Mark::default(),
+        };
+        let runs = [stored(1, "gpt", None), stored(2, "gpt", Some(1)), stored(3, "other", Some(2))];
+        let in_the_way = |origin: Option<u64>| {
+            let origin =
+                origin.map(|id| Origin { store: "s".into(), run: RunId(id), step: Step(5) });
+            let spec = RunSpec { name: "gpt".into(), origin, ..RunSpec::default() };
+            namesakes(&spec, runs.to_vec()).iter().map(|run| run.id.0).collect::<Vec<_>>()
+        };
+        assert_eq!(in_the_way(None), [2]);
+        assert_eq!(in_the_way(Some(1)), [2]);
+        assert!(in_the_way(Some(2)).is_empty());
+    }
+}
