@@ -39,6 +39,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [Crews that are slow to meet](crews-that-are-slow-to-meet.md) | Two livelocks that a fast process group hides. |
 | **Proof** | |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
+| [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |
 | [A checker that shares nothing](independent-checker.md) | Judging a run's record. |
 | [Striking at a moment](striking-at-a-moment.md) | Faults that land mid-commit. |
 | [The independent audit](independent-audit.md) | Two thousand drills from outside. |

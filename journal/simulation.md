@@ -8,6 +8,9 @@ TCP, disks, clocks and a trainer, and a seed decides everything.
     cargo run --release -p spareline-sim -- --seeds 0..100000
     cargo run --release -p spareline-sim -- --seed 4711 --trace     # or --messages
 
+This entry describes the first simulator. [A later one](random-faults.md) tells how it got a judge
+that excuses no lost commit, and the faults that it lacked.
+
 ## What a seed does
 
 It draws a cluster (1, 3 or 5 coordinators, 1 to 8 groups of 1 to 4 ranks, steps of 5 ms to 20 s,

@@ -24,10 +24,27 @@ impl fmt::Display for Failure {
     }
 }
 
+/// One seed in this many is played a second time, with other errors in the wall clocks.
+const REPLAYED_ONE_IN: u64 = 16;
+
 /// Plays one seed to its end or its first breach.
 pub fn simulate(seed: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line>) {
+    let (mut verdict, trace) = play(seed, 0, detail);
+    if let Ok(counts) = &verdict
+        && seed.is_multiple_of(REPLAYED_ONE_IN)
+        && play(seed, 1, Detail::Nothing).0.as_ref() != Ok(counts)
+    {
+        let what = "the run takes another course when only the wall clocks differ".into();
+        let breach = Breach { rule: Rule::WallClock, at: counts.simulated, what };
+        verdict = Err(Failure { seed, breach });
+    }
+    (verdict, trace)
+}
+
+fn play(seed: u64, wall_clocks: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line>) {
     let mut dice = Dice::new(seed);
     let mut world = World::new(Shape::draw(&mut dice), dice.any(), detail);
+    world.wall_clock_dice = Dice::new(dice.any() ^ wall_clocks);
     world.trace_event(|world| format!("{:?}", world.shape));
     let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);

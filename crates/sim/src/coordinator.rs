@@ -5,22 +5,24 @@ use std::{
     time::Duration,
 };
 
-use spareline_consensus::{self as consensus, Image, Replica, ReplicaId};
+use spareline_consensus::{self as consensus, Evidence, Image, Replica, ReplicaId, Write};
 use spareline_core::coordinator::{Config, Coordinator, Effect, Event, LinkId, ReplicaMessage};
-use spareline_protocol::{Mark, Now, RunId, Up};
+use spareline_protocol::{Mark, Now, Up};
 
 use crate::{
     Disk, Node, World,
     dice::{ms, secs},
     network::{ConnectionId, Packet},
+    shape::RUN,
     world::Local,
 };
 
 /// The wall clock when the world began.
 const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
-const WALL_CLOCK_ERROR_MAX: Duration = secs(60);
-
-const RUN: RunId = RunId(1);
+const WALL_CLOCK_ERROR_MAX: Duration = secs(24 * 3600);
+/// A damaged disk has lost this many writes.
+const WRITES_LOST_TO_DAMAGE: usize = 2;
+const READ_STORE_EVERY: Duration = secs(2);
 
 #[derive(Default)]
 pub struct CoordinatorNode {
@@ -31,10 +33,15 @@ pub struct CoordinatorNode {
     effects: VecDeque<Effect>,
     pub disk: Image,
     backup: Image,
-    /// The highest entry that any of its disks has held.
+    /// The disk as it was before the writes in `last_writes`.
+    before_last_writes: Image,
+    last_writes: VecDeque<Write>,
+    /// The highest entry, and the highest index, that any of its disks has held.
     pub persisted: Mark,
-    /// It has lost its disk, and not passed the gate since.
-    pub has_amnesia: bool,
+    pub highest_index: u64,
+    /// How its disk went back, until it has caught up again.
+    pub bad_disk: Option<Disk>,
+    pub has_caught_up_once: bool,
 }
 
 impl CoordinatorNode {
@@ -53,8 +60,21 @@ impl CoordinatorNode {
             Disk::Kept => return,
             Disk::Empty => Image::default(),
             Disk::Old => self.backup.clone(),
+            Disk::Damaged => self.before_last_writes.clone(),
         };
-        self.has_amnesia = true;
+        self.before_last_writes = self.disk.clone();
+        self.last_writes.clear();
+        self.bad_disk = Some(disk);
+    }
+
+    fn write(&mut self, write: Write) {
+        self.disk.apply(&write);
+        self.persisted = self.persisted.max(self.disk.last());
+        self.highest_index = self.highest_index.max(self.disk.last().index);
+        self.last_writes.push_back(write);
+        if self.last_writes.len() > WRITES_LOST_TO_DAMAGE {
+            self.last_writes.pop_front().inspect(|old| self.before_last_writes.apply(old));
+        }
     }
 }
 
@@ -65,24 +85,45 @@ impl World {
 
     pub(crate) fn start_coordinator(&mut self, node: Node) {
         let (me, count) = (node.0 - self.hosts.len(), self.coordinators.len());
-        #[cfg_attr(not(feature = "sabotage"), expect(unused_mut))]
         let mut replica =
             consensus::Config::new(ReplicaId(me as u32), count as u32, self.dice.any());
+        replica.bad_disks_max = self.shape.bad_disks_max() as u32;
         #[cfg(feature = "sabotage")]
         {
             replica.without_gate = spareline_core::sabotage::Safeguard::RejoinGate.is_removed();
         }
+        // Operators edit the configuration between restarts, which the leader then amends.
+        let mut spec = self.shape.spec.clone();
+        if matches!(spec.checkpoint_every_steps, 3 | 5) {
+            spec.checkpoint_every_steps = self.dice.pick(&[3, 5]);
+        }
+        let wall_clock = self.now + self.wall_clock_dice.between(ms(1), WALL_CLOCK_ERROR_MAX);
         let config = Config {
-            spec: self.shape.spec.clone(),
+            spec,
             addresses: (0..count).map(|index| format!("c{index}")).collect(),
-            started_unix_ms: FIRST_UNIX_MS
-                + (self.now + self.dice.up_to(WALL_CLOCK_ERROR_MAX)).as_millis() as u64,
+            started_unix_ms: FIRST_UNIX_MS + wall_clock.as_millis() as u64,
             snapshot_every_entries: self.shape.snapshot_every_entries,
         };
         let coordinator = self.coordinator_mut(node);
         let replica = Replica::new(replica, coordinator.disk.clone());
         coordinator.machine = Some(Coordinator::new(config, replica));
+        self.after(Duration::ZERO, node, Local::ReadStore);
         self.set_alarm(node, Now::ZERO);
+    }
+
+    pub(crate) fn read_store(&mut self, node: Node) {
+        if self.shape.spec.store.is_none() {
+            return;
+        }
+        let is_readable = !self.is_store_down() && !self.is_store_absent();
+        if let Some((_, &mark)) =
+            self.judge.store.manifests.last_key_value().filter(|_| is_readable)
+        {
+            self.judge_proof(node, mark);
+            let evidence = Evidence { run: RUN, mark, source: "the store".into() };
+            self.tell_coordinator(node, Event::Evidence(evidence));
+        }
+        self.after(READ_STORE_EVERY, node, Local::ReadStore);
     }
 
     /// Returns when it wants to be woken next.
@@ -95,12 +136,15 @@ impl World {
         let coordinator = self.coordinator_mut(node);
         let machine = coordinator.machine.as_ref()?;
         let (is_gated, wake_at) = (machine.replica().gated().is_some(), machine.wake_at());
-        coordinator.has_amnesia &= is_gated;
-        self.judge.has_seen_rejoin |= is_gated;
+        coordinator.bad_disk.take_if(|_| !is_gated);
+        coordinator.has_caught_up_once |= !is_gated;
         Some(wake_at)
     }
 
     pub(crate) fn coordinator_receives(&mut self, node: Node, id: ConnectionId, packet: Packet) {
+        if let Packet::Up(up) = &packet {
+            self.judge_testimonies(node, up);
+        }
         let (links, link) = (&mut self.coordinator_mut(node).links, LinkId(id.0 as u64));
         let event = if let Packet::Up(up) = packet {
             if matches!(up, Up::Testimony(_)) {
@@ -122,11 +166,17 @@ impl World {
         let coordinator = self.coordinator_mut(node);
         let Some(machine) = &mut coordinator.machine else { return };
         let was_leading = machine.leader().is_some();
-        coordinator.effects.extend(machine.handle(now, event));
+        let effects = machine.handle(now, event);
         if let Some((leader, ledger)) = machine.leader().zip(machine.ledger()) {
             leader.check_invariants(ledger);
         }
         let (wake_at, is_leading) = (machine.wake_at(), machine.leader().is_some());
+        for effect in &effects {
+            if let (Effect::Persist(write), true) = (effect, is_leading) {
+                self.judge_proposals(node, write);
+            }
+        }
+        self.coordinator_mut(node).effects.extend(effects);
         if is_leading && !was_leading {
             self.judge_election(node);
         }
@@ -137,8 +187,9 @@ impl World {
     pub(crate) fn on_synced(&mut self, node: Node) {
         let coordinator = self.coordinator_mut(node);
         if let Some(Effect::Persist(write)) = coordinator.effects.pop_front() {
-            coordinator.disk.apply(&write);
-            coordinator.persisted = coordinator.persisted.max(coordinator.disk.last());
+            let before = coordinator.disk.last();
+            coordinator.write(write.clone());
+            self.judge_write(node, before, &write);
         }
         self.processes[node.0].is_syncing = false;
         self.carry_out_effects(node);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_core::{coordinator, host};
-use spareline_protocol::Command;
+use spareline_protocol::{Command, Mark, RunId};
 
 use crate::{
     Node, World,
@@ -19,6 +19,9 @@ pub enum Disk {
     Empty,
     /// As it was at the last backup.
     Old,
+    /// Its last writes are gone, and nothing on it shows that. Damage that a checksum finds makes
+    /// a disk as good as [`Self::Empty`].
+    Damaged,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +33,8 @@ pub enum Fault {
         loses_power: bool,
     },
     Pause(Node),
+    /// The host runs with the folder of another run, in which it had got as far as this entry.
+    Stray(Node, Mark),
     /// Nothing gets from one side to the other. If the cut `severs`, connections across it time
     /// out; else they only stall.
     Cut {
@@ -66,7 +71,12 @@ pub enum Fault {
     DiskFull(Node),
     /// A shard in the store goes missing.
     StoreRot,
+    /// The store refuses every request.
     StoreDown,
+    /// The store is not mounted, so it looks empty.
+    StoreAbsent,
+    /// Everything in the store is deleted. The run goes on saving once an operator confirms that.
+    StoreEmptied,
     Drain(Node),
     /// SIGTERM.
     Terminate(Node),
@@ -91,6 +101,7 @@ impl Fault {
             Self::Cut { ref from, ref to, .. } => [from.as_slice(), to].concat(),
             Self::Crash { node, .. }
             | Self::Pause(node)
+            | Self::Stray(node, _)
             | Self::Lag(node, _)
             | Self::Reset(node)
             | Self::Clock { node, .. }
@@ -103,7 +114,13 @@ impl Fault {
             | Self::DiskFull(node)
             | Self::Drain(node)
             | Self::Terminate(node) => vec![node],
-            Self::RaftNoise | Self::StoreRot | Self::StoreDown | Self::Hold | Self::Stop => vec![],
+            Self::RaftNoise
+            | Self::StoreRot
+            | Self::StoreDown
+            | Self::StoreAbsent
+            | Self::StoreEmptied
+            | Self::Hold
+            | Self::Stop => vec![],
         }
     }
 }
@@ -126,10 +143,11 @@ impl World {
                     self.note_lost_checkpoints();
                 } else {
                     self.coordinator_mut(node).swap_disk(disk);
-                    self.note_lost_entries(node, disk);
+                    self.judge_budget();
                 }
             }
             Fault::Pause(node) => self.review_pause(node),
+            Fault::Stray(node, _) => self.restart(node),
             Fault::Cut { .. } => self.review_paths(),
             Fault::Reset(node) => {
                 self.reset_connections(node);
@@ -149,6 +167,13 @@ impl World {
             Fault::StoreRot if !self.store.shards.is_empty() => {
                 let shard = self.dice.pick(&Vec::from_iter(self.store.shards.iter().copied()));
                 self.store.shards.remove(&shard);
+                self.judge.store.durable.take_if(|step| *step == shard.id.step);
+            }
+            Fault::StoreEmptied => {
+                let record = &mut self.judge.store;
+                record.deleted.extend(std::mem::take(&mut self.store).manifests);
+                (record.manifests, record.durable) = Default::default();
+                self.note_lost_checkpoints();
             }
             Fault::Drain(node) => self.command(Command::Drain { host: self.name(node).into() }),
             Fault::Terminate(node) => self.terminate(node),
@@ -168,6 +193,7 @@ impl World {
         match fault {
             Fault::Crash { node, .. } => self.start(node),
             Fault::Pause(node) => self.review_pause(node),
+            Fault::Stray(node, _) => self.restart(node),
             Fault::Cut { .. } => self.review_paths(),
             Fault::Clock { node, .. } if self.is_up(node) => {
                 self.set_clock(node, Duration::ZERO, 100)
@@ -181,15 +207,25 @@ impl World {
 
     /// Ends every fault.
     pub fn heal(&mut self) {
-        while let Some(&(number, _)) = self.faults.first() {
+        self.heal_all_but(|_| false);
+    }
+
+    pub(crate) fn heal_all_but(&mut self, stays: impl Fn(&Fault) -> bool) {
+        while let Some(&(number, _)) = self.faults.iter().find(|(_, fault)| !stays(fault)) {
             self.undo(number);
         }
     }
 
     /// Takes the copies that a disk can be set back to.
     pub fn back_up(&mut self) {
+        self.trace_event(|_| "every disk is backed up".into());
         self.hosts.iter_mut().for_each(|host| host.back_up());
         self.coordinators.iter_mut().for_each(|coordinator| coordinator.back_up());
+    }
+
+    fn restart(&mut self, node: Node) {
+        self.kill(node, false);
+        self.start(node);
     }
 
     fn rot(&mut self, node: Node) {
@@ -282,6 +318,18 @@ impl World {
 
     pub(crate) fn is_disk_full(&self, node: Node) -> bool {
         self.has(|fault| *fault == Fault::DiskFull(node))
+    }
+
+    /// What a stray host finds in its folder.
+    pub(crate) fn foreign_folder(&self, node: Node) -> Option<(RunId, Mark)> {
+        self.faults.iter().find_map(|(number, fault)| match *fault {
+            Fault::Stray(stray, mark) if stray == node => Some((RunId(*number), mark)),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn is_store_absent(&self) -> bool {
+        self.has(|fault| *fault == Fault::StoreAbsent)
     }
 
     pub(crate) fn is_store_down(&self) -> bool {

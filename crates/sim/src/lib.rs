@@ -12,6 +12,7 @@
 //! ```
 
 mod agenda;
+mod bandwidth;
 mod campaign;
 mod coordinator;
 mod dice;

@@ -1,24 +1,22 @@
-//! Chooses faults. Each seed knows only a few kinds, so that those meet each other often.
+//! Chooses faults.
+//!
+//! Each seed enables a random few kinds of fault, so that those kinds meet each other often. This
+//! is known as swarm testing. Half of the seeds draw their kinds from one subsystem's list.
 
 use std::time::Duration;
 
-use spareline_protocol::{GroupId, Rank, Slot};
+use spareline_protocol::{Command, GroupId, Mark, Rank, Slot};
 
 use crate::{
     Disk, Fault, Node, World,
     dice::{Dice, ms, secs},
 };
 
-type Strike = fn(&mut World) -> Vec<Fault>;
+/// Returns faults that are to begin together. It may inflict others itself, and run the world.
+type Kind = fn(&mut World) -> Vec<Fault>;
 
-const STRIKES: &[Strike] = &[
+const AGAINST_TRAINING: &[Kind] = &[
     |world| [world.any_host()].map(|node| world.crash(node)).into(),
-    |world| world.any_hosts().into_iter().map(|node| world.crash(node)).collect(),
-    |world| world.any_lane().into_iter().map(|node| world.crash(node)).collect(),
-    |world| [world.any_coordinator()].map(|node| world.crash(node)).into(),
-    |world| [world.any_coordinator()].map(|node| world.crash(node)).into(),
-    World::blackout,
-    World::lose_a_vote,
     |world| vec![Fault::Pause(world.any_host())],
     |world| world.any_hosts().into_iter().map(Fault::Pause).collect(),
     |world| vec![Fault::Pause(world.any_coordinator())],
@@ -29,7 +27,6 @@ const STRIKES: &[Strike] = &[
     World::cut_from_coordinator,
     |world| vec![Fault::Lag(world.any_node(), world.dice.between(ms(20), secs(2)))],
     |world| vec![Fault::Reset(world.any_node())],
-    |_| vec![Fault::RaftNoise],
     |world| {
         let ahead = world.dice.between(ms(1), secs(600));
         vec![Fault::Clock { node: world.any_node(), ahead, percent: world.dice.within(50..=200) }]
@@ -39,37 +36,63 @@ const STRIKES: &[Strike] = &[
     |world| vec![Fault::Flaky(world.any_host())],
     |world| vec![Fault::Flip(world.any_host())],
     |world| vec![Fault::Nan(world.any_host())],
-    |world| world.any_hosts().into_iter().map(Fault::Rot).collect(),
-    |world| world.any_hosts().into_iter().map(Fault::DiskFull).collect(),
-    |world| vec![world.dice.pick(&[Fault::StoreDown, Fault::StoreRot])],
     |world| vec![Fault::Drain(world.any_host())],
     |world| vec![Fault::Terminate(world.any_node())],
     |world| world.any_hosts().into_iter().map(Fault::Terminate).collect(),
     |world| vec![world.dice.pick(&[Fault::Hold, Fault::Hold, Fault::Stop])],
 ];
 
+const AGAINST_THE_LOG: &[Kind] = &[
+    |world| [world.any_coordinator()].map(|node| world.crash(node)).into(),
+    World::crash_many,
+    World::lose_a_vote,
+    World::shift_partition,
+    |world| {
+        let node = world.any_coordinator();
+        world.restart_with_bad_disk(node);
+        Vec::new()
+    },
+    World::cut_between_coordinators,
+    World::mute_leader,
+    World::replace_hosts_by_strays,
+    |_| vec![Fault::RaftNoise],
+];
+
+const AGAINST_CHECKPOINTS: &[Kind] = &[
+    |world| world.any_hosts().into_iter().map(|node| world.crash(node)).collect(),
+    |world| world.any_lane().into_iter().map(|node| world.crash(node)).collect(),
+    World::blackout,
+    World::wipe_hosts,
+    |world| world.any_hosts().into_iter().map(Fault::Rot).collect(),
+    |world| world.any_hosts().into_iter().map(Fault::DiskFull).collect(),
+    |world| vec![world.dice.pick(&[Fault::StoreDown, Fault::StoreRot, Fault::StoreEmptied])],
+    |_| vec![Fault::StoreAbsent],
+];
+
 pub struct Nemesis {
-    strikes: Vec<Strike>,
+    kinds: Vec<Kind>,
     lasting_max: Duration,
 }
 
 impl Nemesis {
     pub fn draw(dice: &mut Dice, step_time: Duration) -> Self {
-        let kinds = dice.pick(&[1, 2, 3, 4, 6, 12]);
+        let all = [AGAINST_TRAINING, AGAINST_THE_LOG, AGAINST_CHECKPOINTS].concat();
+        let list =
+            dice.pick(&[&all, &all, &all, AGAINST_THE_LOG, AGAINST_THE_LOG, AGAINST_CHECKPOINTS]);
+        let count = dice.pick(&[1, 2, 3, 4, 6, 12]);
         Self {
-            strikes: (0..kinds).map(|_| dice.pick(STRIKES)).collect(),
+            kinds: (0..count).map(|_| dice.pick(list)).collect(),
             lasting_max: dice.pick(&[secs(2), secs(8), secs(40)]) + step_time * 2,
         }
     }
 
     pub fn strike(&self, world: &mut World) {
-        let faults = world.dice.pick(&self.strikes)(world);
+        let faults = world.dice.pick(&self.kinds)(world);
         let lasting = world.dice.between(self.lasting_max / 100, self.lasting_max);
         let spread = world.dice.between(ms(1), secs(3));
-        for mut fault in faults {
-            world.spare_majority(&mut fault);
+        for fault in faults {
             let lasting = lasting + world.dice.up_to(spread);
-            world.inflict(fault, lasting);
+            world.inflict_within_budget(fault, lasting);
         }
     }
 }
@@ -122,20 +145,133 @@ impl World {
     }
 
     pub(crate) fn crash(&mut self, node: Node) -> Fault {
-        let disk = self.dice.pick(&[Disk::Kept, Disk::Kept, Disk::Empty, Disk::Old]);
+        let disk = if self.dice.chance(0.5) { Disk::Kept } else { self.any_bad_disk() };
         Fault::Crash { node, disk, loses_power: self.dice.chance(0.3) }
     }
 
-    /// The run is promised to go on only while a majority of coordinators has sound disks.
-    fn spare_majority(&self, fault: &mut Fault) {
-        let unsound =
-            self.coordinators.iter().filter(|coordinator| coordinator.has_amnesia).count();
-        if let Fault::Crash { node, disk, .. } = fault
+    fn any_bad_disk(&mut self) -> Disk {
+        self.dice.pick(&[Disk::Empty, Disk::Empty, Disk::Old, Disk::Old, Disk::Damaged])
+    }
+
+    /// Lets a crashed coordinator keep its disk if the budget has no room for another bad one.
+    pub(crate) fn inflict_within_budget(&mut self, mut fault: Fault, lasting: Duration) {
+        if let Fault::Crash { node, disk, .. } = &mut fault
             && !self.is_host(*node)
-            && unsound >= self.coordinators.len() / 2
+            && self.bad_disks().filter(|bad| bad != node).count() >= self.shape.bad_disks_max()
+            && !self.judge.may_exceed_budget
         {
             *disk = Disk::Kept;
         }
+        self.inflict(fault, lasting);
+    }
+
+    /// Restarts a coordinator quickly, with a bad disk if the budget allows it. Sometimes it dies
+    /// again while it catches up, just after the first entries have reached that disk.
+    fn restart_with_bad_disk(&mut self, node: Node) {
+        let (disk, lasting) = (self.any_bad_disk(), self.dice.between(ms(10), secs(2)));
+        self.inflict_within_budget(Fault::Crash { node, disk, loses_power: false }, lasting);
+        if self.dice.chance(0.4) {
+            let last = |world: &Self| world.coordinators[node.0 - world.hosts.len()].disk.last();
+            let before = last(self);
+            self.wait_until(secs(4), |world| last(world) != before);
+            let lasting = self.dice.between(ms(10), secs(1));
+            self.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, lasting);
+        }
+    }
+
+    /// Lets the world run between two faults. The judge keeps a breach for the plot to find.
+    fn wait_until(&mut self, limit: Duration, is_done: impl FnMut(&Self) -> bool) {
+        let _ = self.run_until(limit, is_done);
+    }
+
+    fn wait_for_steps(&mut self, count: u32) {
+        let target = self.committed().0 + u64::from(count);
+        let limit = secs(4) + self.shape.step_time() * count;
+        self.wait_until(limit, |world| world.committed().0 >= target);
+    }
+
+    /// Coordinators and hosts die together, as they do when they share racks.
+    fn crash_many(&mut self) -> Vec<Fault> {
+        let mut nodes = if self.dice.chance(0.7) { self.any_hosts() } else { Vec::new() };
+        nodes.extend(self.coordinator_nodes().filter(|_| self.dice.chance(0.6)));
+        nodes.into_iter().map(|node| self.crash(node)).collect()
+    }
+
+    /// Leaves the store as the only way back, and may put something in that way.
+    fn wipe_hosts(&mut self) -> Vec<Fault> {
+        if self.shape.spec.store.is_some() && self.store.manifests.is_empty() {
+            self.command(Command::Save);
+            self.wait_for_steps(4);
+        }
+        for node in self.host_nodes() {
+            let lasting = self.dice.between(ms(100), secs(2));
+            self.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: false }, lasting);
+        }
+        if self.dice.chance(0.3) {
+            self.host_nodes().for_each(|node| self.inflict(Fault::DiskFull(node), secs(40)));
+        }
+        Vec::from_iter(self.dice.chance(0.3).then_some(Fault::StoreAbsent))
+    }
+
+    pub(crate) fn stray(&mut self, node: Node) -> Fault {
+        let term = self.dice.any() >> self.dice.pick(&[4, 32, 44, 60]);
+        Fault::Stray(node, Mark { term: term + 1, index: self.dice.within(1..=40).into() })
+    }
+
+    /// Some hosts go down, and machines of another run turn up under a few of their names.
+    fn replace_hosts_by_strays(&mut self) -> Vec<Fault> {
+        let hosts =
+            if self.dice.chance(0.5) { self.any_hosts() } else { self.host_nodes().collect() };
+        let mut faults = Vec::new();
+        for (nth, node) in hosts.into_iter().enumerate() {
+            let is_stray = nth == 0 || self.dice.chance(0.2);
+            faults.push(if is_stray { self.stray(node) } else { self.crash(node) });
+        }
+        faults
+    }
+
+    /// Splits the domains and the coordinators into two sides, for long enough that the side with
+    /// the majority seats its spares and trains on. Then one coordinator changes sides, and takes
+    /// the majority with it.
+    fn shift_partition(&mut self) -> Vec<Fault> {
+        let domains = Vec::from_iter((0..self.shape.domains()).filter(|_| self.dice.chance(0.5)));
+        let hosts = self.host_nodes().filter(|node| domains.contains(&self.hosts[node.0].domain));
+        let mut side: Vec<_> = hosts.collect();
+        let mut majority: Vec<_> = self.coordinator_nodes().collect();
+        for _ in 0..self.coordinators.len() / 2 {
+            side.push(majority.remove(self.dice.index(majority.len())));
+        }
+        let severs = self.dice.chance(0.5);
+        let partition = |world: &Self, from: Vec<Node>| {
+            let to = world.nodes().filter(|node| !from.contains(node)).collect();
+            Fault::Cut { from, to, is_one_way: false, severs }
+        };
+        self.inflict(partition(self, side.clone()), secs(60));
+        let first = self.judge.counts.faults;
+        let steps = self.dice.within(1..=5);
+        self.wait_for_steps(steps);
+        let defector = self.dice.pick(&majority);
+        side.push(defector);
+        if self.dice.chance(0.8) {
+            self.restart_with_bad_disk(defector);
+        }
+        let lasting = self.dice.between(secs(1), secs(12));
+        self.inflict(partition(self, side), lasting);
+        self.undo(first);
+        Vec::new()
+    }
+
+    fn cut_between_coordinators(&mut self) -> Vec<Fault> {
+        let (one, other) = (self.any_coordinator(), self.any_coordinator());
+        Vec::from_iter((one != other).then(|| self.cut(vec![one], vec![other])))
+    }
+
+    /// The leader reaches a bare majority and no host, so it commits what hardly anyone hears of.
+    fn mute_leader(&mut self) -> Vec<Fault> {
+        let Some(leader) = self.leader() else { return Vec::new() };
+        let followers = self.coordinator_nodes().filter(|&node| node != leader);
+        let to = self.host_nodes().chain(followers.take(self.coordinators.len() / 2)).collect();
+        vec![Fault::Cut { from: vec![leader], to, is_one_way: true, severs: self.dice.chance(0.5) }]
     }
 
     fn blackout(&mut self) -> Vec<Fault> {
@@ -145,23 +281,28 @@ impl World {
         nodes.map(|node| Fault::Crash { node, disk: Disk::Kept, loses_power }).collect()
     }
 
-    /// How stock Raft loses commits: the leader dies, and the followers that have its last
-    /// entries come back without them. It takes a follower that was left behind before.
+    /// How stock Raft loses commits. A minority of the coordinators falls behind, and then one
+    /// that is ahead comes back with a bad disk. The leader and the hosts, which know better, may
+    /// be out of the way by then.
     fn lose_a_vote(&mut self) -> Vec<Fault> {
         let Some(leader) = self.leader() else { return Vec::new() };
-        let followers: Vec<_> = self.coordinator_nodes().filter(|&node| node != leader).collect();
-        let is_left_behind = |&node: &Node| self.is_cut(leader, node);
-        if followers.iter().any(is_left_behind) {
-            let ahead = followers.iter().copied().filter(|node| !is_left_behind(node));
-            for node in Vec::from_iter(ahead) {
-                let mut fault = Fault::Crash { node, disk: Disk::Empty, loses_power: false };
-                self.spare_majority(&mut fault);
-                self.inflict(fault, ms(50));
-            }
-            return vec![Fault::Crash { node: leader, disk: Disk::Kept, loses_power: false }];
-        }
-        let to = followers[..followers.len() / 2].to_vec();
-        vec![Fault::Cut { from: vec![leader], to, is_one_way: false, severs: false }]
+        let mut behind: Vec<_> = self.coordinator_nodes().filter(|&node| node != leader).collect();
+        let ahead = behind.split_off(behind.len() / 2);
+        let from = [&ahead[ahead.len().min(1)..], &[leader]].concat();
+        let lasting = self.dice.between(secs(4), secs(20));
+        self.inflict(Fault::Cut { from, to: behind, is_one_way: false, severs: false }, lasting);
+        let steps = self.dice.within(1..=4);
+        self.wait_for_steps(steps);
+        let host_faults = match self.dice.within(1..=4) {
+            1 => self.replace_hosts_by_strays(),
+            2 => self.any_hosts().into_iter().map(|node| self.crash(node)).collect(),
+            3 => self.host_nodes().map(|node| self.crash(node)).collect(),
+            _ => Vec::new(),
+        };
+        let lasting = self.dice.between(ms(500), secs(8));
+        host_faults.into_iter().for_each(|fault| self.inflict(fault, lasting));
+        ahead.into_iter().take(1).for_each(|node| self.restart_with_bad_disk(node));
+        Vec::from_iter(self.dice.chance(0.6).then(|| self.crash(leader)))
     }
 
     fn cut(&mut self, one: Vec<Node>, other: Vec<Node>) -> Fault {
@@ -199,7 +340,7 @@ impl World {
             return Vec::new();
         }
         let node = self.dice.pick(&crew);
-        vec![match self.dice.within(1..=13) {
+        vec![match self.dice.within(1..=14) {
             1 => return crew.into_iter().map(|node| self.crash(node)).collect(),
             2 => self.crash(node),
             3 => Fault::Pause(node),
@@ -211,6 +352,7 @@ impl World {
             9 => Fault::Nan(node),
             10 => Fault::Reset(node),
             11 => Fault::Flaky(node),
+            12 => self.stray(node),
             _ => self.cut_from_lane(node),
         }]
     }
@@ -218,13 +360,11 @@ impl World {
     /// Something that befalls one coordinator.
     pub(crate) fn fault_of_coordinator(&mut self) -> Fault {
         let node = self.any_coordinator();
-        let mut fault = match self.dice.within(1..=4) {
+        match self.dice.within(1..=4) {
             1 => self.crash(node),
             2 => Fault::Pause(node),
             3 => self.isolate(vec![node]),
             _ => self.cut(self.host_nodes().collect(), vec![node]),
-        };
-        self.spare_majority(&mut fault);
-        fault
+        }
     }
 }

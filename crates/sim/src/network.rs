@@ -9,6 +9,7 @@ use spareline_protocol::{Down, Peer, PeerMessage, Up};
 
 use crate::{
     Node, Rule, Time, World,
+    bandwidth::{Cargo, Flow},
     dice::{ms, secs},
     world::Local,
 };
@@ -129,6 +130,7 @@ impl World {
         if answers && is_there {
             self.connections[id.0].is_established = true;
             self.expect(id.listener());
+            self.transmit(from);
             self.on_connected(from, id);
         } else if answers || self.now > dial_until {
             self.hand_over(id.dialler(), Packet::Close);
@@ -138,7 +140,32 @@ impl World {
         }
     }
 
+    /// Whether the dialler's link can send nothing on this connection for now.
+    pub(crate) fn is_stalled(&self, id: ConnectionId) -> bool {
+        let (from, to) = (self.node_at(id.dialler()), self.node_at(id.listener()));
+        !self.connections[id.0].is_established || self.is_cut(from, to)
+    }
+
     pub(crate) fn send(&mut self, side: Side, packet: Packet) {
+        let (from, to) = (self.node_at(side), self.node_at(side.other()));
+        let (Packet::Peer(_, message, payload), Some(_)) = (&packet, self.shape.link_bytes_per_s)
+        else {
+            return self.propagate(side, packet);
+        };
+        let bytes = match *message {
+            PeerMessage::State { share, .. } => self.shape.share_bytes(share),
+            _ => payload.len() as u64,
+        };
+        let flow = Flow::Peer(side.id);
+        if self.is_closed(side) || bytes == 0 && !self.hosts[from.0].link.has_queued(flow) {
+            self.propagate(side, packet);
+        } else if self.enqueue(from, flow, bytes, Cargo::Packet(side.id, packet)) > QUEUED_MAX {
+            self.breach(Rule::Bounds, format!("{} floods {}", self.name(from), self.name(to)));
+        }
+    }
+
+    /// Carries a packet that has left its sender's link to the other end.
+    pub(crate) fn propagate(&mut self, side: Side, packet: Packet) {
         if self.is_closed(side) || self.is_closed(side.other()) {
             return;
         }
@@ -191,9 +218,13 @@ impl World {
         }
     }
 
-    /// What was sent before still arrives.
+    /// What has already left the sender's link still arrives.
     pub(crate) fn close(&mut self, side: Side) {
         self.send(side, Packet::Close);
+        if side.has_dialled {
+            let node = self.node_at(side);
+            self.hosts[node.0].link.retain(side.id, |_| false);
+        }
         let end = self.end(side);
         (end.is_closed, end.coming) = (true, VecDeque::new());
     }
@@ -207,11 +238,11 @@ impl World {
     /// Forgets the frames of a round that have not left yet.
     pub(crate) fn abandon(&mut self, id: ConnectionId) {
         let left_by = self.now + self.dice.up_to(self.shape.latency);
-        self.end(id.listener()).coming.retain(|(arrival, packet)| {
-            let is_of_round =
-                matches!(packet, Packet::Peer(_, message, _) if message.is_of_round());
-            !is_of_round || *arrival < left_by
-        });
+        let is_of_round = |packet: &Packet| matches!(packet, Packet::Peer(_, message, _) if message.is_of_round());
+        let coming = &mut self.end(id.listener()).coming;
+        coming.retain(|(arrival, packet)| !is_of_round(packet) || *arrival < left_by);
+        let node = self.node_at(id.dialler());
+        self.hosts[node.0].link.retain(id, |packet| !is_of_round(packet));
     }
 
     pub(crate) fn drop_connections(&mut self, node: Node, loses_power: bool) {
@@ -247,6 +278,7 @@ impl World {
 
     /// To be called when paths have been cut or mended.
     pub(crate) fn review_paths(&mut self) {
+        self.host_nodes().for_each(|node| self.transmit(node));
         for side in self.open_sides() {
             if self.is_severed(self.node_at(side), self.node_at(side.other())) {
                 self.arm_time_out(side);

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_core::ledger::Tier;
+use spareline_core::{
+    coordinator::Event,
+    ledger::{Ledger, Tier},
+};
 use spareline_protocol::{Command, Ending, Step};
 
 use crate::{
@@ -10,6 +13,7 @@ use crate::{
     dice::{ms, secs},
     judge::Expect,
     nemesis::Nemesis,
+    world::Local,
 };
 
 /// What the third promise allows.
@@ -17,6 +21,13 @@ const STALL_MAX: Duration = secs(30);
 const UNTIL_HEALED: Duration = secs(1 << 20);
 /// Beside the steps that it takes. The longest wait in a recovery is the 15 s for an outage.
 const RECOVERY_MAX: Duration = secs(25);
+
+/// What a healed cluster must get to. A new checkpoint includes full strength.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Goal {
+    FullStrength,
+    NewCheckpoint,
+}
 
 impl World {
     pub(crate) fn play(&mut self) -> Result<(), Breach> {
@@ -31,14 +42,25 @@ impl World {
             4 if has_spares && !has_end => self.play_drains()?,
             _ => self.play_storm()?,
         }
+        if self.judge.log.was_over_budget() {
+            return self.end_over_budget();
+        }
+        // Full disks and hosts of other runs must not keep the run from returning to full strength.
+        self.heal_all_but(|fault| matches!(fault, Fault::Stray(..) | Fault::DiskFull(_)));
+        if !self.has_spares_for_strays() {
+            self.heal_all_but(|fault| matches!(fault, Fault::DiskFull(_)));
+        }
+        if !self.faults.is_empty() && !has_end {
+            self.recover(Goal::FullStrength)?;
+        }
         self.heal();
-        self.recover()?;
+        self.recover(Goal::NewCheckpoint)?;
         self.judge_bounds()?;
         match self.dice.within(1..=8) {
             _ if has_end => Ok(()),
             1 => self.end_in_quiet(),
             2 => self.end_with_stop(),
-            3 => self.end_with_amnesia(),
+            3 => self.end_with_old_disks(),
             _ => Ok(()),
         }
     }
@@ -74,6 +96,9 @@ impl World {
         if self.dice.chance(0.8) {
             self.demand("the first step", self.recovery_time(), |w| w.judge.committed() > Step(0))?;
         }
+        self.judge.may_exceed_budget = self.judge.log.has_begun() && self.dice.chance(0.08);
+        self.back_up();
+        let backup_chance = self.dice.pick(&[0.0, 0.2, 0.5]);
         let gap_max = self.dice.pick(&[ms(100), ms(500), secs(2), secs(5)])
             + self.shape.step_time() * self.dice.within(0..=2);
         let strikes_max = self.dice.pick(&[4, 14, 14, 14, 60]);
@@ -84,10 +109,11 @@ impl World {
                 let delay = self.dice.between(Duration::from_micros(10), ms(300));
                 self.run_for(delay)?;
             }
-            match self.dice.within(1..=10) {
-                1..=2 => self.back_up(),
-                3 => self.command(Command::Save),
-                _ => {}
+            if self.dice.chance(backup_chance) {
+                self.back_up();
+            }
+            if self.dice.chance(0.1) {
+                self.command(Command::Save);
             }
             nemesis.strike(self);
         }
@@ -112,7 +138,7 @@ impl World {
             }
             let lasting =
                 if self.dice.chance(0.7) { UNTIL_HEALED } else { self.dice.up_to(secs(3)) };
-            faults.into_iter().for_each(|fault| self.inflict(fault, lasting));
+            faults.into_iter().for_each(|fault| self.inflict_within_budget(fault, lasting));
             let steps = if nth + 1 < count { self.dice.within(0..=4) } else { 6 };
             (0..steps).try_for_each(|_| self.demand_step())?;
         }
@@ -139,6 +165,12 @@ impl World {
         let struck: BTreeSet<_> = struck.filter(|&node| self.is_host(node)).collect();
         self.shape.spec.borrow_spares
             && self.hosts.len() - struck.len() >= self.shape.spec.slot_count()
+    }
+
+    fn has_spares_for_strays(&self) -> bool {
+        let strays = self.host_nodes().filter(|&node| self.foreign_folder(node).is_some());
+        self.shape.spec.borrow_spares
+            && self.hosts.len() - strays.count() >= self.shape.spec.slot_count()
     }
 
     /// With one broken link between the last two groups, nothing tells which end is at fault. If
@@ -177,9 +209,8 @@ impl World {
         })
     }
 
-    /// Demands full strength and a new checkpoint in every tier, with an operator's help where
-    /// the run waits for one.
-    fn recover(&mut self) -> Result<(), Breach> {
+    /// Demands the goal, with an operator's help where the run waits for one.
+    fn recover(&mut self, goal: Goal) -> Result<(), Breach> {
         self.trace_event(|_| "HEALED".into());
         let (deadline, healed_at) = (self.now + self.recovery_time(), self.judge.committed());
         let tier = if self.shape.spec.store.is_some() { Tier::Store } else { Tier::Disks };
@@ -189,23 +220,42 @@ impl World {
                 let is_over = self.shape.last_step.is_some_and(|last| last == ledger.committed());
                 // One host cannot make two copies, and the judge accepts no fewer.
                 let is_alone = self.hosts.len() == 1;
-                let is_saved = is_alone || ledger.catalog().newest_in(tier) > Some(healed_at);
+                let is_saved = goal == Goal::FullStrength
+                    || is_alone
+                    || ledger.catalog().newest_in(tier) > Some(healed_at);
                 let is_strong = self.judge.full_steps >= 2;
-                let has_failed = matches!(ledger.ending(), Some(Ending::Failed(_)));
                 if is_strong && is_saved && ledger.hold().is_none() && !is_over
                     || is_over && matches!(ledger.ending(), Some(Ending::Stopped(_)))
                 {
                     return Ok(());
-                } else if has_failed || ledger.hold().is_some_and(|hold| !hold.then_stop) {
-                    self.command(Command::Resume);
                 } else if is_strong && self.shape.spec.checkpoint_every_steps.wrapping_sub(1) > 5 {
                     self.command(Command::Save);
                 }
             }
+            self.help_as_operator();
             self.run_for(ms(250))?;
         }
         let what = if self.judge.full_steps >= 2 { "a new checkpoint" } else { "full strength" };
         self.demand(&format!("after the healing, {what}"), Duration::ZERO, |_| false)
+    }
+
+    /// Gives the command that a halted or held run, or one with an emptied store, is waiting for.
+    fn help_as_operator(&mut self) {
+        let Some(ledger) = self.leader().and_then(|leader| self.ledger_of(leader)) else { return };
+        let has_failed = matches!(ledger.ending(), Some(Ending::Failed(_)));
+        if has_failed || ledger.hold().is_some_and(|hold| !hold.then_stop) {
+            self.command(Command::Resume);
+        } else if self.lists_only_deleted_checkpoints(ledger) {
+            self.command(Command::ForgetStore);
+        }
+    }
+
+    fn lists_only_deleted_checkpoints(&self, ledger: &Ledger) -> bool {
+        let mut listed = ledger.catalog().in_tier(Tier::Store).peekable();
+        // A log that has gone back may list only checkpoints that its lost entries had retired.
+        (!self.judge.store.deleted.is_empty() || self.judge.log.was_over_budget())
+            && listed.peek().is_some()
+            && listed.all(|checkpoint| !self.store.manifests.contains(&checkpoint.step))
     }
 
     /// Leaves the judge time to see that nobody is blamed any more.
@@ -220,28 +270,87 @@ impl World {
         }
         (self.judge.expect, self.judge.restarts_exits) = (Expect::Anything, false);
         let working = self.shape.spec.slots().filter_map(|slot| self.holder(slot));
-        let working: Vec<_> = working.collect();
+        let working: Vec<_> = working.map(|node| (node, self.process(node).life)).collect();
         if self.dice.chance(0.5) {
             self.inflict(Fault::Stop, Duration::ZERO);
         } else {
             self.host_nodes().for_each(|node| self.inflict(Fault::Terminate(node), Duration::ZERO));
         }
-        let has_stopped = |world: &Self| working.iter().all(|&node| !world.is_up(node));
+        let has_stopped = |world: &Self| {
+            working.iter().all(|&(node, life)| life.is_none() || world.process(node).life != life)
+        };
         self.demand("a clean stop", self.recovery_time(), has_stopped)
     }
 
-    /// More coordinators lose their disks than the run is promised to outlive. It may stand still
-    /// for good, but must never commit again what a host has heard.
-    fn end_with_amnesia(&mut self) -> Result<(), Breach> {
+    /// The disks of most or all coordinators go back at once, and some hosts restart with them.
+    /// The backup may be one that was taken after a clean stop.
+    fn end_with_old_disks(&mut self) -> Result<(), Breach> {
         self.judge.expect = Expect::Anything;
+        if self.dice.chance(0.3) {
+            self.inflict(Fault::Stop, Duration::ZERO);
+            let has_ended = |world: &Self| world.ledger().is_some_and(|it| it.ending().is_some());
+            self.run_until(self.recovery_time(), has_ended)?;
+            self.run_for(ms(200))?;
+        }
         self.back_up();
-        let delay = self.dice.up_to(self.shape.step_time() * 3);
+        let target = self.committed().0 + u64::from(self.dice.within(0..=6));
+        self.run_until(self.recovery_time(), |world| world.committed().0 >= target)?;
+        let delay = self.dice.up_to(self.shape.step_time());
         self.run_for(delay)?;
+        let disks: &[Disk] = self.dice.pick(&[
+            &[Disk::Old],
+            &[Disk::Empty],
+            &[Disk::Old, Disk::Old, Disk::Empty, Disk::Damaged, Disk::Kept],
+        ]);
         for node in self.coordinator_nodes() {
-            let disk = self.dice.pick(&[Disk::Old, Disk::Old, Disk::Empty, Disk::Kept]);
-            let lasting = self.dice.between(ms(10), secs(4));
+            let (disk, lasting) = (self.dice.pick(disks), self.dice.between(ms(10), secs(4)));
             self.inflict(Fault::Crash { node, disk, loses_power: false }, lasting);
         }
-        self.run_for(secs(6) + self.shape.step_time() * 2)
+        let restart_chance = self.dice.pick(&[0.0, 0.5, 1.0]);
+        for node in self.host_nodes() {
+            if self.dice.chance(restart_chance) {
+                let (fault, lasting) = (self.crash(node), self.dice.between(ms(100), secs(6)));
+                self.inflict(fault, lasting);
+            }
+        }
+        if self.dice.chance(0.3) {
+            let lasting = self.dice.between(secs(1), secs(8));
+            self.inflict(Fault::StoreAbsent, lasting);
+        }
+        self.run_until(secs(8), |world| world.faults.is_empty())?;
+        self.end_over_budget()
+    }
+
+    /// After too many bad disks the run may stay paused. If any log is left, it must train on once
+    /// an operator has accepted the loss.
+    fn end_over_budget(&mut self) -> Result<(), Breach> {
+        self.heal();
+        self.run_for(secs(4) + self.shape.step_time() * 2)?;
+        let has_log = self.coordinator_nodes().any(|node| self.ledger_of(node).is_some());
+        if !has_log || self.shape.last_step.is_some() {
+            return Ok(());
+        }
+        let (deadline, target) =
+            (self.now + self.recovery_time(), self.judge.log.steps_committed + 2);
+        while self.judge.log.steps_committed < target && self.now < deadline {
+            self.accept_loss();
+            self.help_as_operator();
+            self.run_until(secs(3), |world| world.judge.log.steps_committed >= target)?;
+        }
+        let is_done = |world: &Self| world.judge.log.steps_committed >= target;
+        self.demand("after the loss was accepted, a step", Duration::ZERO, is_done)
+    }
+
+    /// Runs `accept-loss` against every coordinator that asks for it.
+    fn accept_loss(&mut self) {
+        for node in self.coordinator_nodes() {
+            let machine = self.coordinator_mut(node).machine.as_ref();
+            let gated = machine.and_then(|machine| machine.replica().gated());
+            if gated.is_some_and(|why| why.can_be_overridden()) {
+                self.trace_event(|world| format!("operator: accept-loss at {}", world.name(node)));
+                self.judge.log.is_loss_accepted = true;
+                self.after(Duration::ZERO, node, Local::Coordinator(Box::new(Event::AcceptLoss)));
+            }
+        }
     }
 }

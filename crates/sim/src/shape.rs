@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use spareline_core::host::Layout;
-use spareline_protocol::{Rank, RunSpec, Step};
+use spareline_protocol::{Rank, RunId, RunSpec, Share, Step};
 
 use crate::dice::{Dice, ms, secs};
+
+/// The run that every simulated cluster is initialized with.
+pub const RUN: RunId = RunId(0);
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -21,6 +24,8 @@ pub struct Shape {
     pub jitter: f64,
     /// The longest that a sound network takes for a frame.
     pub latency: Duration,
+    /// The rate at which each host can send. With `None`, links only delay.
+    pub link_bytes_per_s: Option<u64>,
     /// The longest that a sound disk takes for a coordinator's write.
     pub sync_time: Duration,
     /// The longest that it takes to copy, move or write one share.
@@ -63,6 +68,7 @@ impl Shape {
             compute_time: secs(1),
             jitter: 0.0,
             latency: ms(1),
+            link_bytes_per_s: None,
             sync_time: ms(1),
             share_time: ms(1),
             warm_time: ms(1),
@@ -89,8 +95,9 @@ impl Shape {
         let spec = draw_spec(dice, slots_max);
         let ranks = spec.hosts_per_group as usize;
         let has_ballast = spec.link_mbit == 0 && dice.chance(0.5);
-        Self {
-            coordinators: dice.pick(&[1, 3, 3, 3, 3, 5]),
+        let mut shape = Self {
+            coordinators: dice.pick(&[1, 3, 3, 3, 3, 5, 5]),
+            link_bytes_per_s: None,
             spares_per_domain: dice.pick(&[0, 1, 1, if spec.slot_count() > 8 { 0 } else { 2 }]),
             has_wishes: dice.chance(0.5),
             last_step: dice.chance(0.06).then(|| Step(dice.within(1..=40).into())),
@@ -115,7 +122,41 @@ impl Shape {
             has_collectives: dice.chance(0.35),
             meeting_time: dice.between(ms(100), secs(3)) * u32::from(dice.chance(0.1)),
             spec,
+        };
+        if shape.coordinators == 5 {
+            shape.spec.bad_coordinator_disks = dice.pick(&[None, Some(2)]);
         }
+        // Only gradients with ballast are large enough to fill a link.
+        if has_ballast && dice.chance(0.6) {
+            shape.limit_links(dice);
+        }
+        shape
+    }
+
+    /// Makes an exchange last from a twentieth of the computation to as long as that.
+    fn limit_links(&mut self, dice: &mut Dice) {
+        let exchange_time = dice.between(self.compute_time / 20, self.compute_time);
+        let mbit = (self.exchange_bytes() * 8).div_ceil(exchange_time.as_micros() as u64);
+        self.link_bytes_per_s = Some(mbit * 125_000);
+        // Unless told the rate, hosts send blocks of 256 KiB. A link that needs more than 100 ms for
+        // one to each group is so slow that its user must declare it.
+        let is_declared = mbit < 20 * u64::from(self.spec.groups) || dice.chance(0.5);
+        self.spec.link_mbit = if is_declared { mbit } else { 0 };
+    }
+
+    /// The most that one host sends in an exchange: a lone reducer sends the sum to every group.
+    fn exchange_bytes(&self) -> u64 {
+        self.layout(Rank(0)).gradient_bytes() as u64 * u64::from(self.spec.groups)
+    }
+
+    /// The size that a share counts for on a link. The model's real shares are tiny.
+    pub(crate) fn share_bytes(&self, share: Share) -> u64 {
+        self.layout(Rank(0)).state_bytes / u64::from(share.of)
+    }
+
+    /// How many of the coordinators' disks may be bad at a time without the loss of a commit.
+    pub(crate) fn bad_disks_max(&self) -> usize {
+        (self.spec.bad_coordinator_disks.unwrap_or(1) as usize).min(self.coordinators / 2)
     }
 
     pub(crate) fn domains(&self) -> u32 {
@@ -124,7 +165,12 @@ impl Shape {
 
     /// The longest that a step takes without faults.
     pub(crate) fn step_time(&self) -> Duration {
-        self.compute_time.mul_f64(1.1 + self.jitter) + self.latency * 10 + self.sync_time * 3
+        let exchange_time =
+            self.link_bytes_per_s.map_or(0, |rate| self.exchange_bytes() * 1000 / rate);
+        self.compute_time.mul_f64(1.1 + self.jitter)
+            + ms(exchange_time)
+            + self.latency * 10
+            + self.sync_time * 3
     }
 
     pub(crate) fn floats_of(&self, rank: Rank) -> usize {
@@ -136,7 +182,11 @@ impl Shape {
         Layout {
             summed_bytes: self.floats_of(rank) * 4,
             carried_bytes: self.carried_words * 4 + self.ballast_bytes,
-            state_bytes: u64::from(self.shares_max) << 20,
+            state_bytes: match self.link_bytes_per_s {
+                // The parameters, and the two moments of Adam.
+                Some(_) => self.ballast_bytes as u64 * 3,
+                None => u64::from(self.shares_max) << 20,
+            },
             shares_max: self.shares_max,
             update_may_span_shares: false,
             own_exchange: self.own_exchange,

@@ -43,6 +43,10 @@ pub enum Local {
     TimeOut(Side),
     Coordinator(Box<coordinator::Event>),
     Synced,
+    /// A coordinator's runtime looks at the store, for proof that its log is behind.
+    ReadStore,
+    /// A host's link has finished a flow's turn.
+    Transmitted,
     Host(Errand),
     Exit,
 }
@@ -50,6 +54,8 @@ pub enum Local {
 pub struct World {
     pub(crate) shape: Shape,
     pub(crate) dice: Dice,
+    /// Draws nothing but the errors of wall clocks, so that those can be varied alone.
+    pub(crate) wall_clock_dice: Dice,
     pub(crate) now: Time,
     pub(crate) agenda: Agenda<Happening>,
     pub(crate) processes: Vec<Process>,
@@ -73,6 +79,7 @@ impl World {
         let names = host_names.chain((0..shape.coordinators).map(|index| format!("c{index}")));
         let mut world = Self {
             dice: Dice::new(seed),
+            wall_clock_dice: Dice::new(!seed),
             now: Time::ZERO,
             agenda: Agenda::new(),
             processes: names.map(Process::named).collect(),
@@ -138,6 +145,8 @@ impl World {
             Local::TimeOut(side) => self.time_out(side),
             Local::Coordinator(event) => self.tell_coordinator(node, *event),
             Local::Synced => self.on_synced(node),
+            Local::ReadStore => self.read_store(node),
+            Local::Transmitted => self.on_transmitted(node),
             Local::Host(errand) => self.run_errand(node, errand),
             Local::Exit => self.exit(node),
         }

@@ -31,5 +31,5 @@ fn without_the_second_copy_a_checkpoint_hangs_on_one_disk() {
 
 #[test]
 fn without_the_rejoin_gate_a_step_commits_twice() {
-    assert_caught(Safeguard::RejoinGate, Rule::Log);
+    assert_caught(Safeguard::RejoinGate, Rule::Commit);
 }

@@ -15,6 +15,7 @@ fn the_promises_hold() {
     // Checks that never had anything to check would pass too.
     let counts = result.counts;
     let seen = [counts.fences, counts.resyncs, counts.restores, counts.replayed_steps];
+    assert!(counts.runs_over_budget > 50 && counts.losses_over_budget > 10, "{counts:?}");
     assert!(seen.iter().all(|&count| count > 100) && counts.checkpoints > 100, "{counts:?}");
 }
 

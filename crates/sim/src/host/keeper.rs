@@ -6,7 +6,12 @@ use spareline_core::host::{Event, Snapshot, SnapshotId};
 use spareline_protocol::{Chore, Job, Shard, ShardId, Source, Ticket};
 
 use super::Errand;
-use crate::{Node, World, dice::secs, world::Local};
+use crate::{
+    Node, World,
+    bandwidth::{Cargo, Flow},
+    dice::secs,
+    world::Local,
+};
 
 /// What a holder that does not answer costs.
 const FETCH_TIME_MAX: Duration = secs(3);
@@ -24,6 +29,16 @@ impl World {
         if self.hosts[node.0].has_keeper {
             let delay = delay + self.dice.up_to(self.shape.share_time * self.slowdown(node));
             self.after(delay, node, Local::Host(Errand::Keeper(Box::new(work))));
+        }
+    }
+
+    /// Like [`Self::keep_after`], for work that must first move a shard over the host's link.
+    fn transfer(&mut self, delay: Duration, node: Node, shard: &Shard, work: KeeperWork) {
+        if delay.is_zero() && self.shape.link_bytes_per_s.is_some() {
+            let bytes = self.shape.share_bytes(shard.id.share);
+            self.enqueue(node, Flow::Checkpoints, bytes, Cargo::Checkpoint(work));
+        } else {
+            self.keep_after(delay, node, work);
         }
     }
 
@@ -50,7 +65,8 @@ impl World {
     }
 
     pub(super) fn begin_fetch(&mut self, node: Node, source: Source) {
-        self.keep_after(self.fetch_delay(node, &source), node, KeeperWork::Fetch(source));
+        let (delay, shard) = (self.fetch_delay(node, &source), source.shard);
+        self.transfer(delay, node, &shard, KeeperWork::Fetch(source));
     }
 
     pub(super) fn do_chore(&mut self, node: Node, chore: Chore) {
@@ -62,11 +78,16 @@ impl World {
         keeper.chore(chore);
         let new = keeper.open_jobs().filter(|(ticket, _)| !known.contains(ticket));
         for (ticket, job) in Vec::from_iter(new.map(|(ticket, job)| (ticket, job.clone()))) {
-            let delay = match job {
-                Job::Copy(source) => self.fetch_delay(node, &source),
-                _ => Duration::ZERO,
-            };
-            self.keep_after(delay, node, KeeperWork::Job(ticket));
+            let work = KeeperWork::Job(ticket);
+            match job {
+                Job::Copy(source) => {
+                    self.transfer(self.fetch_delay(node, &source), node, &source.shard, work);
+                }
+                Job::Upload { shard, .. } | Job::Download { shard, .. } => {
+                    self.transfer(Duration::ZERO, node, &shard, work);
+                }
+                _ => self.keep_after(Duration::ZERO, node, work),
+            }
         }
         self.keep_after(Duration::ZERO, node, KeeperWork::TakeStock);
     }
@@ -93,7 +114,7 @@ impl World {
 
     pub(super) fn keep(&mut self, node: Node, work: KeeperWork) {
         self.hosts[node.0].disk.keeper.is_full = self.is_disk_full(node);
-        self.store.is_down = self.is_store_down();
+        (self.store.is_down, self.store.is_absent) = (self.is_store_down(), self.is_store_absent());
         match work {
             KeeperWork::Store(shard) => drop(self.hosts[node.0].disk.keeper.store(shard)),
             KeeperWork::Fetch(source) => {
@@ -105,8 +126,9 @@ impl World {
                 let job = self.hosts[node.0].disk.keeper.open_jobs().find(|job| job.0 == ticket);
                 let job = job.map(|(_, job)| job.clone());
                 let is_had =
-                    matches!(job, Some(Job::Copy(source)) if self.can_fetch(node, &source));
+                    matches!(&job, Some(Job::Copy(source)) if self.can_fetch(node, source));
                 self.hosts[node.0].disk.keeper.work(ticket, &mut self.store, |_| is_had);
+                job.inspect(|job| self.judge_store_job(node, job));
             }
             KeeperWork::Scrub => self.hosts[node.0].disk.keeper.scrub(),
             KeeperWork::TakeStock => {}

@@ -16,7 +16,8 @@ use spareline_protocol::{
 
 pub use self::{keeper::KeeperWork, trainer::Trainer};
 use crate::{
-    Disk, Node, Shape, World,
+    Disk, Node, Rule, Shape, World,
+    bandwidth::Link,
     dice::ms,
     network::{ConnectionId, Packet, Purpose, Side},
     world::Local,
@@ -42,6 +43,13 @@ pub struct HostDisk {
     synced: Option<(RunId, Mark)>,
 }
 
+impl HostDisk {
+    /// The latest log entry that the host remembers.
+    pub fn mark(&self) -> Option<Mark> {
+        self.remembered.map(|(_, mark)| mark)
+    }
+}
+
 #[derive(Default)]
 pub struct HostNode {
     pub name: String,
@@ -51,7 +59,10 @@ pub struct HostNode {
     backup: HostDisk,
 
     pub machine: Option<Host>,
+    /// The process was started with the folder of another run.
+    pub is_stray: bool,
     pub trainer: Trainer,
+    pub link: Link,
     /// What it has dialled. `None` for a peer that was lost, and that is dialled on demand.
     dialled: BTreeMap<Purpose, Option<ConnectionId>>,
     has_keeper: bool,
@@ -75,6 +86,7 @@ impl HostNode {
     pub fn shut_down(&mut self, loses_power: bool) {
         (self.machine, self.trainer, self.has_keeper) = (None, Trainer::default(), false);
         self.dialled.clear();
+        self.link = Link::default();
         if loses_power {
             self.disk.remembered = self.disk.synced;
         }
@@ -89,6 +101,7 @@ impl HostNode {
             Disk::Kept => {}
             Disk::Empty => self.disk = HostDisk::default(),
             Disk::Old => self.disk = self.backup.clone(),
+            Disk::Damaged => self.disk.remembered = self.disk.synced,
         }
     }
 }
@@ -109,8 +122,9 @@ impl World {
     }
 
     pub(crate) fn start_host(&mut self, node: Node) {
-        let peer = self.peer_of(node);
+        let (peer, foreign) = (self.peer_of(node), self.foreign_folder(node));
         let host = &mut self.hosts[node.0];
+        host.is_stray = foreign.is_some();
         let identity = Identity {
             name: host.name.clone(),
             domain: format!("d{}", host.domain),
@@ -120,8 +134,11 @@ impl World {
             last_step: self.shape.last_step,
         };
         let model = Model { parameters: self.shape.parameters, facts: Vec::new() };
-        host.machine =
-            Some(Host::new(Config { identity, model, remembered: host.disk.remembered }));
+        host.machine = Some(Host::new(Config {
+            identity,
+            model,
+            remembered: foreign.or(host.disk.remembered),
+        }));
         self.tell_host(node, Event::Wake);
     }
 
@@ -224,14 +241,15 @@ impl World {
             Effect::Save(id, shard, _) => self.begin_snapshot(node, Errand::Save(id, shard)),
             Effect::Fetch(source) => self.begin_fetch(node, source),
             Effect::Chore(chore) => self.do_chore(node, chore),
+            Effect::Joined(..) if self.hosts[node.0].is_stray => {
+                self.breach(Rule::Fence, format!("{} is let in from another run", self.name(node)));
+            }
             Effect::Joined(run, _) => {
                 let disk = &mut self.hosts[node.0].disk;
                 disk.synced = Some(*disk.remembered.get_or_insert((run, Mark::default())));
                 self.start_keeper(node);
             }
             Effect::Remember { mark, sync } => {
-                let heard = self.judge.heard.entry((mark.term, node)).or_default();
-                *heard = mark.index.max(*heard);
                 let disk = &mut self.hosts[node.0].disk;
                 // The sync runs in the background, and is taken to last until the next.
                 if sync {
@@ -239,7 +257,7 @@ impl World {
                 }
                 disk.remembered = disk.remembered.map(|(run, _)| (run, mark));
             }
-            Effect::Record(_, record) => self.judge_record(node, &record),
+            Effect::Record(mark, record) => self.judge_record(node, mark, &record),
             Effect::End(ending) => {
                 self.judge_ending(node, &ending);
                 let delay = self.dice.between(ms(1), ms(300));

@@ -89,15 +89,6 @@ impl World {
         self.judge.lost_checkpoints.extend(lost.map(|(&step, _)| step));
     }
 
-    pub(super) fn judge_durable(&mut self, step: Step) {
-        if !self.store.manifests.contains(&step) {
-            self.breach(
-                Rule::Checkpoint,
-                format!("checkpoint {step} is durable without a manifest"),
-            );
-        }
-    }
-
     pub(super) fn judge_restore(&mut self, step: Step) {
         self.judge.counts.restores += 1;
         if self.judge.expect > Expect::Anything {
@@ -159,8 +150,8 @@ impl World {
 
     fn is_at_hand(&self, shards: &[Shard]) -> bool {
         let holds = |node: Node, shard| self.hosts[node.0].disk.keeper.has_sound(shard);
-        let is_store_calm = self.now > self.judge.store_troubled_at + secs(30)
-            && !self.has(|fault| matches!(fault, Fault::StoreDown))
+        let is_store_calm = self.judge.store_troubled_at.is_none_or(|at| self.now > at + secs(30))
+            && !self.has(|fault| matches!(fault, Fault::StoreDown | Fault::StoreAbsent))
             && self.ledger().is_some_and(|ledger| {
                 ledger.catalog().get(shards[0].id.step).is_some_and(|saved| saved.in_store)
             });

@@ -30,7 +30,6 @@ impl World {
 
     /// An epoch that begins other than with a commit makes hosts redo a round.
     pub(super) fn judge_roster(&mut self, mark: Mark, left: &GroupSet) {
-        (self.judge.opened_by, self.judge.has_seen_rejoin) = (mark, false);
         if self.judge.expect == Expect::NoLoss
             && (mark != self.judge.settled_by || !left.is_empty())
         {
@@ -45,10 +44,8 @@ impl World {
             RefusalKind::NonFinite => {
                 self.judge.has_seen_nans && self.judge.expect == Expect::Anything
             }
-            // The hosts are the last line of defence when coordinators have lost their disks.
-            RefusalKind::LogBehind | RefusalKind::OtherRun | RefusalKind::Replaced => {
-                self.judge.lost_up_to > Mark::default()
-            }
+            RefusalKind::OtherRun => self.hosts[node.0].is_stray,
+            RefusalKind::LogBehind | RefusalKind::Replaced => self.judge.log.was_over_budget(),
             _ => false,
         };
         if !is_excused {

@@ -1,8 +1,11 @@
 //! Checks what nodes do against the promises, by a replay of the log that is the judge's own.
 
+mod branches;
 mod checkpoints;
 mod conduct;
+mod log;
 mod steps;
+mod store;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,11 +16,17 @@ use std::{
 use spareline_core::ledger::{CatalogChange, Change};
 use spareline_protocol::{Digest, Epoch, Mark, RestoreId, Shard, Slot, Step};
 
-use self::steps::Replay;
-use crate::{Disk, Fault, Node, Shape, Time, World};
+use self::{log::LogRecord, steps::Replay, store::StoreRecord};
+use crate::{Fault, Node, Shape, Time, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
+    /// No committed entry is lost while at most `bad_disks_max` disks are bad at a time.
+    Commit,
+    /// A log that is shown to be behind is not led from, and a run does not begin twice.
+    Veto,
+    /// What the log has lost is neither erased from a coordinator's disk nor swept from the store.
+    Erased,
     /// The first promise: a step commits once, and parameters equal a replay of the log.
     Log,
     /// The second: two copies of every shard, and restores from the newest checkpoint.
@@ -40,8 +49,19 @@ pub enum Rule {
     Bounds,
     /// A host keeps its side of the trainer's contract.
     Trainer,
+    /// No decision depends on a wall clock.
+    WallClock,
     /// An assertion failed.
     Panic,
+}
+
+impl Rule {
+    /// Whether the rule is still checked once a run that was over budget has lost entries. The
+    /// other rules compare with a single history, which the run then no longer has.
+    fn outlasts_a_fork(self) -> bool {
+        use Rule::*;
+        matches!(self, Commit | Veto | Erased | Log | Progress | Bounds | Trainer)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,8 +90,10 @@ pub struct Counts {
     pub restores: u64,
     pub checkpoints: u64,
     pub elections: u64,
-    /// Lost with an old disk or a majority of disks while no host remembered them.
-    pub forgotten_commits: u64,
+    /// Runs in which more disks were bad at once than the run is promised to survive.
+    pub runs_over_budget: u64,
+    /// How often such a run then lost entries of which its leader had been shown no proof.
+    pub losses_over_budget: u64,
     /// Of the time of every event. Two runs that differ at all differ in this.
     pub fingerprint: u64,
 }
@@ -88,7 +110,8 @@ impl AddAssign for Counts {
         self.restores += other.restores;
         self.checkpoints += other.checkpoints;
         self.elections += other.elections;
-        self.forgotten_commits += other.forgotten_commits;
+        self.runs_over_budget += other.runs_over_budget;
+        self.losses_over_budget += other.losses_over_budget;
         self.fingerprint ^= other.fingerprint;
     }
 }
@@ -107,17 +130,15 @@ pub struct Judge {
     pub expect: Expect,
     pub counts: Counts,
     breach: Option<Breach>,
+    pub log: LogRecord,
+    pub store: StoreRecord,
     replay: Replay,
     /// The latest entry that any coordinator has applied, and the life of the first that did.
     latest: (Mark, Option<u64>),
-    /// By term and host, the latest index that the host has heard of, and not lost with its disk.
-    pub heard: BTreeMap<(u64, Node), u64>,
     /// The step that the hosts' state is at.
     position: Step,
     restore: RestoreId,
     settled_by: Mark,
-    /// The entry that began the round in flight.
-    opened_by: Mark,
     votes: BTreeMap<(Epoch, Step, Slot), Digest>,
     checkpoints: BTreeMap<Step, Vec<Shard>>,
     /// Checkpoints that a crash has at some time left without any copy of a shard.
@@ -129,15 +150,11 @@ pub struct Judge {
 
     /// When a fault last began or ended.
     troubled_at: Option<Time>,
-    store_troubled_at: Time,
+    store_troubled_at: Option<Time>,
     elected_at: Time,
     /// How many steps have had every group since a host died or lost its state to a fault.
     pub steps_since_loss: u64,
     has_seen_nans: bool,
-    /// A coordinator has been waiting at the rejoin gate since the round in flight began.
-    pub has_seen_rejoin: bool,
-    /// The latest entry that was lost with an old disk, or with a majority of the disks.
-    lost_up_to: Mark,
 
     /// How many of the last steps have had every group.
     pub full_steps: u64,
@@ -145,6 +162,8 @@ pub struct Judge {
     pub moments: u64,
     pub last_mentioned: Option<Node>,
     pub restarts_exits: bool,
+    /// Whether random faults may make more disks bad than the run is promised to survive.
+    pub may_exceed_budget: bool,
 }
 
 impl Judge {
@@ -155,15 +174,13 @@ impl Judge {
     pub fn committed(&self) -> Step {
         self.replay.last()
     }
-
-    fn is_remembered(&self, mark: Mark) -> bool {
-        self.heard.iter().any(|(&(term, _), &index)| term == mark.term && index >= mark.index)
-    }
 }
 
 impl World {
     pub(crate) fn breach(&mut self, rule: Rule, what: String) {
-        self.judge.breach.get_or_insert(Breach { rule, at: self.now, what });
+        if rule.outlasts_a_fork() || !self.judge.log.has_forked() {
+            self.judge.breach.get_or_insert(Breach { rule, at: self.now, what });
+        }
     }
 
     pub(crate) fn verdict(&self) -> Result<(), Breach> {
@@ -180,12 +197,9 @@ impl World {
         self.judge.troubled_at = Some(self.now);
         fault.victims().into_iter().for_each(|node| self.processes[node.0].calm_since = self.now);
         match *fault {
-            Fault::StoreDown => self.judge.store_troubled_at = self.now,
+            Fault::StoreDown | Fault::StoreAbsent => self.judge.store_troubled_at = Some(self.now),
             Fault::Flip(_) | Fault::Flaky(_) => self.judge.steps_since_loss = 0,
             Fault::Nan(_) => self.judge.has_seen_nans = true,
-            Fault::Crash { node, disk, loses_power } if loses_power || disk != Disk::Kept => {
-                self.judge.heard.retain(|&(_, host), _| host != node);
-            }
             _ => {}
         }
     }
@@ -200,7 +214,10 @@ impl World {
 
     /// Every coordinator reports every change, and some again after a restart.
     pub(crate) fn judge_change(&mut self, by: Node, mark: Mark, change: &Change) {
-        if let Change::Committed { step, groups, .. } = change {
+        self.judge_entry(mark, change);
+        if let Change::Committed { step, groups, .. } = change
+            && self.judge.log.is_replayed(mark)
+        {
             self.judge_commit(mark, *step, groups);
         }
         let (life, (latest, first)) = (self.process(by).life, self.judge.latest);
@@ -209,11 +226,15 @@ impl World {
         }
         self.judge.latest = (mark, life);
         self.trace_change(by, change);
+        if self.judge.log.has_forked() {
+            return;
+        }
         self.judge.moments += 1;
         match *change {
             Change::Committed { step, .. } | Change::Replayed { step } => {
                 self.judge_spread();
-                self.judge_round(by, mark, step)
+                self.judge_round(by, mark, step);
+                self.judge_catalog(by);
             }
             Change::Roster { ref left, .. } => self.judge_roster(mark, left),
             Change::Fault { fault, .. } => self.judge_blame(by, fault),

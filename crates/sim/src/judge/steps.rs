@@ -1,9 +1,9 @@
 //! The promises about steps: the first, the fourth and the fifth.
 
 use spareline_core::host::{Record, Task};
-use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Slot, Step, StepRecord, Vote};
+use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Step, StepRecord, Vote};
 
-use crate::{Disk, Node, Rule, Shape, World, model::Slice};
+use crate::{Node, Rule, Shape, World, model::Slice};
 
 /// The state after every step, worked out from the step log alone.
 #[derive(Default)]
@@ -60,41 +60,25 @@ impl Replay {
         self.note(state);
     }
 
-    fn forget_from(&mut self, step: Step) {
-        for (_, groups) in self.log.split_off(step.0 as usize - 1) {
-            groups.iter().for_each(|group| self.batches[group.index()] -= 1);
+    /// Takes back the steps that were committed after this entry, and returns their number.
+    pub fn rewind_to(&mut self, entry: Mark) -> usize {
+        let kept = self.log.partition_point(|(mark, _)| *mark <= entry);
+        let lost = self.log.split_off(kept);
+        for group in lost.iter().flat_map(|(_, groups)| groups.iter()) {
+            self.batches[group.index()] -= 1;
         }
-        self.states.truncate(step.0 as usize);
-        self.digests.truncate(step.0 as usize);
+        self.states.truncate(kept + 1);
+        self.digests.truncate(kept + 1);
+        lost.len()
     }
 }
 
 impl World {
-    /// An old disk looks sound. An empty one does not, and excuses nothing short of a majority.
-    pub(crate) fn note_lost_entries(&mut self, node: Node, disk: Disk) {
-        let struck = self.coordinator_mut(node);
-        if disk == Disk::Old && struck.disk.last() != Mark::default() {
-            self.judge.lost_up_to = struck.persisted.max(self.judge.lost_up_to);
-        }
-        let unsound = self.coordinators.iter().filter(|coordinator| coordinator.has_amnesia);
-        if disk != Disk::Kept && unsound.clone().count() * 2 > self.coordinators.len() {
-            let held = unsound.map(|coordinator| coordinator.persisted);
-            self.judge.lost_up_to = held.fold(self.judge.lost_up_to, Mark::max);
-        }
-    }
-
     pub(super) fn judge_commit(&mut self, mark: Mark, step: Step, groups: &GroupSet) {
         let judge = &mut self.judge;
         match judge.replay.entry(step) {
             Some((first, listed)) if (*first, listed) == (mark, groups) => return,
             None if step == judge.replay.last().next() => {}
-            // A coordinator may still report an entry that the others have given up.
-            Some(&(first, _)) if mark <= judge.lost_up_to && mark < first => return,
-            // The gate gives up an entry only if it was lost unseen and no host remembers it.
-            Some(&(first, _)) if first <= judge.lost_up_to && !judge.is_remembered(first) => {
-                judge.replay.forget_from(step);
-                judge.counts.forgotten_commits += 1;
-            }
             _ => return self.breach(Rule::Log, format!("step {step} is committed a second time")),
         }
         judge.replay.push(mark, groups, self.shape.measures_sum);
@@ -118,12 +102,7 @@ impl World {
     }
 
     /// A step is settled only if every slot of the roster voted in this round, from the right state.
-    /// If a new leader inherits the round after a coordinator has restarted, a lost log may have
-    /// settled it already, and one vote in each lane is enough.
     pub(super) fn judge_round(&mut self, by: Node, mark: Mark, step: Step) {
-        let opened_by = std::mem::replace(&mut self.judge.opened_by, mark);
-        let is_in_doubt =
-            std::mem::take(&mut self.judge.has_seen_rejoin) && opened_by.term < mark.term;
         let is_replay = self.judge.replay.entry(step).is_some_and(|(first, _)| *first != mark);
         self.judge.counts.replayed_steps += u64::from(is_replay);
         (self.judge.position, self.judge.settled_by) = (step, mark);
@@ -135,15 +114,10 @@ impl World {
         let is_meant =
             |record: &StepRecord| (record.restore, record.step) == (self.judge.restore, step);
         let Some(record) = records.into_iter().flatten().find(is_meant) else { return };
-        let has_voter = |world: &Self, rank| {
-            let mut lane = record.roster.iter().map(|group| Slot { group, rank });
-            lane.any(|slot| world.judge.votes.contains_key(&(record.epoch, step, slot)))
-        };
         for group in record.roster.iter() {
             for slot in self.shape.spec.crew(group) {
                 let voted = self.judge.votes.get(&(record.epoch, step, slot)).copied();
-                let is_excused = voted.is_none() && is_in_doubt && has_voter(self, slot.rank);
-                if voted != self.judge.replay.digest(step.previous(), slot.rank) && !is_excused {
+                if voted != self.judge.replay.digest(step.previous(), slot.rank) {
                     self.breach(
                         Rule::Fence,
                         format!("step {step} is settled without a sound vote of {slot}"),
@@ -156,6 +130,7 @@ impl World {
     pub(crate) fn judge_task(&mut self, node: Node, task: &Task) {
         if let Task::Apply { step, .. } = *task
             && step > self.judge.committed()
+            && !self.judge.log.has_forked()
         {
             self.breach(
                 Rule::Log,
@@ -164,8 +139,11 @@ impl World {
         }
     }
 
-    pub(crate) fn judge_record(&mut self, node: Node, record: &Record) {
+    pub(crate) fn judge_record(&mut self, node: Node, heard: Mark, record: &Record) {
         self.trace_record(node, record);
+        if !self.judge.log.is_replayed(heard) {
+            return;
+        }
         let (step, slot, digest) = match *record {
             Record::Applied { step, slot, digest, contributed } => {
                 let is_listed = |(_, groups): &(_, GroupSet)| groups.contains(slot.group);

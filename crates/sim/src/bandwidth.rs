@@ -1,0 +1,99 @@
+//! Hosts' links, where those have a finite rate.
+//!
+//! A link serves its flows in turn, as TCP shares a link between connections. Each connection to
+//! a peer is a flow, and all of the host's checkpoint transfers together are one more. So
+//! gradients, resyncs and checkpoints queue behind each other. Control messages take no bandwidth.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use crate::{
+    Node, World,
+    host::KeeperWork,
+    network::{ConnectionId, Packet},
+    world::Local,
+};
+
+/// A flow sends this much in one turn.
+const TURN_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Flow {
+    Peer(ConnectionId),
+    Checkpoints,
+}
+
+/// What happens once a transfer's last byte has been sent.
+pub enum Cargo {
+    Packet(ConnectionId, Packet),
+    Checkpoint(KeeperWork),
+}
+
+#[derive(Default)]
+pub struct Link {
+    /// Each transfer has the number of bytes that it has yet to send.
+    flows: BTreeMap<Flow, VecDeque<(u64, Cargo)>>,
+    last_served: Option<Flow>,
+    is_busy: bool,
+}
+
+impl Link {
+    pub fn has_queued(&self, flow: Flow) -> bool {
+        self.flows.contains_key(&flow)
+    }
+
+    /// Drops the packets of a connection that `is_wanted` rejects.
+    pub fn retain(&mut self, id: ConnectionId, is_wanted: impl Fn(&Packet) -> bool) {
+        if let Some(queue) = self.flows.get_mut(&Flow::Peer(id)) {
+            queue.retain(
+                |(_, cargo)| matches!(cargo, Cargo::Packet(_, packet) if is_wanted(packet)),
+            );
+        }
+        self.flows.retain(|_, queue| !queue.is_empty());
+    }
+}
+
+impl World {
+    /// Returns how many transfers the flow now has waiting.
+    pub(crate) fn enqueue(&mut self, node: Node, flow: Flow, bytes: u64, cargo: Cargo) -> usize {
+        let queue = self.hosts[node.0].link.flows.entry(flow).or_default();
+        queue.push_back((bytes, cargo));
+        let waiting = queue.len();
+        self.transmit(node);
+        waiting
+    }
+
+    /// Gives the next flow its turn, unless the link is busy or every flow is stalled.
+    pub(crate) fn transmit(&mut self, node: Node) {
+        let link = &self.hosts[node.0].link;
+        let Some(rate) = self.shape.link_bytes_per_s.filter(|_| !link.is_busy) else { return };
+        let movable = link.flows.keys().copied().filter(|&flow| match flow {
+            Flow::Peer(id) => !self.is_stalled(id),
+            Flow::Checkpoints => true,
+        });
+        let Some(flow) = movable.min_by_key(|&flow| Some(flow) <= link.last_served) else { return };
+        let link = &mut self.hosts[node.0].link;
+        let Some((left, _)) = link.flows.get_mut(&flow).and_then(VecDeque::front_mut) else {
+            return;
+        };
+        let bytes = TURN_BYTES.min(*left);
+        (*left, link.last_served, link.is_busy) = (*left - bytes, Some(flow), true);
+        self.after(Duration::from_nanos(bytes * 1_000_000_000 / rate), node, Local::Transmitted);
+    }
+
+    pub(crate) fn on_transmitted(&mut self, node: Node) {
+        let link = &mut self.hosts[node.0].link;
+        let queue = link.last_served.and_then(|flow| link.flows.get_mut(&flow));
+        let sent = queue.and_then(|queue| queue.pop_front_if(|(left, _)| *left == 0));
+        link.flows.retain(|_, queue| !queue.is_empty());
+        link.is_busy = false;
+        match sent {
+            Some((_, Cargo::Packet(id, packet))) => self.propagate(id.dialler(), packet),
+            Some((_, Cargo::Checkpoint(work))) => self.keep_after(Duration::ZERO, node, work),
+            None => {}
+        }
+        self.transmit(node);
+    }
+}
