@@ -10,7 +10,7 @@ damaged log, no absent store and no bandwidth.
 
 ## The judge
 
-The judge now sees every write to every coordinator's disk, and keeps all logs as one tree (`judge/branches.rs`).
+The judge now sees every write to every coordinator's disk, and keeps all logs as one tree (`record/branches.rs`).
 It no longer compares step numbers. If any coordinator applies an entry that does not descend from the last
 committed one, entries are lost, whether or not they were steps. That matters: at least 275 of the 341 losses below
 contained no step at all.

@@ -23,7 +23,7 @@ and every option of the spec and of a trainer's layout), and then one of three p
 
 Then all is healed, and full strength and a new checkpoint in every tier must come within 25 s plus
 the time for some steps. Some seeds go on to a clean stop, or take the disks of all coordinators.
-The judge keeps its own replay of the log; `Rule` in `judge/mod.rs` lists what it checks.
+The judge keeps its own replay of the log; `Rule` in `record/verdict.rs` lists what it checks.
 
 Two choices paid most. Trainers that compute in *collectives*, as FSDP does, showed a class of bugs
 that the drill's trainer cannot. And tight bounds showed more than the promises did: several bugs below

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use crate::Time;
+use crate::time::Time;
 
 /// Things due at one time happen in the order in which they were added.
 pub struct Agenda<T> {

@@ -10,7 +10,13 @@ use std::{
     },
 };
 
-use crate::{Breach, Counts, Detail, Line, Rule, Shape, World, dice::Dice};
+use crate::{
+    dice::Dice,
+    record::verdict::{Breach, Counts, Rule},
+    shape::Shape,
+    state::trace::{Detail, Line},
+    world::World,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Failure {

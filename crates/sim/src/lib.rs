@@ -10,33 +10,40 @@
 //! cargo run --release -p spareline-sim -- --seeds 0..10000
 //! cargo run --release -p spareline-sim -- --seed 4711 --trace
 //! ```
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `campaign`, `plot`, `nemesis` | What happens in a seed, and which faults it draws. |
+//! | `runtime`, `judge` | How the cluster behaves, and the checks of what it does. |
+//! | `world` | The cluster and its event loop. |
+//! | `state`, `record` | The data of the cluster, and of the judge. |
+//! | `shape`, `model`, `agenda`, `dice`, `time` | Configuration, arithmetic, scheduling and randomness. |
+//!
+//! A module imports only from its own row and from the rows below.
 
 mod agenda;
-mod bandwidth;
 mod campaign;
-mod coordinator;
 mod dice;
-mod fault;
-mod host;
 mod judge;
 mod model;
 mod nemesis;
-mod network;
 mod plot;
-mod process;
+mod record;
+mod runtime;
 mod shape;
-mod trace;
+mod state;
+mod time;
 mod world;
 
 pub use self::{
     campaign::{Campaign, Failure, campaign, simulate},
-    fault::{Disk, Fault},
-    judge::{Breach, Counts, Rule},
-    process::Node,
+    record::verdict::{Breach, Counts, Rule},
     shape::Shape,
-    trace::{Detail, Line},
+    state::{
+        fault::{Disk, Fault},
+        process::Node,
+        trace::{Detail, Line},
+    },
+    time::Time,
     world::World,
 };
-
-/// The true time since the world began, which no node can read.
-pub type Time = std::time::Duration;

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use spareline_core::host::Snapshot;
 use spareline_protocol::{Digest, Part, Rank, Share};
 
-use crate::Shape;
+use crate::shape::Shape;
 
 /// One rank's state, as words: a count of steps and the carried words, then the parameters.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -8,8 +8,13 @@ use std::time::Duration;
 use spareline_protocol::{Command, GroupId, Mark, Rank, Slot};
 
 use crate::{
-    Disk, Fault, Node, World,
-    dice::{Dice, ms, secs},
+    dice::Dice,
+    state::{
+        fault::{Disk, Fault},
+        process::Node,
+    },
+    time::{ms, secs},
+    world::World,
 };
 
 /// Returns faults that are to begin together. It may inflict others itself, and run the world.

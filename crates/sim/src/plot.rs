@@ -9,11 +9,17 @@ use spareline_core::{
 use spareline_protocol::{Command, Ending, Step};
 
 use crate::{
-    Breach, Disk, Fault, Rule, World,
-    dice::{ms, secs},
-    judge::Expect,
     nemesis::Nemesis,
-    world::Local,
+    record::{
+        Expect,
+        verdict::{Breach, Rule},
+    },
+    state::{
+        event::Local,
+        fault::{Disk, Fault},
+    },
+    time::{ms, secs},
+    world::World,
 };
 
 /// What the third promise allows.

@@ -5,7 +5,10 @@ use std::time::Duration;
 use spareline_core::host::Layout;
 use spareline_protocol::{Rank, RunId, RunSpec, Share, Step};
 
-use crate::dice::{Dice, ms, secs};
+use crate::{
+    dice::Dice,
+    time::{ms, secs},
+};
 
 /// The run that every simulated cluster is initialized with.
 pub const RUN: RunId = RunId(0);

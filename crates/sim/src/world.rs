@@ -11,45 +11,22 @@ use spareline_core::{
 use spareline_protocol::{Command, Shard, Slot};
 
 use crate::{
-    Breach, Detail, Fault, Node, Shape, Time,
     agenda::Agenda,
-    coordinator::CoordinatorNode,
-    dice::{Dice, ms},
-    host::{Errand, HostNode},
-    judge::Judge,
+    dice::Dice,
     model::mix,
-    network::{Connection, ConnectionId, Side},
-    process::Process,
-    trace::Trace,
-};
-
-pub enum Happening {
-    Local {
-        node: Node,
-        life: u64,
-        local: Local,
+    record::{Judge, verdict::Breach},
+    shape::Shape,
+    state::{
+        connection::Connection,
+        coordinator::CoordinatorNode,
+        event::{Happening, Local},
+        fault::Fault,
+        host::HostNode,
+        process::{Node, Process},
+        trace::{Detail, Trace},
     },
-    Start(Node),
-    /// The fault with this number ends.
-    Undo(u64),
-}
-
-/// What happens within one process, and so waits while that is paused.
-pub enum Local {
-    Alarm(Time),
-    Connect(ConnectionId),
-    Receive(Side),
-    /// The system gives up on a connection whose other end does not answer.
-    TimeOut(Side),
-    Coordinator(Box<coordinator::Event>),
-    Synced,
-    /// A coordinator's runtime looks at the store, for proof that its log is behind.
-    ReadStore,
-    /// A host's link has finished a flow's turn.
-    Transmitted,
-    Host(Errand),
-    Exit,
-}
+    time::{Time, ms},
+};
 
 pub struct World {
     pub(crate) shape: Shape,

@@ -5,8 +5,13 @@ use std::time::Duration;
 use spareline_core::ledger::{Checkpoint, Ledger, Placed, Tier};
 use spareline_protocol::{HostId, Mark, Rank, Shard, Step};
 
-use super::Expect;
-use crate::{Fault, Node, Rule, World, dice::secs, model::Slice};
+use crate::{
+    model::Slice,
+    record::{Expect, verdict::Rule},
+    state::{fault::Fault, process::Node},
+    time::secs,
+    world::World,
+};
 
 /// A node that has been left alone for this long is known to the leader for what it is.
 const CALM_MIN: Duration = secs(4);

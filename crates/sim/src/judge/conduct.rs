@@ -5,8 +5,15 @@ use std::{collections::BTreeSet, time::Duration};
 use spareline_core::ledger::{Cause, Fault};
 use spareline_protocol::{Ending, GroupSet, Mark, RefusalKind};
 
-use super::Expect;
-use crate::{Breach, Node, Rule, World, dice::secs};
+use crate::{
+    record::{
+        Expect,
+        verdict::{Breach, Rule},
+    },
+    state::process::Node,
+    time::secs,
+    world::World,
+};
 
 impl World {
     /// How long after a fault its consequences may still be coming to light.

@@ -7,63 +7,16 @@
 //! - No coordinator erases a committed entry from its disk.
 //! - The run does not begin a second time.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use spareline_consensus::Write;
 use spareline_core::ledger::Change;
 use spareline_protocol::{Mark, Request, Testimony, Up};
 
-use super::branches::Branches;
-use crate::{Node, Rule, Time, World, dice::ms, shape::RUN};
+use crate::{record::verdict::Rule, shape::RUN, state::process::Node, time::ms, world::World};
 
 /// A leader may take this long to act on proof that its log is behind.
 const REACTION_TIME: Duration = ms(300);
-
-#[derive(Default)]
-pub struct LogRecord {
-    pub branches: Branches,
-    began: Option<Mark>,
-    /// The last committed entry of each branch. There is one, unless entries have been lost.
-    tips: Vec<Mark>,
-    /// The first committed entry of each branch but the original one.
-    forks: Vec<Mark>,
-    /// On all branches together.
-    pub steps_committed: u64,
-    /// An operator has run `accept-loss`, which overrides any proof.
-    pub is_loss_accepted: bool,
-    /// The highest index that had been written while too many disks were bad.
-    exposed_up_to: Option<u64>,
-    /// By coordinator process, the committed entries that it was shown, and when it first was.
-    proofs: BTreeMap<u64, BTreeMap<Mark, Time>>,
-    /// Which coordinator process proposed each entry, and when.
-    proposals: BTreeMap<Mark, (u64, Time)>,
-}
-
-impl LogRecord {
-    /// Whether more disks than the run is promised to survive have ever been bad at once.
-    pub fn was_over_budget(&self) -> bool {
-        self.exposed_up_to.is_some()
-    }
-
-    /// Whether the log has gone on without some committed entry.
-    pub fn has_forked(&self) -> bool {
-        !self.forks.is_empty()
-    }
-
-    /// Whether the judge's replay covers the log that ends at `mark`. The replay follows the run
-    /// onto its first new branch, but not onto a second.
-    pub fn is_replayed(&self, mark: Mark) -> bool {
-        match self.forks[..] {
-            [] => true,
-            [first] => self.branches.holds(mark, first),
-            _ => false,
-        }
-    }
-
-    pub fn has_begun(&self) -> bool {
-        self.began.is_some()
-    }
-}
 
 impl World {
     /// The coordinators whose disks have gone back, or are new, and have not caught up since.

@@ -1,77 +1,9 @@
 //! The promises about steps: the first, the fourth and the fifth.
 
 use spareline_core::host::{Record, Task};
-use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Step, StepRecord, Vote};
+use spareline_protocol::{GroupSet, Mark, Step, StepRecord, Vote};
 
-use crate::{Node, Rule, Shape, World, model::Slice};
-
-/// The state after every step, worked out from the step log alone.
-#[derive(Default)]
-pub struct Replay {
-    /// From step 1.
-    log: Vec<(Mark, GroupSet)>,
-    /// From step 0, then by rank.
-    states: Vec<Vec<Slice>>,
-    digests: Vec<Vec<Digest>>,
-    /// By group, how many steps list it.
-    batches: Vec<u64>,
-}
-
-impl Replay {
-    pub fn new(shape: &Shape) -> Self {
-        let mut replay = Self { batches: vec![0; shape.spec.groups as usize], ..Self::default() };
-        replay.note(shape.spec.ranks().map(|rank| Slice::seeded(shape, rank)).collect());
-        replay
-    }
-
-    pub fn last(&self) -> Step {
-        Step(self.log.len() as u64)
-    }
-
-    pub fn state(&self, step: Step) -> Option<&[Slice]> {
-        self.states.get(step.0 as usize).map(Vec::as_slice)
-    }
-
-    pub fn digest(&self, step: Step, rank: Rank) -> Option<Digest> {
-        self.digests.get(step.0 as usize).map(|digests| digests[rank.index()])
-    }
-
-    fn entry(&self, step: Step) -> Option<&(Mark, GroupSet)> {
-        self.log.get((step.0 as usize).checked_sub(1)?)
-    }
-
-    fn note(&mut self, state: Vec<Slice>) {
-        self.digests.push(state.iter().map(Slice::digest).collect());
-        self.states.push(state);
-    }
-
-    fn push(&mut self, mark: Mark, groups: &GroupSet, measures_sum: bool) {
-        let mut state = self.states[self.log.len()].clone();
-        let parts = groups.iter().map(|group| Part { group, batch: self.batches[group.index()] });
-        let sum_of = |slice: &Slice| slice.add_up(parts.clone().map(|part| slice.gradient(part)));
-        let sums: Vec<_> = state.iter().map(sum_of).collect();
-        let norms = state.iter().zip(&sums).map(|(slice, sum)| slice.norm_squared(sum));
-        let norm_squared = if measures_sum { norms.sum() } else { 0.0 };
-        for (slice, sum) in state.iter_mut().zip(&sums) {
-            slice.update(sum, groups.len() as u32, norm_squared);
-        }
-        groups.iter().for_each(|group| self.batches[group.index()] += 1);
-        self.log.push((mark, groups.clone()));
-        self.note(state);
-    }
-
-    /// Takes back the steps that were committed after this entry, and returns their number.
-    pub fn rewind_to(&mut self, entry: Mark) -> usize {
-        let kept = self.log.partition_point(|(mark, _)| *mark <= entry);
-        let lost = self.log.split_off(kept);
-        for group in lost.iter().flat_map(|(_, groups)| groups.iter()) {
-            self.batches[group.index()] -= 1;
-        }
-        self.states.truncate(kept + 1);
-        self.digests.truncate(kept + 1);
-        lost.len()
-    }
-}
+use crate::{record::verdict::Rule, state::process::Node, world::World};
 
 impl World {
     pub(super) fn judge_commit(&mut self, mark: Mark, step: Step, groups: &GroupSet) {

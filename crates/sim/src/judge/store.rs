@@ -1,21 +1,9 @@
 //! The promises about checkpoints in the object store.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use spareline_core::ledger::Tier;
-use spareline_protocol::{Job, Mark, Step};
+use spareline_protocol::{Job, Step};
 
-use crate::{Node, Rule, World};
-
-#[derive(Default)]
-pub struct StoreRecord {
-    /// For each manifest in the store, the log entry that it was made from.
-    pub manifests: BTreeMap<Step, Mark>,
-    /// The newest checkpoint that the log has called durable, unless a fault has damaged it since.
-    pub durable: Option<Step>,
-    /// The manifests that a fault has deleted.
-    pub deleted: BTreeSet<Step>,
-}
+use crate::{record::verdict::Rule, state::process::Node, world::World};
 
 impl World {
     /// A host's keeper has done a job, which may have published a manifest or swept some.

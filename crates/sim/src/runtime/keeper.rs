@@ -3,26 +3,20 @@
 use std::time::Duration;
 
 use spareline_core::host::{Event, Snapshot, SnapshotId};
-use spareline_protocol::{Chore, Job, Shard, ShardId, Source, Ticket};
+use spareline_protocol::{Chore, Job, Shard, ShardId, Source};
 
-use super::Errand;
 use crate::{
-    Node, World,
-    bandwidth::{Cargo, Flow},
-    dice::secs,
-    world::Local,
+    state::{
+        event::{Errand, KeeperWork, Local},
+        link::{Cargo, Flow},
+        process::Node,
+    },
+    time::secs,
+    world::World,
 };
 
 /// What a holder that does not answer costs.
 const FETCH_TIME_MAX: Duration = secs(3);
-
-pub enum KeeperWork {
-    Store(Shard),
-    Fetch(Source),
-    Job(Ticket),
-    Scrub,
-    TakeStock,
-}
 
 impl World {
     pub(crate) fn keep_after(&mut self, delay: Duration, node: Node, work: KeeperWork) {

@@ -1,110 +1,22 @@
 //! What a host's runtime does, and its disk.
 
-mod buffer;
-mod keeper;
-mod trainer;
+use std::time::Duration;
 
-use std::{collections::BTreeMap, time::Duration};
+use spareline_core::host::{Config, Effect, Event, Host, MemberId, Route};
+use spareline_protocol::{Identity, Incarnation, Mark, Model, Now, Peer, Request, Up};
 
-use spareline_core::{
-    archive::ModelKeeper,
-    host::{Config, Effect, Event, Host, MemberId, Route, SnapshotId},
-};
-use spareline_protocol::{
-    Identity, Incarnation, Mark, Model, Now, Peer, Request, RunId, ShardId, Share, Up, Wish,
-};
-
-pub use self::{keeper::KeeperWork, trainer::Trainer};
 use crate::{
-    Disk, Node, Rule, Shape, World,
-    bandwidth::Link,
-    dice::ms,
-    network::{ConnectionId, Packet, Purpose, Side},
-    world::Local,
+    record::verdict::Rule,
+    state::{
+        connection::{ConnectionId, Packet, Purpose, Side},
+        event::{Errand, Local},
+        process::Node,
+    },
+    time::ms,
+    world::World,
 };
 
 const REDIAL_PEER_AFTER: Duration = ms(50);
-
-/// Work on one of a host's other threads that has come due.
-pub enum Errand {
-    /// The task with this number.
-    Task(u64),
-    Snapshot(SnapshotId, Share),
-    Save(SnapshotId, ShardId),
-    Keeper(Box<KeeperWork>),
-    Event(Box<Event>),
-}
-
-#[derive(Clone, Default)]
-pub struct HostDisk {
-    pub keeper: ModelKeeper,
-    remembered: Option<(RunId, Mark)>,
-    /// What a loss of power leaves of `remembered`.
-    synced: Option<(RunId, Mark)>,
-}
-
-impl HostDisk {
-    /// The latest log entry that the host remembers.
-    pub fn mark(&self) -> Option<Mark> {
-        self.remembered.map(|(_, mark)| mark)
-    }
-}
-
-#[derive(Default)]
-pub struct HostNode {
-    pub name: String,
-    pub domain: u32,
-    wish: Wish,
-    pub disk: HostDisk,
-    backup: HostDisk,
-
-    pub machine: Option<Host>,
-    /// The process was started with the folder of another run.
-    pub is_stray: bool,
-    pub trainer: Trainer,
-    pub link: Link,
-    /// What it has dialled. `None` for a peer that was lost, and that is dialled on demand.
-    dialled: BTreeMap<Purpose, Option<ConnectionId>>,
-    has_keeper: bool,
-}
-
-impl HostNode {
-    pub fn all(shape: &Shape) -> Vec<Self> {
-        let size = shape.spec.hosts_per_domain;
-        let mut slots = shape.spec.slots();
-        let places = (0..shape.domains())
-            .flat_map(|domain| (0..size + shape.spares_per_domain).map(move |nth| (domain, nth)));
-        let host = |(domain, nth)| {
-            let slot = if nth < size { slots.next() } else { None };
-            let wish =
-                if shape.has_wishes { slot.map_or(Wish::Spare, Wish::Slot) } else { Wish::Any };
-            Self { name: format!("d{domain}h{nth}"), domain, wish, ..Self::default() }
-        };
-        places.map(host).collect()
-    }
-
-    pub fn shut_down(&mut self, loses_power: bool) {
-        (self.machine, self.trainer, self.has_keeper) = (None, Trainer::default(), false);
-        self.dialled.clear();
-        self.link = Link::default();
-        if loses_power {
-            self.disk.remembered = self.disk.synced;
-        }
-    }
-
-    pub fn back_up(&mut self) {
-        self.backup = self.disk.clone();
-    }
-
-    pub fn swap_disk(&mut self, disk: Disk) {
-        match disk {
-            Disk::Kept => {}
-            Disk::Empty => self.disk = HostDisk::default(),
-            Disk::Old => self.disk = self.backup.clone(),
-            Disk::Damaged => self.disk.remembered = self.disk.synced,
-        }
-    }
-}
 
 impl World {
     /// A host's port is its number.

@@ -4,56 +4,19 @@
 //! a peer is a flow, and all of the host's checkpoint transfers together are one more. So
 //! gradients, resyncs and checkpoints queue behind each other. Control messages take no bandwidth.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Node, World,
-    host::KeeperWork,
-    network::{ConnectionId, Packet},
-    world::Local,
+    state::{
+        event::Local,
+        link::{Cargo, Flow},
+        process::Node,
+    },
+    world::World,
 };
 
 /// A flow sends this much in one turn.
 const TURN_BYTES: u64 = 256 << 10;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Flow {
-    Peer(ConnectionId),
-    Checkpoints,
-}
-
-/// What happens once a transfer's last byte has been sent.
-pub enum Cargo {
-    Packet(ConnectionId, Packet),
-    Checkpoint(KeeperWork),
-}
-
-#[derive(Default)]
-pub struct Link {
-    /// Each transfer has the number of bytes that it has yet to send.
-    flows: BTreeMap<Flow, VecDeque<(u64, Cargo)>>,
-    last_served: Option<Flow>,
-    is_busy: bool,
-}
-
-impl Link {
-    pub fn has_queued(&self, flow: Flow) -> bool {
-        self.flows.contains_key(&flow)
-    }
-
-    /// Drops the packets of a connection that `is_wanted` rejects.
-    pub fn retain(&mut self, id: ConnectionId, is_wanted: impl Fn(&Packet) -> bool) {
-        if let Some(queue) = self.flows.get_mut(&Flow::Peer(id)) {
-            queue.retain(
-                |(_, cargo)| matches!(cargo, Cargo::Packet(_, packet) if is_wanted(packet)),
-            );
-        }
-        self.flows.retain(|_, queue| !queue.is_empty());
-    }
-}
 
 impl World {
     /// Returns how many transfers the flow now has waiting.

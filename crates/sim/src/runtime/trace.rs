@@ -8,49 +8,17 @@ use spareline_core::{
 };
 use spareline_protocol::HostId;
 
-use crate::{Fault, Node, Time, World};
+use crate::{
+    state::{
+        fault::Fault,
+        process::Node,
+        trace::{Detail, Line},
+    },
+    world::World,
+};
 
 /// Payloads are of no use to a reader.
 const MESSAGE_CHARS_MAX: usize = 600;
-
-/// Each level includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Detail {
-    Nothing,
-    /// What the log brings about.
-    Log,
-    /// How hosts come by their state and lose it, whom they reject, and who leads.
-    Story,
-    /// Faults, commands and starts.
-    Events,
-    /// All that any state machine is told.
-    Messages,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Line {
-    pub at: Time,
-    pub detail: Detail,
-    pub text: String,
-}
-
-impl fmt::Display for Line {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:9.4}  {}", self.at.as_secs_f64(), self.text)
-    }
-}
-
-pub struct Trace {
-    detail: Detail,
-    lines: Vec<Line>,
-    changes: Vec<Change>,
-}
-
-impl Trace {
-    pub fn new(detail: Detail) -> Self {
-        Self { detail, lines: Vec::new(), changes: Vec::new() }
-    }
-}
 
 /// Takes text until it is full, which spares the formatting of megabytes.
 struct Clipped(String);

@@ -3,48 +3,23 @@
 use std::time::Duration;
 
 use spareline_core::host::{Done, Event, Snapshot, Task, TaskProgress};
-use spareline_protocol::{Peer, Share, Slot};
+use spareline_protocol::{Peer, Share};
 
-use super::{Errand, buffer::pack};
-use crate::{Node, Rule, Time, World, dice::ms, model::Slice, world::Local};
+use crate::{
+    model::Slice,
+    record::verdict::Rule,
+    runtime::buffer::pack,
+    state::{
+        event::{Errand, Local},
+        process::Node,
+        trainer::Running,
+    },
+    time::ms,
+    world::World,
+};
 
 /// How often a task that cannot finish looks again.
 const POLL: Duration = ms(100);
-
-#[derive(Default)]
-pub struct Trainer {
-    pub slice: Slice,
-    /// The slot that it last warmed up for.
-    pub slot: Option<Slot>,
-    /// It has made step 0, and no digest of that yet. Nothing could tell a flip from the seed.
-    pub is_unchecked: bool,
-    /// A bit has flipped in this process at some time.
-    pub was_flipped: bool,
-    running: Option<Running>,
-    tasks_begun: u64,
-    snapshots_open: u32,
-}
-
-struct Running {
-    task: Task,
-    done_at: Time,
-    is_cancelled: bool,
-    /// When it had done its own part, and began to wait for the rest of its group.
-    blocked_since: Option<Time>,
-}
-
-impl Trainer {
-    pub fn is_preparing(&self) -> bool {
-        self.running.as_ref().is_some_and(|running| match &running.task {
-            Task::Warm(crew) => crew.peers.is_empty(),
-            task => matches!(task, Task::Prepare { .. }),
-        })
-    }
-
-    pub fn is_applying(&self) -> bool {
-        matches!(self.running, Some(Running { task: Task::Apply { .. }, .. }))
-    }
-}
 
 fn changes_state(task: &Task) -> bool {
     matches!(task, Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. })

@@ -6,124 +6,14 @@ use spareline_core::{coordinator, host};
 use spareline_protocol::{Command, Mark, RunId};
 
 use crate::{
-    Node, World,
-    dice::{ms, secs},
-    host::{Errand, KeeperWork},
-    world::{Happening, Local},
+    state::{
+        event::{Errand, Happening, KeeperWork, Local},
+        fault::Fault,
+        process::Node,
+    },
+    time::{ms, secs},
+    world::World,
 };
-
-/// What a node finds when it is started again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Disk {
-    Kept,
-    Empty,
-    /// As it was at the last backup.
-    Old,
-    /// Its last writes are gone, and nothing on it shows that. Damage that a checksum finds makes
-    /// a disk as good as [`Self::Empty`].
-    Damaged,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Fault {
-    /// The node is started again when the fault ends.
-    Crash {
-        node: Node,
-        disk: Disk,
-        loses_power: bool,
-    },
-    Pause(Node),
-    /// The host runs with the folder of another run, in which it had got as far as this entry.
-    Stray(Node, Mark),
-    /// Nothing gets from one side to the other. If the cut `severs`, connections across it time
-    /// out; else they only stall.
-    Cut {
-        from: Vec<Node>,
-        to: Vec<Node>,
-        is_one_way: bool,
-        severs: bool,
-    },
-    /// Each frame to or from the node takes up to this much longer.
-    Lag(Node, Duration),
-    /// Some of the node's connections are reset.
-    Reset(Node),
-    /// Raft's messages are lost, repeated and reordered.
-    RaftNoise,
-    /// The node's clock jumps ahead, and runs at this rate while the fault lasts.
-    Clock {
-        node: Node,
-        ahead: Duration,
-        percent: u32,
-    },
-    /// No gradient gets done. A trainer that `is_deaf` does nothing at all, not even give up.
-    Hang {
-        node: Node,
-        is_deaf: bool,
-    },
-    /// Tasks and writes take this many times as long.
-    Slow(Node, u32),
-    /// The trainer gives up on half of its tasks and snapshots.
-    Flaky(Node),
-    Flip(Node),
-    Nan(Node),
-    /// A shard on the node's disk goes bad.
-    Rot(Node),
-    DiskFull(Node),
-    /// A shard in the store goes missing.
-    StoreRot,
-    /// The store refuses every request.
-    StoreDown,
-    /// The store is not mounted, so it looks empty.
-    StoreAbsent,
-    /// Everything in the store is deleted. The run goes on saving once an operator confirms that.
-    StoreEmptied,
-    Drain(Node),
-    /// SIGTERM.
-    Terminate(Node),
-    /// An operator holds the run, and resumes it when the fault ends.
-    Hold,
-    Stop,
-}
-
-impl Fault {
-    /// The nodes without which it would do no harm.
-    pub(crate) fn targets(&self) -> Vec<Node> {
-        match self {
-            Self::Cut { from, to, .. } if from.len() < to.len() => from.clone(),
-            Self::Cut { to, .. } => to.clone(),
-            _ => self.victims(),
-        }
-    }
-
-    /// The nodes that it may keep from playing their part.
-    pub(crate) fn victims(&self) -> Vec<Node> {
-        match *self {
-            Self::Cut { ref from, ref to, .. } => [from.as_slice(), to].concat(),
-            Self::Crash { node, .. }
-            | Self::Pause(node)
-            | Self::Stray(node, _)
-            | Self::Lag(node, _)
-            | Self::Reset(node)
-            | Self::Clock { node, .. }
-            | Self::Hang { node, .. }
-            | Self::Slow(node, _)
-            | Self::Flaky(node)
-            | Self::Flip(node)
-            | Self::Nan(node)
-            | Self::Rot(node)
-            | Self::DiskFull(node)
-            | Self::Drain(node)
-            | Self::Terminate(node) => vec![node],
-            Self::RaftNoise
-            | Self::StoreRot
-            | Self::StoreDown
-            | Self::StoreAbsent
-            | Self::StoreEmptied
-            | Self::Hold
-            | Self::Stop => vec![],
-        }
-    }
-}
 
 impl World {
     pub fn inflict(&mut self, fault: Fault, lasting: Duration) {

@@ -3,77 +3,24 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use bytes::Bytes;
 use spareline_core::host::Route;
-use spareline_protocol::{Down, Peer, PeerMessage, Up};
+use spareline_protocol::PeerMessage;
 
 use crate::{
-    Node, Rule, Time, World,
-    bandwidth::{Cargo, Flow},
-    dice::{ms, secs},
-    world::Local,
+    record::verdict::Rule,
+    state::{
+        connection::{Connection, ConnectionId, End, Packet, Purpose, Side},
+        event::Local,
+        link::{Cargo, Flow},
+        process::Node,
+    },
+    time::{ms, secs},
+    world::World,
 };
 
 const DIAL_TIME_MAX: Duration = secs(3);
 /// Far more than any fault here lasts long enough to pile up, unless the sender runs wild.
 const QUEUED_MAX: usize = 50_000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ConnectionId(pub usize);
-
-/// One end of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Side {
-    pub id: ConnectionId,
-    pub has_dialled: bool,
-}
-
-impl ConnectionId {
-    pub fn dialler(self) -> Side {
-        Side { id: self, has_dialled: true }
-    }
-
-    pub fn listener(self) -> Side {
-        Side { id: self, has_dialled: false }
-    }
-}
-
-impl Side {
-    fn other(self) -> Self {
-        Self { has_dialled: !self.has_dialled, ..self }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Purpose {
-    Route(Route),
-    Lane { to: Peer, is_bulk: bool },
-}
-
-#[derive(Debug)]
-pub enum Packet {
-    Up(Up),
-    Down(Down),
-    Peer(Peer, PeerMessage, Bytes),
-    Close,
-}
-
-struct End {
-    node: Node,
-    is_closed: bool,
-    /// On their way to this end, each with the time before which it cannot arrive.
-    coming: VecDeque<(Time, Packet)>,
-    /// A `Receive` is on the agenda.
-    is_receiving: bool,
-}
-
-pub struct Connection {
-    pub purpose: Purpose,
-    pub is_established: bool,
-    dial_until: Time,
-    /// The listener's, then the dialler's.
-    ends: [End; 2],
-}
 
 impl World {
     fn end(&mut self, side: Side) -> &mut End {

@@ -5,69 +5,19 @@ use std::time::Duration;
 use spareline_protocol::Now;
 
 use crate::{
-    Rule, Time, World,
-    world::{Happening, Local},
+    record::verdict::Rule,
+    state::{
+        event::{Happening, Local},
+        process::{Clock, Node, Process},
+    },
+    time::Time,
+    world::World,
 };
 
 /// No thread is woken sooner than this.
 const WAKE_DELAY: Duration = Duration::from_micros(20);
 /// A machine that asks this often in a row to be woken at once would spin in a real runtime.
 const SPINS_MAX: u32 = 100;
-
-/// A machine. The hosts come first, then the coordinators.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Node(pub(crate) usize);
-
-/// A monotonic clock that may run at any rate, and jump ahead.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Clock {
-    set_at: Time,
-    set_to: Now,
-    percent: u32,
-}
-
-impl Clock {
-    pub fn new(at: Time, reading: Now, percent: u32) -> Self {
-        Self { set_at: at, set_to: reading, percent }
-    }
-
-    pub fn read(&self, at: Time) -> Now {
-        self.set_to + scale(at - self.set_at, self.percent, 100)
-    }
-
-    fn time_of(&self, reading: Now) -> Time {
-        self.set_at + scale(reading.saturating_sub(self.set_to), 100, self.percent)
-    }
-}
-
-fn scale(span: Duration, times: u32, over: u32) -> Duration {
-    Duration::from_nanos(span.as_nanos() as u64 * u64::from(times) / u64::from(over))
-}
-
-#[derive(Default)]
-pub struct Process {
-    pub name: String,
-    /// Drawn at each start; `None` while the process is dead. It is a host's incarnation.
-    pub life: Option<u64>,
-    /// Its machine is off too, and does not even refuse connections.
-    pub is_off: bool,
-    pub is_paused: bool,
-    /// It waits for its disk.
-    pub is_syncing: bool,
-    pub clock: Clock,
-    /// Since when it has been up with no fault touching it, provided that none does now.
-    pub calm_since: Time,
-    alarm: Option<Time>,
-    spins: u32,
-    /// What came while it stood still.
-    pub backlog: Vec<Local>,
-}
-
-impl Process {
-    pub fn named(name: String) -> Self {
-        Self { name, ..Self::default() }
-    }
-}
 
 impl World {
     pub(crate) fn process(&self, node: Node) -> &Process {

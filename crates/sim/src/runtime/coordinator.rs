@@ -1,82 +1,27 @@
 //! What a coordinator's runtime does, and its disk.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::time::Duration;
 
-use spareline_consensus::{self as consensus, Evidence, Image, Replica, ReplicaId, Write};
+use spareline_consensus::{self as consensus, Evidence, Replica, ReplicaId};
 use spareline_core::coordinator::{Config, Coordinator, Effect, Event, LinkId, ReplicaMessage};
 use spareline_protocol::{Mark, Now, Up};
 
 use crate::{
-    Disk, Node, World,
-    dice::{ms, secs},
-    network::{ConnectionId, Packet},
     shape::RUN,
-    world::Local,
+    state::{
+        connection::{ConnectionId, Packet},
+        coordinator::CoordinatorNode,
+        event::Local,
+        process::Node,
+    },
+    time::{ms, secs},
+    world::World,
 };
 
 /// The wall clock when the world began.
 const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
 const WALL_CLOCK_ERROR_MAX: Duration = secs(24 * 3600);
-/// A damaged disk has lost this many writes.
-const WRITES_LOST_TO_DAMAGE: usize = 2;
 const READ_STORE_EVERY: Duration = secs(2);
-
-#[derive(Default)]
-pub struct CoordinatorNode {
-    pub machine: Option<Coordinator>,
-    /// The connections that have sent a testimony.
-    links: BTreeSet<ConnectionId>,
-    /// Behind a write that is not synced yet, and beginning with it.
-    effects: VecDeque<Effect>,
-    pub disk: Image,
-    backup: Image,
-    /// The disk as it was before the writes in `last_writes`.
-    before_last_writes: Image,
-    last_writes: VecDeque<Write>,
-    /// The highest entry, and the highest index, that any of its disks has held.
-    pub persisted: Mark,
-    pub highest_index: u64,
-    /// How its disk went back, until it has caught up again.
-    pub bad_disk: Option<Disk>,
-    pub has_caught_up_once: bool,
-}
-
-impl CoordinatorNode {
-    pub fn shut_down(&mut self) {
-        self.machine = None;
-        self.links.clear();
-        self.effects.clear();
-    }
-
-    pub fn back_up(&mut self) {
-        self.backup = self.disk.clone();
-    }
-
-    pub fn swap_disk(&mut self, disk: Disk) {
-        self.disk = match disk {
-            Disk::Kept => return,
-            Disk::Empty => Image::default(),
-            Disk::Old => self.backup.clone(),
-            Disk::Damaged => self.before_last_writes.clone(),
-        };
-        self.before_last_writes = self.disk.clone();
-        self.last_writes.clear();
-        self.bad_disk = Some(disk);
-    }
-
-    fn write(&mut self, write: Write) {
-        self.disk.apply(&write);
-        self.persisted = self.persisted.max(self.disk.last());
-        self.highest_index = self.highest_index.max(self.disk.last().index);
-        self.last_writes.push_back(write);
-        if self.last_writes.len() > WRITES_LOST_TO_DAMAGE {
-            self.last_writes.pop_front().inspect(|old| self.before_last_writes.apply(old));
-        }
-    }
-}
 
 impl World {
     pub(crate) fn coordinator_mut(&mut self, node: Node) -> &mut CoordinatorNode {

@@ -1,0 +1,102 @@
+//! The outcome of a seed: the rule that it broke, or counts of what happened.
+
+use std::{fmt, ops::AddAssign};
+
+use crate::time::Time;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    /// No committed entry is lost while at most `bad_disks_max` disks are bad at a time.
+    Commit,
+    /// A log that is shown to be behind is not led from, and a run does not begin twice.
+    Veto,
+    /// What the log has lost is neither erased from a coordinator's disk nor swept from the store.
+    Erased,
+    /// The first promise: a step commits once, and parameters equal a replay of the log.
+    Log,
+    /// The second: two copies of every shard, and restores from the newest checkpoint.
+    Checkpoint,
+    /// The third: the loss of one group costs under 30 s, and no rollback.
+    OneGroup,
+    /// The fourth: only a host with the current state contributes.
+    Fence,
+    /// The fifth: no step without a quorum of groups and a majority of coordinators.
+    Quorum,
+    /// No restore while every slice has a live copy in reach.
+    NeedlessRestore,
+    /// No host is blamed, and no run is given up, without a fault.
+    NeedlessBlame,
+    /// A drain with a spare at hand costs no step and no group.
+    Drain,
+    /// A healed cluster returns to full strength, and saves.
+    Progress,
+    /// Queues, logs and disks stay small, and nothing spins.
+    Bounds,
+    /// A host keeps its side of the trainer's contract.
+    Trainer,
+    /// No decision depends on a wall clock.
+    WallClock,
+    /// An assertion failed.
+    Panic,
+}
+
+impl Rule {
+    /// Whether the rule is still checked once a run that was over budget has lost entries. The
+    /// other rules compare with a single history, which the run then no longer has.
+    pub fn outlasts_a_fork(self) -> bool {
+        use Rule::*;
+        matches!(self, Commit | Veto | Erased | Log | Progress | Bounds | Trainer)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Breach {
+    pub rule: Rule,
+    pub at: Time,
+    pub what: String,
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} at {:.3} s: {}", self.rule, self.at.as_secs_f64(), self.what)
+    }
+}
+
+/// What happened, to show that the checks had something to check.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub simulated: Time,
+    pub events: u64,
+    pub faults: u64,
+    pub steps: u64,
+    pub replayed_steps: u64,
+    pub fences: u64,
+    pub resyncs: u64,
+    pub restores: u64,
+    pub checkpoints: u64,
+    pub elections: u64,
+    /// Runs in which more disks were bad at once than the run is promised to survive.
+    pub runs_over_budget: u64,
+    /// How often such a run then lost entries of which its leader had been shown no proof.
+    pub losses_over_budget: u64,
+    /// Of the time of every event. Two runs that differ at all differ in this.
+    pub fingerprint: u64,
+}
+
+impl AddAssign for Counts {
+    fn add_assign(&mut self, other: Self) {
+        self.simulated += other.simulated;
+        self.events += other.events;
+        self.faults += other.faults;
+        self.steps += other.steps;
+        self.replayed_steps += other.replayed_steps;
+        self.fences += other.fences;
+        self.resyncs += other.resyncs;
+        self.restores += other.restores;
+        self.checkpoints += other.checkpoints;
+        self.elections += other.elections;
+        self.runs_over_budget += other.runs_over_budget;
+        self.losses_over_budget += other.losses_over_budget;
+        self.fingerprint ^= other.fingerprint;
+    }
+}

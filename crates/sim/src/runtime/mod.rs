@@ -1,0 +1,13 @@
+//! How the simulated cluster behaves: models of what the real runtimes, the network and the
+//! trainers do. Each file adds methods to [`World`](crate::world::World).
+
+mod bandwidth;
+mod buffer;
+mod coordinator;
+mod faults;
+mod host;
+mod keeper;
+mod network;
+mod process;
+mod trace;
+mod trainer;

@@ -1,0 +1,44 @@
+//! The transfers that wait for a host's link.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::state::{
+    connection::{ConnectionId, Packet},
+    event::KeeperWork,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Flow {
+    Peer(ConnectionId),
+    Checkpoints,
+}
+
+/// What happens once a transfer's last byte has been sent.
+pub enum Cargo {
+    Packet(ConnectionId, Packet),
+    Checkpoint(KeeperWork),
+}
+
+#[derive(Default)]
+pub struct Link {
+    /// Each transfer has the number of bytes that it has yet to send.
+    pub flows: BTreeMap<Flow, VecDeque<(u64, Cargo)>>,
+    pub last_served: Option<Flow>,
+    pub is_busy: bool,
+}
+
+impl Link {
+    pub fn has_queued(&self, flow: Flow) -> bool {
+        self.flows.contains_key(&flow)
+    }
+
+    /// Drops the packets of a connection that `is_wanted` rejects.
+    pub fn retain(&mut self, id: ConnectionId, is_wanted: impl Fn(&Packet) -> bool) {
+        if let Some(queue) = self.flows.get_mut(&Flow::Peer(id)) {
+            queue.retain(
+                |(_, cargo)| matches!(cargo, Cargo::Packet(_, packet) if is_wanted(packet)),
+            );
+        }
+        self.flows.retain(|_, queue| !queue.is_empty());
+    }
+}

@@ -1,0 +1,62 @@
+//! What coordinators and hosts have in common: a process and a clock.
+
+use std::time::Duration;
+
+use spareline_protocol::Now;
+
+use crate::{state::event::Local, time::Time};
+
+/// A machine. The hosts come first, then the coordinators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Node(pub(crate) usize);
+
+/// A monotonic clock that may run at any rate, and jump ahead.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Clock {
+    set_at: Time,
+    set_to: Now,
+    percent: u32,
+}
+
+impl Clock {
+    pub fn new(at: Time, reading: Now, percent: u32) -> Self {
+        Self { set_at: at, set_to: reading, percent }
+    }
+
+    pub fn read(&self, at: Time) -> Now {
+        self.set_to + scale(at - self.set_at, self.percent, 100)
+    }
+
+    pub fn time_of(&self, reading: Now) -> Time {
+        self.set_at + scale(reading.saturating_sub(self.set_to), 100, self.percent)
+    }
+}
+
+fn scale(span: Duration, times: u32, over: u32) -> Duration {
+    Duration::from_nanos(span.as_nanos() as u64 * u64::from(times) / u64::from(over))
+}
+
+#[derive(Default)]
+pub struct Process {
+    pub name: String,
+    /// Drawn at each start; `None` while the process is dead. It is a host's incarnation.
+    pub life: Option<u64>,
+    /// Its machine is off too, and does not even refuse connections.
+    pub is_off: bool,
+    pub is_paused: bool,
+    /// It waits for its disk.
+    pub is_syncing: bool,
+    pub clock: Clock,
+    /// Since when it has been up with no fault touching it, provided that none does now.
+    pub calm_since: Time,
+    pub alarm: Option<Time>,
+    pub spins: u32,
+    /// What came while it stood still.
+    pub backlog: Vec<Local>,
+}
+
+impl Process {
+    pub fn named(name: String) -> Self {
+        Self { name, ..Self::default() }
+    }
+}
