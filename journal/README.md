@@ -34,6 +34,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [A replayed step is an ordinary round](replay-is-a-round.md) | No second protocol. |
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
+| [Plain PyTorch's result, or a refusal](plain-pytorch-or-refused.md) | Scripts that trained wrongly and exited with 0. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | FSDP2 without restarting healthy processes. |
 | [Taking Spareline's work off a GPU's critical path](off-the-critical-path.md) | Copies as checked guesses, and one kernel; off until a GPU has run them. |
 | [Crews that are slow to meet](crews-that-are-slow-to-meet.md) | Two livelocks that a fast process group hides. |

@@ -24,7 +24,6 @@ parser.add_argument("--workers", type=int, default=0)
 parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
 parser.add_argument("--crash-at", type=int, help="the batch that no host gets past")
 parser.add_argument("--odd-host", help="the host whose model differs")
-parser.add_argument("--measure", action="store_true", help="on_step reads the weights")
 args = parser.parse_args()
 name = os.environ.get("SPARELINE_NAME", "far")
 # So that `fast_cuda` cuts even this model's gradient into several buckets and chunks.
@@ -47,8 +46,6 @@ counters = {"batches": 0}
 
 def count(commit: spareline.Commit) -> None:
     counters["batches"] += commit.groups
-    if args.measure:
-        counters["norms"] = counters.get("norms", 0) + model.wide.norm().item()
 
 
 def strikes(fault: str) -> bool:

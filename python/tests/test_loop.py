@@ -4,13 +4,12 @@ import re
 from collections import defaultdict
 from contextlib import closing
 from pathlib import Path
-from signal import SIGKILL
 
 import pytest
 import torch
 
 import mixture
-from cluster import Cluster, SecuredCluster, lines
+from cluster import Cluster, lines
 from reference import parts_of
 
 SCRIPT = Path(mixture.__file__)
@@ -55,15 +54,6 @@ def test_a_sharded_run_and_changes_of_its_settings(cluster: Cluster, tmp_path_fa
             new.launch(options, SCRIPT, new.out, "--steps=1", f"--lr={rate}")
             new.finish()
             assert reports(new)[1][0]["lr"] == pytest.approx(expected)
-
-
-def test_a_slow_resync_ends_although_on_step_reads_across_shares(tmp_path):
-    with closing(SecuredCluster(tmp_path)) as cluster:
-        cluster.deploy(3, "--measure", groups=2, resync_mbit=40)
-        cluster.train(groups=2)
-        cluster.send(SIGKILL, cluster.holder(0))
-        cluster.until("the spare had resynced", lambda: cluster.events("resynced"))
-        cluster.train(groups=2)
 
 
 def reports(cluster: Cluster) -> dict[int, list[dict]]:

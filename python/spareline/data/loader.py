@@ -86,7 +86,7 @@ class BatchLoader:
             prefetch_factor=loader.prefetch_factor,
             persistent_workers=workers,
         )
-        # Starts the workers now, so that a spare has them ready.
+        # This starts the workers now, so that a spare has them ready when it gets a slot.
         self._iterator = iter(self._loader)
 
     def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
@@ -130,7 +130,7 @@ class _Upcoming(data.Sampler[BatchId]):
 
 
 class _Batches(data.Dataset[Any]):
-    """A dataset of whole batches, indexed by batch_id."""
+    """A dataset of whole batches, indexed by `BatchId`."""
 
     def __init__(self, loader: data.DataLoader[Any]) -> None:
         self._dataset = cast(Any, loader.dataset)
@@ -177,16 +177,16 @@ def _shuffles(loader: data.DataLoader[Any]) -> bool:
     raise refusal(cause, _USE_A_FUNCTION)
 
 
-def _start_worker(theirs: Callable[[int], None] | None, index: int) -> None:
+def _start_worker(users_init: Callable[[int], None] | None, index: int) -> None:
     # A worker that outlived a killed trainer could keep its sockets open, and hide its death.
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    if theirs is not None:
+    if users_init is not None:
         info = data.get_worker_info()
         assert info is not None and isinstance(info.dataset, _Batches)
-        # Their function expects to find their dataset there.
+        # The user's `worker_init_fn` expects to find the user's dataset there.
         object.__setattr__(info, "dataset", info.dataset._dataset)
-        theirs(index)
+        users_init(index)
 
 
 def _unchanged(batch: Any) -> Any:

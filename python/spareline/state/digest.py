@@ -27,7 +27,7 @@ _WORDS = {1: torch.int8, 2: torch.int16, 4: torch.int32}
 
 @dataclass(frozen=True)
 class Pending:
-    """A digest of which a GPU may still be taking a part."""
+    """A digest that a GPU may still be computing."""
 
     known: int = 0
     queued: tuple[Tensor, ...] = ()
@@ -49,7 +49,7 @@ class Reader:
         self._runs = _Runs({}, use_kernel)
 
     def start(self, tensors: Mapping[str, Tensor]) -> Pending:
-        """Of the tensors as the work that is queued so far will leave them."""
+        """Queues a digest of these tensors, behind the work that is already on the device."""
         dense: dict[str, Tensor] = {}
         strided: dict[str, Tensor] = {}
         for name, tensor in tensors.items():
@@ -58,12 +58,12 @@ class Reader:
         places: list[object] = [(k, t.data_ptr(), t.nbytes, t.dtype) for k, t in dense.items()]
         if places != self._places:
             self._runs, self._places = _Runs(dense, self._use_kernel), places
-        # The others are read from copies in row-major order, which are good for one digest.
+        # Non-contiguous tensors are read from row-major copies, which are made anew each time.
         return self._runs.start() + _Runs(strided, self._use_kernel).start()
 
 
 class _Runs:
-    """Tensors as runs of words. It keeps their memory, so no other can take their addresses."""
+    """Tensors as runs of words. It holds their memory, so that their addresses are not reused."""
 
     def __init__(self, tensors: Mapping[str, Tensor], use_kernel: bool) -> None:
         self._here = []
@@ -97,7 +97,7 @@ def of_tensors(tensors: Mapping[str, Tensor]) -> int:
 
 
 def key_and_word_bytes(name: str, dtype: torch.dtype) -> tuple[int, int]:
-    """What the native code must know of a tensor to digest it."""
+    """The key and the word size that the native code needs to digest a tensor."""
     return _key(name), min(dtype.itemsize, 4)
 
 

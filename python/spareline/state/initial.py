@@ -1,4 +1,4 @@
-"""The state that the script built, kept on disk: a run without a checkpoint falls back to it."""
+"""The state that the script built, which is kept on disk in case the run restores to step 0."""
 
 import tempfile
 from pathlib import Path
@@ -13,7 +13,7 @@ class InitialState:
     def __init__(self, state: State, folder: Path) -> None:
         self._state = state
         folder.mkdir(parents=True, exist_ok=True)
-        # It has no name, so it goes with the process however that ends.
+        # The file has no name, so it disappears when the process ends, even after a crash.
         self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
         shares = 1 + state.size_bytes() // _SHARE_BYTES
         self._sizes = [self._file.write(state.snapshot(i, shares).bytes) for i in range(shares)]

@@ -14,7 +14,7 @@ from torch import Tensor
 from spareline.errors import refusal
 from spareline.tensors import DTYPE_NAMES
 
-#: Makes the tensor of this name; on the CPU if the flag is set, else on the model's device.
+#: Builds the tensor of this name, on the CPU if the flag is set, or else on the model's device.
 Restore = Callable[[str, bool], Tensor]
 
 

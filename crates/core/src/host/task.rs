@@ -141,7 +141,7 @@ pub struct Layout {
     /// The most chunks that the state can usefully be cut into.
     pub shares_max: u32,
     /// The update runs user code, which may compute one share from another. A host that applies
-    /// steps to some of the shares would then never pass its digest check, so after one failed
+    /// steps to some of the shares may then fail its digest check each time, so after a failed
     /// resync it asks for the state in one piece.
     pub update_may_span_shares: bool,
     /// The trainer moves gradients between groups itself, as over NCCL.

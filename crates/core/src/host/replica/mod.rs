@@ -541,3 +541,33 @@ impl Replica {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::PeerMessage;
+
+    use super::*;
+    use crate::host::testing::{DIGEST, SLOT, layout, ms, sent, view};
+
+    /// Starts a resync whose digest then turns out wrong. Returns how many chunks it was cut into.
+    fn fail_a_resync(replica: &mut Replica, view: &ClusterView) -> u32 {
+        let mut out = Vec::new();
+        replica.fetch(ms(0), view, &mut out).unwrap();
+        let Some((_, PeerMessage::WantState { share, .. })) = sent(&mut out).pop() else {
+            panic!("no chunk was requested");
+        };
+        let reason = replica.on_digest(ms(0), view, DIGEST, &mut out).unwrap_err();
+        replica.discard(view, reason, &mut out);
+        share.of
+    }
+
+    #[test]
+    fn an_update_that_may_span_chunks_gets_one_chunk_after_a_failed_resync() {
+        for (update_may_span_shares, expected) in [(false, 4), (true, 1)] {
+            let (mut replica, view) = (Replica::default(), view(&[1, 2], 8));
+            replica.on_allocated(&view, SLOT.rank, Layout { update_may_span_shares, ..layout() });
+            assert_eq!(fail_a_resync(&mut replica, &view), 4);
+            assert_eq!(fail_a_resync(&mut replica, &view), expected);
+        }
+    }
+}

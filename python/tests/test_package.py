@@ -1,0 +1,34 @@
+"""The shape of the package."""
+
+import ast
+import subprocess
+import sys
+from graphlib import TopologicalSorter
+from pathlib import Path
+
+import spareline
+
+ROOT = Path(spareline.__file__).parent
+
+
+def test_no_modules_import_each_other_in_a_circle():
+    files = {
+        ".".join(file.relative_to(ROOT.parent).with_suffix("").parts): file
+        for file in ROOT.rglob("*.py")
+    }
+    imports: dict[str, set[str]] = {name: set() for name in files}
+    for name, file in files.items():
+        for node in ast.walk(ast.parse(file.read_text())):
+            if isinstance(node, ast.ImportFrom):
+                targets = {node.module, *(f"{node.module}.{each.name}" for each in node.names)}
+                imports[name] |= targets & files.keys()
+    TopologicalSorter(imports).prepare()
+
+
+def test_every_public_name_exists_and_is_documented():
+    assert all(getattr(spareline, name).__doc__ for name in spareline.__all__)
+
+
+def test_the_command_starts_without_importing_torch():
+    check = "import sys, spareline.cli; assert 'torch' not in sys.modules"
+    subprocess.run([sys.executable, "-c", check], check=True)
