@@ -32,11 +32,6 @@ impl<'a> Copies<'a> {
         self.by_rank[rank.index()].iter().any(|&other| other != host)
     }
 
-    /// Whether some host has applied the last step to its copy of this rank, or is about to.
-    pub fn has_usable(&self, rank: Rank, is_stuck: impl Fn(HostId) -> bool) -> bool {
-        self.by_rank[rank.index()].iter().any(|&host| !is_stuck(host))
-    }
-
     /// Whether `host` may take the rank `next`, or go home if there is none. A yes counts its copy
     /// as gone, so that two hosts cannot each go on the strength of the other's.
     ///

@@ -7,10 +7,10 @@ use super::{
     ballot::Verdict,
     detector::{Severity, Suspicion, detect, is_reduction_stalled},
     recovery::{lost_lane, settled_digests},
-    response::{Moment, evict, ready_replacements, respond},
+    response::{evict, evict_above_quorum, ready_replacements, respond},
     staffing::Staffing,
 };
-use crate::ledger::{Cause, Entry, Evidence, Fault, Ledger, Lineup, Phase, Role, Tally};
+use crate::ledger::{Cause, Entry, Fault, Ledger, Lineup, Phase, Role, Tally};
 
 impl Leader {
     pub(super) fn decide(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
@@ -25,14 +25,12 @@ impl Leader {
             return Some(self.count(now, ledger));
         }
         self.recovery.observe(self.sessions.view(now, ledger));
-        let mut suspicions = detect(self.observations(now, ledger));
+        let mut suspicions = detect(self.sessions.view(now, ledger), &self.stragglers);
         match self.non_finite.judge(self.sessions.view(now, ledger)) {
             Err(refusal) => return Some(Entry::End(Ending::Failed(refusal))),
-            Ok(faults) => {
-                suspicions.extend(faults.into_iter().map(|Fault { host, cause, .. }| {
-                    Suspicion::new(Severity::Failed, host, cause, Evidence::Reported)
-                }))
-            }
+            Ok(faults) => suspicions.extend(
+                faults.into_iter().map(|fault| Suspicion { fault, severity: Severity::Failed }),
+            ),
         }
         self.fence(now, ledger, &mut suspicions)
             .or_else(|| self.admit(now, ledger))
@@ -90,7 +88,9 @@ impl Leader {
                 && view.crew(group).all(|host| agrees(host) && !view.is_leaving(host))
         }));
         lineup.moves = ready_replacements(view).filter(|relief| agrees(relief.host)).collect();
-        respond(view, &mut self.stragglers.suspicions(view), Moment::AtCommit, &mut lineup);
+        for straggler in self.stragglers.suspicions(view) {
+            evict_above_quorum(view, &mut lineup, &[straggler.fault]);
+        }
         // A host that wants to leave, and for which there is no understudy, takes its group out.
         for group in self.unrelieved.iter() {
             if is_unrelieved(view, group) && lineup.roster.len() > view.quorum() {
@@ -112,17 +112,17 @@ impl Leader {
     /// Gives up the round in flight, if it cannot finish or is not worth waiting for.
     fn fence(&self, now: Now, ledger: &Ledger, suspicions: &mut Vec<Suspicion>) -> Option<Entry> {
         let (view, mut lineup) = (self.sessions.view(now, ledger), unchanged(ledger));
-        respond(view, suspicions, Moment::DuringStep, &mut lineup);
+        respond(view, suspicions, &mut lineup);
         // A lone group has no peer to be compared with, until it is given one.
         if lineup.faults.is_empty()
             && lineup.roster.len() == 1
             && !lineup.roster.iter().all(|group| view.has_gradient(group))
-            && self.attempts.is_long_overdue(view)
+            && view.is_long_overdue()
         {
             lineup.roster.extend(view.reserve());
         }
         let has_change = !lineup.faults.is_empty() || lineup.roster != *ledger.roster();
-        lineup.redo = !has_change && is_reduction_stalled(self.observations(now, ledger));
+        lineup.redo = !has_change && is_reduction_stalled(view);
         (has_change || lineup.redo).then(|| reshape(ledger, lineup))
     }
 
@@ -214,7 +214,7 @@ impl Leader {
         let roster = self.recovery.roster(view)?;
         // A leader that has stopped hearing the hosts pauses the run, and would then resume it with
         // whichever group it heard last. So each host must have reported since the pause began.
-        let is_heard = |host| view.session(host).heard_at >= self.attempts.round_began_at;
+        let is_heard = |host| view.session(host).heard_at >= view.timing().round_began_at;
         if !roster.iter().all(|group| view.crew(group).all(is_heard)) {
             return None;
         }

@@ -6,7 +6,6 @@
 //! deposed leader can do no harm: it gets nothing applied.
 
 mod admission;
-mod attempt;
 mod ballot;
 mod briefing;
 mod copies;
@@ -30,14 +29,8 @@ use std::{
 use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Step};
 
 use self::{
-    admission::Applicant,
-    attempt::Attempts,
-    ballot::Ballot,
-    detector::{LinkHistory, Observations, Stragglers},
-    non_finite::NonFinite,
-    recovery::Recovery,
-    sessions::Sessions,
-    timing::TimingStats,
+    admission::Applicant, ballot::Ballot, detector::Stragglers, non_finite::NonFinite,
+    recovery::Recovery, sessions::Sessions, timing::TimingStats,
 };
 pub use self::{
     requests::CommandId,
@@ -45,7 +38,7 @@ pub use self::{
 };
 use crate::{
     archive::{Archivist, HostView, Order, Scene},
-    ledger::{Change, Entry, Evidence, Fault, Ledger, Phase, Role},
+    ledger::{Change, Entry, Ledger, Phase, Role},
 };
 
 /// Each wake walks over every host, so a larger run is looked at less often.
@@ -75,11 +68,9 @@ pub struct Leader {
     recovery: Recovery,
 
     ballot: Ballot,
-    attempts: Attempts,
     /// Unknown if the step began under another leader, or was interrupted by a pause.
     step_began: Option<Now>,
     stragglers: Stragglers,
-    links: LinkHistory,
     non_finite: NonFinite,
     /// Groups with a host that wants to leave, and for which no understudy was to be had.
     unrelieved: GroupSet,
@@ -120,10 +111,8 @@ impl Leader {
             archivist: Archivist::new(now, term),
             recovery: Recovery::new(now, ledger),
             ballot: Ballot::new(ledger),
-            attempts: Attempts::first(heard_at),
             step_began: None,
             stragglers: Stragglers::default(),
-            links: LinkHistory::default(),
             non_finite: NonFinite::default(),
             unrelieved: GroupSet::default(),
             halt: None,
@@ -154,43 +143,28 @@ impl Leader {
     /// Whether the run ought to be training, and is not.
     pub(crate) fn is_stalled(&self, ledger: &Ledger) -> bool {
         ledger.phase() == Phase::BelowQuorum
-            || self.attempts.is_long_overdue(self.sessions.view(self.now(), ledger))
+            || self.sessions.view(self.now(), ledger).is_long_overdue()
     }
 
-    fn observations<'a>(&'a self, now: Now, ledger: &'a Ledger) -> Observations<'a> {
-        let Self { attempts, links, stragglers, .. } = self;
-        Observations { view: self.sessions.view(now, ledger), attempts, links, stragglers }
-    }
-
-    /// Checks what must hold between any two events. The simulator calls this after each one.
-    ///
-    /// # Panics
-    ///
-    /// If the leader's state contradicts itself or the ledger.
-    pub fn check_invariants(&self, ledger: &Ledger) {
-        let (seating, timing) = (ledger.seating(), &self.sessions.timing);
-        assert_eq!(self.sessions.all.len(), seating.hosts().len(), "each host has one session");
-        assert!(self.ballot.fits(ledger), "only the participants vote, and each is counted once");
-        assert_eq!(
-            ledger.phase().is_working(),
-            !ledger.roster().is_empty(),
-            "a paused run is idle"
-        );
-        assert!(timing.blocking_timeout <= timing.heartbeat_timeout, "the timeouts are in order");
-        for ((_, record), session) in seating.hosts().zip(&self.sessions.all) {
-            if let Some(link) = session.link {
-                assert!(!session.closed, "a connected host does not count as closed");
-                let is_known = self.callers.contains(&(link, record.peer.incarnation));
-                assert!(is_known, "the leader will notice when a host's connection closes");
-            }
-        }
-        for (&incarnation, applicant) in &self.lobby {
-            assert!(seating.incarnated(incarnation).is_none(), "no host waits to join twice");
-            assert!(
-                self.callers.contains(&(applicant.link, incarnation)),
-                "applicants are connected"
-            );
-        }
+    /// Checks what must hold between any two events. The error is the first rule that does not.
+    pub fn check_invariants(&self, ledger: &Ledger) -> Result<(), &'static str> {
+        let (seating, Sessions { all, timing }) = (ledger.seating(), &self.sessions);
+        let connected = seating
+            .hosts()
+            .zip(all)
+            .filter_map(|((_, it), s)| Some((s.link?, it.peer.incarnation)));
+        let mut callers =
+            connected.chain(self.lobby.iter().map(|(&it, waiting)| (waiting.link, it)));
+        let rules = [
+            (all.len() == seating.hosts().len(), "each host has one session"),
+            (all.iter().all(|it| !it.closed || it.link.is_none()), "a closed host has no link"),
+            (callers.all(|it| self.callers.contains(&it)), "a link that closes is noticed"),
+            (self.lobby.keys().all(|&it| seating.incarnated(it).is_none()), "no host joins twice"),
+            (self.ballot.fits(ledger), "only the participants vote, and each is counted once"),
+            (ledger.phase().is_working() != ledger.roster().is_empty(), "a paused run is idle"),
+            (timing.blocking_timeout <= timing.heartbeat_timeout, "the timeouts are in order"),
+        ];
+        rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
     }
 
     pub(crate) fn wake_at(&self) -> Now {
@@ -298,18 +272,22 @@ impl Leader {
                 Change::Committed { .. } | Change::Replayed { .. } => is_new_step = true,
                 Change::Roster { ref roster, ref left, ref entered, .. } => {
                     is_new_round = true;
-                    self.attempts.record_round(now, roster, left, entered);
+                    let before = roster.without(entered).iter().chain(left.iter()).collect();
+                    self.sessions.timing.begin_round(now, &before, roster);
                     self.step_began = self.step_began.filter(|_| !roster.is_empty());
                 }
                 Change::Restore { .. } => {
-                    self.attempts = Attempts::first(now);
+                    self.sessions.timing.begin_step(now);
                     self.sessions.all.iter_mut().for_each(|session| session.watched_since = now);
                 }
                 Change::Joined(host) => self.on_joined(now, ledger, host),
                 Change::Seated { host, .. } | Change::Understudy { host, .. } => {
                     (self.sessions[host].seated_at, self.sessions[host].watched_since) = (now, now);
                 }
-                Change::Fault { fault, .. } => self.on_blamed(now, ledger, fault),
+                Change::Fault { fault, .. } => {
+                    let quarantine = response::quarantine(self.sessions.view(now, ledger), fault);
+                    self.sessions[fault.host].benched_until = now + quarantine;
+                }
                 Change::Ended(_) => self.inherited_ending = false,
                 _ => {}
             }
@@ -336,16 +314,6 @@ impl Leader {
         }
     }
 
-    fn on_blamed(&mut self, now: Now, ledger: &Ledger, Fault { host, cause, evidence }: Fault) {
-        let (failures, timeouts) = (ledger.seating().host(host).strikes, &ledger.spec().timeouts);
-        let step = self.sessions.timing.step.get();
-        self.sessions[host].benched_until =
-            now + response::quarantine(cause, failures, step, timeouts);
-        if let Evidence::BrokenLink { peer, .. } = evidence {
-            self.links.record(now, timeouts.link_memory, host, peer);
-        }
-    }
-
     fn open_round(&mut self, now: Now, ledger: &Ledger, is_new_step: bool) {
         let heard = if is_new_step { ledger.position().previous() } else { ledger.position() };
         let records = ledger.records_since((ledger.restore(), heard));
@@ -354,7 +322,7 @@ impl Leader {
         self.ballot = Ballot::new(ledger);
         self.voted_at = None;
         if is_new_step {
-            self.attempts = Attempts::first(now);
+            self.sessions.timing.begin_step(now);
             self.step_began = ledger.phase().is_working().then_some(now);
             self.has_announced_step = true;
         }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank, Timeouts};
 
-use super::{Presence, View, ballot::majority, detector::is_stuck_behind};
+use super::{Presence, View, ballot::majority, detector::check_last_copy};
 use crate::ledger::{Cause, Ledger};
 
 #[derive(Debug)]
@@ -122,7 +122,7 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
         let silent_for = view.session(host).silent_for(view.now);
         let has_copy = view.copy(host).is_some();
         match view.presence(host) {
-            Presence::Alive => has_copy && !is_stuck_behind(view, host),
+            Presence::Alive => has_copy && check_last_copy(view, host).is_none(),
             Presence::Closed => silent_for < view.timeouts().reconnect && has_copy,
             Presence::Awaited | Presence::Silent => {
                 let is_unknown = view.session(host).told_seat.is_none()

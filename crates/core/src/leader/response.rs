@@ -6,43 +6,26 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{GroupSet, Timeouts};
+use spareline_protocol::GroupSet;
 
 use super::{
     Presence, View,
     detector::{Severity, Suspicion},
 };
 use crate::{
-    ledger::{Cause, Evidence, Fault, Lineup},
+    ledger::{Cause, Fault, Lineup},
     placement::Move,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Moment {
-    /// A change now makes the participants redo the reduction.
-    DuringStep,
-    /// Every vote is in, so a change costs nothing.
-    AtCommit,
-}
-
 /// Adds to `lineup` the evictions and replacements that the suspicions call for, and removes from
 /// `suspicions` those that an outage explains.
-pub(super) fn respond(
-    view: View,
-    suspicions: &mut Vec<Suspicion>,
-    moment: Moment,
-    lineup: &mut Lineup,
-) {
+pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, lineup: &mut Lineup) {
     discount_outages(view, suspicions);
     let of = |severity| suspicions.iter().filter(move |it| it.severity == severity);
-    if moment == Moment::AtCommit {
-        let stragglers = of(Severity::Slow).filter(|it| view.participates(it.fault.host));
-        return stragglers.for_each(|it| evict_above_quorum(view, lineup, &[it.fault]));
-    }
     // A standby that cannot be replaced stays suspected, but its failure is logged only once.
     let is_logged = |it: &Suspicion| {
         it.is_lasting()
-            && view.ledger.seating().host(it.fault.host).blamed == Some(it.fault.cause)
+            && view.ledger.seating().host(it.fault.host).blamed.is_some_and(Cause::is_lasting)
             && !view.participates(it.fault.host)
     };
     of(Severity::Failed).filter(|it| !is_logged(it)).for_each(|it| evict(view, lineup, it.fault));
@@ -93,8 +76,7 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     let alive = || view.ledger.seating().hosts().filter(|&(host, _)| view.is_alive(host));
     let deaf = alive().filter(|&(host, _)| view.session(host).report.deaf);
     let is_leader_mute = deaf.count() * 2 > alive().count();
-    let quitters =
-        suspicions.iter().filter(|it| matches!(it.fault.evidence, Evidence::GaveUp { .. }));
+    let quitters = suspicions.iter().filter(|it| it.fault.cause == Cause::TrainerFailed);
     let quitters: GroupSet = quitters.filter_map(|it| view.group(it.fault.host)).collect();
     suspicions.retain(|it| match (it.fault.cause, it.severity) {
         // At the quorum, only the full heartbeat timeout counts.
@@ -114,22 +96,16 @@ pub(super) fn replacement_timeout(view: View) -> Duration {
 }
 
 /// How long a host is not relied on after its latest failure.
-pub(super) fn quarantine(
-    cause: Cause,
-    failures: u32,
-    step: Duration,
-    timeouts: &Timeouts,
-) -> Duration {
+pub(super) fn quarantine(view: View, Fault { host, cause, .. }: Fault) -> Duration {
     // A crash or an outage is over when the host returns. The faults named here may persist
     // unseen, and only another costly attempt would show that.
-    let (free_failures, doublings_max) = match cause {
-        Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite | Cause::BadBatch => {
-            (0, 4)
-        }
-        _ => (1, 3),
-    };
-    let Some(doublings) = failures.checked_sub(free_failures + 1) else { return Duration::ZERO };
-    step.max(timeouts.quarantine_min) * (1 << doublings.min(doublings_max))
+    let may_persist = matches!(
+        cause,
+        Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite | Cause::BadBatch
+    );
+    let doublings = view.failures(host).min(5).checked_sub(if may_persist { 1 } else { 2 });
+    let shortest = view.timing().step.get().max(view.timeouts().quarantine_min);
+    doublings.map_or(Duration::ZERO, |doublings| shortest * (1 << doublings))
 }
 
 /// The replacements that are ready to take over a participant's slot.
@@ -154,7 +130,8 @@ pub(super) fn evict(view: View, lineup: &mut Lineup, fault: Fault) {
     lineup.faults.push(fault);
 }
 
-fn evict_above_quorum(view: View, lineup: &mut Lineup, faults_of_group: &[Fault]) {
+/// Evicts hosts of one group that could still do their work, unless the run would have to pause.
+pub(super) fn evict_above_quorum(view: View, lineup: &mut Lineup, faults_of_group: &[Fault]) {
     if lineup.roster.len() > view.quorum() {
         faults_of_group.iter().for_each(|&fault| evict(view, lineup, fault));
     }
@@ -188,13 +165,15 @@ mod tests {
                 |c| { c.evict(&[6, 7], None); c.session("g6r0").benched_until = NOW; c.doing("g1r1", Compute, 3000); }, &[1, 6], &["g1r1"]),
             ("a stalled standby is blamed only once",
                 |c| { c.evict(&[1], Some(("g1r1", Cause::Hung))); c.doing("g1r1", Compute, 9000).cancelled_for = Some(ms(8000)) }, &[1], &[]),
+            ("even if it shows two symptoms",
+                |c| { c.evict(&[1], Some(("g1r1", Cause::Deaf))); c.doing("g1r1", Compute, 9000).cancelled_for = Some(ms(9000)) }, &[1], &[]),
         ];
         for (name, stage, absent, blamed) in rows {
             let mut cluster = Cluster::new();
             stage(&mut cluster);
             let view = cluster.leader.view(NOW, &cluster.ledger);
             let mut lineup = Lineup { roster: cluster.ledger.roster().clone(), ..Lineup::default() };
-            respond(view, &mut cluster.suspicions(), Moment::DuringStep, &mut lineup);
+            respond(view, &mut cluster.suspicions(), &mut lineup);
             let out: Vec<_> = (0..8).filter(|&it| !lineup.roster.contains(GroupId(it))).collect();
             let slots: Vec<_> = lineup.faults.iter().map(|it| cluster.slot(it.host).to_string()).collect();
             assert!(out == *absent && slots == *blamed, "{name}: {out:?} {slots:?}");
@@ -206,8 +185,12 @@ mod tests {
         for (cause, seconds) in
             [(Cause::Closed, [0, 1, 2, 4, 8, 8]), (Cause::Slow, [1, 2, 4, 8, 16, 16])]
         {
-            let after =
-                |failures| quarantine(cause, failures, ms(40), &Timeouts::default()).as_secs();
+            let mut cluster = Cluster::new();
+            let after = |_| {
+                cluster.evict(&[1], Some(("g1r1", cause)));
+                let fault = Fault::new(cluster.host("g1r1"), cause);
+                quarantine(cluster.leader.view(NOW, &cluster.ledger), fault).as_secs()
+            };
             assert_eq!([1, 2, 3, 4, 5, 6].map(after), seconds);
         }
     }

@@ -135,6 +135,21 @@ impl<'a> View<'a> {
         !self.ledger.phase().is_working()
     }
 
+    /// In the first step of a run, hosts are also busy opening all of their connections.
+    pub(super) fn start_up_allowance(&self) -> Duration {
+        self.timeouts().first_step * (self.ledger.committed().0 == 0).into()
+    }
+
+    /// Whether the round in flight has had the time for several steps.
+    pub(super) fn is_long_overdue(&self) -> bool {
+        let (ledger, participants) = (self.ledger, self.ledger.roster().len());
+        // In a replay, the participants also compute the batches of absent groups.
+        let batches = ledger.steps().groups(ledger.position().next()).map_or(1, GroupSet::len);
+        let steps = 1 + batches.div_ceil(participants.max(1)) as u32;
+        let allowed = self.timing().step.get() * steps + self.patience * 4;
+        !self.is_paused() && self.now > self.timing().round_began_at + allowed
+    }
+
     /// The group in which the host holds a slot.
     pub(super) fn group(&self, host: HostId) -> Option<GroupId> {
         self.ledger.seating().host(host).slot().map(|slot| slot.group)

@@ -10,9 +10,10 @@ use spareline_protocol::{
 use super::{
     Leader, LinkId, Session,
     detector::{Suspicion, detect},
+    timing::TimingStats,
 };
 use crate::{
-    ledger::{Cause, Entry, Fault, Ledger, Lineup, Tally},
+    ledger::{Cause, Entry, Evidence, Fault, Ledger, Lineup, Tally},
     placement::Move,
 };
 
@@ -68,9 +69,9 @@ impl Cluster {
         cluster.append(Entry::Commit { tally, lineup });
 
         cluster.leader = Leader::new(NOW - ms(9000), 1, &cluster.ledger, false);
-        cluster.leader.attempts = super::Attempts::first(NOW - ms(2000));
         let timing = &mut cluster.leader.sessions.timing;
         (0..9).for_each(|_| timing.spread.push(ms(10)));
+        timing.begin_step(NOW - ms(2000));
         timing.update(NOW, &spec.timeouts, 0);
         for (slot, session) in spec.slots().zip(&mut cluster.leader.sessions.all) {
             let holding =
@@ -117,6 +118,27 @@ impl Cluster {
         self.brief_hosts();
     }
 
+    /// Makes the steps take 100 ms.
+    pub fn quicken(&mut self) {
+        self.timing().step.push(ms(100));
+        let reports = self.leader.sessions.all.iter_mut().map(|session| &mut session.report);
+        reports.for_each(|report| report.activity.times.record(HostPhase::Compute, ms(100)));
+    }
+
+    pub fn timing(&mut self) -> &mut TimingStats {
+        &mut self.leader.sessions.timing
+    }
+
+    /// Logs an earlier eviction of one host for a broken link to another.
+    pub fn had_broken_link(&mut self, evicted: &str, peer: &str) {
+        let evidence =
+            Evidence::BrokenLink { peer: self.host(peer), peer_slot: None, broken_links: 1 };
+        let faults = vec![Fault { host: self.host(evicted), cause: Cause::Unreachable, evidence }];
+        let lineup = Lineup { roster: self.ledger.roster().clone(), faults, ..Lineup::default() };
+        self.append(Entry::Reshape { epoch: self.ledger.epoch(), lineup });
+        self.brief_hosts();
+    }
+
     pub fn host(&self, slot: &str) -> HostId {
         self.ledger.seating().holder(slot.parse::<Slot>().unwrap()).unwrap()
     }
@@ -149,7 +171,7 @@ impl Cluster {
     }
 
     pub fn suspicions(&self) -> Vec<Suspicion> {
-        detect(self.leader.observations(NOW, &self.ledger))
+        detect(self.leader.view(NOW, &self.ledger), &self.leader.stragglers)
     }
 
     pub fn slot(&self, host: HostId) -> Slot {

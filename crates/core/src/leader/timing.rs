@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use spareline_protocol::{GroupId, Now, RunSpec, Timeouts};
+use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 
 /// A new leader uses the short timeouts only after it has seen this many rounds of heartbeats.
 const HEARTBEATS_TO_LEARN: u32 = 30;
@@ -56,6 +56,14 @@ pub(super) struct TimingStats {
     pub heartbeat_timeout: Duration,
     /// The shorter heartbeat timeout for a host that an overdue step is waiting for.
     pub blocking_timeout: Duration,
+    /// When the step in flight was announced, or when a paused run resumed it.
+    pub step_began_at: Now,
+    /// When the current round of that step began.
+    pub round_began_at: Now,
+    /// How often that step was started again with the same groups.
+    pub redos: u32,
+    /// How often groups were admitted in the middle of that step.
+    pub admissions: u32,
     grace: Duration,
     heartbeat_interval: Duration,
     began: Now,
@@ -72,6 +80,10 @@ impl TimingStats {
             spread: MovingMedian::default(),
             heartbeat_timeout: Duration::ZERO,
             blocking_timeout: Duration::ZERO,
+            step_began_at: now,
+            round_began_at: now,
+            redos: 0,
+            admissions: 0,
             grace: Duration::ZERO,
             heartbeat_interval: spec.heartbeat(),
             began: now,
@@ -83,6 +95,21 @@ impl TimingStats {
         }
         stats.update(now, &spec.timeouts, 0);
         stats
+    }
+
+    pub fn begin_step(&mut self, now: Now) {
+        (self.step_began_at, self.round_began_at, self.redos, self.admissions) = (now, now, 0, 0);
+    }
+
+    /// Records another round of the same step, whose participants were `before` and are `after`.
+    pub fn begin_round(&mut self, now: Now, before: &GroupSet, after: &GroupSet) {
+        self.round_began_at = now;
+        if before.is_empty() {
+            self.step_began_at = now;
+        } else {
+            self.redos += u32::from(before == after);
+            self.admissions += u32::from(!after.without(before).is_empty());
+        }
     }
 
     /// The least that a host of this group may be late by. Whatever has recently delayed

@@ -24,6 +24,13 @@ pub enum Cause {
     FellBehind,
 }
 
+impl Cause {
+    /// Whether evicting the host's group does nothing to end the fault.
+    pub fn is_lasting(self) -> bool {
+        matches!(self, Self::Hung | Self::Unreachable | Self::Deaf)
+    }
+}
+
 impl fmt::Display for Cause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {

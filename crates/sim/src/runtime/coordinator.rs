@@ -113,7 +113,9 @@ impl World {
         let was_leading = machine.leader().is_some();
         let effects = machine.handle(now, event);
         if let Some((leader, ledger)) = machine.leader().zip(machine.ledger()) {
-            leader.check_invariants(ledger);
+            leader
+                .check_invariants(ledger)
+                .unwrap_or_else(|rule| panic!("a leader must keep this rule: {rule}"));
         }
         let (wake_at, is_leading) = (machine.wake_at(), machine.leader().is_some());
         for effect in &effects {

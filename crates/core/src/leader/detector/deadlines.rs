@@ -6,9 +6,9 @@
 
 use std::{cell::LazyCell, cmp::Reverse, time::Duration};
 
-use spareline_protocol::{Activity, Blocker, GroupId, GroupSet, HostId, HostPhase, Rank, Slot};
+use spareline_protocol::{Activity, Blocker, GroupId, GroupSet, HostId, HostPhase};
 
-use super::{Observations, Severity, Suspicion};
+use super::{Severity, Suspicion};
 use crate::{
     leader::{View, copies::Copies, timing::median},
     ledger::{Cause, Evidence},
@@ -20,7 +20,7 @@ const PEER_FACTOR: u32 = 3;
 const COLD_START_FACTOR: u32 = 100;
 const DOUBLINGS_MAX: u32 = 4;
 
-/// One host's time in its current phase, beside the limit for that phase.
+/// One host's activity, beside the limit for its current phase.
 #[derive(Clone, Copy)]
 struct Deadline {
     host: HostId,
@@ -30,6 +30,48 @@ struct Deadline {
 }
 
 impl Deadline {
+    /// `compute` is how long the groups that have finished this step took, if any has.
+    fn new(view: View, host: HostId, compute: Option<Duration>, margin: Duration) -> Self {
+        let (timeouts, session, mut activity) =
+            (view.timeouts(), view.session(host), view.activity(host));
+        let (phase, step) = (activity.phase, compute.unwrap_or(view.timing().step.get()));
+        // A host is not blamed for a wait from before its round, its assignment or an outage.
+        let round_began_at = view.participates(host).then_some(view.timing().round_began_at);
+        let watched =
+            session.heard_at.saturating_sub(round_began_at.unwrap_or(session.watched_since));
+        if phase == HostPhase::Idle || activity.waits_for == Some(Blocker::Peers) {
+            activity.elapsed = activity.elapsed.min(watched);
+        }
+        // `Init` is several tasks, so a peer that is still in it has recorded only a part.
+        let peers = lane(view, host).filter(|peer| phase != HostPhase::Init || peer.phase != phase);
+        let peer_times = peers.filter_map(|peer| peer.times.get(phase));
+        let (peers_took, limit) = match phase {
+            HostPhase::UserCode => (None, timeouts.user_code),
+            HostPhase::LoadBatch => (None, timeouts.load_batch),
+            HostPhase::Compute => (compute, step + margin),
+            // A resync that makes progress must still not hold up a step without end.
+            HostPhase::Resync
+                if round_began_at.is_some() && watched > timeouts.catch_up + step + margin =>
+            {
+                activity.elapsed = watched;
+                (None, timeouts.catch_up + step + margin)
+            }
+            HostPhase::Idle | HostPhase::Resync | HostPhase::Reduce => (None, step + margin),
+            HostPhase::Snapshot => (None, step + margin + (step / 2).max(view.patience)),
+            // The quickest peer counts, as so large a factor would multiply any delay of the others.
+            HostPhase::Init => {
+                let best = peer_times.min();
+                let limit = best.map_or(Duration::MAX, |took| took * COLD_START_FACTOR);
+                (best, limit.min(timeouts.init_max).max(margin))
+            }
+            _ => match median(peer_times) {
+                None if phase == HostPhase::Rendezvous => (None, timeouts.init_max),
+                usual => (usual, usual.unwrap_or(step) * PEER_FACTOR + margin),
+            },
+        };
+        Self { host, activity, limit, peers_took }
+    }
+
     fn is_missed(&self) -> bool {
         self.activity.elapsed > self.limit
     }
@@ -38,231 +80,137 @@ impl Deadline {
         self.activity.waits_for == Some(Blocker::Collective)
     }
 
-    fn suspicion(&self, severity: Severity, cause: Cause, ranks_waiting: usize) -> Suspicion {
-        let Self { host, activity: Activity { phase, elapsed: observed, .. }, limit, peers_took } =
-            *self;
-        let ranks_waiting = ranks_waiting as u32;
+    fn suspicion(self, severity: Severity, cause: Cause, ranks_waiting: u32) -> Suspicion {
+        let Self { activity: Activity { phase, elapsed: observed, .. }, limit, peers_took, .. } =
+            self;
         let evidence = Evidence::Overdue { phase, observed, limit, peers_took, ranks_waiting };
-        Suspicion::new(severity, host, cause, evidence)
+        Suspicion::new(severity, self.host, cause, evidence)
     }
 }
 
 /// Finds the participants that keep the step from finishing.
-pub(super) fn check_participants(seen: Observations, out: &mut Vec<Suspicion>) {
-    let (view, ledger) = (seen.view, seen.view.ledger);
-    let pace = Pace::of(seen);
+pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
+    let (ledger, step) = (view.ledger, view.timing().step.get());
+    // A replay may have fewer batches than groups, and a group without one is no measure.
+    let working: GroupSet = ledger.round().parts().map(|(_, by)| by).collect();
+    let time = |host| view.took(host).and(view.activity(host).times.get(HostPhase::Compute));
+    let finished = working.iter().filter(|&group| view.has_gradient(group));
+    let times: Vec<_> = finished.filter_map(|it| view.crew(it).filter_map(time).max()).collect();
+    let hosts = || working.iter().flat_map(|group| view.crew(group));
+    let compute = median(times.iter().copied()).or_else(|| median(hosts().filter_map(time)));
+    let is_blocked = |host| view.activity(host).waits_for == Some(Blocker::Collective);
+    let is_comparable = compute.is_some() || !step.is_zero() && hosts().any(is_blocked);
+
     for group in ledger.roster().iter() {
         out.extend(view.crew(group).filter_map(|host| check_abort(view, host, view.patience)));
-        let is_unfinished = |&host: &HostId| {
-            view.took(host).is_none() || view.activity(host).phase == HostPhase::GradNorm
-        };
-        let mut ranks = view.crew(group).filter(is_unfinished).peekable();
-        if let (Some(pace), Some(_)) = (&pace, ranks.peek()) {
-            let margin = pace.margin(seen, group);
-            let deadlines = ranks.map(|host| pace.deadline(seen, host, margin));
-            out.extend(check_group(view, deadlines, Severity::Blocking, Cause::Late));
+        if is_comparable {
+            let margin = margin(view, group, compute, times.len(), working.len());
+            let is_pending =
+                |&it: &_| view.took(it).is_none() || view.activity(it).phase == HostPhase::GradNorm;
+            let ranks = view
+                .crew(group)
+                .filter(is_pending)
+                .map(|it| Deadline::new(view, it, compute, margin));
+            out.extend(check_group(view, ranks, Severity::Blocking, Cause::Late));
         }
     }
     // A lone group has no peer to be compared with. If it cannot apply the last step, only a
     // restore can help, and that needs the run to pause. The first update may be compiling.
     if ledger.roster().len() == 1 && !ledger.step_time().is_zero() {
-        let copies = LazyCell::new(|| Copies::of(view));
-        for (_, host) in view.workers().filter(|&(_, host)| is_stuck_behind(view, host)) {
-            if view
-                .copy(host)
-                .is_some_and(|rank| !copies.has_usable(rank, |it| is_stuck_behind(view, it)))
-            {
-                let (activity, limit) = (view.activity(host), last_copy_limit(view));
-                let deadline = Deadline { host, activity, limit, peers_took: None };
-                out.push(deadline.suspicion(Severity::Failed, Cause::Hung, 0));
-            }
-        }
+        out.extend(view.workers().filter_map(|(_, host)| check_last_copy(view, host)));
     }
 }
 
-/// What the groups that have finished the step say about those that have not.
-struct Pace {
-    /// How long a forward and backward pass takes in a healthy group.
-    compute: Duration,
-    /// The length of a step, by which all margins scale.
-    step: Duration,
-    peers_took: Option<Duration>,
+/// How much longer than its peers a participant may take. The more groups have `finished`, and the
+/// less a wrong eviction would cost, the shorter the margin.
+fn margin(
+    view: View,
+    group: GroupId,
+    compute: Option<Duration>,
     finished: usize,
     total: usize,
-}
-
-impl Pace {
-    /// Returns `None` if nothing suggests that any host should have finished.
-    fn of(seen: Observations) -> Option<Self> {
-        let view = seen.view;
-        let time = |host| view.session(host).report.activity.times.get(HostPhase::Compute);
-        // A replay may have fewer batches than groups, and a group without one is no measure.
-        let groups: GroupSet = view.ledger.round().parts().map(|(_, by)| by).collect();
-        let finished = groups.iter().filter(|&group| view.has_gradient(group));
-        let times: Vec<_> = finished.filter_map(|g| view.crew(g).filter_map(time).max()).collect();
-        let hosts = || groups.iter().flat_map(|group| view.crew(group));
-        let peers_took = median(times.iter().copied())
-            .or_else(|| median(hosts().filter(|&host| view.took(host).is_some()).filter_map(time)));
-        let is_blocked = |host| view.activity(host).waits_for == Some(Blocker::Collective);
-        let usual_step = seen.view.timing().step.get();
-        let usual = peers_took
-            .or_else(|| (!usual_step.is_zero() && hosts().any(is_blocked)).then_some(usual_step))?;
-        let (compute, step) = (usual, usual.max(usual_step));
-        Some(Self { compute, step, peers_took, finished: times.len(), total: groups.len() })
-    }
-
-    /// How much longer than its peers a group may take. The more groups have finished, and the
-    /// less a wrong eviction would cost, the shorter the margin.
-    fn margin(&self, seen: Observations, group: GroupId) -> Duration {
-        let (view, timing, timeouts) = (seen.view, seen.view.timing(), seen.view.timeouts());
-        let Self { step, finished, total, .. } = *self;
-        let spread =
-            timing.spread.largest().map(|most| (most * 3 / 2).max(timing.spread.get() * 3));
-        let long = match (finished, spread) {
-            // Every group may be running code that the script has not declared.
-            (0, _) if self.peers_took.is_none() && total > 1 => return timeouts.user_code,
-            (0, _) => return timeouts.no_peers + step * 10,
-            _ if finished * 2 < total => view.patience * 2 + (step * 3).min(timeouts.late_max),
-            (_, spread) => spread.map_or(step, |it| it.max(step / 2)).min(timeouts.late_max),
+) -> Duration {
+    let (ledger, timing, timeouts) = (view.ledger, view.timing(), view.timeouts());
+    let step = timing.step.get().max(compute.unwrap_or_default());
+    let spread = timing.spread.largest().map(|most| (most * 3 / 2).max(timing.spread.get() * 3));
+    let long = match finished {
+        // Every group may be running code that the script has not declared.
+        0 if compute.is_none() && total > 1 => return timeouts.user_code,
+        0 => return timeouts.no_peers + step * 10,
+        _ if finished * 2 < total => view.patience * 2 + (step * 3).min(timeouts.late_max),
+        _ => spread.map_or(step, |it| it.max(step / 2)).min(timeouts.late_max).max(view.patience),
+    };
+    let is_settled = ledger.steps().groups(ledger.position()).is_some_and(|it| it.contains(group));
+    let mut margin = long;
+    if let Some(spread) = spread.filter(|_| finished * 4 >= total * 3 && is_settled) {
+        // An evicted group misses about two steps, so waiting for it is worth that much.
+        let worth = (step * 2 / total as u32).max(spread);
+        // The report that shows the lateness may take one heartbeat interval more.
+        let floor = timing.blocking_timeout.saturating_sub(ledger.spec().heartbeat());
+        margin = margin.min(worth.max(step / 4).max(floor));
+        // A host that was never at fault keeps its slot when it is evicted for lateness.
+        if finished + 1 == total && view.crew(group).all(|host| view.failures(host) == 0) {
+            margin = margin.min(worth.max(step / 8).max(timing.grace(group)));
         }
-        .max(view.patience);
-        let last_step = view.ledger.steps().groups(view.ledger.position());
-        let is_new = !last_step.is_some_and(|groups| groups.contains(group));
-        let margin = match spread.filter(|_| finished * 4 >= total * 3 && !is_new) {
-            None => long,
-            Some(spread) => {
-                // An evicted group misses about two steps, so waiting for it is worth that much.
-                let worth = (step * 2 / total as u32).max(spread);
-                let short = worth.max(step / 4).max(timing.blocking_timeout).min(long);
-                // A host that was never at fault keeps its slot when it is evicted for lateness.
-                let is_cheap =
-                    finished + 1 == total && view.crew(group).all(|h| view.failures(h) == 0);
-                if is_cheap {
-                    worth.max(step / 8).max(timing.grace(group)).min(short)
-                } else {
-                    short
-                }
-            }
-        };
-        // Groups that replace each other within one step get longer each time, until one finishes.
-        let doubled = margin * (1 << seen.attempts.admissions.saturating_sub(1).min(DOUBLINGS_MAX));
-        let first_step =
-            if view.ledger.is_loading() { timeouts.first_step } else { Duration::ZERO };
-        doubled.min(timeouts.late_max).max(margin) + first_step
     }
-
-    fn deadline(&self, seen: Observations, host: HostId, margin: Duration) -> Deadline {
-        let (view, timeouts) = (seen.view, seen.view.timeouts());
-        let mut activity = view.activity(host);
-        let in_round = view.session(host).heard_at.saturating_sub(seen.attempts.round_began_at);
-        let mut peers_took = None;
-        let limit = match activity.phase {
-            HostPhase::UserCode => timeouts.user_code,
-            HostPhase::LoadBatch => timeouts.load_batch,
-            HostPhase::Compute => {
-                peers_took = self.peers_took;
-                self.compute + margin
-            }
-            // Serving a checkpoint or a peer is no fault, unless that is where the host hangs.
-            HostPhase::Snapshot => self.compute + margin + (self.step / 2).max(view.patience),
-            HostPhase::Resync if in_round > timeouts.catch_up + self.compute + margin => {
-                activity.elapsed = in_round;
-                timeouts.catch_up + self.compute + margin
-            }
-            HostPhase::Idle | HostPhase::Resync | HostPhase::Reduce => {
-                let is_waiting = activity.phase == HostPhase::Resync;
-                activity.elapsed =
-                    if is_waiting { activity.elapsed.min(in_round) } else { in_round };
-                self.compute + margin
-            }
-            phase => {
-                peers_took = median(peer_times(view, host, phase));
-                peers_took.unwrap_or(self.step) * PEER_FACTOR + margin
-            }
-        };
-        Deadline { host, activity, limit, peers_took }
-    }
+    // Groups that replace each other within one step get longer each time, until one finishes.
+    let doubled = margin * (1 << timing.admissions.saturating_sub(1).min(DOUBLINGS_MAX));
+    doubled.min(timeouts.late_max).max(margin) + timeouts.first_step * ledger.is_loading().into()
 }
 
 /// Finds the hosts that keep a group outside the run from returning, and replacements that stall.
-pub(super) fn check_standbys(seen: Observations, out: &mut Vec<Suspicion>) {
-    let (view, ledger) = (seen.view, seen.view.ledger);
-    let copies = LazyCell::new(|| Copies::of(view));
-    // Replacing a host achieves nothing unless its successor can get the state from another.
-    let is_replaceable = |host| rank(view, host).is_some_and(|rank| copies.has_other(rank, host));
-    let absent = ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group));
-    let standbys = absent.clone().flat_map(|group| view.crew(group));
-    let replacements = ledger.seating().understudies().values().copied();
-    let mut stalled = Vec::new();
-    for host in standbys.chain(replacements).filter(|&host| view.is_alive(host)) {
-        let activity = view.activity(host);
-        let is_unaborted = activity.cancelled_for.is_some();
-        if is_unaborted {
-            // A healthy host can be slow to leave a broken collective, and its state is worth a wait.
-            let is_worth_a_wait = view.holding(host).is_some() && !was_late(view, host);
-            let limit = if is_worth_a_wait { stall_limit(seen) } else { view.patience };
-            stalled.extend(check_abort(view, host, limit));
-        } else if activity.phase != HostPhase::Rendezvous && activity.elapsed > view.patience {
-            let deadline = standby_deadline(seen, host);
-            let limit = deadline.peers_took.map(|took| took * PEER_FACTOR + view.patience);
-            let race = Deadline { limit: limit.unwrap_or(Duration::MAX), ..deadline };
-            if deadline.is_missed() {
-                stalled.push(deadline.suspicion(Severity::Failed, Cause::Hung, 0));
-            } else if activity.phase == HostPhase::Init && race.is_missed() {
-                out.push(race.suspicion(Severity::Slow, Cause::Slow, 0));
-            }
-        }
-    }
-    for group in absent {
-        let version = Some(ledger.seating().crew_version(group));
-        let ranks = view.crew(group).filter(|&host| view.session(host).report.warm_for != version);
-        if ranks.clone().any(|host| view.is_in_rendezvous(host)) {
-            let deadlines = ranks.map(|host| standby_deadline(seen, host));
-            stalled.extend(check_group(view, deadlines, Severity::Failed, Cause::Hung));
-        }
-    }
-    out.extend(stalled.into_iter().filter(|it| is_replaceable(it.fault.host)));
-}
-
-fn stall_limit(seen: Observations) -> Duration {
-    seen.view.timeouts().stall + seen.view.timing().step.get() * 3
-}
-
-fn was_late(view: View, host: HostId) -> bool {
-    matches!(view.ledger.seating().host(host).blamed, Some(Cause::Late | Cause::Hung))
-}
-
-fn standby_deadline(seen: Observations, host: HostId) -> Deadline {
-    let (view, timeouts, stall) = (seen.view, seen.view.timeouts(), stall_limit(seen));
-    let mut activity = view.activity(host);
-    // A wait that began before the host's assignment, or before an outage, is not held against it.
-    if activity.waits_for.is_some() || activity.phase == HostPhase::Idle {
-        let watched = view.now.saturating_sub(view.session(host).watched_since);
-        activity.elapsed = activity.elapsed.min(watched);
-    }
-    // A resync is timed from its latest progress, so how long others took over theirs is no measure.
-    let is_comparable = activity.phase != HostPhase::Resync;
-    let peers_took = median(peer_times(view, host, activity.phase)).filter(|_| is_comparable);
-    let usual = peers_took.map(|took| took * PEER_FACTOR);
-    let limit = match activity.phase {
-        HostPhase::UserCode => timeouts.user_code,
-        HostPhase::LoadBatch => timeouts.load_batch,
-        // The quickest peer counts, as so large a factor would multiply any delay of the others.
-        HostPhase::Init => (peer_times(view, host, HostPhase::Init).min())
-            .map_or(timeouts.init_max, |took| took * COLD_START_FACTOR)
-            .min(timeouts.init_max)
-            .max(stall),
-        HostPhase::Rendezvous => usual.map_or(timeouts.init_max, |usual| stall + usual),
-        HostPhase::Update if was_late(view, host) => {
-            usual.unwrap_or_default().max(seen.view.timing().step.get()) + view.patience
-        }
-        HostPhase::Idle | HostPhase::Compute | HostPhase::Reduce if view.is_current(host) => {
-            Duration::MAX
-        }
-        // The host may have been replaced before over a task that rightly takes longer.
-        _ => stall * (1 << view.failures(host).min(DOUBLINGS_MAX)) + usual.unwrap_or_default(),
+pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
+    let seating = view.ledger.seating();
+    let stall = view.timeouts().stall + view.timing().step.get() * 2;
+    // A host that was evicted for lateness is most likely stuck in the task that made it late.
+    let was_late = |host| matches!(seating.host(host).blamed, Some(Cause::Late | Cause::Hung));
+    let deadline = |host| match view.activity(host).phase {
+        HostPhase::Update if was_late(host) => Deadline::new(view, host, None, view.patience),
+        // The host may have been replaced before over a transfer that rightly takes longer.
+        _ => Deadline::new(view, host, None, stall * (1 << view.failures(host).min(DOUBLINGS_MAX))),
     };
-    Deadline { host, activity, limit, peers_took }
+    let absent = view.ledger.spec().group_ids().filter(|&it| !view.ledger.roster().contains(it));
+    let hosts =
+        absent.clone().flat_map(|it| view.crew(it)).chain(seating.understudies().values().copied());
+    let mut stalled = Vec::new();
+    for host in hosts.filter(|&host| view.is_alive(host)) {
+        let activity = view.activity(host);
+        match activity.phase {
+            _ if activity.cancelled_for.is_some() => {
+                // A healthy host can be slow to leave a broken collective. Its state is worth a wait.
+                let is_worth_it = view.holding(host).is_some() && !was_late(host);
+                stalled.extend(check_abort(
+                    view,
+                    host,
+                    if is_worth_it { stall } else { view.patience },
+                ));
+            }
+            HostPhase::Idle | HostPhase::Compute | HostPhase::Reduce if view.is_current(host) => {}
+            phase if phase != HostPhase::Rendezvous && activity.elapsed > view.patience => {
+                let it = deadline(host);
+                let usual = it.peers_took.filter(|_| phase == HostPhase::Init);
+                let race =
+                    usual.map(|took| Deadline { limit: took * PEER_FACTOR + view.patience, ..it });
+                stalled
+                    .extend(it.is_missed().then(|| it.suspicion(Severity::Failed, Cause::Hung, 0)));
+                out.extend(
+                    race.filter(Deadline::is_missed)
+                        .map(|it| it.suspicion(Severity::Slow, Cause::Slow, 0)),
+                );
+            }
+            _ => {}
+        }
+    }
+    for group in absent.filter(|&group| view.crew(group).any(|host| view.is_in_rendezvous(host))) {
+        let version = Some(seating.crew_version(group));
+        let ranks = view.crew(group).filter(|&host| view.session(host).report.warm_for != version);
+        stalled.extend(check_group(view, ranks.map(deadline), Severity::Failed, Cause::Hung));
+    }
+    // Replacing a host achieves nothing unless its successor can get the state from another.
+    let copies = LazyCell::new(|| Copies::of(view));
+    let has_source =
+        |host| seating.host(host).role.place().is_some_and(|it| copies.has_other(it.rank, host));
+    out.extend(stalled.into_iter().filter(|it| has_source(it.fault.host)));
 }
 
 /// A group is overdue once all of its unfinished ranks are, since any of them may be waiting for
@@ -274,19 +222,20 @@ fn check_group(
     cause: Cause,
 ) -> Vec<Suspicion> {
     let missed = ranks.map(|rank| rank.is_missed().then_some(rank));
-    let Some(mut ranks) = missed.collect::<Option<Vec<_>>>() else { return Vec::new() };
-    let is_collective = |it: &Deadline| it.is_blocked() || it.activity.collectives > 0;
-    let ranks_waiting = ranks.iter().filter(|rank| rank.is_blocked()).count();
-    if ranks.iter().any(|it| is_collective(it) || it.activity.phase == HostPhase::Rendezvous) {
+    let mut ranks = missed.collect::<Option<Vec<_>>>().unwrap_or_default();
+    let waiting = ranks.iter().filter(|rank| rank.is_blocked()).count() as u32;
+    let has_collectives =
+        |it: &Deadline| it.activity.collectives > 0 || it.activity.phase == HostPhase::Rendezvous;
+    if waiting > 0 || ranks.iter().any(has_collectives) {
         ranks = Vec::from_iter(ranks.iter().copied().max_by_key(|rank| guilt(view, rank)));
     }
-    let suspect = |rank: &Deadline| {
-        // The first lateness may be a hiccup. A host that is late alone, and again, is replaced.
-        let is_repeated = ranks.len() == 1 && view.failures(rank.host) > 0;
-        let others = ranks_waiting - usize::from(rank.is_blocked());
-        rank.suspicion(severity, if is_repeated { Cause::Hung } else { cause }, others)
-    };
-    ranks.iter().map(suspect).collect()
+    // The first lateness may be a hiccup. A host that is late alone, and again, is replaced.
+    let is_repeated = matches!(ranks[..], [only] if view.failures(only.host) > 0);
+    let cause = if is_repeated { Cause::Hung } else { cause };
+    ranks
+        .iter()
+        .map(|it| it.suspicion(severity, cause, waiting - u32::from(it.is_blocked())))
+        .collect()
 }
 
 /// Orders the ranks of a stuck group by how likely the others are waiting for them.
@@ -294,8 +243,7 @@ fn guilt(view: View, rank: &Deadline) -> impl Ord + use<> {
     let Activity { elapsed, blocked, collectives, .. } = rank.activity;
     // With tensor, pipeline or expert parallelism, the ranks of a group enter different numbers of
     // collectives. Each is therefore compared with the same rank of the other groups.
-    let peers = lane(view, rank.host).map(|peer| view.session(peer).report.activity.collectives);
-    let expected = peers.max().unwrap_or(0).max(1);
+    let expected = lane(view, rank.host).map(|peer| peer.collectives).max().unwrap_or(0).max(1);
     (
         !rank.is_blocked(),
         // A slow rank may be caught inside a collective, but it has hardly had to wait in any.
@@ -310,50 +258,39 @@ fn guilt(view: View, rank: &Deadline) -> impl Ord + use<> {
 fn check_abort(view: View, host: HostId, limit: Duration) -> Option<Suspicion> {
     let Activity { phase, cancelled_for, .. } = view.activity(host);
     let observed = cancelled_for.filter(|&time| time > limit && view.is_alive(host))?;
-    let evidence = Evidence::NotAborted { phase, observed, limit };
-    Some(Suspicion::new(Severity::Failed, host, Cause::Hung, evidence))
+    Some(Suspicion::new(
+        Severity::Failed,
+        host,
+        Cause::Hung,
+        Evidence::NotAborted { phase, observed, limit },
+    ))
+}
+
+/// Suspects a host that has been unable to apply the last step for as long as an outage is waited
+/// out. Its state then no longer counts as a copy that could prevent a restore.
+pub fn check_last_copy(view: View, host: HostId) -> Option<Suspicion> {
+    let (activity, limit) =
+        (view.activity(host), view.timeouts().outage + view.ledger.step_time() * 3);
+    let is_waiting = activity.waits_for == Some(Blocker::Peers)
+        || matches!(activity.phase, HostPhase::Idle | HostPhase::UserCode);
+    let is_stuck =
+        activity.cancelled_for.map_or(!is_waiting && activity.elapsed > limit, |it| it > limit);
+    let is_behind = view.holding(host).is_some_and(|held| held.step < view.ledger.position());
+    let deadline = Deadline { host, activity, limit, peers_took: None };
+    (is_stuck && is_behind).then(|| deadline.suspicion(Severity::Failed, Cause::Hung, 0))
 }
 
 /// Whether a spare's trainer is still occupied, as with the task that cost the host its slot.
-pub(in crate::leader) fn is_busy(view: View, host: HostId) -> bool {
-    let Activity { phase, elapsed, cancelled_for, times, .. } = view.session(host).report.activity;
-    let limit = times.get(phase).unwrap_or_default() * PEER_FACTOR + view.patience;
-    phase == HostPhase::Init
-        || phase != HostPhase::Idle && elapsed > limit
-        || cancelled_for.is_some_and(|time| time > view.patience)
+pub fn is_busy(view: View, host: HostId) -> bool {
+    let Activity { phase, elapsed, times, .. } = view.session(host).report.activity;
+    let limit = times.get(phase).unwrap_or_default() + view.patience;
+    phase == HostPhase::Init || phase != HostPhase::Idle && elapsed > limit
 }
 
-/// Whether a host has been unable to apply the last step for as long as an outage is waited out.
-pub(in crate::leader) fn is_stuck_behind(view: View, host: HostId) -> bool {
-    let Activity { phase, elapsed, cancelled_for, waits_for, .. } = view.activity(host);
-    view.holding(host).is_some_and(|held| held.step < view.ledger.position())
-        && !matches!(phase, HostPhase::Idle | HostPhase::UserCode)
-        && (waits_for != Some(Blocker::Peers) || cancelled_for.is_some())
-        && cancelled_for.unwrap_or(elapsed) > last_copy_limit(view)
-}
-
-fn last_copy_limit(view: View) -> Duration {
-    view.timeouts().outage + view.ledger.step_time() * 3
-}
-
-fn rank(view: View, host: HostId) -> Option<Rank> {
-    view.ledger.seating().host(host).role.place().map(|Slot { rank, .. }| rank)
-}
-
-/// The hosts that hold the same rank in the other groups.
-fn lane(view: View<'_>, host: HostId) -> impl Iterator<Item = HostId> + '_ {
+/// What the hosts with the same rank in the other groups have reported.
+fn lane<'a>(view: View<'a>, host: HostId) -> impl Iterator<Item = &'a Activity> {
+    let seating = view.ledger.seating();
     let lane =
-        rank(view, host).into_iter().flat_map(move |it| view.ledger.seating().lane_hosts(it));
-    lane.filter(move |&peer| peer != host)
-}
-
-fn peer_times(
-    view: View<'_>,
-    host: HostId,
-    phase: HostPhase,
-) -> impl Iterator<Item = Duration> + '_ {
-    let reports = lane(view, host).map(move |peer| &view.session(peer).report.activity);
-    // `Init` is several tasks, so a peer that is still in it has recorded only a part.
-    let done = reports.filter(move |peer| phase != HostPhase::Init || peer.phase != phase);
-    done.filter_map(move |peer| peer.times.get(phase))
+        seating.host(host).role.place().into_iter().flat_map(|it| seating.lane_hosts(it.rank));
+    lane.filter(move |&peer| peer != host).map(move |peer| &view.session(peer).report.activity)
 }

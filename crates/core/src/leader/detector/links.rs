@@ -1,107 +1,83 @@
 //! Links that only their two ends see as broken, and reductions that stall for no known reason.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{Blocker, HostId, Now, Step, TroubleKind};
+use spareline_protocol::{Blocker, HostId, TroubleKind};
 
-use super::{Observations, Severity, Suspicion};
+use super::{Severity, Suspicion};
 use crate::{
     leader::View,
-    ledger::{Cause, Evidence},
+    ledger::{Cause, Evidence, FaultRecord},
 };
 
-/// Two hosts, the lower first.
-type Link = (HostId, HostId);
-
-fn link(a: HostId, b: HostId) -> Link {
-    (a.min(b), a.max(b))
-}
-
-/// The links that have recently caused an eviction. If the wrong end was evicted, the other end
-/// turns up in a second broken link, and is then the likelier culprit.
-#[derive(Debug, Default)]
-pub(in crate::leader) struct LinkHistory(BTreeMap<Link, Now>);
-
-impl LinkHistory {
-    pub fn record(&mut self, now: Now, memory: Duration, evicted: HostId, peer: HostId) {
-        self.0.retain(|_, at| now < *at + memory);
-        self.0.insert(link(evicted, peer), now);
-    }
-}
+/// Pairs of hosts, each pair in both orders.
+type Links = BTreeSet<(HostId, HostId)>;
 
 /// Suspects as few hosts as will leave no broken link that a step or a collective needs.
-pub(super) fn check(seen: Observations, out: &mut Vec<Suspicion>) {
-    let (view, ledger) = (seen.view, seen.view.ledger);
-    out.extend(quitters(seen));
-    let (mut needed, mut known) = broken_links(view);
-    if needed.is_empty() {
-        return;
+pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
+    let (ledger, timing) = (view.ledger, view.timing());
+    // A trainer that reduces gradients itself, as over NCCL, can fail without naming a peer. It is
+    // suspected if it fails again after the reduction was redone.
+    if timing.redos > 0 && view.now >= timing.round_began_at + view.patience * 2 {
+        let (cause, evidence) = (Cause::TrainerFailed, Evidence::GaveUp { redos: timing.redos });
+        let quitters = view.workers().filter(|&(_, host)| has_given_up(view, host));
+        out.extend(
+            quitters.map(|(_, host)| Suspicion::new(Severity::Blocking, host, cause, evidence)),
+        );
     }
-    let recent =
-        seen.links.0.iter().filter(|&(_, &at)| view.now < at + view.timeouts().link_memory);
-    known.extend(recent.map(|(&link, _)| link));
-    let mut degrees = BTreeMap::<HostId, u32>::new();
-    known.iter().flat_map(|&(a, b)| [a, b]).for_each(|end| *degrees.entry(end).or_default() += 1);
 
-    let guilt = |&(host, _): &Link| {
+    let (mut needed, mut known) = broken_links(view);
+    // If the wrong end of a link was evicted, the other end turns up in a second broken link.
+    let age =
+        |after: u64| timing.step.get().mul_f64(ledger.committed().0.saturating_sub(after) as f64);
+    let recent =
+        |it: &&FaultRecord| !needed.is_empty() && age(it.after.0) < view.timeouts().link_memory;
+    for record in ledger.faults().iter().rev().take_while(recent) {
+        if let Evidence::BrokenLink { peer, .. } = record.fault.evidence {
+            known.extend([(record.fault.host, peer), (peer, record.fault.host)]);
+        }
+    }
+    let mut counts = BTreeMap::<HostId, u32>::new();
+    known.union(&needed).for_each(|&(end, _)| *counts.entry(end).or_default() += 1);
+    let guilt = |&(host, _): &(HostId, HostId)| {
         let mut group = view.group(host).into_iter().flat_map(|group| view.crew(group));
-        (
-            // If a relay does not hear the leader, its whole group is cut off.
-            group.clone().any(|mate| view.session(mate).report.deaf),
-            degrees[&host],
-            // The step cannot finish with this group anyway.
-            group.any(|mate| view.took(mate).is_none()),
-        )
+        // A group that does not hear the leader, or still owes its gradient, is no loss.
+        let is_deaf = group.clone().any(|mate| view.session(mate).report.deaf);
+        (is_deaf, counts[&host], group.any(|mate| view.took(mate).is_none()))
     };
-    while let Some((host, peer)) =
-        needed.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).max_by_key(guilt)
-    {
-        let group = view.group(host);
-        needed.retain(|&(a, b)| view.group(a) != group && view.group(b) != group);
+    while let Some((host, peer)) = needed.iter().copied().max_by_key(guilt) {
+        needed.retain(|&(a, b)| ![view.group(a), view.group(b)].contains(&view.group(host)));
         let peer_slot = ledger.seating().host(peer).slot();
-        let evidence = Evidence::BrokenLink { peer, peer_slot, broken_links: degrees[&host] };
+        let evidence = Evidence::BrokenLink { peer, peer_slot, broken_links: counts[&host] };
         let severity = if view.participates(host) { Severity::Blocking } else { Severity::Failed };
         out.push(Suspicion::new(severity, host, Cause::Unreachable, evidence));
     }
 }
 
-/// Returns the broken links that hold up a reduction or a collective, and all broken links. Only
-/// links between hosts that the leader hears count, because a silent host explains itself.
-fn broken_links(view: View) -> (BTreeSet<Link>, BTreeSet<Link>) {
-    let seating = view.ledger.seating();
+/// Returns the broken links that hold up a reduction or a collective, and those that pings have
+/// shown. Only hosts that the leader hears count, because a silent host explains itself.
+fn broken_links(view: View) -> (Links, Links) {
     let is_heard = |&host: &HostId| {
         view.is_alive(host) && view.session(host).silent_for(view.now) < view.patience / 2
     };
-    let find = |&peer| seating.incarnated(peer).filter(is_heard);
-    // In the first step of a run, the connections may still be opening.
-    let is_first_step = view.ledger.committed() == Step(0);
-    let floor = if is_first_step { view.timeouts().first_step } else { Duration::ZERO };
-    let (mut needed, mut known) = (BTreeSet::new(), BTreeSet::new());
-    for host in view.ledger.spec().group_ids().flat_map(|g| view.crew(g)).filter(is_heard) {
-        let (report, activity) = (&view.session(host).report, &view.session(host).report.activity);
-        for (peer, silence) in
-            report.unanswered.iter().filter_map(|(it, at)| Some((find(it)?, *at)))
-        {
-            known.insert(link(host, peer));
-            if activity.waits_for == Some(Blocker::Collective)
+    let find = |&peer| view.ledger.seating().incarnated(peer).filter(is_heard);
+    let (mut needed, mut known) = (Links::new(), Links::new());
+    for host in view.ledger.spec().group_ids().flat_map(|it| view.crew(it)).filter(is_heard) {
+        let (activity, unanswered) = (view.activity(host), &view.session(host).report.unanswered);
+        for (peer, silence) in unanswered.iter().filter_map(|(it, time)| Some((find(it)?, *time))) {
+            let is_needed = activity.waits_for == Some(Blocker::Collective)
                 && view.group(peer) == view.group(host)
-                && silence > floor.max(view.patience * 2)
-            {
-                needed.insert(link(host, peer));
-            }
+                && silence > view.start_up_allowance().max(view.patience * 2);
+            if is_needed { &mut needed } else { &mut known }.extend([(host, peer), (peer, host)]);
         }
         if let Some(TroubleKind::Unreachable { peers }) = view.trouble(host)
             && view.participates(host)
-            && activity.elapsed >= floor
+            && activity.elapsed >= view.start_up_allowance()
         {
             let peers = peers.iter().filter_map(find).filter(|&peer| view.participates(peer));
-            needed.extend(peers.map(|peer| link(host, peer)));
+            needed.extend(peers.flat_map(|peer| [(host, peer), (peer, host)]));
         }
     }
-    known.extend(&needed);
     (needed, known)
 }
 
@@ -109,34 +85,18 @@ fn has_given_up(view: View, host: HostId) -> bool {
     matches!(view.trouble(host), Some(TroubleKind::Unreachable { peers }) if peers.is_empty())
 }
 
-/// A trainer that reduces gradients itself, as over NCCL, can fail without naming a peer. It is
-/// suspected if it fails again after the reduction was redone.
-fn quitters(seen: Observations<'_>) -> impl Iterator<Item = Suspicion> + '_ {
-    let Observations { view, attempts, .. } = seen;
-    let is_due = attempts.redos > 0 && view.now >= attempts.round_began_at + view.patience * 2;
-    let hosts = view.workers().take_while(move |_| is_due).map(|(_, host)| host);
-    let evidence = Evidence::GaveUp { redos: attempts.redos };
-    let quitters = hosts.filter(move |&host| has_given_up(view, host));
-    quitters
-        .map(move |host| Suspicion::new(Severity::Blocking, host, Cause::TrainerFailed, evidence))
-}
-
 /// Whether every participant has its gradient and none makes progress. The round is then redone,
 /// which also exposes a trainer that hangs in the reduction, because that one does not abort.
-pub(in crate::leader) fn is_reduction_stalled(seen: Observations) -> bool {
-    let (Observations { view, attempts, .. }, timing) = (seen, seen.view.timing());
-    let mut stalled_for = view.now.saturating_sub(attempts.round_began_at);
-    let mut gave_up = false;
-    for (_, host) in view.workers() {
-        if view.took(host).is_none() {
-            return false;
-        }
-        stalled_for = stalled_for.min(view.activity(host).elapsed);
-        gave_up |= has_given_up(view, host);
-    }
+pub fn is_reduction_stalled(view: View) -> bool {
+    let timing = view.timing();
     // A reduction that has failed can be redone soon. One that may just be slow gets longer.
     let usual = timing.step.get().saturating_sub(timing.slowest.get());
-    let (wait, doublings_max) =
-        if gave_up { (view.patience * 2, 2) } else { (view.timeouts().reduce + usual * 3, 8) };
-    !view.is_paused() && stalled_for > wait * (1 << attempts.redos.min(doublings_max))
+    let limit = match view.workers().any(|(_, host)| has_given_up(view, host)) {
+        true => view.patience * (2 << timing.redos.min(2)),
+        false => (view.timeouts().reduce + usual * 3) * (1 << timing.redos.min(8)),
+    };
+    let is_stalled = |host| view.took(host).is_some() && view.activity(host).elapsed > limit;
+    !view.is_paused()
+        && view.now > timing.round_began_at + limit
+        && view.workers().all(|(_, host)| is_stalled(host))
 }

@@ -1,13 +1,7 @@
 //! The failure detector: a pure function from the hosts' reports to suspicions with evidence.
 //!
-//! It decides nothing. `response` weighs the suspicions against outages and the quorum.
-//!
-//! | Question | File |
-//! |---|---|
-//! | Is the host there, and does it say that it has failed? | this one |
-//! | Has it been in one phase for too long, and is it the rank that the others wait for? | `deadlines` |
-//! | Which end of a broken link is at fault? | `links` |
-//! | Is its group slow in every step? | `stragglers` |
+//! This file checks connections, heartbeats and what hosts say about themselves. The detector
+//! decides nothing: `response` weighs its suspicions against outages and the quorum.
 
 mod deadlines;
 mod links;
@@ -15,35 +9,24 @@ mod stragglers;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
-use spareline_protocol::{GroupId, HostId, Step, TroubleKind};
+use spareline_protocol::{HostId, TroubleKind};
 
 pub(super) use self::{
-    deadlines::{is_busy, is_stuck_behind},
-    links::{LinkHistory, is_reduction_stalled},
+    deadlines::{check_last_copy, is_busy},
+    links::is_reduction_stalled,
     stragglers::Stragglers,
 };
-use super::{Presence, View, attempt::Attempts};
+use super::{Presence, View};
 use crate::ledger::{Cause, Evidence, Fault};
 
-/// All that the detector reads.
-#[derive(Clone, Copy)]
-pub(super) struct Observations<'a> {
-    pub view: View<'a>,
-    pub attempts: &'a Attempts,
-    pub links: &'a LinkHistory,
-    pub stragglers: &'a Stragglers,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Suspicion {
+pub struct Suspicion {
     pub fault: Fault,
     pub severity: Severity,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Severity {
+pub enum Severity {
     /// The host cannot do its work. Its group is evicted even if the run must then pause.
     Failed,
     /// The host holds up the step, but may yet finish. Its group is evicted if a quorum remains.
@@ -54,24 +37,20 @@ pub(super) enum Severity {
 }
 
 impl Suspicion {
-    pub fn new(severity: Severity, host: HostId, cause: Cause, evidence: Evidence) -> Self {
+    fn new(severity: Severity, host: HostId, cause: Cause, evidence: Evidence) -> Self {
         Self { fault: Fault { host, cause, evidence }, severity }
     }
 
     /// Whether the detector keeps raising this suspicion of a standby until the host is replaced.
     pub fn is_lasting(&self) -> bool {
-        self.severity == Severity::Failed
-            && matches!(self.fault.cause, Cause::Hung | Cause::Unreachable | Cause::Deaf)
+        self.severity == Severity::Failed && self.fault.cause.is_lasting()
     }
 }
 
-pub(super) fn detect(seen: Observations) -> Vec<Suspicion> {
+pub(super) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
     let mut suspicions = Vec::new();
-    let is_overdue = seen.view.now >= seen.attempts.began_at + seen.view.timing().step.get();
-    for group in seen.view.ledger.spec().group_ids() {
-        let hosts = seen.view.crew(group);
-        let mut found: Vec<_> =
-            hosts.filter_map(|host| check_host(seen, group, host, is_overdue)).collect();
+    for group in view.ledger.spec().group_ids() {
+        let mut found: Vec<_> = view.crew(group).filter_map(|it| check_host(view, it)).collect();
         // When a host dies, the collectives of its group break, and hosts that it relayed fall
         // silent. Those hosts are not at fault.
         if found.iter().any(|it| it.fault.cause == Cause::Closed) {
@@ -79,74 +58,61 @@ pub(super) fn detect(seen: Observations) -> Vec<Suspicion> {
         }
         suspicions.append(&mut found);
     }
-    deadlines::check_participants(seen, &mut suspicions);
-    deadlines::check_standbys(seen, &mut suspicions);
-    links::check(seen, &mut suspicions);
-    suspicions.extend(seen.stragglers.suspicions(seen.view));
+    deadlines::check_participants(view, &mut suspicions);
+    deadlines::check_standbys(view, &mut suspicions);
+    links::check(view, &mut suspicions);
+    suspicions.extend(stragglers.suspicions(view));
     suspicions
 }
 
-/// Checks one host's connection and heartbeats, and what it says about itself.
-fn check_host(
-    seen: Observations,
-    group: GroupId,
-    host: HostId,
-    is_step_overdue: bool,
-) -> Option<Suspicion> {
-    let view = seen.view;
-    let participates = view.ledger.roster().contains(group);
-    let failed = |cause| Some(Suspicion::new(Severity::Failed, host, cause, Evidence::Reported));
-    match (view.presence(host), view.trouble(host)) {
-        (Presence::Closed, _) if participates => failed(Cause::Closed),
-        (Presence::Alive, Some(TroubleKind::Corrupt)) => failed(Cause::Corrupt),
-        (Presence::Alive, Some(TroubleKind::Failed))
-            if participates || view.crew(group).all(|mate| view.is_alive(mate)) =>
-        {
-            failed(Cause::TrainerFailed)
+fn check_host(view: View, host: HostId) -> Option<Suspicion> {
+    let (session, timing, participates) =
+        (view.session(host), view.timing(), view.participates(host));
+    let is_group_alive =
+        || view.group(host).is_some_and(|it| view.crew(it).all(|h| view.is_alive(h)));
+    let is_any_finite = || view.ledger.spec().group_ids().any(|group| view.has_gradient(group));
+    let fact = match (view.presence(host), view.trouble(host)) {
+        (Presence::Closed, _) if participates => Some(Cause::Closed),
+        (Presence::Alive, Some(TroubleKind::Corrupt)) => Some(Cause::Corrupt),
+        (Presence::Alive, Some(TroubleKind::Failed)) if participates || is_group_alive() => {
+            Some(Cause::TrainerFailed)
         }
         // `non_finite` judges participants. This host's round was ended by a pause, and the host
         // must be dealt with now, or the run would resume only to pause again.
-        (Presence::Alive, Some(TroubleKind::NonFinite))
-            if view.is_paused() && view.ledger.spec().group_ids().any(|g| view.has_gradient(g)) =>
-        {
-            failed(Cause::NonFinite)
+        (Presence::Alive, Some(TroubleKind::NonFinite)) if view.is_paused() && is_any_finite() => {
+            Some(Cause::NonFinite)
         }
-        (Presence::Alive, _) if !participates => {
-            check_hearing(view, host, Severity::Failed, view.timeouts().stall)
+        (Presence::Alive, _) if participates && view.holding(host).is_none() => {
+            Some(Cause::FellBehind)
         }
-        _ if !participates => None,
-        (Presence::Alive, _) if view.holding(host).is_none() => failed(Cause::FellBehind),
-        _ => check_heartbeats(seen, host, is_step_overdue)
-            .or_else(|| check_hearing(view, host, Severity::Blocking, view.patience)),
-    }
-}
-
-/// Suspects a host whose heartbeats arrive, and say that it does not hear the leader.
-fn check_hearing(
-    view: View,
-    host: HostId,
-    severity: Severity,
-    limit: Duration,
-) -> Option<Suspicion> {
-    let session = view.session(host);
-    let observed = session.heard_at.saturating_sub(session.hearing_at);
-    let suspicion = Suspicion::new(severity, host, Cause::Deaf, Evidence::Deaf { observed, limit });
-    (session.report.deaf && observed > limit).then_some(suspicion)
-}
-
-/// Until the step is overdue, waiting for a silent participant costs nothing, so it gets longer.
-fn check_heartbeats(seen: Observations, host: HostId, is_step_overdue: bool) -> Option<Suspicion> {
-    let view = seen.view;
-    let observed = view.session(host).silent_for(view.now);
-    // In the first step of a run, a host is also busy opening all of its connections.
-    let is_first_step = view.ledger.committed() == Step(0);
-    let floor = if is_first_step { view.timeouts().first_step } else { Duration::ZERO };
-    let limits = match is_step_overdue {
-        true => [view.patience, seen.view.timing().blocking_timeout],
-        false => [view.patience * 2; 2],
+        _ => None,
     };
-    let limits = [Severity::Failed, Severity::Blocking].into_iter().zip(limits);
-    let (severity, limit) =
-        limits.map(|(severity, limit)| (severity, limit.max(floor))).find(|it| observed > it.1)?;
-    Some(Suspicion::new(severity, host, Cause::Silent, Evidence::Silent { observed, limit }))
+    if let Some(cause) = fact {
+        return Some(Suspicion::new(Severity::Failed, host, cause, Evidence::Reported));
+    }
+
+    // Until the step is overdue, waiting for a silent participant costs nothing, so it gets longer.
+    let is_overdue = view.now >= timing.step_began_at + timing.step.get();
+    let limits =
+        if is_overdue { [view.patience, timing.blocking_timeout] } else { [view.patience * 2; 2] };
+    let observed = session.silent_for(view.now);
+    for (severity, limit) in [Severity::Failed, Severity::Blocking].into_iter().zip(limits) {
+        let limit = limit.max(view.start_up_allowance());
+        if participates && observed > limit {
+            return Some(Suspicion::new(
+                severity,
+                host,
+                Cause::Silent,
+                Evidence::Silent { observed, limit },
+            ));
+        }
+    }
+
+    let (severity, limit) = match participates {
+        true => (Severity::Blocking, view.patience),
+        false => (Severity::Failed, view.timeouts().stall),
+    };
+    let observed = session.heard_at.saturating_sub(session.hearing_at);
+    (session.report.deaf && view.is_alive(host) && observed > limit)
+        .then(|| Suspicion::new(severity, host, Cause::Deaf, Evidence::Deaf { observed, limit }))
 }

@@ -19,7 +19,7 @@ const SLOW_STEPS_MIN: u32 = 5;
 
 /// The groups that were slow in the latest step.
 #[derive(Debug, Default)]
-pub(in crate::leader) struct Stragglers(BTreeMap<GroupId, Streak>);
+pub struct Stragglers(BTreeMap<GroupId, Streak>);
 
 #[derive(Debug)]
 struct Streak {

@@ -3,7 +3,7 @@
 use spareline_protocol::{
     Blocker, Digest, GroupId,
     HostPhase::{self, *},
-    Vote,
+    Step, Vote,
 };
 
 use super::{
@@ -86,7 +86,7 @@ fn connections_heartbeats_and_what_hosts_say() {
         ("a short silence", |c| c.silent("g1r1", 340), &[]),
         ("silent while the step waits", |c| c.silent("g1r1", 360), &[("g1r1", Silent, Blocking)]),
         ("past the heartbeat timeout", |c| c.silent("g1r1", 710), &[("g1r1", Silent, Failed)]),
-        ("silent early in a step", |c| { c.silent("g1r1", 1300); c.leader.attempts.began_at = NOW }, &[]),
+        ("silent early in a step", |c| { c.silent("g1r1", 1300); c.timing().step_began_at = NOW }, &[]),
         ("a silent standby", |c| { c.evict(&[1], None); c.silent("g1r1", 5000) }, &[]),
         ("a death excuses the rest of the group",
             |c| { c.session("g1r0").closed = true; c.silent("g1r1", 900); c.complains("g1r2", TroubleKind::Failed) },
@@ -108,14 +108,15 @@ fn a_participant_has_a_deadline_for_each_phase() {
     check(&[
         ("within the margin", |c| _ = c.doing("g1r1", Compute, 1240), &[]),
         ("late", |c| _ = c.doing("g1r1", Compute, 1260), &[("g1r1", Late, Blocking)]),
-        ("a second lateness costs the slot, so the margin is longer",
-            |c| { c.evict(&[], Some(("g1r1", Late))); c.doing("g1r1", Compute, 1300); }, &[]),
+        ("with quick steps, a first lateness has a shorter margin than one that costs the slot",
+            |c| { c.quicken(); c.doing("g1r1", Compute, 210); }, &[("g1r1", Late, Blocking)]),
+        ("which is longer", |c| { c.quicken(); c.evict(&[], Some(("g1r1", Late))); c.doing("g1r1", Compute, 340); }, &[]),
         ("late again",
             |c| { c.evict(&[], Some(("g1r1", Late))); c.doing("g1r1", Compute, 1400); }, &[("g1r1", Hung, Blocking)]),
         ("noisy heartbeats lengthen the margin",
-            |c| { c.leader.sessions.timing.record_gap(GroupId(1), ms(200)); c.doing("g1r1", Compute, 1300); }, &[]),
+            |c| { [1, 2].into_iter().for_each(|g| c.timing().record_gap(GroupId(g), ms(200))); c.timing().update(NOW, &Default::default(), 0); c.doing("g1r1", Compute, 1390); }, &[]),
         ("so do groups that replace each other",
-            |c| { c.leader.attempts.admissions = 3; c.doing("g1r1", Compute, 1900); }, &[]),
+            |c| { c.timing().admissions = 3; c.doing("g1r1", Compute, 1900); }, &[]),
         ("few groups have finished",
             |c| (1..7).for_each(|group| _ = c.doing(&format!("g{group}r0"), Compute, 5000)), &[]),
         ("a long update", |c| _ = c.doing("g1r1", Update, 1100), &[]),
@@ -125,7 +126,7 @@ fn a_participant_has_a_deadline_for_each_phase() {
         ("hung in a snapshot", |c| _ = c.doing("g1r1", Snapshot, 2000), &[("g1r1", Late, Blocking)]),
         ("fetching the last step", |c| _ = c.doing("g1r1", Resync, 100), &[]),
         ("fetching it for too long",
-            |c| { c.doing("g1r1", Resync, 100); c.leader.attempts.round_began_at = NOW - ms(9500) },
+            |c| { c.doing("g1r1", Resync, 100); c.timing().round_began_at = NOW - ms(9500) },
             &[("g1r1", Late, Blocking)]),
         ("an evaluation", |c| _ = c.doing("g1r1", UserCode, 600_000), &[]),
         ("a slow batch", |c| _ = c.doing("g1r1", LoadBatch, 60_000), &[]),
@@ -183,7 +184,7 @@ fn a_standby_has_a_longer_deadline() {
         ("no source to resync from",
             |c| { standby(c, None, Resync, 60_000); (0..8).for_each(|group| c.session(&format!("g{group}r1")).report.holding = None); c.evict(&[0, 2], None) }, &[]),
         ("a slow start is raced", |c| _ = standby(c, None, Init, 7000), &[("g1r1", Cause::Slow, Slow)]),
-        ("an endless start", |c| _ = standby(c, None, Init, 201_000), &[("g1r1", Hung, Failed)]),
+        ("an endless start", |c| _ = standby(c, None, Init, 201_000), &[("g1r1", Cause::Slow, Slow), ("g1r1", Hung, Failed)]),
         ("slow to leave a broken collective", |c| standby(c, None, Compute, 5000).cancelled_for = Some(ms(4000)), &[]),
         ("late, and then not aborting",
             |c| standby(c, Some(Late), Compute, 2000).cancelled_for = Some(ms(800)), &[("g1r1", Hung, Failed)]),
@@ -200,7 +201,7 @@ fn the_end_of_a_broken_link_with_more_broken_links_is_named() {
         ("the accused cannot reach its own group either",
             |c| { unreachable(c, "g2r1", &["g1r1"]); unanswered(c, "g1r1", &["g1r0"], 300) }, &[("g1r1", Unreachable, Blocking)]),
         ("it was in a broken link before",
-            |c| { unreachable(c, "g2r1", &["g1r1"]); let ends = (c.host("g7r1"), c.host("g1r1")); c.leader.links.record(NOW, ms(1), ends.0, ends.1) },
+            |c| { unreachable(c, "g2r1", &["g1r1"]); c.had_broken_link("g7r1", "g1r1") },
             &[("g1r1", Unreachable, Blocking)]),
         ("a silent peer explains itself",
             |c| { unreachable(c, "g2r1", &["g1r1"]); c.silent("g1r1", 400) }, &[("g1r1", Silent, Blocking)]),
@@ -210,7 +211,7 @@ fn the_end_of_a_broken_link_with_more_broken_links_is_named() {
             &[("g1r0", Unreachable, Failed)]),
         ("a reduction that fails once", |c| unreachable(c, "g1r1", &[]), &[]),
         ("and again after a redo",
-            |c| { unreachable(c, "g1r1", &[]); c.leader.attempts.redos = 1 }, &[("g1r1", TrainerFailed, Blocking)]),
+            |c| { unreachable(c, "g1r1", &[]); c.timing().redos = 1 }, &[("g1r1", TrainerFailed, Blocking)]),
     ]);
 }
 
@@ -231,9 +232,10 @@ fn a_reduction_is_redone_later_each_time() {
     for (stalled_ms, redos, is_stalled) in [(6900, 0, false), (7100, 0, true), (7100, 1, false)] {
         let mut cluster = Cluster::new();
         let Cluster { ledger, leader } = &mut cluster;
-        (leader.attempts.round_began_at, leader.attempts.redos) = (NOW - ms(60_000), redos);
+        (leader.sessions.timing.round_began_at, leader.sessions.timing.redos) =
+            (NOW - ms(60_000), redos);
         leader.sessions.all.iter_mut().for_each(|it| it.report.activity.elapsed = ms(stalled_ms));
-        assert_eq!(is_reduction_stalled(leader.observations(NOW, ledger)), is_stalled);
+        assert_eq!(is_reduction_stalled(leader.view(NOW, ledger)), is_stalled);
     }
 }
 
