@@ -118,7 +118,8 @@ pub struct Report {
     pub holding: Option<Holding>,
     /// The [`Seat::crew_version`] that the host is ready to compute with.
     pub warm_for: Option<u64>,
-    pub computed: Option<Computed>,
+    /// The step for which the host has its gradient.
+    pub computed: Option<Step>,
     /// What the host is doing, for the failure detector.
     pub activity: Activity,
     /// How much of its slice a host without `holding` has gathered, in thousandths.
@@ -145,14 +146,6 @@ pub struct Holding {
     pub digest: Digest,
     /// The step that the host can get to without help, by the sums that it holds.
     pub reach: Step,
-}
-
-/// The host has its gradient for a step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Computed {
-    pub step: Step,
-    /// From being asked for it until having it.
-    pub took: Duration,
 }
 
 /// Why a host cannot go on. The leader's answer changes the epoch or the crew's version, so one

@@ -93,7 +93,7 @@ pub fn overdue_step(status: &Status, view: View) -> Option<String> {
     let mut late = ledger.seating().hosts().filter_map(|(host, record)| {
         let slot = record.slot().filter(|slot| ledger.roster().contains(slot.group))?;
         let computed = view.session(host).report.computed;
-        computed.is_none_or(|computed| computed.step <= ledger.position()).then_some((slot, record))
+        computed.is_none_or(|step| step <= ledger.position()).then_some((slot, record))
     });
     let awaited = match (late.next(), late.count()) {
         (None, _) => "the exchange of gradients".into(),

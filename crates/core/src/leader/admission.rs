@@ -152,7 +152,7 @@ impl Leader {
     pub(super) fn on_joined(&mut self, now: Now, ledger: &Ledger, host: HostId) {
         let mut session = Session::awaited(now);
         if let Some(former) = self.sessions.all.get_mut(host.index()) {
-            session.benched_until = former.benched_until;
+            session.quarantine = former.quarantine;
             *former = session;
         } else {
             self.sessions.all.push(session);
@@ -174,7 +174,7 @@ impl Leader {
             number: hello.session,
             relayed: hello.relayed,
             report: hello.report,
-            benched_until: session.benched_until,
+            quarantine: session.quarantine,
             seated_at: session.seated_at,
             told_lane: hello.lane_version,
             ..Session::awaited(now)
@@ -198,11 +198,10 @@ impl Leader {
             let is_there =
                 |host| view.is_alive(host) && view.seated_holding(host).is_some_and(is_near);
             let crew_version = ledger.seating().crew_version(group);
-            // One that an earlier leader has told to is waiting for the rest.
-            let has_begun = |host| view.is_in_rendezvous(host);
+            // A host that an earlier leader has called to the rendezvous is waiting for the rest.
             if ledger.roster().contains(group)
-                || crew.iter().all(|host| host.is_some_and(is_there))
-                || view.crew(group).any(has_begun)
+                || view.is_every_rank(group, is_there)
+                || view.crew(group).any(|host| view.is_in_rendezvous(host))
             {
                 for &host in crew.iter().flatten() {
                     if self.sessions[host].told_warm.replace(crew_version) != Some(crew_version) {

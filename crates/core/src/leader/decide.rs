@@ -1,12 +1,12 @@
 //! The one entry that the log needs most, given what the leader knows now.
 
-use spareline_protocol::{Digest, Ending, GroupId, HostId, Notice, Now, Refusal, Step};
+use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Refusal, Step};
 
 use super::{
     Leader, View,
     ballot::Verdict,
     detector::{Severity, Suspicion, detect, is_reduction_stalled},
-    recovery::{lost_lane, settled_digests},
+    recovery::{lost_lane, ready_groups, settled_digests},
     response::{evict, evict_above_quorum, ready_replacements, respond},
     staffing::Staffing,
 };
@@ -82,8 +82,7 @@ impl Leader {
         };
 
         let mut lineup = unchanged(ledger);
-        let absent = ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group));
-        lineup.roster.extend(absent.filter(|&group| {
+        lineup.roster.extend(view.absent_groups().filter(|&group| {
             view.is_group_ready(group)
                 && view.crew(group).all(|host| agrees(host) && !view.is_leaving(host))
         }));
@@ -116,7 +115,7 @@ impl Leader {
         // A lone group has no peer to be compared with, until it is given one.
         if lineup.faults.is_empty()
             && lineup.roster.len() == 1
-            && !lineup.roster.iter().all(|group| view.has_gradient(group))
+            && !lineup.roster.iter().all(|group| view.has_gradients(group))
             && view.is_long_overdue()
         {
             lineup.roster.extend(view.reserve());
@@ -171,9 +170,8 @@ impl Leader {
     fn restore(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
         let view = self.sessions.view(now, ledger);
         let is_loading = ledger.is_loading() && ledger.position() > Step(0);
-        let ready = ledger.spec().group_ids().filter(|&group| view.is_group_ready(group));
         let is_wanted = self.recovery.needs_restore(view)
-            || is_loading && view.is_paused() && ready.count() < view.quorum();
+            || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
         // With most hosts away, so are their disks, and a good checkpoint would look lost.
         if !is_wanted || !view.has_hands_for_quorum() {
             return None;
@@ -234,13 +232,12 @@ fn reshape(ledger: &Ledger, lineup: Lineup) -> Entry {
     Entry::Reshape { epoch: ledger.epoch(), lineup }
 }
 
+/// Whether a host of the group wants to leave, and no replacement is on its way.
 fn is_unrelieved(view: View, group: GroupId) -> bool {
-    view.crew(group).any(|host| view.is_leaving(host) && !has_understudy(view.ledger, host))
-}
-
-fn has_understudy(ledger: &Ledger, host: HostId) -> bool {
-    let seating = ledger.seating();
-    seating.host(host).slot().is_some_and(|slot| seating.understudies().contains_key(&slot))
+    let seating = view.ledger.seating();
+    let mut slots =
+        view.ledger.spec().crew(group).filter(|it| !seating.understudies().contains_key(it));
+    slots.any(|slot| seating.holder(slot).is_some_and(|host| view.is_leaving(host)))
 }
 
 /// A scheduler that ends the job asks every host to stop at once. That is a clean stop, unless

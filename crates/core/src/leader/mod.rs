@@ -30,7 +30,7 @@ use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refus
 
 use self::{
     admission::Applicant, ballot::Ballot, detector::Stragglers, non_finite::NonFinite,
-    recovery::Recovery, sessions::Sessions, timing::TimingStats,
+    recovery::Recovery, response::quarantine_steps, sessions::Sessions, timing::TimingStats,
 };
 pub use self::{
     requests::CommandId,
@@ -285,8 +285,9 @@ impl Leader {
                     (self.sessions[host].seated_at, self.sessions[host].watched_since) = (now, now);
                 }
                 Change::Fault { fault, .. } => {
-                    let quarantine = response::quarantine(self.sessions.view(now, ledger), fault);
-                    self.sessions[fault.host].benched_until = now + quarantine;
+                    let failures = ledger.seating().host(fault.host).strikes;
+                    self.sessions[fault.host].quarantine =
+                        (now, quarantine_steps(fault.cause, failures));
                 }
                 Change::Ended(_) => self.inherited_ending = false,
                 _ => {}
@@ -336,8 +337,7 @@ impl Leader {
     ) -> T {
         let view = self.sessions.view(now, ledger);
         let hosts = ledger.seating().hosts().map(|(host, record)| {
-            let slot = record.slot();
-            let is_working = slot.is_some_and(|slot| ledger.roster().contains(slot.group));
+            let (slot, is_working) = (record.slot(), view.participates(host));
             HostView {
                 peer: record.peer,
                 domain: record.domain,

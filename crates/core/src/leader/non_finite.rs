@@ -46,7 +46,7 @@ impl NonFinite {
         if view.workers().any(|(_, host)| has(host, TroubleKind::Overflow)) {
             return Err(blown_up(format!("the gradients of step {step} add up to infinity")));
         }
-        self.suspects.retain(|&host, _| view.took(host).is_none());
+        self.suspects.retain(|&host, _| !view.has_gradient(host));
         let failed: Vec<_> =
             view.workers().filter(|&(_, host)| has(host, TroubleKind::NonFinite)).collect();
         let groups: GroupSet = failed.iter().map(|&(group, _)| group).collect();
@@ -61,7 +61,7 @@ impl NonFinite {
         if sound.is_empty() && has_spoken_for_all && !is_known_finite {
             return Err(blown_up(format!("every group's gradient for step {step} is not finite")));
         }
-        let is_done = |group| view.has_gradient(group);
+        let is_done = |group| view.has_gradients(group);
         if !sound.is_empty() && !sound.iter().any(is_done) {
             return Ok(Vec::new());
         }

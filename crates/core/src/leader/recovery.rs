@@ -101,7 +101,7 @@ impl Recovery {
     }
 }
 
-fn ready_groups(view: View) -> GroupSet {
+pub(super) fn ready_groups(view: View) -> GroupSet {
     view.ledger.spec().group_ids().filter(|&group| view.is_group_ready(group)).collect()
 }
 

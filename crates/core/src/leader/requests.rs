@@ -1,8 +1,7 @@
 //! What hosts and operators tell the leader. It takes note here, and decides on its next wake.
 
 use spareline_protocol::{
-    Activity, Blocker, Command, Computed, HostId, Incarnation, Now, Refusal, Report, Request, Step,
-    Vote,
+    Activity, Blocker, Command, HostId, Incarnation, Now, Refusal, Report, Request, Step, Vote,
 };
 
 use super::{Action, Leader, LinkId};
@@ -78,7 +77,7 @@ impl Leader {
         let waits_for = Some(Blocker::Leader);
         report.activity =
             Activity { waits_for, collectives, group_version, times, ..Activity::default() };
-        report.computed = Some(Computed { step: vote.step, took: vote.took });
+        report.computed = Some(vote.step);
         if let Some(holding) = &mut report.holding {
             (holding.step, holding.digest, holding.reach) =
                 (ledger.position(), vote.digest, vote.step);

@@ -48,7 +48,7 @@ pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, lineup: &mut 
         // Groups normally return at a commit, which this one may keep from ever coming.
         if lineup.roster.len() == view.quorum() {
             let reserve = view.reserve().filter(|&group| !lineup.roster.contains(group));
-            let last_failure = |&it: &_| view.crew(it).map(|h| view.session(h).benched_until).max();
+            let last_failure = |&it: &_| view.crew(it).map(|h| view.quarantined_until(h)).max();
             lineup.roster.extend(reserve.min_by_key(last_failure));
         }
         evict_above_quorum(view, lineup, group);
@@ -95,17 +95,10 @@ pub(super) fn replacement_timeout(view: View) -> Duration {
     if silent.count() * 2 > assigned().count() { view.timeouts().outage } else { view.patience * 2 }
 }
 
-/// How long a host is not relied on after its latest failure.
-pub(super) fn quarantine(view: View, Fault { host, cause, .. }: Fault) -> Duration {
-    // A crash or an outage is over when the host returns. The faults named here may persist
-    // unseen, and only another costly attempt would show that.
-    let may_persist = matches!(
-        cause,
-        Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite | Cause::BadBatch
-    );
-    let doublings = view.failures(host).min(5).checked_sub(if may_persist { 1 } else { 2 });
-    let shortest = view.timing().step.get().max(view.timeouts().quarantine_min);
-    doublings.map_or(Duration::ZERO, |doublings| shortest * (1 << doublings))
+/// For how many steps a host is not relied on after its latest failure.
+pub(super) fn quarantine_steps(cause: Cause, failures: u32) -> u32 {
+    let free_failures = u32::from(!cause.may_persist_unseen());
+    failures.min(5).checked_sub(1 + free_failures).map_or(0, |doublings| 1 << doublings)
 }
 
 /// The replacements that are ready to take over a participant's slot.
@@ -162,7 +155,7 @@ mod tests {
                 |c| { c.evict(&[6, 7], None); c.silent("g6r0", 900); c.silent("g7r0", 900); c.doing("g1r1", Compute, 3000); }, &[6, 7], &[]),
             ("but not a dead one", |c| { c.evict(&[6, 7], None); c.session("g1r1").closed = true }, &[1, 6, 7], &["g1r1"]),
             ("the group that failed longest ago takes its place",
-                |c| { c.evict(&[6, 7], None); c.session("g6r0").benched_until = NOW; c.doing("g1r1", Compute, 3000); }, &[1, 6], &["g1r1"]),
+                |c| { c.evict(&[6, 7], None); c.session("g6r0").quarantine = (NOW, 1); c.doing("g1r1", Compute, 3000); }, &[1, 6], &["g1r1"]),
             ("a stalled standby is blamed only once",
                 |c| { c.evict(&[1], Some(("g1r1", Cause::Hung))); c.doing("g1r1", Compute, 9000).cancelled_for = Some(ms(8000)) }, &[1], &[]),
             ("even if it shows two symptoms",
@@ -182,16 +175,10 @@ mod tests {
 
     #[test]
     fn each_failure_doubles_the_quarantine() {
-        for (cause, seconds) in
+        for (cause, steps) in
             [(Cause::Closed, [0, 1, 2, 4, 8, 8]), (Cause::Slow, [1, 2, 4, 8, 16, 16])]
         {
-            let mut cluster = Cluster::new();
-            let after = |_| {
-                cluster.evict(&[1], Some(("g1r1", cause)));
-                let fault = Fault::new(cluster.host("g1r1"), cause);
-                quarantine(cluster.leader.view(NOW, &cluster.ledger), fault).as_secs()
-            };
-            assert_eq!([1, 2, 3, 4, 5, 6].map(after), seconds);
+            assert_eq!([1, 2, 3, 4, 5, 6].map(|failures| quarantine_steps(cause, failures)), steps);
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::ledger::{Ledger, Role};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Session {
     pub(super) link: Option<LinkId>,
     pub(super) number: u64,
@@ -35,8 +35,8 @@ pub struct Session {
     pub(super) hearing_at: Now,
     /// When it last reported that it does not want to leave.
     pub(super) staying_at: Now,
-    /// After a fault, the host is not relied on again before this time.
-    pub(super) benched_until: Now,
+    /// When the host last failed, and for how many steps it is quarantined from then on.
+    pub(super) quarantine: (Now, u32),
     /// What the host has been told: its role with its crew's version, and its lane's version.
     pub(super) told_seat: Option<(Role, u64)>,
     pub(super) told_lane: u64,
@@ -55,24 +55,8 @@ pub enum Presence {
 
 impl Session {
     pub(super) fn awaited(heard_at: Now) -> Self {
-        Self {
-            link: None,
-            number: 0,
-            relayed: false,
-            since: heard_at,
-            heard_at,
-            closed: false,
-            report: Report::default(),
-            watched_since: heard_at,
-            seated_at: Now::ZERO,
-            hearing_at: heard_at,
-            staying_at: heard_at,
-            benched_until: Now::ZERO,
-            told_seat: None,
-            told_lane: 0,
-            told_captain: None,
-            told_warm: None,
-        }
+        let [since, watched_since, hearing_at, staying_at] = [heard_at; 4];
+        Self { since, heard_at, watched_since, hearing_at, staying_at, ..Self::default() }
     }
 
     pub fn silent_for(&self, now: Now) -> Duration {
@@ -190,16 +174,19 @@ impl<'a> View<'a> {
         is_open.then_some(&trouble.kind)
     }
 
-    /// How long the host took for the gradient of the step in flight, if it has that gradient.
-    pub(super) fn took(&self, host: HostId) -> Option<Duration> {
-        let report = &self.session(host).report;
-        let wanted = (self.ledger.restore(), self.ledger.position().next());
-        report.computed.filter(|done| (report.restore, done.step) == wanted).map(|done| done.took)
+    /// Whether the host has its gradient for the step in flight.
+    pub(super) fn has_gradient(&self, host: HostId) -> bool {
+        let Report { restore, computed, .. } = self.session(host).report;
+        restore == self.ledger.restore() && computed == Some(self.ledger.position().next())
     }
 
-    pub(super) fn has_gradient(&self, group: GroupId) -> bool {
-        let mut hosts = self.ledger.seating().crew(group).iter();
-        hosts.all(|host| host.is_some_and(|host| self.took(host).is_some()))
+    pub(super) fn has_gradients(&self, group: GroupId) -> bool {
+        self.is_every_rank(group, |host| self.has_gradient(host))
+    }
+
+    /// Whether each slot of the group has a host that passes the test.
+    pub(super) fn is_every_rank(&self, group: GroupId, test: impl Fn(HostId) -> bool) -> bool {
+        self.ledger.seating().crew(group).iter().all(|host| host.is_some_and(&test))
     }
 
     pub fn presence(&self, host: HostId) -> Presence {
@@ -247,9 +234,15 @@ impl<'a> View<'a> {
         session.report.leaving && is_settled() || self.ledger.seating().host(host).draining
     }
 
+    /// This follows the current step time, because the fault may have distorted an earlier one.
+    pub(super) fn quarantined_until(&self, host: HostId) -> Now {
+        let (since, steps) = self.session(host).quarantine;
+        since + self.timing().step.get().max(self.timeouts().quarantine_min) * steps
+    }
+
     /// Whether the host is in quarantine. A paused run needs every host, so it has none.
     pub fn is_benched(&self, host: HostId) -> bool {
-        self.now < self.session(host).benched_until && !self.is_paused()
+        self.now < self.quarantined_until(host) && !self.is_paused()
     }
 
     /// The rule behind the fourth promise: only a host with the current state may contribute.
@@ -266,19 +259,19 @@ impl<'a> View<'a> {
         self.is_able(host, group) && !self.is_benched(host)
     }
 
-    /// The groups outside the roster that could work now, on the bench or not.
-    pub(super) fn reserve(&self) -> impl Iterator<Item = GroupId> + use<'a> {
-        let (view, ledger) = (*self, self.ledger);
-        ledger.spec().group_ids().filter(move |&group| {
-            let mut crew = ledger.seating().crew(group).iter();
-            !ledger.roster().contains(group)
-                && crew.all(|host| host.is_some_and(|host| view.is_able(host, group)))
-        })
+    /// The groups that do not take part in the step in flight.
+    pub(super) fn absent_groups(&self) -> impl Iterator<Item = GroupId> + Clone + use<'a> {
+        let ledger = self.ledger;
+        ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group))
+    }
+
+    /// The absent groups that could work now, even if they are in quarantine.
+    pub(super) fn reserve(self) -> impl Iterator<Item = GroupId> + use<'a> {
+        self.absent_groups().filter(move |&it| self.is_every_rank(it, |h| self.is_able(h, it)))
     }
 
     pub fn is_group_ready(&self, group: GroupId) -> bool {
-        let crew = self.ledger.seating().crew(group);
-        crew.iter().all(|host| host.is_some_and(|host| self.is_ready(host, group)))
+        self.is_every_rank(group, |host| self.is_ready(host, group))
     }
 
     pub(super) fn crew(&self, group: GroupId) -> impl Iterator<Item = HostId> + Clone + use<'a> {

@@ -228,7 +228,7 @@ impl Staffing<'_> {
             Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
             Presence::Silent | Presence::Awaited => Health::Doubtful,
             // Without a spare, even an unfit host gets another chance once it is off the bench.
-            Presence::Alive if is_unfit() && view.now < session.benched_until + grace => {
+            Presence::Alive if is_unfit() && view.now < view.quarantined_until(host) + grace => {
                 Health::Failed
             }
             Presence::Alive if self.suspicions.iter().any(is_stuck) => Health::Failed,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use spareline_protocol::{
-    Activity, Computed, Digest, GroupId, GroupSet, Holding, HostId, HostPhase, Identity,
-    Incarnation, Mark, Now, Peer, Report, RunId, RunSpec, Slot, Step, Trouble, TroubleKind, Wish,
+    Activity, Digest, GroupId, GroupSet, Holding, HostId, HostPhase, Identity, Incarnation, Mark,
+    Now, Peer, Report, RunId, RunSpec, Slot, Step, Trouble, TroubleKind, Wish,
 };
 
 use super::{
@@ -76,7 +76,7 @@ impl Cluster {
         for (slot, session) in spec.slots().zip(&mut cluster.leader.sessions.all) {
             let holding =
                 Some(Holding { rank: slot.rank, step: Step(1), digest: Digest(0), reach: Step(1) });
-            let computed = Some(Computed { step: Step(2), took: ms(1000) });
+            let computed = Some(Step(2));
             session.report = Report { holding, computed, ..Report::default() };
             for (phase, took) in [
                 (HostPhase::Init, 2000),

@@ -44,7 +44,7 @@ impl MovingMedian {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct TimingStats {
     /// The time from one commit to the next.
     pub step: MovingMedian,
@@ -74,22 +74,11 @@ pub(super) struct TimingStats {
 
 impl TimingStats {
     pub fn new(now: Now, spec: &RunSpec, step_time: Duration) -> Self {
-        let mut stats = Self {
-            step: MovingMedian::default(),
-            slowest: MovingMedian::default(),
-            spread: MovingMedian::default(),
-            heartbeat_timeout: Duration::ZERO,
-            blocking_timeout: Duration::ZERO,
-            step_began_at: now,
-            round_began_at: now,
-            redos: 0,
-            admissions: 0,
-            grace: Duration::ZERO,
-            heartbeat_interval: spec.heartbeat(),
-            began: now,
-            gaps: vec![Default::default(); spec.groups as usize],
-            window_began: now,
-        };
+        let (heartbeat_interval, gaps) =
+            (spec.heartbeat(), vec![Default::default(); spec.groups as usize]);
+        let mut stats =
+            Self { heartbeat_interval, gaps, began: now, window_began: now, ..Self::default() };
+        stats.begin_step(now);
         if !step_time.is_zero() {
             stats.step.push(step_time);
         }

@@ -29,6 +29,15 @@ impl Cause {
     pub fn is_lasting(self) -> bool {
         matches!(self, Self::Hung | Self::Unreachable | Self::Deaf)
     }
+
+    /// Whether only another costly attempt would show that the fault is still there. A crash or an
+    /// outage, by contrast, is over when the host returns.
+    pub fn may_persist_unseen(self) -> bool {
+        matches!(
+            self,
+            Self::Slow | Self::Unreachable | Self::Deaf | Self::NonFinite | Self::BadBatch
+        )
+    }
 }
 
 impl fmt::Display for Cause {

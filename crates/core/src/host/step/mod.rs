@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Computed, Digest, Epoch, GroupId, Incarnation, Now, Peer, PeerMessage, Slot, Step, StepRecord,
+    Digest, Epoch, GroupId, Incarnation, Now, Peer, PeerMessage, Slot, Step, StepRecord,
     TroubleKind, Vote,
 };
 
@@ -66,9 +66,10 @@ impl CurrentStep {
         Some(self.attempt.as_ref()?.vote()?.vote)
     }
 
-    pub fn computed(&self) -> Option<Computed> {
+    /// The step for which the host has its whole gradient.
+    pub fn computed(&self) -> Option<Step> {
         let gradients = self.gradients.as_ref()?;
-        Some(Computed { step: gradients.pass.step, took: gradients.took? })
+        gradients.took.map(|_| gradients.pass.step)
     }
 
     /// How long ago the host heard that it has to compute this step.

@@ -93,8 +93,10 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     let (ledger, step) = (view.ledger, view.timing().step.get());
     // A replay may have fewer batches than groups, and a group without one is no measure.
     let working: GroupSet = ledger.round().parts().map(|(_, by)| by).collect();
-    let time = |host| view.took(host).and(view.activity(host).times.get(HostPhase::Compute));
-    let finished = working.iter().filter(|&group| view.has_gradient(group));
+    let time = |host| {
+        view.activity(host).times.get(HostPhase::Compute).filter(|_| view.has_gradient(host))
+    };
+    let finished = working.iter().filter(|&group| view.has_gradients(group));
     let times: Vec<_> = finished.filter_map(|it| view.crew(it).filter_map(time).max()).collect();
     let hosts = || working.iter().flat_map(|group| view.crew(group));
     let compute = median(times.iter().copied()).or_else(|| median(hosts().filter_map(time)));
@@ -106,7 +108,7 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         if is_comparable {
             let margin = margin(view, group, compute, times.len(), working.len());
             let is_pending =
-                |&it: &_| view.took(it).is_none() || view.activity(it).phase == HostPhase::GradNorm;
+                |&it: &_| !view.has_gradient(it) || view.activity(it).phase == HostPhase::GradNorm;
             let ranks = view
                 .crew(group)
                 .filter(is_pending)
@@ -169,7 +171,7 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         // The host may have been replaced before over a transfer that rightly takes longer.
         _ => Deadline::new(view, host, None, stall * (1 << view.failures(host).min(DOUBLINGS_MAX))),
     };
-    let absent = view.ledger.spec().group_ids().filter(|&it| !view.ledger.roster().contains(it));
+    let absent = view.absent_groups();
     let hosts =
         absent.clone().flat_map(|it| view.crew(it)).chain(seating.understudies().values().copied());
     let mut stalled = Vec::new();

@@ -43,7 +43,7 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
         let mut group = view.group(host).into_iter().flat_map(|group| view.crew(group));
         // A group that does not hear the leader, or still owes its gradient, is no loss.
         let is_deaf = group.clone().any(|mate| view.session(mate).report.deaf);
-        (is_deaf, counts[&host], group.any(|mate| view.took(mate).is_none()))
+        (is_deaf, counts[&host], group.any(|mate| !view.has_gradient(mate)))
     };
     while let Some((host, peer)) = needed.iter().copied().max_by_key(guilt) {
         needed.retain(|&(a, b)| ![view.group(a), view.group(b)].contains(&view.group(host)));
@@ -95,7 +95,7 @@ pub fn is_reduction_stalled(view: View) -> bool {
         true => view.patience * (2 << timing.redos.min(2)),
         false => (view.timeouts().reduce + usual * 3) * (1 << timing.redos.min(8)),
     };
-    let is_stalled = |host| view.took(host).is_some() && view.activity(host).elapsed > limit;
+    let is_stalled = |host| view.has_gradient(host) && view.activity(host).elapsed > limit;
     !view.is_paused()
         && view.now > timing.round_began_at + limit
         && view.workers().all(|(_, host)| is_stalled(host))

@@ -70,7 +70,7 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
         (view.session(host), view.timing(), view.participates(host));
     let is_group_alive =
         || view.group(host).is_some_and(|it| view.crew(it).all(|h| view.is_alive(h)));
-    let is_any_finite = || view.ledger.spec().group_ids().any(|group| view.has_gradient(group));
+    let is_any_finite = || view.ledger.spec().group_ids().any(|group| view.has_gradients(group));
     let fact = match (view.presence(host), view.trouble(host)) {
         (Presence::Closed, _) if participates => Some(Cause::Closed),
         (Presence::Alive, Some(TroubleKind::Corrupt)) => Some(Cause::Corrupt),

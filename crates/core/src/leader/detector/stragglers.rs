@@ -1,6 +1,6 @@
 //! Groups that meet every deadline, but slow each step by more than they contribute to it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use spareline_protocol::{GroupId, Slot};
 
@@ -27,9 +27,7 @@ struct Streak {
     group_version: u64,
     steps: u32,
     slowest: Slot,
-    took: Duration,
-    limit: Duration,
-    peers_took: Duration,
+    evidence: Evidence,
 }
 
 impl Stragglers {
@@ -65,21 +63,20 @@ impl Stragglers {
             let streak = earlier.get(&slot.group).filter(|it| it.group_version == group_version);
             let steps = 1 + streak.map_or(0, |streak| streak.steps);
             if took > limit {
-                let streak = Streak { group_version, steps, slowest, took, limit, peers_took };
-                self.0.insert(slot.group, streak);
+                let evidence = Evidence::Straggler { steps, took, limit, peers_took };
+                self.0.insert(slot.group, Streak { group_version, steps, slowest, evidence });
             }
         }
     }
 
     pub fn suspicions(&self, view: View) -> Vec<Suspicion> {
         let seating = view.ledger.seating();
-        let suspect = |(&group, streak): (&GroupId, &Streak)| {
-            let Streak { group_version, steps, slowest, took, limit, peers_took } = *streak;
-            let host = seating.holder(slowest).filter(|&host| view.participates(host))?;
-            let evidence = Evidence::Straggler { steps, took, limit, peers_took };
-            (steps >= SLOW_STEPS_MIN && group_version == seating.crew_version(group))
-                .then(|| Suspicion::new(Severity::Slow, host, Cause::Slow, evidence))
+        let is_current = |it: &&Streak| it.group_version == seating.crew_version(it.slowest.group);
+        let streaks = self.0.values().filter(is_current).filter(|it| it.steps >= SLOW_STEPS_MIN);
+        let suspect = |streak: &Streak| {
+            let host = seating.holder(streak.slowest).filter(|&host| view.participates(host))?;
+            Some(Suspicion::new(Severity::Slow, host, Cause::Slow, streak.evidence))
         };
-        self.0.iter().filter_map(suspect).collect()
+        streaks.filter_map(suspect).collect()
     }
 }
