@@ -1,3 +1,8 @@
+mod catalog;
+mod phases;
+mod seats;
+mod steps;
+
 use spareline_protocol::{Digest, GroupId, HostId, Identity, Incarnation, Peer, Rank, Slot, Wish};
 
 use super::*;
