@@ -22,14 +22,6 @@ impl Store {
         Self::open_with(location, &[])
     }
 
-    /// Like [`Self::open`], but makes the folder if there is none.
-    pub fn create(location: &str) -> Result<Self, Refusal> {
-        if let Some(folder) = folder_of(location) {
-            std::fs::create_dir_all(folder).map_err(|error| refuse(location, &error))?;
-        }
-        Self::open(location)
-    }
-
     /// Like [`Self::open`], for a run that is about to begin. It makes a missing folder only where
     /// the folder above it holds something, because a volume that is not mounted looks like an
     /// empty or a missing folder, and may well have this run's checkpoints.

@@ -146,7 +146,7 @@ impl Keeper {
         let open = async {
             let location = self.0.config.store.clone().ok_or("the run has no store")?;
             let is_unused = self.0.state.lock().in_store.is_empty();
-            let open = if is_unused { Store::create } else { Store::open };
+            let open = if is_unused { Store::open_for_new_run } else { Store::open };
             let store = blocking(move || open(&location)).await;
             Ok(store.map_err(|refusal| refusal.cause)?.obeying(self.0.config.hooks.clone()))
         };

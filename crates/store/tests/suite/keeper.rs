@@ -247,6 +247,7 @@ async fn a_disk_that_takes_no_writes_is_reported_until_it_does() {
 async fn a_shard_goes_through_the_store_to_an_empty_disk() {
     let dirs = [(); 3].map(|()| tempdir().unwrap());
     let store = dirs[2].path().join("not yet there");
+    fs::create_dir(dirs[2].path().join("lost+found")).unwrap();
     let [mut a, mut b] = [0, 1].map(|nth| Host::start(dirs[nth].path(), Some(&store)));
     let (shard, bytes) = a.save(5, 1000).await;
     let (publish, bytes_per_s) = (publish(shard), 0);

@@ -169,13 +169,14 @@ fn the_last_readable_checkpoint_stays_however_many_newer_ones_are_out_of_reach()
     rig.spec.store = None;
     rig.run_to(15);
     // Each new checkpoint loses a shard as soon as it is complete, and is therefore saved again.
-    while rig.complete.len() < 5 {
-        rig.run_to(rig.position.0 + 1);
+    for next in 16..=35 {
+        rig.run_to(next);
         for step in rig.complete.clone().into_iter().skip(1) {
             let id = rig.first_shard(step).shard.id;
             rig.keepers.iter_mut().for_each(|keeper| _ = keeper.shards.remove(&id));
         }
     }
+    assert!(rig.complete.len() >= 5);
     assert_eq!(rig.choose(5), Some((10, 0)));
 }
 

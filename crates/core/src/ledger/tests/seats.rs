@@ -25,7 +25,7 @@ pub fn two_by_two() -> Ledger {
 
 /// Blames a host, and returns the group that this fenced.
 fn blame(ledger: &mut Ledger, host: u32, roster: &[u32]) -> Option<GroupId> {
-    let fault = Fault { host: HostId(host), cause: Cause::Closed };
+    let fault = Fault::new(HostId(host), Cause::Closed);
     match line_up(ledger, |it| (it.roster, it.faults) = (set(roster), vec![fault]))[0] {
         Change::Fault { fenced, .. } => fenced,
         _ => unreachable!(),
@@ -46,7 +46,8 @@ fn a_host_is_found_by_name_by_process_and_by_seat() {
     let (seating, host) = (ledger.seating(), HostId(3));
     assert_eq!([seating.named("h3"), seating.incarnated(Incarnation(3))], [Some(host); 2]);
     assert_eq!(Vec::from_iter(seating.lane_hosts(Rank(1))), [HostId(1), host]);
-    assert_eq!(seating.domain_name(seating.host(host).domain), "d1");
+    let domains = seating.hosts().map(|(_, record)| seating.domain_name(record.domain));
+    assert_eq!(Vec::from_iter(domains), ["d0", "d0", "d1", "d1", "d2", "d2"]);
     let peer = |host| seating.host(HostId(host)).peer;
     assert_eq!(seating.seat(host).unwrap().crew, [peer(2), peer(3)]);
     assert_eq!(seating.lane(Rank(1)).peers, [Some(peer(1)), Some(peer(3))]);
@@ -96,7 +97,7 @@ fn a_fault_fences_only_a_group_that_it_takes_out_of_the_roster() {
 fn strikes_expire_after_two_thousand_steps_without_one() {
     let mut ledger = two_by_two();
     let strikes = [1, 2001, 4002].map(|step| {
-        ledger.seating.blame(HostId(0), Cause::Closed, Step(step));
+        ledger.seating.blame(Fault::new(HostId(0), Cause::Closed), Step(step));
         ledger.seating().host(HostId(0)).strikes
     });
     assert_eq!(strikes, [1, 2, 1]);
