@@ -1,4 +1,5 @@
 mod catalog;
+mod faults;
 mod phases;
 mod seats;
 mod steps;

@@ -29,6 +29,7 @@ fn a_run_trains_pauses_loads_and_replays() {
     assert_eq!(ledger.phase(), Phase::BelowQuorum);
     reshape(&mut ledger, &[0, 1]);
     assert_eq!(ledger.phase(), Phase::Replaying);
+    assert!(Phase::Replaying.is_working() && !Phase::BelowQuorum.is_working());
 }
 
 #[test]
@@ -51,7 +52,7 @@ fn the_last_step_of_the_script_stops_the_run_until_it_is_resumed() {
     let hosts = vec![Identity { last_step: Some(Step(1)), ..identity(3, 3) }];
     append(&mut ledger, Entry::Join { hosts, model: None });
     step(&mut ledger, 0);
-    assert_eq!(ledger.phase(), Phase::Stopping);
+    assert_eq!((ledger.phase(), ledger.last_step()), (Phase::Stopping, Some(Step(1))));
     let ending = Ending::Stopped(Step(1));
     append(&mut ledger, Entry::End(ending.clone()));
     assert_eq!((ledger.phase(), ledger.ending()), (Phase::Ended(ending.clone()), Some(&ending)));
