@@ -78,8 +78,8 @@ pub enum Chore {
     /// repeated list does no harm, and a new leader inherits no work that it does not know of.
     Jobs {
         jobs: Vec<(Ticket, Job)>,
-        /// The checkpoints that the log lists in the store. A store that shows none of them is
-        /// absent: a job neither writes to it, nor takes what it lacks for damage.
+        /// The checkpoints that the log lists in the store. A store that shows none of them, nor a
+        /// newer one, is absent: a job neither writes to it, nor takes what it lacks for damage.
         in_store: Vec<Step>,
     },
     /// Remove these shards from the disk.

@@ -26,7 +26,8 @@ impl ModelStore {
 
     fn shows_any(&self, listed: &[Step]) -> bool {
         !self.is_absent
-            && (listed.is_empty() || listed.iter().any(|it| self.manifests.contains(it)))
+            && (listed.is_empty()
+                || self.manifests.iter().any(|it| listed.contains(it) || Some(it) > listed.last()))
     }
 }
 

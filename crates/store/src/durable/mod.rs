@@ -85,7 +85,8 @@ impl Store {
         if self.folder.is_some() { FOLDER_PART_BYTES } else { STORE_PART_BYTES }
     }
 
-    /// Fails unless the store shows one of the checkpoints that the run's log lists in it.
+    /// Fails unless the store shows one of the checkpoints that the run's log lists in it, or
+    /// a newer one, as it does after that log has lost its end.
     ///
     /// A mount point without its file system, an emptied folder and a bucket that answers 404 all
     /// look like a working store that has nothing. Only what the log knows tells them apart.
@@ -96,6 +97,11 @@ impl Store {
             }
         }
         if let Some(newest) = listed.last() {
+            for step in self.steps(run).await?.into_iter().filter(|step| step > newest) {
+                if self.is_published(run, step).await? {
+                    return Ok(());
+                }
+            }
             return Err(unavailable(format!(
                 "it shows none of this run's checkpoints, though step {newest} was stored there; is \
                  it mounted?"

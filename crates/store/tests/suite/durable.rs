@@ -33,7 +33,8 @@ async fn exercise(store: &Store) {
     assert!(matches!(store.manifest(RUN, Step(2)).await, Err(StoreError::Damaged(_))));
 
     assert!(store.check_present(RUN, &[Step(1), Step(9)]).await.is_ok());
-    assert!(matches!(store.check_present(RUN, &[Step(2)]).await, Err(StoreError::Unavailable(_))));
+    assert!(store.check_present(RUN, &[Step(2)]).await.is_ok(), "step 3 is newer");
+    assert!(matches!(store.check_present(RUN, &[Step(5)]).await, Err(StoreError::Unavailable(_))));
 
     let retired = [manifest(shard(1, 1000).0).id()];
     store.sweep(RUN, &[Step(5)], &retired).await.unwrap();
