@@ -15,7 +15,7 @@ CARGO_TEST := cargo test --workspace --locked
 PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
 	pytest --numprocesses=auto --maxprocesses=4 --dist=worksteal
 
-.PHONY: test test-rust test-python test-deploy build extension check lint format
+.PHONY: test test-rust test-python test-mesh test-deploy build extension check lint format
 
 test: build extension
 	$(CARGO_TEST) --no-fail-fast
@@ -28,6 +28,10 @@ test-rust: build $(VENV)/.ready
 
 test-python: extension
 	$(PYTEST) python/tests
+
+# Every fault in every parallel layout, with three groups of four processes.
+test-mesh: extension
+	FULL_FAULTS=1 pytest python/tests/test_mesh.py
 
 test-deploy: build $(VENV)/.ready
 	$(PYTEST) deploy/tests

@@ -7,6 +7,8 @@ import argparse
 import os
 
 import torch
+import torch.distributed as dist
+from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader
@@ -29,17 +31,18 @@ torch.manual_seed(0)  # Every host builds the same initial model.
 model = GPT()
 loader = DataLoader(Text(model.context), batch_size=args.batch_size, shuffle=True)
 
-# In place of init_process_group. A spare waits here until it is needed, and learns its rank.
-crew = spareline.Crew(model, steps=args.steps, device=args.device, backend=args.backend)
+# In place of PyTorch's own. A spare waits here until it is needed, and learns its rank.
+spareline.init_process_group(args.backend)
+mesh = init_device_mesh(args.device, (dist.get_world_size(),))
 for block in model.blocks:
-    fully_shard(block, mesh=crew.mesh)
-fully_shard(model, mesh=crew.mesh)
+    fully_shard(block, mesh=mesh)
+fully_shard(model, mesh=mesh)
 
 optimizer = torch.optim.AdamW(model.parameters(), lr=5e-3)
 scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, start_factor=0.1, total_iters=20)
 
-run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, clip_norm=1.0, crew=crew)
-for inputs, targets in run.batches(loader):
+run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, clip_norm=1.0)
+for inputs, targets in run.batches(loader, steps=args.steps):
     logits = model(inputs.to(args.device))
     loss = cross_entropy(logits.flatten(0, 1), targets.to(args.device).flatten())
     loss.backward()

@@ -35,7 +35,8 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
 | [Plain PyTorch's result, or a refusal](plain-pytorch-or-refused.md) | Scripts that trained wrongly and exited with 0. |
-| [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | FSDP2 without restarting healthy processes. |
+| [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | The first design for FSDP2, which gave wrong answers. |
+| [Replacing one rank](replacing-a-rank.md) | Real collectives in any layout, and set-up for a rank that comes late. |
 | [Taking Spareline's work off a GPU's critical path](off-the-critical-path.md) | Copies as checked guesses, and one kernel; off until a GPU has run them. |
 | [Crews that are slow to meet](crews-that-are-slow-to-meet.md) | Two livelocks that a fast process group hides. |
 | **Proof** | |

@@ -1,5 +1,7 @@
 # A broken crew finishes its pass on zeros
 
+This design gave wrong answers, and [has been replaced](replacing-a-rank.md).
+
 **Problem.** When one host of an FSDP2 group dies, its mates are inside a collective. They hold the
 right state for their ranks, so only the replacement should have to resync. But FSDP2 keeps its
 process group for good, and a failed collective raises in the user's loop.

@@ -40,7 +40,8 @@ supervise() {
     while true; do
         SECONDS=0 status=0
         "$@" || status=$?
-        short_lives=$((SECONDS < 60 ? short_lives + 1 : 0))
+        # Status 75 is a healthy rank that must start over, because its group lost another.
+        short_lives=$((SECONDS < 60 && status != 75 ? short_lives + 1 : 0))
         if ((status == 0 || status == 2 || status == 3 || short_lives == 5)); then
             return "$status"
         fi

@@ -10,11 +10,11 @@ from spareline._native import (
     SparelineError,
     UnavailableError,
 )
-from spareline.errors import ExitReason, RunExit
+from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
 
 if TYPE_CHECKING:
     from spareline.data.batch import BatchId
-    from spareline.parallel.crew import Crew
+    from spareline.parallel.replica_group import init_process_group
     from spareline.run import Run
     from spareline.training.update import Commit
 
@@ -22,19 +22,21 @@ __all__ = [
     "BadInputError",
     "BatchId",
     "Commit",
-    "Crew",
     "ExitReason",
+    "GroupBroken",
     "InternalError",
+    "RestartRequired",
     "Run",
     "RunExit",
     "RunHaltedError",
     "SparelineError",
     "UnavailableError",
+    "init_process_group",
 ]
 
 _HOMES = {
     "Commit": "training.update",
-    "Crew": "parallel.crew",
+    "init_process_group": "parallel.replica_group",
     "BatchId": "data.batch",
     "Run": "run",
 }

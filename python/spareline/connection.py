@@ -5,12 +5,15 @@ import os
 import signal
 import socket
 import threading
+from collections.abc import Callable
 from pathlib import Path
-
-from torch import nn
+from typing import TYPE_CHECKING
 
 from spareline import _native
 from spareline.errors import refusal
+
+if TYPE_CHECKING:
+    from spareline.parallel.store import StoreServer
 
 
 def setting(name: str) -> str | None:
@@ -39,11 +42,14 @@ def host_folder() -> Path:
 
 class Connection:
     def __init__(
-        self, model: nn.Module, facts: list[tuple[str, str]], steps: int | None, *, rendezvous: bool
+        self,
+        parameters: int,
+        facts: list[tuple[str, str]],
+        steps: int | None,
+        *,
+        serve_store: "Callable[[str], StoreServer] | None" = None,
     ) -> None:
-        if steps is not None and steps < 1:
-            raise refusal(f"steps is {steps}", "ask for one step or more, or leave it out")
-        self.steps = steps
+        """A host that has no model yet passes no parameters and no facts."""
         options = _native.Options(
             coordinators=required("COORDINATORS").split(","),
             name=host_name(),
@@ -57,13 +63,8 @@ class Connection:
             credentials=setting("CREDENTIALS"),
             insecure_network=setting("INSECURE_NETWORK") in ("1", "true"),
         )
-        trainer_port = 0
-        if rendezvous:
-            from spareline.parallel.channel import Rendezvous
-
-            self._rendezvous = Rendezvous(options.listen_ip())
-            trainer_port = self._rendezvous.port
-        parameters = sum(parameter.numel() for parameter in model.parameters())
+        self.store = None if serve_store is None else serve_store(options.listen_ip())
+        trainer_port = 0 if self.store is None else self.store.port
         self.host = _native.Host(options, parameters, facts, steps, trainer_port)
         # A preemption notice then hands the slot over, unless the script has its own handler.
         if _on_main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:

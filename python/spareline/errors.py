@@ -1,5 +1,7 @@
 """The ways in which the library ends a script: errors, and exits that are not failures."""
 
+import logging
+import os
 from enum import Enum
 
 from spareline._native import BadInputError
@@ -29,6 +31,35 @@ class RunExit(SystemExit):
 
     def __str__(self) -> str:
         return self.reason.value
+
+
+class RestartRequired(SystemExit):
+    """Leaves the script with status 75, which asks its launcher to start it again.
+
+    Only a rank of a sharded model raises this. Nothing is wrong with the script or the machine.
+    """
+
+    def __init__(self, reason: str) -> None:
+        super().__init__(os.EX_TEMPFAIL)
+        self.reason = reason
+        self._log()
+
+    def __str__(self) -> str:
+        return self.reason
+
+    def _log(self) -> None:
+        # Python prints nothing for a SystemExit.
+        logging.getLogger(__name__).warning("this process must start over: %s", self.reason)
+
+
+class GroupBroken(RestartRequired):
+    """A collective failed, because a rank of this host's group was lost or left out of the step.
+
+    `Run.train` catches this and goes on. Anywhere else it restarts the process.
+    """
+
+    def _log(self) -> None:
+        """The first failure of each connection is logged where it is found."""
 
 
 def refusal(cause: str, hint: str) -> BadInputError:

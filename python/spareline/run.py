@@ -1,8 +1,9 @@
 """The training loop's view of a run."""
 
 import logging
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, get_args
 
 import torch
@@ -10,20 +11,24 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
-from spareline._native import Done, Task
+from spareline._native import Done, SparelineError, Task
 from spareline.connection import Connection, host_folder
 from spareline.data.batch import BatchId, seed_everything
-from spareline.data.loader import open_source
-from spareline.errors import ExitReason, RunExit, refusal
+from spareline.data.loader import Source, open_source
+from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
 from spareline.gradients.exchange import Exchange
 from spareline.gradients.overlap import OverlappedGradients
-from spareline.state.model import facts
+from spareline.parallel import replica_group
+from spareline.parallel.communicator import is_out_of_memory
+from spareline.parallel.store import StoreServer
+from spareline.state.model import facts, join_parts
 from spareline.training.metrics import Metrics, Number
 from spareline.training.trainer import Setup, Trainer, Transport
 from spareline.training.update import Commit
 
 if TYPE_CHECKING:
-    from spareline.parallel.crew import Crew
+    from spareline.parallel.sharding import Sharding
+    from spareline.parallel.topology import DataParallel
 
 _WARMUP_BATCH = BatchId(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
 
@@ -43,7 +48,8 @@ class Run:
     as a spare, resyncs, restores and updates all happen inside `batches` and `step`.
 
     Args:
-        model: The same on every host, initial weights included.
+        model: The same in every group, initial weights included. A rank with several pipeline
+            stages passes them as a list.
         optimizer: One or several. They step only on a commit.
         state: Whatever else a new host needs: dicts, and objects with `state_dict` and
             `load_state_dict`. Learning-rate schedulers among them advance with each commit.
@@ -54,14 +60,16 @@ class Run:
             model and `state`, and what it does to them may depend only on them and the `Commit`.
         exchange: How gradients travel between groups: by Spareline's own connections, or over a
             torch.distributed backend.
-        crew: For a model that is sharded with FSDP2.
+        data_parallel: For a sharded model, the ranks of a group that get different batches: a
+            mesh, a process group or `(rank, size)`. By default the loader's `DistributedSampler`
+            says, or else the mesh of FSDP2.
         fast_cuda: Experimental, and **not yet run on a GPU**. Copies gradients to the host during
             the backward pass, and takes digests with a Triton kernel. A CPU model ignores it.
     """
 
     def __init__(
         self,
-        model: nn.Module,
+        model: nn.Module | Sequence[nn.Module],
         optimizer: Optimizer | Sequence[Optimizer],
         *,
         state: Mapping[str, object] | None = None,
@@ -69,22 +77,23 @@ class Run:
         clip_norm: float | None = None,
         on_step: Callable[[Commit], object] | None = None,
         exchange: Transport = "spareline",
-        crew: "Crew | None" = None,
+        data_parallel: "DataParallel | None" = None,
         fast_cuda: bool = False,
     ) -> None:
         if exchange not in get_args(Transport):
             raise refusal(f"exchange is {exchange!r}", f"choose one of {get_args(Transport)}")
         optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
         self._setup = Setup(
-            model,
+            model if isinstance(model, nn.Module) else join_parts(model),
             optimizers,
             state or {},
             clip_norm,
             on_step,
             exchange,
-            crew,
+            replica_group.current(),
             fast_cuda,
             schedulers,
+            data_parallel,
         )
         self._trainer = Trainer(self._setup, host_folder())
         if exchange == "nccl" and self._trainer.state.device.type == "cpu":
@@ -97,7 +106,8 @@ class Run:
         self._waiting: Task | None = None
         self._batch_id: BatchId | None = None
         self._started = False
-        self._rank = 0
+        self._rank = 0 if self._setup.group is None else self._setup.group.rank
+        self._warmup_id = _WARMUP_BATCH
         self._phase: str | None = None
         #: The group that this host last computed in. It can change after a fault.
         self.group: int | None = None
@@ -131,48 +141,47 @@ class Run:
 
     @property
     def is_warmup_pass(self) -> bool:
-        """Whether this is the loop's first pass, which only warms the host up."""
-        return self._batch_id is _WARMUP_BATCH
+        """Whether this pass only warms up the host, or a new rank of its group."""
+        return self._batch_id is self._warmup_id
 
     def batches(
         self, source: DataLoader[Any] | Callable[[BatchId], Any], *, steps: int | None = None
-    ) -> Iterator[Any]:
+    ) -> Generator[Any, None, None]:
         """Yields each batch that this host must compute, with the random generators seeded.
 
         If the loop ends, training has finished and the model has the final weights. On any other
         host, and on all of them if the run is stopped before `steps`, it raises `RunExit`.
 
+        If a rank of a sharded model is lost during a pass, this loop restarts the other processes
+        of its group. `train` keeps them.
+
         Args:
             source: A loader over a map-style dataset, or a function that gives the same batch
                 whenever it is given the same `BatchId`.
-            steps: The run stops cleanly after this step. With a `Crew`, tell that instead.
+            steps: The run stops cleanly after this step.
         """
         if self._started:
             raise refusal("batches() was called twice", "use one loop: it runs through all epochs")
-        if steps is not None and self._setup.crew is not None:
-            raise refusal(
-                "`steps` cannot be passed to batches() when using a Crew",
-                "pass steps to spareline.Crew",
-            )
-        self._started = True
+        if steps is not None and steps < 1:
+            raise refusal(f"steps is {steps}", "ask for one step or more, or leave it out")
+        self._started, self._trainer.last_step = True, steps
+        sharding = self._trainer.sharding
         try:
             load = open_source(source)
-            batch, data_facts = load.probe(_WARMUP_BATCH)
-            shared = self._trainer.facts() + data_facts
-            self._trainer.begin_warmup_pass(shared)
-            # Compiling and autotuning happen now, while no other group waits for this one.
-            yield from self._offer(batch, _WARMUP_BATCH)
-            self._trainer.check_unchanged()
+            if sharding is not None:
+                sharding.assign_data(source)
+                rank, ranks = sharding.data
+                self._warmup_id = replace(_WARMUP_BATCH, rank=rank, ranks=ranks)
+            shared = yield from self._warm_up(load)
             connection = self._join(shared, steps)
-            while isinstance(task := self._serve(connection), Task.Compute):
-                self._waiting, self.group = None, task.members.group
-                if batch_id := self._trainer.begin(task):
-                    self.current_step, self._rank = task.step, batch_id.rank
-                    with self._reporting("load_batch"):
-                        batch = load(batch_id)
-                    yield from self._offer(batch, batch_id)
-                else:
-                    connection.host.answer(Done.Failed())
+            while not isinstance(task := self._serve(connection), Task.End):
+                self._waiting = None
+                if isinstance(task, Task.Compute):
+                    yield from self._compute(load, task)
+                elif isinstance(task, Task.Rendezvous) and sharding is not None:
+                    yield from self._rendezvous(load, sharding, task)
+            if sharding is not None and not sharding.group.all_finished(task.step or 0):
+                raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
         except GeneratorExit:
             _log.warning(
                 "the script left its loop at step %d, before the run ended", self.current_step
@@ -180,6 +189,30 @@ class Run:
             raise
         finally:
             self._close()
+
+    def train(
+        self,
+        step_fn: Callable[[Any], object],
+        source: DataLoader[Any] | Callable[[BatchId], Any],
+        *,
+        steps: int | None = None,
+    ) -> None:
+        """Calls `step_fn` for each of `batches`. It is the loop's body, and calls `step`.
+
+        When a collective fails because a rank is lost, it raises an exception inside the body. A
+        `for` loop cannot catch that, but this does. So the other ranks of the group keep their
+        processes and their state, and go on when the lost one has been replaced.
+        """
+        with closing(self.batches(source, steps=steps)) as batches:
+            for batch in batches:
+                try:
+                    step_fn(batch)
+                except (GroupBroken, Exception) as error:
+                    if not self._is_caused_by_a_lost_rank(error):
+                        raise
+                else:
+                    continue
+                self._discard_pass()
 
     def step(
         self,
@@ -204,11 +237,13 @@ class Run:
         batch_id, self._batch_id = self.batch_id, None
         trainer, metrics = self._trainer, Metrics(loss, divide_by, stats or {})
         trainer.checks.end_body(self.current_step)
-        if batch_id is _WARMUP_BATCH:
+        if self._connection is None:
             trainer.finish_warmup_pass(metrics)
             return None
-        assert self._connection is not None
-        self._connection.host.answer(trainer.finish(metrics))
+        if batch_id is self._warmup_id:
+            trainer.clear()
+            return None
+        self._finish_task(trainer.finish(metrics))
         task = self._serve(self._connection, until_applied=True)
         if not (isinstance(task, Task.Apply) and task.is_participant):
             return None
@@ -240,9 +275,69 @@ class Run:
             self._phase = None
             connection.host.set_script_phase(None)
 
+    def _warm_up(self, load: Source) -> Generator[Any, None, list[tuple[str, str]]]:
+        """Runs the first pass, and returns the facts that the hosts must share."""
+        trainer = self._trainer
+        batch, data_facts = load.probe(self._warmup_id)
+        shared = trainer.facts() + data_facts
+        # A sharded model's host has joined already, so its facts are compared at a resync.
+        own = [] if trainer.sharding is None else facts(self._setup.model)
+        trainer.begin_warmup_pass(own + shared)
+        if findings := trainer.sharding and trainer.sharding.end_setup():
+            trainer.skip_warmup_pass(findings)
+        else:
+            # Compiling and autotuning happen now, while no other group waits for this one.
+            yield from self._offer(batch, self._warmup_id)
+            trainer.check_unchanged()
+        return shared
+
+    def _compute(self, load: Source, task: Task.Compute) -> Iterator[Any]:
+        self.group = task.members.group
+        if batch_id := self._trainer.begin(task):
+            self.current_step = task.step
+            with self._reporting("load_batch"):
+                batch = load(batch_id)
+            yield from self._offer(batch, batch_id)
+        else:
+            self._finish_task(Done.Failed())
+
+    def _rendezvous(
+        self, load: Source, sharding: "Sharding", task: Task.Rendezvous
+    ) -> Iterator[Any]:
+        try:
+            if sharding.rendezvous(task.members):
+                yield from self._offer(load(self._warmup_id), self._warmup_id)
+                sharding.end_warmup()
+        except GroupBroken:
+            self._finish_task(Done.Failed())
+        else:
+            self._finish_task(Done.Rendezvous())
+
+    def _finish_task(self, done: Done) -> None:
+        assert self._connection is not None
+        if self._trainer.sharding is not None:
+            self._trainer.sharding.end_task()
+        self._connection.host.answer(done)
+
+    def _is_caused_by_a_lost_rank(self, error: BaseException) -> bool:
+        """Libraries wrap exceptions, and an aborted NCCL kernel leaves garbage to trip over."""
+        group = self._setup.group
+        if group is None or self._connection is None or is_out_of_memory(error):
+            return False
+        return group.router.failure is not None and not isinstance(error, SparelineError)
+
+    def _discard_pass(self) -> None:
+        trainer, batch_id, self._batch_id = self._trainer, self._batch_id, None
+        assert trainer.sharding is not None
+        trainer.checks.close()
+        trainer.sharding.discard_pass()
+        trainer.clear()
+        if batch_id is not None and batch_id is not self._warmup_id:
+            self._finish_task(Done.Failed())
+
     def _offer(self, batch: Any, batch_id: BatchId) -> Iterator[Any]:
         self._trainer.clear()
-        self._trainer.checks.begin_body(is_warmup=batch_id is _WARMUP_BATCH)
+        self._trainer.checks.begin_body(is_warmup=self._connection is None)
         seed_everything(batch_id.seed)
         self._batch_id = batch_id
         yield batch
@@ -256,11 +351,12 @@ class Run:
     def _join(self, shared: list[tuple[str, str]], steps: int | None) -> Connection:
         setup, trainer = self._setup, self._trainer
         own_exchange = setup.exchange != "spareline"
-        if setup.crew is not None:
-            connection, self._waiting = setup.crew.connection, setup.crew.seat
+        if setup.group is not None:
+            connection, self._waiting = setup.group.connection, setup.group.slot
         else:
-            shared = facts(setup.model) + shared
-            connection = Connection(setup.model, shared, steps, rendezvous=own_exchange)
+            parameters = sum(parameter.numel() for parameter in setup.model.parameters())
+            shared, store = facts(setup.model) + shared, StoreServer if own_exchange else None
+            connection = Connection(parameters, shared, steps, serve_store=store)
         if own_exchange:
             self._exchange = self._open_exchange(connection.host.cancelled)
         connection.host.serve_snapshots(trainer.state.view)
@@ -275,12 +371,17 @@ class Run:
         return Exchange(gradients.layout, self._trainer.state.device, cancelled, mirror)
 
     def _serve(self, connection: Connection, *, until_applied: bool = False) -> Task:
-        """Answers tasks until one needs the loop: `Compute` or `End`. That one is kept waiting."""
+        """Answers tasks until one needs the loop. That one is kept waiting."""
+        group = self._setup.group
+        check = None if group is None else group.setup.check
         while True:
-            task = self._waiting or connection.host.next_task()
+            if check is not None:
+                check()
+            task = self._waiting or connection.host.next_task(check)
             if isinstance(task, Task.End):
-                self._leave_unless_finished(task, connection.steps)
-            if isinstance(task, Task.Compute | Task.End):
+                self._leave_unless_finished(task, self._trainer.last_step)
+            must_meet = isinstance(task, Task.Rendezvous) and group and task.members.peers
+            if must_meet or isinstance(task, Task.Compute | Task.End):
                 self._waiting = task
                 return task
             self._waiting = None
@@ -305,11 +406,11 @@ class Run:
             raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
 
     def _close(self) -> None:
+        if self._setup.group is not None:
+            self._setup.group.close()
         if self._connection is not None:
             self._connection.close()
             self._connection = None
         if self._exchange is not None:
-            self._exchange.close(patience_s=1)
-        if self._setup.crew is not None:
-            self._setup.crew.group.finished = True
+            self._exchange.close()
         self._trainer.close()

@@ -44,16 +44,6 @@ def local(tensor: Tensor, *, detach: bool = True) -> Tensor:
     return tensor.detach() if detach else tensor
 
 
-def local_offset(tensor: Tensor) -> int:
-    """Where the local piece begins in the flattened whole. FSDP2 cuts along dimension 0."""
-    if not is_sharded(tensor) or tensor.numel() == 0:
-        return 0
-    mesh = tensor.device_mesh  # type: ignore[attr-defined]
-    rows = tensor.shape[0]
-    rows_before: int = min(rows, mesh.get_local_rank() * -(-rows // mesh.size()))
-    return rows_before * (tensor.numel() // rows)
-
-
 def storage_address(tensor: Tensor) -> int:
     """The same for a tensor and all views of it."""
     return local(tensor).untyped_storage().data_ptr()

@@ -55,12 +55,13 @@ def main() -> None:
     parser.add_argument("--batch-size", type=int, default=6)
     parser.add_argument("--fsdp", action="store_true")
     args = parser.parse_args()
-    name, model, crew = os.environ["SPARELINE_NAME"], Mixture(), None
+    name, model = os.environ["SPARELINE_NAME"], Mixture()
     if args.fsdp:
+        from torch.distributed.device_mesh import init_device_mesh
         from torch.distributed.fsdp import fully_shard
 
-        crew = spareline.Crew(model, steps=args.steps)
-        fully_shard(model, mesh=crew.mesh)
+        spareline.init_process_group("gloo")
+        fully_shard(model, mesh=init_device_mesh("cpu", (torch.distributed.get_world_size(),)))
     else:
         # Libraries such as accelerate do this, with the variables that torchrun sets.
         torch.distributed.init_process_group("gloo")
@@ -71,11 +72,10 @@ def main() -> None:
         state={"decay": Decay(optimizer)},
         clip_norm=CLIP_NORM,
         on_step=lambda commit: model.balance(commit.stats["load"]),
-        crew=crew,
     )
     loader = DataLoader(SAMPLES, args.batch_size, shuffle=True)
     with open(args.out / f"{name}.commits.jsonl", "a", buffering=1) as commits:
-        for batch in run.batches(loader, steps=None if crew else args.steps):
+        for batch in run.batches(loader, steps=args.steps):
             loss, tokens, load = model(batch)
             loss.backward()
             time.sleep(0.02)

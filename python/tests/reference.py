@@ -36,10 +36,10 @@ def follow(
     losses = []
     for step in parts_of(log, groups, ranks):
         before = [buffer.clone() for buffer in model.buffers()]
-        results = [[_compute(model, part, before) for part in crew] for crew in step]
+        results = [[_compute(model, part, before) for part in group] for group in step]
         for name, parameter in model.named_parameters():
-            crews = [_mean([gradients[name] for gradients, _, _ in crew]) for crew in results]
-            average = _mean(crews)
+            averages = [_mean([gradients[name] for gradients, _, _ in group]) for group in results]
+            average = _mean(averages)
             parameter.grad = None if average is None else average.to(parameter)
         _, buffers, loss = results[0][0]
         _set_buffers(model, buffers)

@@ -18,6 +18,7 @@ parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)
 parser.add_argument("--steps", type=int)
 parser.add_argument("--fsdp", action="store_true")
+parser.add_argument("--catch", action="store_true", help="use run.train, not a for loop")
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--exchange", default="spareline")
 parser.add_argument("--workers", type=int, default=0)
@@ -32,13 +33,15 @@ overlap._BUCKET_BYTES, mirror._CHUNK_BYTES = 256, 1 << 18
 model = workload.build_model(args.fsdp).to(args.device)
 if name == args.odd_host:
     model.unused.data[0] = 2
-crew = None
 if args.fsdp:
+    import torch.distributed as dist
+    from torch.distributed.device_mesh import init_device_mesh
     from torch.distributed.fsdp import fully_shard
 
-    crew = spareline.Crew(model, steps=args.steps, device=args.device, backend="gloo")
-    fully_shard(model.first, mesh=crew.mesh)
-    fully_shard(model, mesh=crew.mesh)
+    spareline.init_process_group("gloo")
+    mesh = init_device_mesh(args.device, (dist.get_world_size(),))
+    fully_shard(model.first, mesh=mesh)
+    fully_shard(model, mesh=mesh)
 optimizer, scheduler = workload.build_optimizer(model)
 loader = DataLoader(workload.Points(), workload.BATCH_SIZE, shuffle=True, num_workers=args.workers)
 counters = {"batches": 0}
@@ -63,11 +66,13 @@ run = spareline.Run(
     clip_norm=workload.CLIP_NORM,
     on_step=count,
     exchange=args.exchange,
-    crew=crew,
     fast_cuda=FAST_CUDA,
 )
 seen = open(args.out / f"{name}.seen.jsonl", "a", buffering=1)  # noqa: SIM115
-for indices, points, labels in run.batches(loader, steps=None if crew else args.steps):
+
+
+def train_step(batch: list[torch.Tensor]) -> None:
+    indices, points, labels = batch
     part = run.batch_id
     if not run.is_warmup_pass:
         print(json.dumps([part.group, part.batch, part.rank, indices.tolist()]), file=seen)
@@ -85,9 +90,16 @@ for indices, points, labels in run.batches(loader, steps=None if crew else args.
     time.sleep(0.03)
     run.step(loss)
 
+
+if args.catch:
+    run.train(train_step, loader, steps=args.steps)
+else:
+    for batch in run.batches(loader, steps=args.steps):
+        train_step(batch)
+
 weights = {
     key: (tensor.full_tensor() if hasattr(tensor, "full_tensor") else tensor).cpu()
     for key, tensor in model.state_dict().items()
 }
-if crew is None or crew.mesh.get_local_rank() == 0:
+if not args.fsdp or dist.get_rank() == 0:
     torch.save({"weights": weights, "counters": counters}, args.out / f"{name}.final.pt")

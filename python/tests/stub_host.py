@@ -14,9 +14,9 @@ class StubRun:
         self.shards: list = []
         self.digest: int | None = None
 
-    def connect(self, model, facts, steps, **_) -> SimpleNamespace:
+    def connect(self, parameters, facts, steps, **_) -> SimpleNamespace:
         """Takes the place of `Connection`."""
-        return SimpleNamespace(host=_Host(self, steps), steps=steps, close=lambda: None)
+        return SimpleNamespace(host=_Host(self, steps), close=lambda: None)
 
 
 class _Host:
@@ -24,7 +24,7 @@ class _Host:
         self._tasks = self._work(run, steps)
         self._done: Done | None = None
 
-    def next_task(self) -> Task:
+    def next_task(self, on_idle=None) -> Task:
         return self._tasks.send(self._done)
 
     def answer(self, done: Done) -> None:

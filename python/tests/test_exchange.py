@@ -15,13 +15,13 @@ from spareline._native import Bytes, Done, Peer, Task
 from spareline.gradients.exchange import Exchange
 from spareline.gradients.layout import Layout
 from spareline.gradients.mirror import Mirror
-from spareline.parallel.channel import Rendezvous
+from spareline.parallel.store import StoreServer
 
 
 @pytest.fixture
 def peer(monkeypatch):
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    rendezvous = Rendezvous("127.0.0.1")
+    rendezvous = StoreServer("127.0.0.1")
     yield Peer("127.0.0.1", rendezvous.port)
 
 
@@ -56,7 +56,7 @@ def test_parts_are_added_in_ascending_order(peer, floats, backend, hosts, worker
     with ThreadPoolExecutor(hosts) as pool:
         totals = list(pool.map(add_up, range(hosts)))
     for each in exchanges:
-        each.close(patience_s=10)
+        each.close()
     assert set(totals) == {reduce(torch.add, parts).numpy().tobytes() + b"\1\1\1"}
 
 
@@ -65,7 +65,7 @@ def test_finite_parts_that_add_up_to_infinity_give_no_sum(peer, backend):
     part = Bytes(torch.tensor([1.0, -3e38]).numpy().tobytes() + bytes(3))
     ours = exchange(2, backend)
     done = ours.add_up(Task.Exchange(0, 1, [peer], 0, [0, 0], [part, part]))
-    ours.close(patience_s=10)
+    ours.close()
     assert isinstance(done, Done.Overflowed)
 
 
@@ -78,18 +78,21 @@ def test_a_cancel_frees_a_host_whose_peer_stands_still(peer):
             assert isinstance(done, Done.Exchanged)
     cancel_at = time.monotonic() + 0.2
     assert isinstance(ours.add_up(tasks[0]), Done.Failed)
-    theirs.close(patience_s=10)
-    ours.close(patience_s=10)
+    theirs.close()
+    ours.close()
 
 
-def test_no_channel_is_at_work_while_the_interpreter_shuts_down(peer):
+def test_no_communicator_is_connecting_while_the_interpreter_shuts_down(peer):
     script = f"""
 import atexit, os, threading
 atexit.register(lambda: os._exit(threading.active_count() - 1))  # The first runs last.
 import torch
-from spareline.parallel.channel import Channel, _native
-peers = [_native.Peer("127.0.0.1", {peer.trainer_port})]
-assert Channel("left open", peers, 0, "gloo", torch.device("cpu"), lambda: False).connect()
+from spareline._native import Peer
+from spareline.parallel.communicator import Backends, Communicator
+peer, backends = Peer("127.0.0.1", {peer.trainer_port}), Backends.named("gloo")
+waiting = Communicator("left waiting", peer, 0, 2, backends)
+with Communicator("left open", peer, 0, 1, backends).use():
+    pass
 print("met", flush=True)
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "met\n"

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use spareline_core::host::Task;
+use spareline_core::host::{Crew, Task};
 use spareline_protocol::Ending;
 
 /// What a trainer is to do next.
@@ -29,6 +29,7 @@ struct Tray {
     /// Of the latest task, whether or not the trainer has taken it.
     cancelled: bool,
     ending: Option<Ending>,
+    group: Option<Crew>,
 }
 
 impl Tray {
@@ -57,6 +58,19 @@ impl Desk {
 
     pub fn ending(&self) -> Option<Ending> {
         self.tray.lock().ending.clone()
+    }
+
+    pub fn group(&self) -> Option<Crew> {
+        self.tray.lock().group.clone()
+    }
+
+    /// The list of a group's hosts changes only with its version, so it is not compared.
+    pub fn show_group(&self, group: Option<&Crew>) {
+        let key = |group: &Crew| (group.slot, group.version);
+        let mut tray = self.tray.lock();
+        if tray.group.as_ref().map(key) != group.map(key) {
+            tray.group = group.cloned();
+        }
     }
 
     pub fn next(&self, timeout: Duration) -> Next {

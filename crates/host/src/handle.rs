@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_core::host::{Done, Event};
+use spareline_core::host::{Crew, Done, Event};
 use spareline_node::Hooks;
 use spareline_protocol::{Ending, Model, Peer, Refusal};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -97,6 +97,12 @@ impl Host {
     /// Why the host has ended, if it has.
     pub fn ending(&self) -> Option<Ending> {
         self.desk.ending()
+    }
+
+    /// The group that the host is in, or will be in once it has taken over from another host.
+    /// It is never older than the task in hand.
+    pub fn group(&self) -> Option<Crew> {
+        self.desk.group()
     }
 
     /// How others reach this host.

@@ -9,8 +9,8 @@ use std::{net::SocketAddr, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Digest, Duty, Epoch, GroupId, Incarnation, Inventory, Mark, Model, Rank, Refusal,
-    RestoreId, Round, RunId, RunSpec, Slot, Step, StepRecord,
+    Activity, BuiltModel, Digest, Duty, Epoch, GroupId, Incarnation, Inventory, Mark, Model, Rank,
+    Refusal, RestoreId, Round, RunId, RunSpec, Slot, Step, StepRecord,
 };
 
 /// Sent towards a coordinator.
@@ -136,6 +136,8 @@ pub struct Report {
     pub unsaved: Option<Step>,
     /// The host was asked to stop, and waits to be relieved.
     pub leaving: bool,
+    /// Only from a host that joined before building its model, once it has built it.
+    pub built: Option<BuiltModel>,
 }
 
 /// A whole, verified slice of the state.

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Step;
+
 /// What a host trains, described so that a difference between hosts can be named.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Model {
@@ -12,7 +14,22 @@ pub struct Model {
     pub facts: Vec<(String, String)>,
 }
 
+/// What a trainer knows only after it has built its model. A sharded model is built after its host
+/// has joined, because the rank decides which part of it the host holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuiltModel {
+    /// The number of parameters that this rank holds.
+    pub rank_parameters: u64,
+    /// The run stops cleanly after this step.
+    pub last_step: Option<Step>,
+}
+
 impl Model {
+    /// Whether the host joined before building its model. It then reports a [`BuiltModel`] later.
+    pub fn is_pending(&self) -> bool {
+        *self == Self::default()
+    }
+
     /// The first way in which this model differs from the run's.
     pub fn difference(&self, run: &Self) -> Option<String> {
         let facts = |model: &Self| -> BTreeMap<_, _> { model.facts.iter().cloned().collect() };

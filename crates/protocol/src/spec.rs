@@ -43,6 +43,9 @@ pub struct RunSpec {
     pub store_mbit: u64,
     /// Whether a replay may go on from a state that differs from the logged one.
     pub accept_divergence: bool,
+    /// Whether a host that starts after a clean stop, and wants more steps, resumes the run. If
+    /// not, only `spareline resume` or a restart of the coordinators does.
+    pub new_hosts_resume: bool,
     /// Whether hosts reach the leader through their group's captain. Unset: in large runs only.
     pub captains: Option<bool>,
     /// How many coordinators' disks may be old, empty or damaged at once, without the loss of a
@@ -79,6 +82,7 @@ impl Default for RunSpec {
             resync_mbit: 0,
             store_mbit: 0,
             accept_divergence: false,
+            new_hosts_resume: true,
             captains: None,
             bad_coordinator_disks: None,
             origin: None,

@@ -194,6 +194,7 @@ impl Shape {
             update_may_span_shares: false,
             own_exchange: self.own_exchange,
             measures_sum: self.measures_sum,
+            ..Layout::default()
         }
     }
 }

@@ -2,9 +2,10 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     fs::{File, Permissions},
     io::{self, Read, Seek, SeekFrom, Write},
+    ops::Range,
     os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
 };
@@ -43,8 +44,25 @@ struct Tensor {
     shape: Vec<usize>,
     scratch_offset: u64,
     size_bytes: usize,
-    /// The byte ranges that have arrived.
-    filled: BTreeSet<(usize, usize)>,
+    /// The byte ranges that have arrived, from start to end. No two of them touch.
+    filled: BTreeMap<usize, usize>,
+}
+
+impl Tensor {
+    /// Notes that these bytes have arrived, and returns whether any of them are new.
+    fn fill(&mut self, Range { mut start, mut end }: Range<usize>) -> bool {
+        while let Some((&from, &to)) = self.filled.range(..=end).next_back()
+            && to >= start
+        {
+            if from <= start && to >= end {
+                return false;
+            }
+            self.filled.remove(&from);
+            (start, end) = (start.min(from), end.max(to));
+        }
+        self.filled.insert(start, end);
+        true
+    }
 }
 
 impl Export {
@@ -76,16 +94,19 @@ impl Export {
             scratch_offset.checked_add(size_bytes as u64).context("it is too large")?;
         let tensor = self.tensors.entry(piece.name.clone()).or_insert_with(|| {
             self.scratch_bytes = scratch_end;
-            let (dtype, shape, filled) = (piece.dtype, piece.shape.clone(), BTreeSet::new());
+            let (dtype, shape, filled) = (piece.dtype, piece.shape.clone(), BTreeMap::new());
             Tensor { dtype, shape, scratch_offset, size_bytes, filled }
         });
         ensure!(
             (tensor.dtype, &tensor.shape) == (piece.dtype, &piece.shape),
             "the shards disagree on its type or shape"
         );
-        let start = piece.offset * piece.element_bytes();
-        if tensor.filled.insert((start, start + piece.data.len())) {
-            self.scratch.write_all_at(piece.data, tensor.scratch_offset + start as u64)?;
+        let mut rest = piece.data;
+        for range in piece.byte_ranges() {
+            let data = rest.split_off(..range.len()).context("the piece is too short")?;
+            if tensor.fill(range.clone()) {
+                self.scratch.write_all_at(data, tensor.scratch_offset + range.start as u64)?;
+            }
         }
         Ok(())
     }
@@ -116,8 +137,7 @@ fn header(
 ) -> anyhow::Result<Vec<u8>> {
     let (mut infos, mut offset) = (Vec::new(), 0);
     for (name, Tensor { dtype, shape, size_bytes, filled, .. }) in tensors {
-        let extend = |end: usize, &(start, stop)| if start <= end { end.max(stop) } else { end };
-        let covered = filled.iter().fold(0, extend);
+        let covered = filled.get(&0).copied().unwrap_or(0);
         ensure!(covered == *size_bytes, "no shard has byte {covered} of `{name}`");
         let data_offsets = (offset, offset + size_bytes);
         infos

@@ -1,30 +1,33 @@
 //! What is inside a shard: pieces of the model's tensors, each saying where it belongs.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, ensure};
 use safetensors::{Dtype, SafeTensors};
 use serde::Deserialize;
 
-/// The metadata key under which a shard has `{"NAME": {"shape": [..], "offset": N}}`.
+/// The metadata key under which a shard says where its pieces belong, as
+/// `{"NAME": {"shape": [6, 4], "ranges": [[[0, 1], [3, 4]], [[0, 2]]]}}`.
 pub const PIECES_KEY: &str = "spareline.pieces";
 
-/// A run of consecutive elements of one tensor, in row-major order.
+/// The part of one tensor that one rank holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece<'a> {
     pub name: String,
     pub dtype: Dtype,
-    /// Of the whole tensor.
+    /// The shape of the whole tensor.
     pub shape: Vec<usize>,
-    /// The index of the piece's first element in the whole tensor.
-    pub offset: usize,
+    /// For each dimension, the indices that the piece has, in its own order. One range in each
+    /// dimension makes a box. A strided shard has several.
+    pub ranges: Vec<Vec<Range<usize>>>,
+    /// The piece's elements in row-major order.
     pub data: &'a [u8],
 }
 
 #[derive(Deserialize)]
 struct Place {
     shape: Vec<usize>,
-    offset: usize,
+    ranges: Vec<Vec<(usize, usize)>>,
 }
 
 impl Piece<'_> {
@@ -36,6 +39,40 @@ impl Piece<'_> {
     pub fn whole_bytes(&self) -> Option<usize> {
         self.shape.iter().try_fold(self.element_bytes(), |bytes, &side| bytes.checked_mul(side))
     }
+
+    /// The byte ranges of the whole tensor that `data` fills, in the order of `data`.
+    pub fn byte_ranges(&self) -> Vec<Range<usize>> {
+        if self.data.is_empty() {
+            return Vec::new();
+        }
+        // Each turn refines ranges of indices into the dimensions so far by one more dimension.
+        let mut runs = Vec::from_iter(Some(0..1));
+        for (&side, ranges) in self.shape.iter().zip(&self.ranges) {
+            let within = |outer: usize| {
+                ranges.iter().map(move |range| outer * side + range.start..outer * side + range.end)
+            };
+            runs = match &ranges[..] {
+                [whole] if whole.len() == side => scaled(runs, side),
+                _ => runs.into_iter().flatten().flat_map(within).collect(),
+            };
+        }
+        scaled(runs, self.element_bytes())
+    }
+
+    fn fits(&self, local_shape: &[usize]) -> bool {
+        let covers = |((ranges, &side), &local): ((&Vec<Range<usize>>, &usize), &usize)| {
+            ranges.iter().all(|range| range.start <= range.end && range.end <= side)
+                && ranges.iter().try_fold(0, |sum, range| range.len().checked_add(sum))
+                    == Some(local)
+        };
+        self.whole_bytes().is_some()
+            && [self.ranges.len(), local_shape.len()] == [self.shape.len(); 2]
+            && self.ranges.iter().zip(&self.shape).zip(local_shape).all(covers)
+    }
+}
+
+fn scaled(runs: Vec<Range<usize>>, factor: usize) -> Vec<Range<usize>> {
+    runs.into_iter().map(|run| run.start * factor..run.end * factor).collect()
 }
 
 /// The pieces in a shard, by name. A tensor that the metadata does not list is whole.
@@ -49,18 +86,22 @@ pub fn pieces(shard: &[u8]) -> anyhow::Result<Vec<Piece<'_>>> {
     let tensors: BTreeMap<_, _> = header.tensors().into_iter().collect();
     let mut pieces = Vec::new();
     for (name, tensor) in tensors {
-        let whole = || Place { shape: tensor.shape.clone(), offset: 0 };
-        let Place { shape, offset } = places.remove(&name).unwrap_or_else(whole);
+        let Place { shape, ranges } = places.remove(&name).unwrap_or_else(|| Place {
+            shape: tensor.shape.clone(),
+            ranges: tensor.shape.iter().map(|&side| vec![(0, side)]).collect(),
+        });
+        let to_ranges =
+            |pairs: Vec<_>| pairs.into_iter().map(|(start, stop)| start..stop).collect();
+        let ranges = ranges.into_iter().map(to_ranges).collect();
         let data = data.get(tensor.data_offsets.0..tensor.data_offsets.1);
         let data = data.with_context(|| format!("`{name}` lies outside the shard"))?;
         ensure!(tensor.dtype.bitsize() % 8 == 0, "the elements of `{name}` are not whole bytes");
-        let piece = Piece { name, dtype: tensor.dtype, shape, offset, data };
-        let start = offset.checked_mul(piece.element_bytes());
-        let end = start.and_then(|start| start.checked_add(data.len()));
+        let piece = Piece { name, dtype: tensor.dtype, shape, ranges, data };
         ensure!(
-            end.is_some() && end <= piece.whole_bytes(),
-            "the piece of `{}` at {offset} does not fit its shape {:?}",
+            piece.fits(&tensor.shape),
+            "the piece of `{}` at {:?} does not fit its shape {:?}",
             piece.name,
+            piece.ranges,
             piece.shape
         );
         pieces.push(piece);

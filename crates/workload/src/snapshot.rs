@@ -37,7 +37,7 @@ impl Slice {
             let data = cast_slice(&tensor[range.clone()]);
             views.push((name, TensorView::new(Dtype::F32, vec![range.len()], data)?));
         }
-        let place = json!({ "shape": [self.parameters], "offset": start });
+        let place = json!({ "shape": [self.parameters], "ranges": [[[start, stop]]] });
         let places = Value::from_iter(TENSOR_NAMES.map(|name| (name, place.clone())));
         let metadata = HashMap::from([(PIECES_KEY.to_owned(), places.to_string())]);
         let digest = write_tensors(&views, metadata, sink, |nth, offset, block| {
@@ -100,7 +100,8 @@ impl Slice {
                 piece.shape,
                 self.parameters
             );
-            Ok((piece.offset as u64, piece.data))
+            let [range] = &piece.ranges[0][..] else { anyhow::bail!("`{name}` is strided") };
+            Ok((range.start as u64, piece.data))
         };
         TENSOR_NAMES.into_iter().map(find).collect()
     }

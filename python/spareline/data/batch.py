@@ -23,15 +23,19 @@ class BatchId:
     group: int
     #: How many earlier steps list that group.
     batch: int
+    #: The data-parallel rank in the group. Tensor-parallel ranks and pipeline stages share theirs.
     rank: int
     groups: int
+    #: How many data-parallel ranks a group has.
     ranks: int
     run_seed: int
+    #: Tells apart ranks that get the same batch, if the script gave them different seeds.
+    rng_stream: int = 0
 
     @property
     def seed(self) -> int:
         """What `torch`, `random` and `numpy.random` are seeded with when the loop's body starts."""
-        return self.seed_for("compute")
+        return self.seed_for(f"compute{self.rng_stream or ''}")
 
     def seed_for(self, purpose: str) -> int:
         return derive_seed(self.run_seed, self.group, self.batch, self.rank, purpose)

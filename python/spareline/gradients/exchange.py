@@ -3,6 +3,7 @@
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 
 import torch
 import torch.distributed as dist
@@ -12,7 +13,7 @@ from spareline._native import Bytes, Done, Sum, Task
 from spareline.gradients.layout import Layout
 from spareline.gradients.mirror import Mirror
 from spareline.gradients.pool import Pool
-from spareline.parallel.channel import Channel
+from spareline.parallel.communicator import Backends, Communicator, PeerLostError
 from spareline.tensors import all_finite, as_memory
 
 # Every survivor sees a peer's death as a broken collective. To report that at once would have them
@@ -41,40 +42,38 @@ class Exchange:
         self._on_gpu = device.type == "cuda"
         self._cancelled = cancelled
         self._pool = Pool(layout.size_bytes, pinned=self._on_gpu)
-        self._channel: Channel | None = None
+        self._communicator: Communicator | None = None
 
     def add_up(self, task: Task.Exchange) -> Done:
         """Fails if the round was aborted or a peer is lost."""
         parts = [self._to_tensor(part) for part in task.parts]
-        # If the exchange fails this is not used again: the collective may yet write to it.
-        total = self._empty_total()
-        finite: list[bool] = []
-
-        def collective(group: dist.ProcessGroup) -> None:
+        total, communicator = self._empty_total(), self._communicator_for(task)
+        watching = communicator.aborting_when(self._cancelled, "the step was called off")
+        with suppress(PeerLostError), watching, communicator.use() as group:
             self._add_up(group, task.workers, parts, total)
-            # NCCL is waited for here, on the channel's thread, where it can be given up.
-            finite.append(bool(all_finite(self._layout.floats(total))))
-
-        if self._channel_for(task).run(collective):
-            return Done.Exchanged(self._to_bytes(total)) if all(finite) else Done.Overflowed()
+            is_finite = bool(all_finite(self._layout.floats(total)))  # This waits for NCCL.
+            communicator.check()
+            return Done.Exchanged(self._to_bytes(total)) if is_finite else Done.Overflowed()
         deadline = time.monotonic() + _VERDICT_WAIT_S
         while not self._cancelled() and time.monotonic() < deadline:
             time.sleep(0.002)
         return Done.Failed()
 
-    def close(self, patience_s: float = 0) -> None:
-        if self._channel is not None:
-            self._channel.close(patience_s)
+    def close(self) -> None:
+        # Not aborted, because a slower peer may still be receiving the last sum.
+        self._communicator = None
 
-    def _channel_for(self, task: Task.Exchange) -> Channel:
+    def _communicator_for(self, task: Task.Exchange) -> Communicator:
         name = f"lane/{task.restore}/{task.epoch}"
-        if self._channel is None or self._channel.name != name:
-            self.close()
-            backend = "nccl" if self._on_gpu else "gloo"
-            self._channel = Channel(
-                name, task.peers, task.place, backend, self._device, self._cancelled
+        if self._communicator is None or self._communicator.name != name:
+            if self._communicator is not None:
+                self._communicator.abort("its epoch has ended")
+            backends = Backends.named("nccl" if self._on_gpu else "gloo")
+            gpu = self._device if self._on_gpu else None
+            self._communicator = Communicator(
+                name, task.peers[0], task.place, len(task.peers), backends, gpu
             )
-        return self._channel
+        return self._communicator
 
     def _empty_total(self) -> Tensor:
         if self._on_gpu:

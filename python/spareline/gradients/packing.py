@@ -1,9 +1,10 @@
 """From the parameters' `grad` to the bytes that the host sends, and from their sum back."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
+from itertools import pairwise
 
 import torch
 from torch import Tensor, nn
@@ -46,9 +47,11 @@ class Gradients(ABC):
     def averaged(self, total: _native.Sum) -> AbstractContextManager[float]:
         """Sets every `grad` to the groups' average and commits the buffers. Gives the mean loss."""
 
-    def norm_squared(self, total: _native.Sum) -> float:
-        """Of this rank's piece of the averaged gradient."""
-        return total.norm_squared(self.layout.offsets[-1] // 4)
+    def norm_squared(self, total: _native.Sum, without: Iterable[Tensor] = ()) -> float:
+        """Of this rank's piece of the averaged gradient, leaving out some parameters."""
+        skipped, floats = set(map(id, without)), [offset // 4 for offset in self.layout.offsets]
+        spans = zip(self.parameters, pairwise(floats), strict=True)
+        return total.norm_squared([span for p, span in spans if id(p) not in skipped])
 
     def summed_metrics(self, total: _native.Sum) -> Tensor:
         """The sum of the groups' metrics, on the CPU."""

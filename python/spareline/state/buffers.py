@@ -8,7 +8,7 @@ from torch import Tensor, nn
 
 from spareline.errors import refusal
 from spareline.state.model import Place, buffer_places
-from spareline.tensors import as_bytes
+from spareline.tensors import as_bytes, local
 
 
 class Buffers:
@@ -41,24 +41,24 @@ class Buffers:
     def commit(self, carried: Tensor) -> None:
         """Takes the values that some host packed."""
         if self.committed:
-            targets = [as_bytes(value) for value in self.committed.values()]
+            targets = [as_bytes(value) for value in self._committed()]
             torch._foreach_copy_(targets, carried.split(self._sizes()))
             self.reset()
 
     def commit_live(self) -> None:
         """Keeps what an optimizer's hook or `on_step` wrote to the live buffers."""
         if self.committed:
-            torch._foreach_copy_(list(self.committed.values()), self._live())
+            torch._foreach_copy_(self._committed(), self._live())
 
     def reset(self) -> None:
         """Sets the live values to the committed ones."""
         if self.committed:
-            torch._foreach_copy_(self._live(), list(self.committed.values()))
+            torch._foreach_copy_(self._live(), self._committed())
 
     def changed(self) -> list[str]:
         """The names of the buffers whose live value is not the committed one."""
         live = [as_bytes(now) for now in self._live()]
-        committed = [as_bytes(value) for value in self.committed.values()]
+        committed = [as_bytes(value) for value in self._committed()]
         # One comparison for all of them, because each one waits for the device.
         if len({now.device for now in live}) == 1 and torch.cat(live).equal(torch.cat(committed)):
             return []
@@ -76,7 +76,10 @@ class Buffers:
                 now.copy_(value)
 
     def _sizes(self) -> list[int]:
-        return [value.nbytes for value in self.committed.values()]
+        return [value.nbytes for value in self._committed()]
+
+    def _committed(self) -> list[Tensor]:
+        return [local(value) for value in self.committed.values()]
 
     def _live(self) -> list[Tensor]:
         live = []
@@ -87,5 +90,5 @@ class Buffers:
                     f"the buffer `{name}` changed its shape or type during a step",
                     "if it is only a cache, register it with persistent=False and start it as None",
                 )
-            live.append(now.detach())
+            live.append(local(now))
         return live

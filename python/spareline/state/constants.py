@@ -1,5 +1,6 @@
 """Tensors that a model's `state_dict` leaves out: non-persistent buffers and plain attributes."""
 
+from collections.abc import Collection
 from typing import Any
 
 import torch
@@ -41,9 +42,12 @@ class Constants:
         #: Copies of the initial values, kept only until the warm-up pass has ended.
         self._initial = {name: t.to("cpu", copy=True) for name, t in self._known.items()}
 
-    def take_changed(self) -> dict[str, tuple[Place, Tensor]]:
-        """Ends the warm-up pass. Gives the tensors that it wrote to, with their initial values."""
-        changed, live = self._changed(), self._live()
+    def take_changed(self, also: Collection[str] = ()) -> dict[str, tuple[Place, Tensor]]:
+        """Ends the warm-up pass. Gives the tensors that it wrote to, with their initial values.
+
+        A process that has skipped the pass names them in `also`.
+        """
+        changed, live = [*self._changed(), *also], self._live()
         # A pass may count in a tensor that an optimizer's hook then sets back to zero.
         changed += [
             name

@@ -1,21 +1,41 @@
 """A model's tensors under the names of its `state_dict`, and the facts that hosts must share."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import torch
 from torch import Tensor, nn
 
 from spareline.errors import refusal
 from spareline.state import digest
+from spareline.state.boxes import ranges_of
 from spareline.state.tree import check_savable
 from spareline.tensors import is_sharded
 
 # torch.compile and activation checkpointing add these. Without them an export fits a plain model.
 _WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module"}
+_PART = "_model_part_"
 _TRAINABLE = {torch.float32, torch.bfloat16, torch.float16}
 
 #: A module, and the name of one of its attributes.
 Place = tuple[nn.Module, str]
+
+
+def join_parts(parts: Sequence[nn.Module]) -> nn.Module:
+    """One module for several, such as the pipeline stages of one rank. Their names are kept."""
+    model = nn.ModuleDict({f"{_PART}{index}": part for index, part in enumerate(parts)})
+    seen: dict[str, Tensor] = {}
+    for path, tensor in [*model.named_parameters(), *model.named_buffers()]:
+        is_saved = path.rpartition(".")[2] not in _unsaved(model, path)
+        if is_saved and seen.setdefault(_plain(path), tensor) is not tensor:
+            raise refusal(
+                f"two of the model's parts have a tensor named `{_plain(path)}`",
+                "give each layer its name in the whole model, or pass an nn.ModuleList",
+            )
+    return model
+
+
+def _unsaved(model: nn.Module, path: str) -> set[str]:
+    return model.get_submodule(path.rpartition(".")[0])._non_persistent_buffers_set
 
 
 def parameters(model: nn.Module) -> dict[str, nn.Parameter]:
@@ -68,10 +88,16 @@ def _describe(name: str, tensor: Tensor) -> str:
     words = [f"{str(tensor.dtype).removeprefix('torch.')}{list(tensor.shape)}"]
     if isinstance(tensor, nn.Parameter) and not tensor.requires_grad:
         words.insert(0, "frozen")
-    if not tensor.is_meta and not is_sharded(tensor):
+    if is_sharded(tensor):
+        words.append(f"with the part {ranges_of(tensor, name)}")
+    if not tensor.is_meta:
         words.append(f"with initial digest {digest.of_tensors({name: tensor}):016x}")
     return " ".join(words)
 
 
 def _plain(path: str) -> str:
-    return ".".join(word for word in path.split(".") if word not in _WRAPPERS)
+    return ".".join(word for word in path.split(".") if not _is_wrapper(word))
+
+
+def _is_wrapper(word: str) -> bool:
+    return word in _WRAPPERS or word.startswith(_PART)

@@ -8,7 +8,9 @@ import torch
 from torch import Tensor
 
 from spareline import _native
+from spareline.errors import refusal
 from spareline.state import digest
+from spareline.state.boxes import Ranges, overlaps, ranges_of, shape_of, whole
 from spareline.tensors import (
     DTYPE_NAMES,
     DTYPES,
@@ -17,7 +19,6 @@ from spareline.tensors import (
     as_memory,
     is_sharded,
     local,
-    local_offset,
     memory,
     overwrite,
 )
@@ -47,7 +48,7 @@ def view(content: Content, staging: Staging, start: int, stop: int) -> _native.V
     """What the host needs to write the file, which has the parameters `start` to `stop`."""
     copies = staging.to_host([local(tensor) for tensor in content.tensors.values()])
     pieces = {
-        name: {"shape": list(tensor.shape), "offset": local_offset(tensor)}
+        name: {"shape": list(tensor.shape), "ranges": ranges_of(tensor, name)}
         for name, tensor in content.tensors.items()
         if is_sharded(tensor)
     }
@@ -63,24 +64,37 @@ def view(content: Content, staging: Staging, start: int, stop: int) -> _native.V
 
 
 class Piece(NamedTuple):
-    """A run of the elements of a tensor of this `shape`, from `offset` on."""
+    """The elements within `ranges` of a tensor of this `shape`."""
 
+    name: str
     dtype: torch.dtype
     shape: tuple[int, ...]
-    offset: int
+    ranges: Ranges
     data: Memory
 
     def copy_to(self, target: Tensor) -> Tensor:
         """Overwrites those local elements of `target` that the piece has."""
-        size = self.dtype.itemsize
-        mine, theirs = local_offset(target) * size, self.offset * size
-        start = max(mine, theirs)
-        stop = min(mine + local(target).nbytes, theirs + len(self.data))
-        if start < stop:
-            overwrite(local(target), start - mine, self.data[start - theirs : stop - theirs])
+        ours = ranges_of(target, self.name)
+        if ours == self.ranges:
+            overwrite(local(target), 0, self.data)
+        elif shared := list(overlaps(ours, self.ranges)):
+            source = self.elements()
+            for in_target, in_source in shared:
+                local(target)[in_target].copy_(source[in_source])
         return target
 
+    def elements(self) -> Tensor:
+        """A copy of the piece alone, on the CPU."""
+        elements = torch.empty(shape_of(self.ranges), dtype=self.dtype, device="cpu")
+        overwrite(elements, 0, self.data)
+        return elements
+
     def to_tensor(self, device: torch.device | str) -> Tensor:
+        if self.ranges != whole(self.shape):
+            raise refusal(
+                f"`{self.name}` is sharded in the checkpoint, but not as its parameter is",
+                "use an optimizer whose state is sharded like its parameters, such as AdamW",
+            )
         return self.copy_to(torch.empty(self.shape, dtype=self.dtype, device=device))
 
 
@@ -93,7 +107,8 @@ class Shard:
         self.values: dict[str, Any] = json.loads(metadata.get(_VALUES, "{}"))
         self.pieces: dict[str, Piece] = {}
         for name, dtype, shape, data in tensors:
-            place = places.get(name, {"shape": shape, "offset": 0})
+            place = places.get(name, {"shape": shape, "ranges": whole(tuple(shape))})
+            ranges = tuple(tuple((a, b) for a, b in dimension) for dimension in place["ranges"])
             self.pieces[name] = Piece(
-                DTYPES[dtype], tuple(place["shape"]), place["offset"], as_memory(data)
+                name, DTYPES[dtype], tuple(place["shape"]), ranges, as_memory(data)
             )

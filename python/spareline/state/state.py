@@ -4,7 +4,7 @@ import logging
 from bisect import bisect_left
 from collections.abc import Collection, Mapping, Sequence
 from itertools import accumulate, islice
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -21,7 +21,7 @@ from spareline.state.extras import Extras
 from spareline.state.model import parameters
 from spareline.state.optimizers import owners_of
 from spareline.state.shard import Content, Piece, Shard
-from spareline.tensors import Staging, local, local_offset
+from spareline.tensors import Staging, is_sharded, local
 
 # Optimizer state appears only with the first step, so its size is guessed: Adam's two moments.
 _STATE_PER_PARAMETER = 3
@@ -72,10 +72,13 @@ class State:
         self._frozen_digest = Pending()
         self._units: dict[str, _Unit] = {}
         self._staging = Staging(self.device)
-        sizes = (local(parameter).numel() for parameter in self.parameters.values())
-        first = sum(map(local_offset, self.parameters.values()))
-        self._starts = list(accumulate(sizes, initial=first))
+        self.number_from(0)
         self.refresh()
+
+    def number_from(self, first: int) -> None:
+        """A checkpoint numbers the elements of all ranks' parameters. This rank's begin here."""
+        sizes = (local(parameter).numel() for parameter in self.parameters.values())
+        self._starts = list(accumulate(sizes, initial=first))
 
     def record_setup(self, facts: Sequence[tuple[str, str]]) -> None:
         """Makes the script's settings part of the state, so that every checkpoint has them.
@@ -209,6 +212,8 @@ class State:
             content.values[_path(name)] = tree.encode(
                 self._held(name), _path(name), content.tensors
             )
+        if is_sharded(self.parameters[name]):
+            _check_sharded_alike(self.parameters[name], content.tensors)
         return content
 
     def _install_optimizer_state(self, name: str, source: Shard) -> None:
@@ -244,6 +249,20 @@ def _check_same_facts(ours: Mapping[str, str], theirs: Mapping[str, str]) -> Non
                 f"but {theirs.get(name, 'missing')} in the run",
                 "set it as it was to resume this run, or start a new run from its weights with "
                 "--from-store",
+            )
+
+
+def _check_sharded_alike(parameter: Any, tensors: Mapping[str, Any]) -> None:
+    """Other optimizer state would be saved under one name by ranks that hold different parts."""
+    for name, tensor in tensors.items():
+        if is_sharded(tensor):
+            fits = (tensor.shape, tensor.placements) == (parameter.shape, parameter.placements)
+        else:
+            fits = tensor.dim() == 0
+        if not fits:
+            raise refusal(
+                f"`{name}` is not sharded like its parameter, so it cannot be saved",
+                "use an optimizer whose state is scalars and torch.zeros_like(parameter)",
             )
 
 

@@ -8,12 +8,11 @@ An integer travels as four digits in base 4096. Their sums are exact in float32 
 groups, so a count of tokens is never rounded.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
-import torch.distributed as dist
 from torch import Tensor
 
 from spareline.errors import refusal
@@ -50,29 +49,87 @@ class MetricsFormat:
 
     def __init__(self, first: Metrics, device: torch.device) -> None:
         self._device = device
-        self._has_divisor = first.divide_by is not None
-        self._statistics = {name: _describe(first.stats[name]) for name in sorted(first.stats)}
-        is_used = self._has_divisor or self._statistics
+        self._adopt(self.merge([self.describe(first)], 0, [0]))
+
+    @staticmethod
+    def describe(first: Metrics) -> Any:
+        """One rank's metrics, as JSON."""
+        described = {name: _describe(value) for name, value in first.stats.items()}
+        stats = {
+            name: [list(each.shape), each.is_integer, each.device and each.device.type]
+            for name, each in described.items()
+        }
+        return {"has_divisor": first.divide_by is not None, "stats": stats}
+
+    @staticmethod
+    def merge(ranks: Sequence[Any], rank: int, duplicates: Sequence[int]) -> Any:
+        """The format of one rank of a group, as JSON, from what `describe` gave on each.
+
+        `duplicates` are the ranks that compute on the same tokens as this one, itself included.
+        Of those that pass a statistic, only the lowest counts.
+        """
+        stats: dict[str, Any] = {}
+        for name, described in (item for each in ranks for item in each["stats"].items()):
+            if stats.setdefault(name, described)[:2] != described[:2]:
+                raise refusal(
+                    f"stats[{name!r}] has different shapes or types on the ranks of one group",
+                    "give the statistics of different pipeline stages different names",
+                )
+        lower = {name for other in duplicates if other < rank for name in ranks[other]["stats"]}
+        return {
+            "own": ranks[rank],
+            "counted": sorted(ranks[rank]["stats"].keys() - lower),
+            "has_divisor": any(each["has_divisor"] for each in ranks),
+            "stats": stats | ranks[rank]["stats"],
+        }
+
+    @classmethod
+    def of_group(cls, merged: Any, device: torch.device) -> "MetricsFormat":
+        result = cls(Metrics(), device)
+        result._adopt(merged)
+        return result
+
+    def _adopt(self, merged: Any) -> None:
+        def device(kind: str | None) -> torch.device | None:
+            return None if kind is None else torch.device(kind) if kind == "cpu" else self._device
+
+        self._has_divisor, self._own_names = merged["own"]["has_divisor"], merged["own"]["stats"]
+        self._counted = set(merged["counted"])
+        self._statistics = {
+            name: _Statistic(torch.Size(shape), is_integer, device(kind))
+            for name, (shape, is_integer, kind) in sorted(merged["stats"].items())
+        }
+        is_used = merged["has_divisor"] or self._statistics
         self.floats = 1 + sum(each.floats for each in self._statistics.values()) if is_used else 0
 
     def pack(
-        self, metrics: Metrics, group: dist.ProcessGroup | None
+        self, metrics: Metrics, sum_over_ranks: Callable[[Tensor], Tensor] | None
     ) -> tuple[Number | None, Tensor | None]:
-        """The loss and the floats to sum, for the whole group if the model is sharded over one."""
+        """The loss and the floats to sum, for the whole group if the model is sharded over one.
+
+        FSDP2 averages the ranks' gradients, so their losses and divisors are averaged too, over the
+        ranks that gave one. Their statistics are summed.
+        """
         self._check(metrics)
-        if group is None and not self.floats:
+        if sum_over_ranks is None and not self.floats:
             return metrics.loss, None
         loss = self._tensor(0 if metrics.loss is None else metrics.loss).mean()
-        divisor = self._tensor(1 if metrics.divide_by is None else metrics.divide_by).sum()
-        has_loss = self._tensor(metrics.loss is not None)
-        stats = [self._tensor(metrics.stats[name]).flatten() for name in self._statistics]
-        values = torch.cat([torch.stack([has_loss, loss, divisor]), *stats])
-        if group is not None:
-            values = over_ranks(values, group)
+        divisor = self._tensor(0 if metrics.divide_by is None else metrics.divide_by).sum()
+        given = [self._tensor(each is not None) for each in (metrics.loss, metrics.divide_by)]
+        own = {name: self._tensor(metrics.stats[name]) for name in sorted(metrics.stats)}
+        stats = [
+            own[name].flatten() if name in self._counted else loss.new_zeros(each.shape.numel())
+            for name, each in self._statistics.items()
+        ]
+        values = torch.cat([torch.stack([*given, loss, divisor]), *stats])
+        if sum_over_ranks is not None:
+            values = sum_over_ranks(values)
+        loss, divisor = values[2:4] / values[:2].clamp(min=1)
+        divisor = torch.where(values[1] > 0, divisor, 1)
         sizes = [each.shape.numel() for each in self._statistics.values()]
-        pieces = zip(self._statistics.values(), values[3:].split(sizes), strict=True)
-        floats = [values[2:3], *(_digits(x) if each.is_integer else x for each, x in pieces)]
-        group_loss = values[1] if metrics.loss is not None or group is not None else None
+        pieces = zip(self._statistics.values(), values[4:].split(sizes), strict=True)
+        floats = [divisor[None], *(_digits(x) if each.is_integer else x for each, x in pieces)]
+        group_loss = loss if metrics.loss is not None or sum_over_ranks is not None else None
         return group_loss, torch.cat(floats).float() if self.floats else None
 
     def unpack(self, summed: Tensor) -> dict[str, Number]:
@@ -90,8 +147,8 @@ class MetricsFormat:
                 "run.step() was given `divide_by` for some batches and not for others",
                 "pass it for every batch, including the first",
             )
-        for name in sorted(metrics.stats.keys() | self._statistics.keys()):
-            first = self._statistics.get(name)
+        for name in sorted(metrics.stats.keys() | self._own_names.keys()):
+            first = self._statistics[name] if name in self._own_names else None
             now = _describe(metrics.stats[name]) if name in metrics.stats else None
             if not (first and now and now.shape == first.shape) or (
                 first.is_integer and not now.is_integer
@@ -106,20 +163,6 @@ class MetricsFormat:
             value = value.detach()
             value = value.full_tensor() if is_sharded(value) else value  # type: ignore[attr-defined]
         return torch.as_tensor(value, dtype=torch.float64, device=self._device)
-
-
-def over_ranks(values: Tensor, group: dist.ProcessGroup) -> Tensor:
-    """Combines the ranks' `[has_loss, loss, divisor, *statistics]` into those of their group.
-
-    FSDP2 averages the ranks' gradients, so their losses and divisors are averaged too. Their
-    statistics are summed. Every rank adds in the same order, and gets the same bits.
-    """
-    rows = [torch.empty_like(values) for _ in range(group.size())]
-    dist.all_gather(rows, values, group)
-    total = torch.stack(rows).sum(0)
-    total[1] /= total[0].clamp(min=1)
-    total[2] /= group.size()
-    return total
 
 
 def _describe(value: Number) -> _Statistic:

@@ -5,28 +5,31 @@ from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
-from torch import nn
+from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from spareline._native import Done, Origin, Sum, Task
 from spareline.data.batch import BatchId
-from spareline.errors import refusal
+from spareline.errors import GroupBroken, RestartRequired, refusal
 from spareline.gradients.overlap import OverlappedGradients
 from spareline.gradients.packing import CpuGradients, CudaGradients, Gradients
 from spareline.state.attributes import Value, differences
 from spareline.state.digest import Pending
 from spareline.state.initial import InitialState
+from spareline.state.model import Place
 from spareline.state.state import State
-from spareline.tensors import is_sharded
+from spareline.tensors import is_sharded, local
 from spareline.training.checks import LoopChecks
 from spareline.training.metrics import Metrics, MetricsFormat
 from spareline.training.schedulers import Schedulers
 from spareline.training.update import Commit, Update
 
 if TYPE_CHECKING:
-    from spareline.parallel.crew import Crew
+    from spareline.parallel.replica_group import ReplicaGroup
+    from spareline.parallel.sharding import Sharding
+    from spareline.parallel.topology import DataParallel
 
 Transport = Literal["spareline", "gloo", "nccl"]
 
@@ -46,9 +49,11 @@ class Setup:
     clip_norm: float | None = None
     on_step: Callable[[Commit], object] | None = None
     exchange: Transport = "spareline"
-    crew: "Crew | None" = None
+    #: `None` unless the script has called `init_process_group`.
+    group: "ReplicaGroup | None" = None
     fast_cuda: bool = False
     schedulers: Sequence[object] | None = None
+    data_parallel: "DataParallel | None" = None
 
 
 class Trainer:
@@ -56,14 +61,15 @@ class Trainer:
 
     def __init__(self, setup: Setup, folder: Path) -> None:
         self.state = State(setup.model, setup.optimizers, setup.state, use_kernel=setup.fast_cuda)
-        _check_sharding(self.state, setup.crew)
+        self.sharding = _sharding_of(self.state, setup)
         setup.model.zero_grad()
         self._metrics = MetricsFormat(Metrics(), self.state.device)
         self.gradients = _gradients_of(self.state, setup, self._metrics)
         self.checks = LoopChecks(self.state)
         self._folder = folder
         self._setup = setup
-        self._crew = setup.crew
+        #: For a host that joined before it knew this, and so tells the leader later.
+        self.last_step: int | None = None
         self._schedulers = Schedulers(
             setup.state, setup.optimizers, setup.schedulers, has_on_step=setup.on_step is not None
         )
@@ -126,35 +132,44 @@ class Trainer:
                 if self._digest is None:
                     return Done.Digest(self._refresh(self.state.digest))
                 return Done.Digest(self.state.digest().wait())
-            case Task.Rendezvous(mates):
-                # Without mates a host warms up alone, which the warm-up pass has seen to.
-                is_warm = self._crew is None or not mates.peers or self._crew.meet(mates)
-                return Done.Rendezvous() if is_warm else Done.Failed()
+            case Task.Rendezvous():
+                # The loop answers this for a group that must meet. A lone host is warm already.
+                return Done.Rendezvous()
             case Task.Measure(total):
-                return Done.Measured(self.gradients.norm_squared(total))
+                replicas = [] if self.sharding is None else self.sharding.topology.replicas
+                without = [self.state.parameters[name] for name in replicas]
+                return Done.Measured(self.gradients.norm_squared(total, without))
             case Task.Apply():
                 return self._apply(task)
         raise AssertionError(f"{task} is for the loop to answer")
 
     def begin(self, task: Task.Compute) -> BatchId | None:
-        """The batch to compute, or `None` if the crew cannot."""
+        """The batch to compute, or `None` if the group cannot."""
         assert self._seat is not None
-        seat = self._seat
-        if self._crew is not None and not self._crew.agrees_on(task):
+        seat, sharding = self._seat, self.sharding
+        if sharding is None:
+            return BatchId(task.group, task.batch, seat.rank, seat.groups, seat.ranks, seat.seed)
+        if not sharding.agrees_on(task):
             return None
-        return BatchId(task.group, task.batch, seat.rank, seat.groups, seat.ranks, seat.seed)
+        (rank, ranks), stream = sharding.data, sharding.topology.rng_stream
+        return BatchId(task.group, task.batch, rank, seat.groups, ranks, seat.seed, stream)
 
     def clear(self) -> None:
         """Undoes what earlier passes left behind, an evaluation's included."""
         self.gradients.begin()
         self.state.buffers.reset()
-        if self._crew is not None:
-            self._crew.reshard()
+        if self.sharding is not None:
+            self.sharding.reshard()
 
     def finish(self, metrics: Metrics) -> Done:
         """Collects the gradient that the loop's body has computed."""
-        group = None if self._crew is None else self._crew.group
-        loss, floats = self._metrics.pack(metrics, group)
+        group = None if self.sharding is None else self.sharding.group
+        try:
+            self._reduce_gradients()
+            loss, floats = self._metrics.pack(metrics, None if group is None else group.sum)
+        except GroupBroken:
+            self.clear()
+            return Done.Failed()
         # A GPU is still busy with the backward pass, so all that does not wait for it comes first.
         # The digest is queued behind that pass: damage that reached the gradient shows in it.
         pending, changed = self.state.digest(), self.state.changed_extras()
@@ -162,7 +177,7 @@ class Trainer:
         digest = pending.wait()
         self._check_untouched(digest, changed)
         self.state.buffers.reset()
-        if self._crew is not None and self._crew.broken:
+        if group is not None and group.router.failure is not None:
             return Done.Failed()
         self.state.constants.check()
         divisor = 1 if floats is None else float(floats[0]) or 1
@@ -181,6 +196,13 @@ class Trainer:
             raise refusal("no parameter has a gradient", "call loss.backward() before run.step()")
         changed_attributes = differences(self._attributes_before_warmup, state.attributes.read())
         changed_buffers = [state.buffers.places[name] for name in state.buffers.changed()]
+        described = MetricsFormat.describe(metrics)
+        self._reduce_gradients()
+        if self.sharding is None:
+            merged = MetricsFormat.merge([described], 0, [0])
+        else:
+            ranks, duplicates = self.sharding.compare_ranks(described)
+            merged = MetricsFormat.merge(ranks, self.sharding.group.rank, duplicates)
         # The gradients are made dense, and of the types that a committed step will have.
         total = Sum([self.gradients.collect(None).data], 1)
         with self._alone(), self.gradients.averaged(total):
@@ -189,13 +211,26 @@ class Trainer:
         self._initial.install()
 
         unsaved = state.constants.take_changed()
+        changed_buffers += [place for place, _ in unsaved.values()]
+        self.checks.check_no_lazy_init(changed_buffers, changed_attributes)
+        self._fix_layout(unsaved, merged)
+        if self.sharding is not None:
+            self.sharding.complete_setup({"buffers": list(unsaved), "metrics": merged})
+
+    def skip_warmup_pass(self, findings: Any) -> None:
+        """For a rank whose group is not there to run the pass. Its predecessor found these."""
+        self._fix_layout(
+            self.state.constants.take_changed(findings["buffers"]), findings["metrics"]
+        )
+
+    def _fix_layout(self, unsaved: Mapping[str, tuple[Place, Tensor]], metrics: Any) -> None:
+        """Makes room for the tensors that a pass changes, and for its metrics."""
+        state = self.state
         for name, (place, value) in unsaved.items():
             state.buffers.add(f"spareline.buffers.{name}", place, value)
-            changed_buffers.append(place)
-        self.checks.check_no_lazy_init(changed_buffers, changed_attributes)
         state.buffers.reset()
         state.constants.check()
-        self._metrics = MetricsFormat(metrics, state.device)
+        self._metrics = MetricsFormat.of_group(metrics, state.device)
         if unsaved or self._metrics.floats:
             self.gradients.close()
             self.gradients = _gradients_of(state, self._setup, self._metrics)
@@ -222,13 +257,15 @@ class Trainer:
         self._initial.close()
 
     def _prepare(self, seat: Task.Prepare) -> Done:
-        if self._crew is None and seat.ranks > 1:
+        group = self._setup.group
+        if group is None and seat.ranks > 1:
             raise refusal(
                 f"the run has {seat.ranks} hosts in each group, but the model is not sharded",
-                "shard it over the mesh of a spareline.Crew, or set hosts_per_group to 1",
+                "call spareline.init_process_group() and shard it, or set hosts_per_group to 1",
             )
-        if self._crew is not None and seat.rank != self._crew.seat.rank:
-            self._crew.start_over()
+        if group is not None and seat.rank != group.rank:
+            raise RestartRequired(f"it was built as rank {group.rank}, and is now rank {seat.rank}")
+        held = sum(local(parameter).numel() for parameter in self.state.parameters.values())
         self._seat = seat
         # A host that resyncs applies steps while it has only some shares of the state. An average
         # of the weights in `state` depends on all of them, so such a state is sent as one share.
@@ -241,6 +278,7 @@ class Trainer:
             update_may_span_shares=self._update.runs_user_code,
             own_exchange=self._setup.exchange != "spareline",
             measures_sum=self._measures(),
+            built=None if group is None else (held, self.last_step),
         )
 
     def _forget_step(self) -> None:
@@ -250,7 +288,7 @@ class Trainer:
         return None if self._seat is None else self._seat.origin
 
     def _measures(self) -> bool:
-        return self._crew is not None and self._setup.clip_norm is not None
+        return self.sharding is not None and self._setup.clip_norm is not None
 
     def _apply(self, task: Task.Apply) -> Done:
         self.commit, self.is_main_group = None, task.is_first_participant
@@ -275,7 +313,11 @@ class Trainer:
             )
 
     def _alone(self) -> AbstractContextManager[None]:
-        return nullcontext() if self._crew is None else self._crew.group.forbidden()
+        return nullcontext() if self.sharding is None else self.sharding.group.updating_alone()
+
+    def _reduce_gradients(self) -> None:
+        if self.sharding is not None:
+            self.sharding.reduce_gradients()
 
     def _refresh(self, digest: Callable[[], Pending]) -> int:
         self.state.refresh()
@@ -301,15 +343,16 @@ def _gradients_of(state: State, setup: Setup, metrics: MetricsFormat) -> Gradien
     return (OverlappedGradients if setup.fast_cuda else CudaGradients)(state, metrics.floats)
 
 
-def _check_sharding(state: State, crew: "Crew | None") -> None:
+def _sharding_of(state: State, setup: Setup) -> "Sharding | None":
+    if setup.group is not None:
+        # It imports FSDP2 and DTensor, which take seconds.
+        from spareline.parallel.sharding import Sharding
+
+        return Sharding(setup.group, setup.model, state, setup.data_parallel)
     for name, parameter in state.parameters.items():
-        if crew is None:
-            fits = not is_sharded(parameter)
-        else:
-            placements = getattr(parameter, "placements", ())
-            fits = [placement.is_shard(0) for placement in placements] == [True]
-        if not fits:
+        if is_sharded(parameter):
             raise refusal(
-                f"`{name}` is not sharded along dimension 0 over the mesh of the run's crew",
-                "call fully_shard(model, mesh=crew.mesh) on the root, and pass Run(crew=crew)",
+                f"`{name}` is sharded over a process group that Spareline cannot repair",
+                "call spareline.init_process_group() in place of PyTorch's own",
             )
+    return None

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use spareline_protocol::{Digest, GroupId, Part, Peer, Round, RunSpec, Slot, Step};
+use spareline_protocol::{BuiltModel, Digest, GroupId, Part, Peer, Round, RunSpec, Slot, Step};
 
 /// Work for a trainer. Each variant names the [`Done`] that answers it.
 #[derive(Clone, Debug)]
@@ -148,6 +148,8 @@ pub struct Layout {
     pub own_exchange: bool,
     /// The update needs the norm of the gradient across all ranks.
     pub measures_sum: bool,
+    /// For the leader, if the host joined before building its model.
+    pub built: Option<BuiltModel>,
 }
 
 impl Layout {

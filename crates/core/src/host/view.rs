@@ -146,8 +146,9 @@ impl ClusterView {
         }
     }
 
+    /// The hosts of the group that this host is a member of. A replacement is a member of none.
     pub fn group_peers(&self) -> &[Peer] {
-        self.group().map_or(&[], |group| &group.peers)
+        if let Role::Member { group, .. } = &self.role { &group.peers } else { &[] }
     }
 
     pub fn group_version(&self) -> Option<u64> {

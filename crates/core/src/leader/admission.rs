@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    Down, Ending, Hello, Holding, HostId, Incarnation, Notice, Now, Refusal, RefusalKind,
+    Down, Ending, Hello, Holding, HostId, Incarnation, Model, Notice, Now, Refusal, RefusalKind,
     is_valid_name,
 };
 
@@ -135,11 +135,15 @@ impl Leader {
     /// failed, or has done all that they ask for, its coordinators must be new too.
     pub(super) fn reopen(&mut self, ledger: &Ledger, ending: &Ending) -> Option<Entry> {
         let wants_more = |applicant: &Applicant| {
-            applicant.hello.identity.last_step.is_none_or(|last| last > ledger.committed())
+            // A host without a model has not reached its loop. It is taken to run the same script.
+            let Hello { identity, model, .. } = &*applicant.hello;
+            let is_pending = model.as_ref().is_some_and(Model::is_pending);
+            let last_step = identity.last_step.or(ledger.last_step().filter(|_| is_pending));
+            last_step.is_none_or(|last| last > ledger.committed())
         };
-        let is_stopped = matches!(ending, Ending::Stopped(_));
+        let may_resume = matches!(ending, Ending::Stopped(_)) && ledger.spec().new_hosts_resume;
         let mut applicants = self.lobby.values();
-        if applicants.any(|applicant| self.inherited_ending || is_stopped && wants_more(applicant))
+        if applicants.any(|applicant| self.inherited_ending || may_resume && wants_more(applicant))
         {
             return Some(Entry::Resume);
         }
@@ -169,6 +173,7 @@ impl Leader {
         if hello.session < session.number {
             return;
         }
+        self.built.note(ledger, host, hello.report.built);
         *session = Session {
             link: Some(link),
             number: hello.session,
@@ -268,7 +273,7 @@ fn vet(ledger: &Ledger, hello: &Hello) -> Result<(), Refusal> {
         let hint = "give the host an empty folder, or the coordinators the folders of that run";
         return Err(Refusal::new(cause, hint).of_kind(RefusalKind::OtherRun));
     }
-    match (spec.parameters, &hello.model) {
+    match (spec.parameters, hello.model.as_ref().filter(|model| !model.is_pending())) {
         (Some(wanted), Some(model)) if model.parameters != wanted => Err(Refusal::new(
             format!("this host has {} parameters, but the run has {wanted}", model.parameters),
             "start every host with the same model",

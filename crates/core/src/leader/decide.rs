@@ -21,6 +21,9 @@ impl Leader {
         if let Some(refusal) = self.halt.take() {
             return Some(Entry::End(Ending::Failed(refusal)));
         }
+        if let Some(entry) = self.built.entry(ledger) {
+            return Some(entry);
+        }
         if self.ballot.is_complete() {
             return Some(self.count(now, ledger));
         }

@@ -8,6 +8,7 @@
 mod admission;
 mod ballot;
 mod briefing;
+mod built;
 mod copies;
 mod decide;
 mod detector;
@@ -66,6 +67,7 @@ pub struct Leader {
     callers: BTreeSet<(LinkId, Incarnation)>,
     archivist: Archivist,
     recovery: Recovery,
+    built: built::BuiltModels,
 
     ballot: Ballot,
     /// Unknown if the step began under another leader, or was interrupted by a pause.
@@ -110,6 +112,7 @@ impl Leader {
             callers: BTreeSet::new(),
             archivist: Archivist::new(now, term),
             recovery: Recovery::new(now, ledger),
+            built: built::BuiltModels::default(),
             ballot: Ballot::new(ledger),
             step_began: None,
             stragglers: Stragglers::default(),
@@ -355,7 +358,7 @@ impl Leader {
             spec: ledger.spec(),
             run: ledger.run(),
             mark: ledger.mark(),
-            parameters: ledger.model().map_or(0, |model| model.parameters),
+            parameters: self.built.parameters(ledger),
             catalog: ledger.catalog(),
             restore: ledger.restore(),
             position: ledger.position(),

@@ -40,6 +40,9 @@ impl Leader {
     }
 
     fn on_report(&mut self, now: Now, ledger: &Ledger, host: HostId, report: Report) {
+        if report.built != self.sessions[host].report.built {
+            self.built.note(ledger, host, report.built);
+        }
         if let Some(slot) = ledger.seating().host(host).slot() {
             let gap = self.sessions[host].silent_for(now);
             self.sessions.timing.record_gap(slot.group, gap);

@@ -43,6 +43,10 @@ impl Ledger {
             Entry::ForgetStore => self.catalog.forget_store(),
             Entry::Catalog(entry) => out.extend(self.catalog.apply(entry).map(Change::Catalog)),
             Entry::Drain(host) => self.seating.drain(host),
+            Entry::LastStep(step) => {
+                self.last_step = Some(step);
+                self.set_roster(self.roster.clone(), false, out);
+            }
             Entry::Hold { after, then_stop } => {
                 self.hold = Some(Hold { after, then_stop });
                 self.set_roster(self.roster.clone(), false, out);

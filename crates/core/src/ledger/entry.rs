@@ -48,6 +48,8 @@ pub enum Entry {
     /// An operator has declared that the store has lost every checkpoint that the log lists in it.
     ForgetStore,
     Drain(HostId),
+    /// The run stops cleanly after this step. Hosts that know it when they join say it in `Join`.
+    LastStep(Step),
     Hold {
         after: Step,
         then_stop: bool,

@@ -145,7 +145,7 @@ impl Seating {
             Role::Spare | Role::Dismissed => return None,
         };
         let crew: Option<_> = self.crew(slot.group).iter().map(|&mate| self.peer(mate)).collect();
-        let crew = crew.filter(|_| since.is_some()).unwrap_or_default();
+        let crew = crew.unwrap_or_default();
         Some(Seat { slot, since, crew, crew_version: self.crew_version(slot.group) })
     }
 

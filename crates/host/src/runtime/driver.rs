@@ -84,7 +84,9 @@ impl Driver {
     }
 
     fn feed(&mut self, now: Now, event: Event) {
-        for effect in self.machine.handle(now, event) {
+        let effects = self.machine.handle(now, event);
+        self.desk.show_group(self.machine.group());
+        for effect in effects {
             self.carry_out(effect);
         }
     }

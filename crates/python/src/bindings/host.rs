@@ -12,7 +12,7 @@ use spareline_store::snapshot::{Label, Sink};
 use super::{
     failure,
     snapshot::View,
-    task::{Done, Task},
+    task::{Assignment, Done, Task},
 };
 
 /// How long Ctrl-C may go unnoticed.
@@ -130,11 +130,17 @@ impl Host {
     }
 
     /// Waits without the GIL. Raises for Ctrl-C, and if the run cannot go on.
-    fn next_task(&self, py: Python<'_>) -> PyResult<Task> {
+    ///
+    /// `on_idle` is called many times a second while no task comes, and may raise too.
+    #[pyo3(signature = (on_idle=None))]
+    fn next_task(&self, py: Python<'_>, on_idle: Option<&Bound<'_, PyAny>>) -> PyResult<Task> {
         let host = self.running()?;
         loop {
             match py.detach(|| host.next_task(SIGNAL_POLL)) {
-                Next::Idle => py.check_signals()?,
+                Next::Idle => {
+                    py.check_signals()?;
+                    on_idle.map(PyAnyMethods::call0).transpose()?;
+                }
                 Next::End(Ending::Stopped(step)) => return Ok(Task::End { step: Some(step.0) }),
                 Next::End(Ending::Relieved) => return Ok(Task::End { step: None }),
                 Next::End(Ending::Failed(refusal)) => return Err(failure(refusal)),
@@ -158,6 +164,17 @@ impl Host {
     /// Whether the result of the task in hand is no longer wanted.
     fn cancelled(&self) -> bool {
         self.cancel.is_cancelled()
+    }
+
+    /// `None` for a spare, and once the host is closed.
+    fn assignment(&self) -> Option<Assignment> {
+        let host = self.running.lock().clone()?;
+        Some(Assignment::new(host.group()?, host.peer()))
+    }
+
+    /// Whether the run has ended, or goes on without this host.
+    fn has_ended(&self) -> bool {
+        self.cancel.is_final()
     }
 
     /// `look` is called on another thread, with a share's index and the number of shares.

@@ -69,6 +69,8 @@ pub enum Done {
         update_may_span_shares: bool,
         own_exchange: bool,
         measures_sum: bool,
+        /// For a host that joined before building its model: its parameters, and its last step.
+        built: Option<(u64, Option<u64>)>,
     },
     Changed {},
     Digest {
@@ -101,6 +103,8 @@ pub enum Done {
 pub struct Peer {
     ip: String,
     trainer_port: u16,
+    /// Different for every process.
+    incarnation: u64,
 }
 
 /// The hosts of this host's group, by rank.
@@ -110,6 +114,27 @@ pub struct GroupMembers {
     group: u32,
     version: u64,
     peers: Vec<Peer>,
+}
+
+/// This host's place in the run. `peers` is empty while the group lacks a host.
+#[pyclass(frozen, get_all, module = "spareline._native")]
+pub struct Assignment {
+    rank: u32,
+    /// Whether the host is among `peers`. It is not while it prepares to take over from another.
+    is_member: bool,
+    version: u64,
+    peers: Vec<Peer>,
+}
+
+impl Assignment {
+    pub fn new(group: host::Crew, own: protocol::Peer) -> Self {
+        Self {
+            rank: group.slot.rank.0,
+            is_member: group.peers.iter().any(|peer| peer.incarnation == own.incarnation),
+            version: group.version,
+            peers: group.peers.into_iter().map(Peer::from).collect(),
+        }
+    }
 }
 
 /// The checkpoint of another run that is this run's step 0.
@@ -144,7 +169,7 @@ impl GroupMembers {
 impl Peer {
     #[new]
     fn new(ip: String, trainer_port: u16) -> Self {
-        Self { ip, trainer_port }
+        Self { ip, trainer_port, incarnation: 0 }
     }
 }
 
@@ -208,7 +233,8 @@ impl Task {
 
 impl From<protocol::Peer> for Peer {
     fn from(peer: protocol::Peer) -> Self {
-        Self::new(peer.address.ip().to_string(), peer.trainer_port)
+        let ip = peer.address.ip().to_string();
+        Self { ip, trainer_port: peer.trainer_port, incarnation: peer.incarnation.0 }
     }
 }
 
@@ -230,6 +256,7 @@ impl From<Done> for host::Done {
                 update_may_span_shares,
                 own_exchange,
                 measures_sum,
+                built,
             } => Self::Prepared(host::Layout {
                 summed_bytes,
                 carried_bytes,
@@ -238,6 +265,10 @@ impl From<Done> for host::Done {
                 update_may_span_shares,
                 own_exchange,
                 measures_sum,
+                built: built.map(|(rank_parameters, last_step)| protocol::BuiltModel {
+                    rank_parameters,
+                    last_step: last_step.map(protocol::Step),
+                }),
             }),
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),

@@ -87,8 +87,22 @@ impl Sum {
         self.0.blocks.iter().filter(|block| !block.is_empty()).all(is_next) && rest.is_empty()
     }
 
-    fn norm_squared(&self, py: Python<'_>, floats: usize) -> f64 {
-        py.detach(|| passes::norm_squared(&self.0.blocks, floats, self.0.count))
+    /// Of the average, over these half-open ranges of floats.
+    fn norm_squared(&self, py: Python<'_>, spans: Vec<(usize, usize)>) -> f64 {
+        let of_span = |&(start, stop): &(usize, usize)| {
+            let mut skipped = 4 * start;
+            let rest = self.0.blocks.iter().map(|block| {
+                let cut = skipped.min(block.len());
+                skipped -= cut;
+                block.slice(cut..)
+            });
+            passes::norm_squared(
+                &rest.collect::<Vec<_>>(),
+                stop.saturating_sub(start),
+                self.0.count,
+            )
+        };
+        py.detach(|| spans.iter().map(of_span).sum())
     }
 }
 

@@ -13,7 +13,8 @@ fn shard(rows: std::ops::Range<usize>) -> Vec<u8> {
     let flag = [rows.start as u8];
     let rows = || TensorView::new(Dtype::F32, vec![rows.len(), 2], &data).unwrap();
     let flag = TensorView::new(Dtype::U8, vec![], &flag).unwrap();
-    let place = json!({"shape": [5, 2], "offset": elements.start});
+    let place =
+        json!({"shape": [5, 2], "ranges": [[[elements.start / 2, elements.end / 2]], [[0, 2]]]});
     let places = json!({"weight": place, "optimizer.m": place}).to_string();
     let tensors = [("weight", rows()), ("optimizer.m", rows()), ("flag", flag)];
     safetensors::serialize(tensors, Some([(PIECES_KEY.into(), places)].into())).unwrap()
@@ -43,6 +44,22 @@ fn uneven_and_empty_pieces_join_into_plain_tensors() {
 
     let bytes = export(&shards, Contents::Everything).unwrap();
     assert_eq!(SafeTensors::deserialize(&bytes).unwrap().len(), 3);
+}
+
+#[test]
+fn strided_rows_and_single_columns_join_into_a_plain_tensor() {
+    let piece = |rows: [u8; 2], column: u8| {
+        let data = rows.map(|row| row * 2 + column);
+        let ranges = json!([rows.map(|row| [row, row + 1]), [[column, column + 1]]]);
+        let places = json!({"weight": {"shape": [4, 2], "ranges": ranges}}).to_string();
+        let tensors = [("weight", TensorView::new(Dtype::U8, vec![2, 1], &data).unwrap())];
+        safetensors::serialize(tensors, Some([(PIECES_KEY.into(), places)].into())).unwrap()
+    };
+    let shards = [piece([0, 2], 0), piece([1, 3], 1), piece([0, 2], 1), piece([1, 3], 0)];
+    let bytes = export(&shards, Contents::Model).unwrap();
+    let file = SafeTensors::deserialize(&bytes).unwrap();
+    assert_eq!(file.tensor("weight").unwrap().data(), [0, 1, 2, 3, 4, 5, 6, 7]);
+    assert!(export(&shards[..3], Contents::Model).is_err());
 }
 
 #[test]

@@ -44,7 +44,8 @@ impl RunFolder {
             return Err(not_made_here(&path).into());
         }
         let store = Some(path.join("store").to_string_lossy().into_owned());
-        let fresh = RunSpec { groups: 2, store, ..RunSpec::default() };
+        // A host that is still restarting when the run stops must not begin it again.
+        let fresh = RunSpec { groups: 2, store, new_hosts_resume: false, ..RunSpec::default() };
         let mut spec = args.spec(before.run.clone().unwrap_or(fresh))?;
         match &before.run {
             Some(before) => check_same_run(before, &spec)?,

@@ -25,6 +25,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
 const INIT_TIMEOUT: Duration = Duration::from_secs(120);
 const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
+/// The exit status of `spareline.RestartRequired`: a healthy rank of a sharded model starts over.
+const RESTART_REQUIRED: i32 = 75;
 
 pub struct Supervisor {
     nodes: Vec<Node>,
@@ -218,7 +220,8 @@ impl Supervisor {
             return Ok(());
         }
         let kills = [Signal::KILL, Signal::TERM, Signal::HUP].map(Signal::as_raw);
-        let has_crashed = !exit.success() && !exit.signal().is_some_and(|s| kills.contains(&s));
+        let was_killed = exit.signal().is_some_and(|signal| kills.contains(&signal));
+        let has_crashed = !(exit.success() || was_killed || exit.code() == Some(RESTART_REQUIRED));
         self.crashes += usize::from(has_crashed);
         let is_refused = has_crashed && node.is_refused(exit);
         // Once more than there are hosts: a mishap that strikes them all gets its second chance.

@@ -705,6 +705,7 @@ impl Host {
             trouble: self.reporter.trouble().cloned(),
             unsaved: self.snapshots.failed_save(),
             leaving: self.lifecycle.wants_to_leave(),
+            built: self.replica.layout().and_then(|layout| layout.built),
         }
     }
 

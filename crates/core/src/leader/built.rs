@@ -1,0 +1,37 @@
+//! What the leader learns late from hosts that join before they build their model.
+
+use std::collections::BTreeMap;
+
+use spareline_protocol::{BuiltModel, HostId, Rank, Step};
+
+use crate::ledger::{Entry, Ledger};
+
+#[derive(Debug, Default)]
+pub(super) struct BuiltModels {
+    parameters: BTreeMap<Rank, u64>,
+    /// From the host that built its model last, as the last host to join decides it otherwise.
+    last_step: Option<Step>,
+}
+
+impl BuiltModels {
+    /// Call this once for each session, when its host first reports a model.
+    pub fn note(&mut self, ledger: &Ledger, host: HostId, built: Option<BuiltModel>) {
+        let Some(built) = built else { return };
+        self.last_step = built.last_step.or(self.last_step);
+        if let Some(slot) = ledger.seating().host(host).slot() {
+            self.parameters.insert(slot.rank, built.rank_parameters);
+        }
+    }
+
+    /// The entry that must be in the log before any of these hosts is asked for a step.
+    pub fn entry(&mut self, ledger: &Ledger) -> Option<Entry> {
+        self.last_step.take_if(|&mut step| ledger.last_step() == Some(step));
+        self.last_step.map(Entry::LastStep)
+    }
+
+    /// The number of parameters in a checkpoint.
+    pub fn parameters(&self, ledger: &Ledger) -> u64 {
+        let known = ledger.model().filter(|model| !model.is_pending());
+        known.map_or_else(|| self.parameters.values().sum(), |model| model.parameters)
+    }
+}

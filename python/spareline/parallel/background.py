@@ -1,0 +1,44 @@
+"""Threads for calls into torch.distributed that a paused peer could block for ever."""
+
+import atexit
+import logging
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TypeVar
+from weakref import WeakSet
+
+T = TypeVar("T")
+
+_EXIT_PATIENCE_S = 5.0
+
+#: Set when the interpreter begins to shut down. Every loop on such a thread must then end.
+exiting = threading.Event()
+_threads: "WeakSet[threading.Thread]" = WeakSet()
+
+
+def in_background(name: str, function: Callable[[], T]) -> "Future[T]":
+    future: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    thread = threading.Thread(target=run, name=f"spareline {name}", daemon=True)
+    thread.start()
+    _threads.add(thread)
+    return future
+
+
+@atexit.register
+def _join_all() -> None:
+    """A thread that returns from PyTorch while the interpreter shuts down aborts the process."""
+    exiting.set()
+    deadline = time.monotonic() + _EXIT_PATIENCE_S
+    for thread in list(_threads):
+        thread.join(max(0, deadline - time.monotonic()))
+        if thread.is_alive():
+            logging.getLogger(__name__).warning("%s is still blocked at exit", thread.name)

@@ -1,0 +1,284 @@
+"""The process groups that a script holds, which stay valid when their ranks are replaced.
+
+FSDP2, DTensor and pipeline schedules keep their process groups for good, but a Gloo or NCCL
+connection ends with the first of its processes. So every group that torch.distributed creates is a
+`ProxyGroup`, which passes each call to a `Router`. The router knows the current connections.
+"""
+
+import inspect
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from datetime import timedelta
+from enum import Enum, auto
+from types import SimpleNamespace
+from typing import Any, Protocol
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+from torch.distributed import distributed_c10d as c10d
+
+from spareline.errors import refusal
+from spareline.parallel.communicator import Backends
+
+_PROXY_BACKEND = "spareline"
+
+
+class Flow(Enum):
+    """What a method does with its arguments."""
+
+    #: It reads the first argument and overwrites it.
+    REDUCE = auto()
+    #: The root reads the first argument, and the other ranks overwrite it.
+    BROADCAST = auto()
+    #: It reads the second argument and overwrites the first.
+    FILL = auto()
+    SEND = auto()
+    RECEIVE = auto()
+    BARRIER = auto()
+    #: It marks the start or the end of a batch of calls.
+    BATCH = auto()
+
+
+# The names differ between versions of PyTorch, so this lists those of all versions.
+_METHODS = {
+    Flow.REDUCE: "allreduce allreduce_coalesced reduce",
+    Flow.BROADCAST: "broadcast",
+    Flow.FILL: """allgather allgather_coalesced _allgather_base allgather_into_tensor_coalesced
+        all_gather_single all_gather_single_coalesced alltoall alltoall_base all_to_all_single
+        gather gather_into_tensor gather_single scatter reduce_scatter _reduce_scatter_base
+        reduce_scatter_tensor_coalesced reduce_scatter_single reduce_scatter_single_coalesced""",
+    Flow.SEND: "send",
+    Flow.RECEIVE: "recv recv_anysource",
+    Flow.BARRIER: "barrier monitored_barrier",
+    Flow.BATCH: "_start_coalescing _end_coalescing",
+}
+
+
+@dataclass(frozen=True)
+class Subgroup:
+    """A process group, as every process that ever holds one of its ranks would describe it."""
+
+    #: Unique in the replica group, and the same in every process that runs the same script.
+    name: str
+    #: The members' ranks in the replica group, in the order of their ranks in this group.
+    ranks: tuple[int, ...]
+    rank: int
+    backends: Backends
+
+
+@dataclass(frozen=True)
+class Call:
+    """A collective, a send or a receive."""
+
+    subgroup: Subgroup
+    method: str
+    flow: Flow
+    args: tuple[Any, ...]
+    kwargs: dict[str, Any]
+
+    def on(self, group: dist.ProcessGroup) -> Any:
+        return getattr(group, self.method)(*self.args, **self.kwargs)
+
+    def inputs(self) -> list[Tensor]:
+        """The tensors whose values other ranks get."""
+        if self.flow is Flow.FILL:
+            return list(tensors_in(self.args[1]))
+        return list(tensors_in(self.args[0])) if self._sends_first() else []
+
+    def outputs(self) -> list[Tensor]:
+        """The tensors that the call overwrites."""
+        is_written = self.flow in (Flow.REDUCE, Flow.FILL, Flow.RECEIVE)
+        if is_written or (self.flow is Flow.BROADCAST and not self._sends_first()):
+            return list(tensors_in(self.args[0]))
+        return []
+
+    def _sends_first(self) -> bool:
+        if self.flow is not Flow.BROADCAST:
+            return self.flow in (Flow.REDUCE, Flow.SEND)
+        root = [*self.args, *self.kwargs.values(), 0][1]
+        return bool(getattr(root, "rootRank", root) == self.subgroup.rank)
+
+
+def tensors_in(value: Any) -> Iterator[Tensor]:
+    if isinstance(value, Tensor):
+        yield value
+    elif isinstance(value, list | tuple):
+        for item in value:
+            yield from tensors_in(item)
+
+
+class Router(Protocol):
+    def add(self, subgroup: Subgroup) -> None: ...
+
+    def remove(self, subgroup: Subgroup) -> None: ...
+
+    def call(self, call: Call) -> dist.Work | None: ...
+
+
+class GuardedWork(dist.Work):
+    """A backend's `Work`, which is waited for by another function."""
+
+    def __init__(self, work: dist.Work, wait: Callable[[timedelta], bool]) -> None:
+        super().__init__()
+        self._work, self._wait = work, wait
+
+    def wait(self, timeout: timedelta = timedelta(0)) -> bool:
+        return self._wait(timeout)
+
+    def is_completed(self) -> bool:
+        return self._work.is_completed()
+
+    def get_future(self) -> Any:
+        return self._work.get_future()
+
+    def result(self) -> list[Tensor]:
+        return self._work.result()
+
+    def synchronize(self) -> None:
+        self._work.synchronize()
+
+    def block_current_stream(self) -> None:
+        self._work.block_current_stream()
+
+    def source_rank(self) -> int:
+        return self._work._source_rank()
+
+    _source_rank = source_rank
+
+
+class ProxyGroup(dist.ProcessGroup):
+    def __init__(self, subgroup: Subgroup, factory: "GroupFactory", name: str) -> None:
+        super().__init__(subgroup.rank, len(subgroup.ranks))
+        self.subgroup = subgroup
+        self._factory = factory
+        self._name, self._description = name, ""
+
+    def getBackendName(self) -> str:
+        return "nccl" if self.subgroup.backends.uses_nccl else "gloo"
+
+    def getGroupName(self) -> str:
+        return self._name
+
+    def getGroupDesc(self) -> str:
+        return self._description
+
+    def setGroupName(self, name: str) -> None:
+        self._name = name
+
+    def setGroupDesc(self, description: str) -> None:
+        self._description = description
+
+    def get_group_store(self) -> dist.Store:
+        return dist.HashStore()
+
+    @property
+    def _device_types(self) -> list[torch.device]:
+        return [torch.device(device) for device in self.subgroup.backends.by_device]
+
+    def _get_backend(self, device: torch.device) -> Any:
+        """Answers what PyTorch asks of a backend. The real one lasts only until the next fault."""
+        backends = self.subgroup.backends
+        name = backends.by_device[torch.device(device).type]
+        return SimpleNamespace(
+            name=lambda: name,
+            options=SimpleNamespace(_timeout=backends.timeout),
+            supports_coalescing=name != "gloo",
+            supports_splitting=True,
+            supports_tensor_alloc=lambda _: False,
+        )
+
+    get_backend = _get_backend
+
+    def split_group(  # type: ignore[override]
+        self, ranks: list[int], *, group_name: str, group_desc: str | None = None, **_: Any
+    ) -> "ProxyGroup | None":
+        if self.subgroup.rank not in ranks:
+            return None
+        members = tuple(self.subgroup.ranks[rank] for rank in ranks)
+        rank = ranks.index(self.subgroup.rank)
+        group = self._factory.create(members, rank, self.subgroup.backends, group_name)
+        group.setGroupDesc(group_desc or "")
+        return group
+
+    def set_timeout(self, timeout: timedelta) -> None:
+        """Does nothing, because the leader decides when a rank is late."""
+
+    def shutdown(self) -> None:
+        self._factory.router.remove(self.subgroup)
+
+    abort = shutdown
+
+
+def _forwarding(method: str, flow: Flow) -> Callable[..., dist.Work | None]:
+    def forward(self: ProxyGroup, *args: Any, **kwargs: Any) -> dist.Work | None:
+        return self._factory.router.call(Call(self.subgroup, method, flow, args, kwargs))
+
+    return forward
+
+
+for _flow, _methods in _METHODS.items():
+    for _method in filter(lambda name: hasattr(dist.ProcessGroup, name), _methods.split()):
+        setattr(ProxyGroup, _method, _forwarding(_method, _flow))
+# PyTorch's C++ code looks for these two under other names.
+ProxyGroup.start_coalescing = ProxyGroup._start_coalescing  # type: ignore[attr-defined]
+ProxyGroup.end_coalescing = ProxyGroup._end_coalescing  # type: ignore[attr-defined]
+
+
+class GroupFactory:
+    """Makes torch.distributed create a `ProxyGroup` wherever it would create a Gloo or NCCL one.
+
+    Registering a backend is not enough, because scripts and libraries name their own, as in
+    `new_group(backend="gloo")`. So this wraps the one function through which all groups are made.
+    """
+
+    def __init__(self, router: Router) -> None:
+        self.router = router
+        self._created: Counter[tuple[int, ...]] = Counter()
+        self._requested: Backends | None = None
+        self._original = c10d._new_process_group_helper
+        dist.Backend.register_backend(
+            _PROXY_BACKEND, self._create_requested, extended_api=True, devices=["cpu", "cuda"]
+        )
+        c10d._new_process_group_helper = self._new_group
+        # Newer versions attach a flight recorder to a group's backend, which a proxy lacks.
+        if hasattr(c10d, "_FR_SELF_RECORDING_BACKENDS"):
+            c10d._FR_SELF_RECORDING_BACKENDS.add(_PROXY_BACKEND)
+
+    def create(
+        self, ranks: tuple[int, ...], rank: int, backends: Backends, name: str
+    ) -> ProxyGroup:
+        # PyTorch's own name counts the groups that this process is not in, too.
+        self._created[ranks] += 1
+        subgroup = Subgroup(f"{ranks}#{self._created[ranks]}", ranks, rank, backends)
+        self.router.add(subgroup)
+        return ProxyGroup(subgroup, self, name)
+
+    def _new_group(self, *args: Any, **kwargs: Any) -> Any:
+        bound = inspect.signature(self._original).bind(*args, **kwargs)
+        given = bound.arguments
+        name = given["backend"]
+        if name == "fake":  # It stands for a mesh dimension that never communicates.
+            return self._original(*args, **kwargs)
+        backends = Backends.named(name, given.get("timeout"), given.get("backend_options"))
+        for used in backends.by_device.values():
+            if used != "gloo" and not used.startswith("nccl"):
+                raise refusal(
+                    f"Spareline cannot reconnect a process group of the backend {used!r}",
+                    'use "gloo" or "nccl"',
+                )
+        self._requested = backends
+        # With a device, PyTorch would connect now, when the other ranks may be far past this line.
+        given.update(backend=_PROXY_BACKEND, device_id=None)
+        group, store = self._original(*bound.args, **bound.kwargs)
+        if isinstance(group, ProxyGroup):
+            assert store is not None
+            c10d._world.pg_map[group] = (name, store)
+            c10d._world.pg_backend_config[group] = str(dist.BackendConfig(name))
+        return group, store
+
+    def _create_requested(self, options: Any, _: object) -> ProxyGroup:
+        assert self._requested is not None
+        ranks = tuple(options.global_ranks_in_group or range(options.group_size))
+        return self.create(ranks, options.group_rank, self._requested, options.group_id)

@@ -1,0 +1,220 @@
+"""This process as one rank of a replica group, from `init_process_group` to the script's end."""
+
+import json
+import os
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from datetime import timedelta
+from enum import Enum, auto
+from importlib import import_module
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from spareline._native import GroupMembers, Task
+from spareline.connection import Connection
+from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit, refusal
+from spareline.parallel.communicator import Backends
+from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
+from spareline.parallel.router import Router
+from spareline.parallel.setup import GroupSetup
+from spareline.parallel.store import StoreServer
+
+# These take seconds to import, which a spare should spend before it is needed.
+_SLOW_IMPORTS = ("torch._dynamo", "torch.distributed.fsdp", "torch.distributed.tensor")
+_LAST_BARRIER_S = 30.0
+
+_current: "ReplicaGroup | None" = None
+
+
+def init_process_group(
+    backend: str | None = None,
+    *,
+    timeout: timedelta | None = None,
+    device_id: torch.device | int | None = None,
+) -> None:
+    """Takes the place of `torch.distributed.init_process_group` for a sharded model.
+
+    It joins the run and waits for a slot. Afterwards the world of torch.distributed is this host's
+    replica group. A spare waits here until it is needed, so do all that needs no rank before it.
+
+    Args:
+        backend: As for PyTorch. By default, NCCL for CUDA tensors and Gloo for CPU tensors.
+        timeout: Only a timeout above 30 minutes has an effect: the leader decides who is late.
+        device_id: This process's GPU.
+
+    Raises:
+        RunExit: The run ended while this host was a spare.
+    """
+    global _current
+    if dist.is_initialized() or _current is not None:
+        raise refusal(
+            "torch.distributed is already initialized",
+            "call spareline.init_process_group() once, in place of PyTorch's own",
+        )
+    device = torch.device("cuda", device_id) if isinstance(device_id, int) else device_id
+    if device is not None and device.type == "cuda":
+        torch.cuda.set_device(device)
+    else:
+        device = None
+    backend = backend or ("cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo")
+    for name in _SLOW_IMPORTS:
+        import_module(name)
+    connection = Connection(0, [], None, serve_store=StoreServer)
+    slot = connection.host.next_task()
+    if not isinstance(slot, Task.Prepare):
+        connection.close()
+        is_released = getattr(slot, "step", None) is None
+        raise RunExit(ExitReason.RELEASED if is_released else ExitReason.NO_FINAL_WEIGHTS)
+    os.environ.update(RANK=str(slot.rank), WORLD_SIZE=str(slot.ranks))
+    _current = ReplicaGroup(connection, slot, Backends.named(backend, timeout), device)
+    dist.init_process_group(
+        backend, store=dist.HashStore(), rank=slot.rank, world_size=slot.ranks, timeout=timeout
+    )
+
+
+def current() -> "ReplicaGroup | None":
+    """`None` unless the script has called `init_process_group`."""
+    return _current
+
+
+class _Phase(Enum):
+    #: The script has not reached its loop.
+    SETUP = auto()
+    TRAINING = auto()
+    #: This rank applies a step without the others, so it cannot take part in collectives.
+    UPDATING_ALONE = auto()
+    #: The script has left its loop, and no leader will replace a lost rank.
+    FINISHED = auto()
+
+
+class ReplicaGroup:
+    def __init__(
+        self,
+        connection: Connection,
+        slot: Task.Prepare,
+        backends: Backends,
+        device: torch.device | None,
+    ) -> None:
+        self.connection = connection
+        #: The task that gave this process its rank. `Run` answers it once it has a state.
+        self.slot = slot
+        self.rank, self.size = slot.rank, slot.ranks
+        self.router = Router(connection.host)
+        #: Where the model is. Spareline's own collectives use that device if they can.
+        self.device = device or torch.device("cpu")
+        self._phase = _Phase.SETUP
+        # Spareline's own collectives have a process group that the script cannot reach.
+        self._own: ProxyGroup = GroupFactory(self).create(
+            tuple(range(self.size)), self.rank, backends, "spareline"
+        )
+        assert connection.store is not None
+        self.setup = GroupSetup(
+            connection.host, connection.store.store, self.router, self._own.subgroup, device
+        )
+        self._setup_subgroups: list[Subgroup] = []
+
+    def add(self, subgroup: Subgroup) -> None:
+        self.router.add(subgroup)
+
+    def remove(self, subgroup: Subgroup) -> None:
+        self.router.remove(subgroup)
+
+    def call(self, call: Call) -> dist.Work | None:
+        if len(call.subgroup.ranks) == 1:
+            return self.router.call(call)
+        if self._phase is _Phase.SETUP:
+            return self.setup.call(call)
+        if self._phase is _Phase.UPDATING_ALONE:
+            raise refusal(
+                f"the optimizer or on_step called the collective `{call.method}`, but a rank "
+                "that is catching up applies steps without its group",
+                "use an optimizer that updates each element by itself, and sum statistics with "
+                "run.step(stats=...)",
+            )
+        return self.router.call(call)
+
+    def end_setup(self, device: torch.device) -> Any:
+        """Returns what the predecessor's first warm-up pass showed, if set-up ran from a record."""
+        findings = self.setup.recorded_findings()
+        self._phase, self.device = _Phase.TRAINING, device
+        self._setup_subgroups = self.router.subgroups()
+        return findings
+
+    def rendezvous(self, members: GroupMembers, *, needs_warmup: bool) -> bool:
+        """Connects all process groups. Returns whether any rank needs a warm-up pass."""
+        self.router.connect(members.peers, members.version, self._gpu())
+        # A group that a pass created can connect only when a new rank reaches that line too.
+        alive = self.router.subgroups()
+        self.router.wait_until_connected([each for each in self._setup_subgroups if each in alive])
+        sessions, needs = zip(*self.gather([self.setup.session, needs_warmup]), strict=True)
+        if len(set(sessions)) > 1:
+            raise RestartRequired("the group's processes did not run set-up together")
+        self.setup.settle(members.peers)
+        return any(needs)
+
+    def all_have(self, values: Sequence[int]) -> bool:
+        """Whether every rank passed these same values."""
+        both = torch.tensor([*values, *(-value for value in values)], device=self._own_device())
+        largest = both.clone()
+        dist.all_reduce(largest, dist.ReduceOp.MAX, self._own)
+        is_equal = largest.equal(both)
+        self.router.check()
+        return is_equal
+
+    def sum(self, values: Tensor) -> Tensor:
+        total = values.to(self._own_device(), copy=True)
+        dist.all_reduce(total, group=self._own)
+        return total.to(values.device)
+
+    def gather(self, value: Any) -> list[Any]:
+        """Every rank's value, by way of JSON."""
+        text = json.dumps(value).encode()
+        longest = torch.tensor([len(text)], device=self._own_device())
+        dist.all_reduce(longest, dist.ReduceOp.MAX, self._own)
+        length = int(longest)
+        self.router.check()
+        ours = torch.frombuffer(bytearray(text.ljust(length)), dtype=torch.uint8)
+        rows = [torch.empty_like(ours, device=longest.device) for _ in range(self.size)]
+        dist.all_gather(rows, ours.to(longest.device), self._own)
+        texts = torch.stack(rows).cpu().numpy()
+        self.router.check()
+        return [json.loads(row.tobytes()) for row in texts]
+
+    @contextmanager
+    def updating_alone(self) -> Iterator[None]:
+        self._phase = _Phase.UPDATING_ALONE
+        try:
+            yield
+        finally:
+            self._phase = _Phase.TRAINING
+
+    def all_finished(self, step: int) -> bool:
+        """Whether every rank has the final weights, as the code after the loop will assume."""
+        self.router.stop_watching()
+        timer = threading.Timer(_LAST_BARRIER_S, self.router.abort, ["a rank did not finish"])
+        timer.daemon = True
+        timer.start()
+        try:
+            with suppress(GroupBroken):
+                return self.all_have([step])
+            return False
+        finally:
+            timer.cancel()
+
+    def close(self) -> None:
+        self.setup.forget_kept_records()
+        self.router.close()
+        self._phase = _Phase.FINISHED
+
+    def _gpu(self) -> torch.device | None:
+        return self.device if self.device.type == "cuda" else None
+
+    def _own_device(self) -> torch.device:
+        backends = self._own.subgroup.backends
+        if not backends.uses_nccl:
+            return torch.device("cpu")
+        return self.device if "cpu" in backends.by_device else self._gpu() or torch.device("cuda")

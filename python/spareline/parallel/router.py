@@ -1,0 +1,173 @@
+"""Passes collectives to the current connections, and aborts those when the leader gives them up."""
+
+import logging
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from datetime import timedelta
+from functools import partial
+
+import torch
+import torch.distributed as dist
+
+from spareline._native import Host, Peer, UnavailableError
+from spareline.errors import GroupBroken
+from spareline.parallel.background import exiting, in_background
+from spareline.parallel.communicator import Communicator, PeerLostError
+from spareline.parallel.connections import Connections, identify
+from spareline.parallel.process_group import Call, GuardedWork, Subgroup
+
+# The leader's word reaches a group's ranks at different moments. A group that still gets through
+# its collectives is left to finish, so that a loop which cannot catch an abort is not restarted.
+_STANDSTILL_S = 0.5
+_WATCH_S = 0.02
+
+_log = logging.getLogger(__name__)
+
+
+class Router:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._subgroups: dict[str, Subgroup] = {}
+        #: A process group of one rank needs no other process, so it never reconnects.
+        self._lone: dict[str, Communicator] = {}
+        self.connections: Connections | None = None
+        #: Whether the collectives belong to a task of the host's, which the leader can cancel.
+        self.is_in_task = False
+        self._waiters = 0
+        self._moved_at = time.monotonic()
+        self._is_discarding = False
+        self._is_watching = True
+        self._error: Callable[[str], BaseException] = GroupBroken
+        in_background("watchdog", self._watch)
+
+    @property
+    def failure(self) -> str | None:
+        """Why collectives cannot run at present."""
+        return "it has not met yet" if self.connections is None else self.connections.failure
+
+    def add(self, subgroup: Subgroup) -> None:
+        if len(subgroup.ranks) == 1:
+            return
+        self._subgroups[subgroup.name] = subgroup
+        if self.connections is not None:
+            self.connections.add(subgroup)
+
+    def remove(self, subgroup: Subgroup) -> None:
+        self._subgroups.pop(subgroup.name, None)
+
+    def connect(
+        self, peers: Sequence[Peer], version: int | None, device: torch.device | None
+    ) -> None:
+        """Replaces the connections. The new ones are made in the background."""
+        self.abort("the group has met again")
+        self.connections = Connections(peers, version, list(self._subgroups.values()), device)
+
+    def wait_until_connected(self, subgroups: Sequence[Subgroup]) -> None:
+        for subgroup in subgroups:
+            self._host.count_collective()
+            with self._using(self._communicator(subgroup)):
+                pass
+
+    def subgroups(self) -> list[Subgroup]:
+        return list(self._subgroups.values())
+
+    def call(self, call: Call) -> dist.Work | None:
+        self._host.count_collective()
+        communicator = self._communicator(call.subgroup)
+        with self._using(communicator) as group:
+            work = call.on(group)
+        # NCCL gives no work for a collective that it queued on the current stream.
+        return None if work is None else GuardedWork(work, partial(self._wait, communicator, work))
+
+    def check(self) -> None:
+        """An aborted NCCL kernel raises nothing, so call this after waiting for the device."""
+        if self.failure is not None:
+            raise self._error(self.failure)
+
+    def abort(self, reason: str) -> None:
+        if self.connections is not None:
+            self.connections.abort(reason)
+
+    @contextmanager
+    def discarding(self) -> Iterator[None]:
+        """Inside the block, waiting for an aborted collective does not raise again."""
+        self._is_discarding = True
+        try:
+            yield
+        finally:
+            self._is_discarding = False
+
+    def stop_watching(self) -> None:
+        self._is_watching = False
+
+    def close(self) -> None:
+        """After the run, a restart would find no run to go back to."""
+        self.stop_watching()
+        self._error = lambda reason: UnavailableError(
+            f"a collective failed after the loop had ended: {reason}\n\n"
+            "hint: get the final weights with `spareline checkpoint export`"
+        )
+
+    def _communicator(self, subgroup: Subgroup) -> Communicator:
+        if len(subgroup.ranks) > 1:
+            self.check()
+            assert self.connections is not None
+            return self.connections[subgroup]
+        if subgroup.name not in self._lone:
+            self._lone[subgroup.name] = Communicator(subgroup.name, None, 0, 1, subgroup.backends)
+        return self._lone[subgroup.name]
+
+    def _wait(self, communicator: Communicator, work: dist.Work, timeout: timedelta) -> bool:
+        if self._is_discarding:
+            with suppress(RuntimeError):
+                work.wait(timeout)
+            return True
+        with self._using(communicator):
+            return work.wait(timeout)
+
+    @contextmanager
+    def _using(self, communicator: Communicator) -> Iterator[dist.ProcessGroup]:
+        connections = self.connections
+        self._waiters, self._moved_at = self._waiters + 1, time.monotonic()
+        self._host.begin_wait()
+        try:
+            with communicator.use() as group:
+                yield group
+        except PeerLostError as error:
+            if connections is not None and connections.failure is None:
+                _log.warning("a collective inside the group has failed: %s", error)
+                connections.abort(str(error))
+            raise self._error(str(error)) from None
+        finally:
+            self._host.end_wait()
+            self._waiters, self._moved_at = self._waiters - 1, time.monotonic()
+
+    def _watch(self) -> None:
+        wanted_at = time.monotonic()
+        while self._is_watching and not exiting.wait(_WATCH_S):
+            connections, now = self.connections, time.monotonic()
+            reason = None if connections is None else self._why_unwanted(connections)
+            if connections is None or reason is None:
+                wanted_at = now
+            elif self._may_be_blocked() and now > max(wanted_at, self._moved_at) + _STANDSTILL_S:
+                _log.warning("the group's collectives are aborted, because %s", reason)
+                connections.abort(reason)
+
+    def _may_be_blocked(self) -> bool:
+        """NCCL blocks the GPU and not the caller, who may then wait anywhere."""
+        return self._waiters > 0 or torch.cuda.is_initialized()
+
+    def _why_unwanted(self, connections: Connections) -> str | None:
+        assignment = self._host.assignment()
+        if connections.failure is not None or not self._is_watching:
+            return None
+        if assignment is None:
+            return "this host has lost its slot"
+        if connections.version is None:
+            if identify(assignment.peers) != connections.members:
+                return "one of the group's processes was replaced"
+            return "the run has ended" if self._host.has_ended() else None
+        if assignment.version != connections.version:
+            return "the leader has taken the group out of the step"
+        return "the step was called off" if self.is_in_task and self._host.cancelled() else None

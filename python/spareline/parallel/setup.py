@@ -1,0 +1,277 @@
+"""Set-up: everything from `init_process_group` to the end of the first warm-up pass.
+
+A collective only means something among ranks that are at the same line of the script. So set-up
+runs in one of two ways:
+
+- **Together**, if all of the group's processes are new. Each records what it sends and receives,
+  and leaves the record with two other ranks.
+- **From the record** of its predecessor, if a process joins a group that is already training.
+
+A new process that finds no record asks the others to start over, so that they run set-up together.
+"""
+
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import wait
+from contextlib import suppress
+from datetime import timedelta
+from functools import partial
+from typing import Any, NoReturn, TypeVar
+
+import torch
+import torch.distributed as dist
+from torch._C._distributed_c10d import _create_work_from_future
+
+from spareline._native import Assignment, Host, Peer
+from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
+from spareline.parallel.background import exiting, in_background
+from spareline.parallel.connections import identify
+from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
+from spareline.parallel.router import Router
+from spareline.parallel.setup_record import Entry, Record, Signer, keepers
+from spareline.parallel.store import connect_store
+
+T = TypeVar("T")
+
+_POLL_S = 0.05
+# If a connection fails and no process is replaced, the network is at fault. Starting over retries.
+_REPLACEMENT_WAIT_S = 60.0
+# Keys in a host's own store.
+_DONE = "setup-done"
+_ENTERED = "setup-entered/{}"
+# A key in the store of rank 0: some process among these members must run set-up together.
+_WANTED = "setup-wanted/{}"
+
+
+class GroupSetup:
+    def __init__(
+        self,
+        host: Host,
+        store: dist.Store,
+        router: Router,
+        whole_group: Subgroup,
+        device: torch.device | None,
+    ) -> None:
+        self._host, self._store, self._router, self._device = host, store, router, device
+        self._whole_group = whole_group
+        self._rank, self._ranks = whole_group.rank, len(whole_group.ranks)
+        #: Names the processes that ran this set-up together. `None` before the first collective.
+        self.session: str | None = None
+        #: The record that is being written or read. `None` if this set-up cannot be recorded.
+        self._record: Record | None = None
+        #: The entries that are still to be replayed. `None` unless set-up runs from a record.
+        self._replay: Iterator[Entry] | None = None
+        self._signer = Signer()
+        self._counts: Counter[str] = Counter()
+        self._finished_ranks: set[int] = set()
+        #: The latest processes of which this host knows that all are past set-up.
+        self._settled_members: str | None = None
+        self._is_asked_to_restart = False
+
+    def call(self, call: Call) -> dist.Work | None:
+        self._begin()
+        if self._replay is not None:
+            return self._replay_call(call, self._replay)
+        if call.flow is Flow.BATCH or self._record is None:
+            return self._router.call(call)
+        signature = self._signer.sign(call)
+        if signature is None:
+            self._record = None
+            return self._router.call(call)
+        entry = Entry(signature)
+        self._record.entries.append(entry)
+        work = self._router.call(call)
+        if work is None:
+            entry.keep(call)
+            return None
+        return GuardedWork(work, partial(_wait_and_keep, work, entry, call))
+
+    def recorded_findings(self) -> Any:
+        """Ends the script's own set-up. Returns `None` if the group must now warm up together."""
+        self._begin()
+        if self._replay is None:
+            return None
+        if next(self._replay, None) is not None:
+            self._reject_record("it has fewer collectives")
+        assert self._record is not None
+        self._store.set(_DONE, "")
+        return self._record.findings
+
+    def complete(self, findings: Any) -> None:
+        """Ends a set-up that the group ran together."""
+        if self._record is not None and self._record.is_complete:
+            self._record.findings = findings
+        else:
+            self._record = None
+        self._store.set(_DONE, "")
+
+    def settle(self, peers: list[Peer]) -> None:
+        """Call this when these processes have met. It gives new keepers this rank's record."""
+        self._settled_members = identify(peers)
+        if (record := self._record) is not None:
+            for keeper in keepers(self._rank, self._ranks):
+                save = partial(record.save, rank=self._rank)
+                in_background("record", partial(self._with_store, peers[keeper], keeper, save))
+
+    def check(self) -> None:
+        if self._is_asked_to_restart:
+            raise RestartRequired("a new process of this group must run set-up with all the others")
+
+    def forget_kept_records(self) -> None:
+        """For a process that is leaving. A record would only make its reader restart later."""
+        for rank in range(self._ranks):
+            if self._rank in keepers(rank, self._ranks):
+                Record.delete(self._store, rank)
+
+    def _begin(self) -> None:
+        while self.session is None:
+            assignment = self._assignment()
+            if assignment.peers and (record := self._fetch_record()):
+                self._record, self._replay = record, iter(record.entries)
+                self.session = record.session
+            elif assignment.peers and assignment.is_member:
+                self._meet_new_group(assignment.peers)
+            else:
+                time.sleep(_POLL_S)
+            if self.session is not None:
+                in_background("restart requests", self._watch_for_requests)
+
+    def _meet_new_group(self, peers: list[Peer]) -> None:
+        members = identify(peers)
+        self._ask(0, lambda store: store.set(_WANTED.format(members), ""))
+        self._router.connect(peers, None, self._device)
+        try:
+            self._router.wait_until_connected([self._whole_group])
+        except GroupBroken:
+            # No collective has run yet, so this process can just as well begin with other ranks.
+            deadline = time.monotonic() + _REPLACEMENT_WAIT_S
+            while identify(self._assignment().peers) == members:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(_POLL_S)
+        else:
+            self._record, self.session = Record(members), members
+            self._settled_members = members
+
+    def _fetch_record(self) -> Record | None:
+        for keeper in keepers(self._rank, self._ranks):
+            if record := self._ask(keeper, partial(Record.load, rank=self._rank)):
+                return record
+        return None
+
+    def _replay_call(self, call: Call, entries: Iterator[Entry]) -> dist.Work | None:
+        if call.flow is Flow.BATCH:
+            return _finished_work([]) if "end" in call.method else None
+        entry = next(entries, None)
+        if entry is None or entry.signature != self._signer.sign(call):
+            self._reject_record(f"it differs in a call of `{call.method}`")
+        entry.write_to(call)
+        key, others = self._note_entered(call)
+        work = _finished_work(call.outputs())
+        return GuardedWork(work, lambda _: self._wait_for_ranks(others, key))
+
+    def _note_entered(self, call: Call) -> tuple[str, list[int]]:
+        """Returns the call's name, and the ranks that it must wait for."""
+        subgroup = call.subgroup
+        name, others = subgroup.name, list(subgroup.ranks)
+        if call.flow is Flow.SEND:
+            name, others = f"{name}/{subgroup.rank}>{call.args[1]}", []
+        elif call.flow is Flow.RECEIVE:
+            name, others = f"{name}/{call.args[1]}>{subgroup.rank}", [others[call.args[1]]]
+        self._counts[name] += 1
+        key = _ENTERED.format(f"{name}/{self._counts[name]}")
+        self._store.set(key, "")
+        return key, [rank for rank in others if rank != self._rank]
+
+    def _wait_for_ranks(self, ranks: list[int], key: str) -> bool:
+        """A barrier still orders the ranks that were replaced together, as around a download."""
+
+        def progress(store: dist.Store) -> tuple[bool, bool]:
+            return store.check([_DONE]), store.check([key])
+
+        for rank in set(ranks) - self._finished_ranks:
+            while not any(reached := self._ask(rank, progress)):
+                time.sleep(_POLL_S)
+            if reached[0]:
+                self._finished_ranks.add(rank)
+        return True
+
+    def _reject_record(self, difference: str) -> NoReturn:
+        for keeper in keepers(self._rank, self._ranks):
+            self._ask(keeper, partial(Record.delete, rank=self._rank))
+        raise RestartRequired(
+            f"this process cannot repeat its predecessor's set-up alone, because {difference}"
+        )
+
+    def _assignment(self) -> Assignment:
+        self.check()
+        if self._host.has_ended():
+            end = self._host.next_task()  # It raises if the run has failed.
+            is_released = getattr(end, "step", None) is None
+            raise RunExit(ExitReason.RELEASED if is_released else ExitReason.NO_FINAL_WEIGHTS)
+        assignment = self._host.assignment()
+        if assignment is None or assignment.rank != self._rank:
+            raise RestartRequired(f"this host no longer has rank {self._rank}")
+        return assignment
+
+    def _ask(self, rank: int, request: Callable[[dist.Store], T]) -> T:
+        """Runs `request` on the store of whichever process holds `rank`, until one has answered."""
+        while True:
+            if peers := self._assignment().peers:
+                answer = in_background(
+                    "request", partial(self._with_store, peers[rank], rank, request)
+                )
+                while not wait([answer], _POLL_S).done and self._holds(peers[rank], rank):
+                    self._assignment()
+                if answer.done():
+                    with suppress(dist.DistError):
+                        return answer.result()
+            time.sleep(_POLL_S)
+
+    def _with_store(self, peer: Peer, rank: int, request: Callable[[dist.Store], T]) -> T:
+        return request(connect_store(peer, partial(self._holds, peer, rank)))
+
+    def _holds(self, peer: Peer, rank: int) -> bool:
+        assignment = self._host.assignment()
+        peers = [] if assignment is None else assignment.peers
+        return bool(peers) and peers[rank].incarnation == peer.incarnation
+
+    def _watch_for_requests(self) -> None:
+        watched = None
+        while not exiting.wait(_POLL_S):
+            assignment = self._host.assignment()
+            peers = [] if assignment is None else assignment.peers
+            if peers and (members := identify(peers)) not in (watched, self._settled_members):
+                # On a thread of its own, because rank 0 may be paused.
+                watched = members
+                in_background("restart request", partial(self._watch_members, peers))
+
+    def _watch_members(self, peers: list[Peer]) -> None:
+        members = identify(peers)
+
+        def is_open() -> bool:
+            assignment = self._host.assignment()
+            is_current = assignment is not None and identify(assignment.peers) == members
+            return is_current and members != self._settled_members
+
+        while is_open() and not exiting.is_set():
+            with suppress(dist.DistError):
+                store = connect_store(peers[0], is_open)
+                while is_open() and not exiting.wait(_POLL_S):
+                    if store.check([_WANTED.format(members)]):
+                        self._is_asked_to_restart = True
+                        return self._router.abort("a new process must run set-up with the group")
+
+
+def _wait_and_keep(work: dist.Work, entry: Entry, call: Call, timeout: timedelta) -> bool:
+    is_done = work.wait(timeout)
+    if entry.outputs is None:
+        entry.keep(call)
+    return is_done
+
+
+def _finished_work(result: list[torch.Tensor]) -> dist.Work:
+    future: torch.futures.Future[Any] = torch.futures.Future()
+    future.set_result(result)
+    return _create_work_from_future(future)

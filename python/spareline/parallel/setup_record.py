@@ -1,0 +1,139 @@
+"""What a rank sent and received during set-up, so that its replacement can run set-up alone.
+
+A replacement runs the script from the top, while the other ranks are long past their set-up
+collectives. If it makes the calls that its predecessor made, and sends the same bytes, then the
+other ranks would have answered as they did then. So it is given those answers. At the first
+difference that no longer holds, and the whole group has to run set-up again.
+"""
+
+import json
+from dataclasses import dataclass, field
+from hashlib import blake2b
+from traceback import walk_stack
+from typing import Any
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+
+from spareline.parallel.process_group import Call, tensors_in
+from spareline.tensors import memory, overwrite
+
+#: A rank that receives more than this during set-up keeps no record. Three processes hold each.
+RECORD_BYTES_MAX = 128 << 20
+_CHUNK_BYTES = 4 << 20  # A TCPStore refuses values of more than 8 MiB.
+
+
+@dataclass
+class Entry:
+    signature: str
+    #: The call's output tensors. `None` until the script has waited for the call.
+    outputs: bytes | None = None
+
+    def keep(self, call: Call) -> None:
+        self.outputs = b"".join(memory(each.detach().cpu()).tobytes() for each in call.outputs())
+
+    def write_to(self, call: Call) -> None:
+        assert self.outputs is not None
+        rest = np.frombuffer(self.outputs, np.uint8)
+        for tensor in call.outputs():
+            overwrite(tensor.detach(), 0, rest[: tensor.nbytes])
+            rest = rest[tensor.nbytes :]
+
+
+@dataclass
+class Record:
+    #: Names the processes that ran this set-up together.
+    session: str
+    entries: list[Entry] = field(default_factory=list)
+    #: What the first warm-up pass, which ends set-up, showed about the script. It is JSON.
+    findings: Any = None
+
+    @property
+    def is_complete(self) -> bool:
+        return all(entry.outputs is not None for entry in self.entries)
+
+    def save(self, store: dist.Store, rank: int) -> None:
+        if store.check([_key(rank)]):
+            return
+        outputs = [entry.outputs or b"" for entry in self.entries]
+        data = b"".join(outputs)
+        for start in range(0, len(data), _CHUNK_BYTES):
+            store.set(f"{_key(rank)}/{start}", data[start : start + _CHUNK_BYTES])  # type: ignore[arg-type]
+        sizes = [(e.signature, len(kept)) for e, kept in zip(self.entries, outputs, strict=True)]
+        store.set(_key(rank), json.dumps([self.session, sizes, self.findings]))
+
+    @classmethod
+    def load(cls, store: dist.Store, rank: int) -> "Record | None":
+        if not store.check([_key(rank)]):
+            return None
+        session, sizes, findings = json.loads(store.get(_key(rank)))
+        starts = range(0, sum(size for _, size in sizes), _CHUNK_BYTES)
+        data, at = b"".join(store.get(f"{_key(rank)}/{start}") for start in starts), 0
+        record = cls(session, findings=findings)
+        for signature, size in sizes:
+            record.entries.append(Entry(signature, data[at : at + size]))
+            at += size
+        return record
+
+    @staticmethod
+    def delete(store: dist.Store, rank: int) -> None:
+        store.delete_key(_key(rank))
+
+
+def keepers(rank: int, ranks: int) -> list[int]:
+    """The ranks that keep the record of `rank`. One is far away, and so on another machine."""
+    return sorted({(rank + 1) % ranks, (rank + ranks // 2) % ranks} - {rank})
+
+
+class Signer:
+    """Describes each call of a set-up by everything that the other ranks could notice."""
+
+    def __init__(self) -> None:
+        self._received_bytes = 0
+        self._announced_bytes: int | None = None
+
+    def sign(self, call: Call) -> str | None:
+        """Returns `None` if the call cannot be recorded."""
+        tensors = list(tensors_in(call.args))
+        is_plain = all(type(t) in (Tensor, nn.Parameter) and not t.is_meta for t in tensors)
+        if not is_plain or any(tensor.is_sparse for tensor in tensors):
+            return None
+        self._received_bytes += sum(tensor.nbytes for tensor in call.outputs())
+        if self._received_bytes > RECORD_BYTES_MAX or call.method == "recv_anysource":
+            return None
+        arguments = [_describe(each) for each in [*call.args, *call.kwargs.values()]]
+        digest = blake2b(f"{call.subgroup.name}{arguments}".encode(), digest_size=16)
+        for tensor in self._without_padding(call):
+            digest.update(memory(tensor.detach().cpu()).data)
+        return f"{call.method}:{digest.hexdigest()}"
+
+    def _without_padding(self, call: Call) -> list[Tensor]:
+        """To gather objects, PyTorch gathers their sizes and pads each with arbitrary bytes."""
+        inputs, size, self._announced_bytes = call.inputs(), self._announced_bytes, None
+        if "gather" in call.method and len(inputs) == 1 and inputs[0].dim() == 1:
+            if inputs[0].dtype == torch.uint8 and size is not None and _is_gathering_objects():
+                return [inputs[0][:size]]
+            if inputs[0].dtype == torch.int64 and len(inputs[0]) == 1:
+                self._announced_bytes = int(inputs[0])
+        return inputs
+
+
+def _is_gathering_objects() -> bool:
+    return any(frame.f_code.co_name.endswith("gather_object") for frame, _ in walk_stack(None))
+
+
+def _describe(argument: object) -> object:
+    if isinstance(argument, Tensor):
+        return (argument.dtype, tuple(argument.shape))
+    if isinstance(argument, list | tuple):
+        return [_describe(item) for item in argument]
+    if isinstance(argument, int):
+        return argument
+    operation = getattr(argument, "reduceOp", argument)
+    return (getattr(argument, "rootRank", None), str(getattr(operation, "op", None)))
+
+
+def _key(rank: int) -> str:
+    return f"setup-record/{rank}"

@@ -1,0 +1,192 @@
+"""How the ranks of a group divide the data and the model, as far as Spareline must know."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import accumulate
+from math import prod
+from typing import Any, NamedTuple, TypeAlias
+
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.device_mesh import DeviceMesh
+from torch.utils.data import DistributedSampler
+
+from spareline.errors import refusal
+from spareline.parallel.recovery import fsdp_modules
+from spareline.state import digest
+from spareline.state.boxes import ranges_of, shape_of
+
+#: The data-parallel dimensions of the script's mesh, their process group, or `(rank, size)`.
+DataParallel: TypeAlias = DeviceMesh | dist.ProcessGroup | tuple[int, int]
+
+_CONTEXT_PARALLEL = re.compile(r"(^|_)(cp|context|ring|ulysses|seq|sequence)($|_)")
+_SAY_WHICH = (
+    'pass Run(data_parallel=mesh["dp"]), with the mesh dimensions along which batches differ'
+)
+
+
+class DataRank(NamedTuple):
+    """Which of a group's `size` different batches a rank gets."""
+
+    rank: int
+    size: int
+
+
+def data_rank(model: nn.Module, source: object, given: DataParallel | None) -> DataRank:
+    """By what the script said, else by its DistributedSampler, else by the mesh of FSDP2.
+
+    With none of these all ranks get the same batch, as they would in plain PyTorch.
+    """
+    if isinstance(given, DeviceMesh):
+        ranks = given.mesh.flatten().tolist()
+        return DataRank(ranks.index(dist.get_rank()), len(ranks))
+    if isinstance(given, dist.ProcessGroup):
+        return DataRank(given.rank(), given.size())
+    if given is not None:
+        return DataRank(*given)
+    fsdp, inferred = _widest_fsdp_mesh(model), fsdp_rank(model)
+    sampler = getattr(source, "sampler", None)
+    if isinstance(sampler, DistributedSampler):
+        if fsdp is not None and sampler.num_replicas > inferred.size:
+            raise refusal(
+                f"the DistributedSampler gives {sampler.num_replicas} ranks different batches, but "
+                f"FSDP2 averages the gradients of only {inferred.size}",
+                f"give the sampler the data-parallel rank and size, or {_SAY_WHICH}",
+            )
+        return DataRank(sampler.rank, sampler.num_replicas)
+    if fsdp is not None and inferred.size > 1:
+        _refuse_context_parallel(fsdp.mesh)
+    return inferred
+
+
+def fsdp_rank(model: nn.Module) -> DataRank:
+    """This rank among those whose gradients FSDP2 averages."""
+    return _fsdp_rank(_widest_fsdp_mesh(model))
+
+
+@dataclass(frozen=True)
+class Topology:
+    """What a rank learns by comparing its part of the model with the other ranks'."""
+
+    #: The parameters of which a lower rank holds the same elements. A norm counts them there.
+    replicas: list[str]
+    #: How many elements the lower ranks hold, which is where this rank's begin in a checkpoint.
+    first_index: int
+    #: Ranks with the same batch draw the same random numbers if and only if this is the same.
+    rng_stream: int
+
+    @staticmethod
+    def describe(parameters: Mapping[str, nn.Parameter], data: DataRank, seed: int) -> Any:
+        """One rank's input to `of_rank`, as JSON. `seed` is the one that the script had set."""
+        held = {
+            name: [list(p.shape), ranges_of(p, name), digest.of_tensors({name: p})]
+            for name, p in parameters.items()
+        }
+        with_gradient = {name: p.grad for name, p in parameters.items() if p.grad is not None}
+        gradients = {name: digest.of_tensors({name: g}) for name, g in with_gradient.items()}
+        return {"parameters": held, "gradients": gradients, "data": data, "seed": seed}
+
+    @classmethod
+    def of_rank(cls, rank: int, ranks: Sequence[Any]) -> "Topology":
+        _check_data_ranks([DataRank(*each["data"]) for each in ranks])
+        ours = ranks[rank]
+        for name in ours["gradients"]:
+            _check_averaged(name, ours, ranks)
+        sizes = (sum(_count(held) for held in each["parameters"].values()) for each in ranks)
+        seeds = [each["seed"] for each in ranks if each["data"] == ours["data"]]
+        return cls(
+            [name for name in ours["parameters"] if _first_holder(name, rank, ranks) < rank],
+            list(accumulate(sizes, initial=0))[rank],
+            list(dict.fromkeys(seeds)).index(ours["seed"]),
+        )
+
+
+def reduce_gradients(parameters: Iterable[Any]) -> None:
+    """Finishes gradients that are still partial sums, as an optimizer would on reading them."""
+    for parameter in parameters:
+        placements = getattr(parameter.grad, "placements", None)
+        if placements is not None and placements != parameter.placements:
+            with torch.no_grad():
+                parameter.grad = parameter.grad.redistribute(placements=parameter.placements)
+
+
+def _count(held: Any) -> int:
+    return prod(shape_of(held[1]))
+
+
+def _first_holder(name: str, rank: int, ranks: Sequence[Any]) -> int:
+    shape, ranges, values = ours = ranks[rank]["parameters"][name]
+    for other in range(rank):
+        theirs = ranks[other]["parameters"].get(name)
+        if theirs is None or not _count(ours) or (theirs[0] == shape and theirs[1] != ranges):
+            continue
+        if theirs != [shape, ranges, values]:
+            raise refusal(
+                f"ranks {other} and {rank} hold different tensors as the same part of `{name}`, "
+                "so a checkpoint could keep only one of them",
+                "if it is sharded, make it a DTensor; if the ranks hold different layers, give "
+                "each layer its name in the whole model; if it is replicated, seed the ranks alike",
+            )
+        return other
+    return rank
+
+
+def _check_averaged(name: str, ours: Any, ranks: Sequence[Any]) -> None:
+    """Replicas with different batches drift apart unless the script averages their gradients."""
+    held = ours["parameters"][name]
+    others = [
+        each["gradients"].get(name)
+        for each in ranks
+        if each["data"] != ours["data"] and each["parameters"].get(name) == held
+    ]
+    if others and _count(held) and ours["gradients"][name] not in others:
+        raise refusal(
+            f"several ranks of one group hold `{name}` and get different batches, but their "
+            "gradients are not averaged: Spareline averages only between groups",
+            "shard it with fully_shard, all-reduce its gradient before run.step(), or run with "
+            "one host in each group",
+        )
+
+
+def _check_data_ranks(ranks: Sequence[DataRank]) -> None:
+    size = ranks[0].size
+    if set(ranks) != {DataRank(rank, size) for rank in range(size)}:
+        raise refusal(
+            f"the ranks' data-parallel (rank, size) are {[tuple(each) for each in ranks]}, so "
+            "some samples would never be used",
+            _SAY_WHICH,
+        )
+
+
+def _widest_fsdp_mesh(model: nn.Module) -> Any:
+    """Experts are sharded over fewer ranks than the rest of the model."""
+    infos = []
+    for module in fsdp_modules(model):
+        state = module._get_fsdp_state()
+        groups = getattr(state, "_fsdp_param_groups", None)
+        groups = [state._fsdp_param_group] if groups is None else groups
+        infos += [group.mesh_info for group in groups if group is not None]
+    return max(infos, key=lambda info: _fsdp_rank(info).size, default=None)
+
+
+def _fsdp_rank(info: Any) -> DataRank:
+    shards, copies = getattr(info, "shard_mesh_size", 1), getattr(info, "replicate_mesh_size", 1)
+    shard, copy = getattr(info, "shard_mesh_rank", 0), getattr(info, "replicate_mesh_rank", 0)
+    return DataRank(copy * shards + shard, copies * shards)
+
+
+def _refuse_context_parallel(mesh: DeviceMesh) -> None:
+    """FSDP2 usually shards over the context-parallel ranks too, which must get the same batch."""
+    root = mesh._get_root_mesh()
+    names = root.mesh_dim_names or ()
+    for name, size in zip(names, root.shape, strict=False):
+        is_flattened = not set(mesh.mesh_dim_names or ()) <= set(names)
+        is_used = is_flattened or name in (mesh.mesh_dim_names or ())
+        if size > 1 and is_used and _CONTEXT_PARALLEL.search(name):
+            raise refusal(
+                f"FSDP2 may shard over the mesh dimension {name!r}, whose ranks seem to share a "
+                "batch for context parallelism",
+                _SAY_WHICH,
+            )

@@ -1,0 +1,128 @@
+"""Groups of four processes in every layout must end with the weights of a run without faults.
+
+`make test-mesh` sets FULL_FAULTS, for three groups and every fault in every layout.
+"""
+
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+import torch
+import torch.distributed.checkpoint as dcp
+from torch.distributed.fsdp import FSDPModule
+
+import setup_script
+from cluster import PATIENCE_S, Cluster
+from test_faults import assert_identical
+
+HERE = Path(__file__).parent
+IS_FULL = "FULL_FAULTS" in os.environ
+GROUPS = 3 if IS_FULL else 2
+OPTIONS = f"--groups {GROUPS} --hosts-per-group 4 --spares 1 --checkpoint-every 20"
+CAN_KEEP_PROCESSES = hasattr(FSDPModule, "reset_iter_state")
+NEEDS_NEW_TORCH = pytest.mark.skipif(not CAN_KEEP_PROCESSES, reason="this needs PyTorch 2.16")
+
+
+def pids_of_group(cluster: Cluster, group: int) -> list[int]:
+    return [cluster.pids()[cluster.holder(group, rank)] for rank in range(4)]
+
+
+def lose_and_regain_a_group(cluster: Cluster) -> None:
+    cluster.train(groups=GROUPS - 1, steps=1)
+    cluster.train(groups=GROUPS)
+
+
+def kill(cluster: Cluster, group: int, rank: int) -> None:
+    before = pids_of_group(cluster, group)
+    cluster.send(SIGKILL, cluster.holder(group, rank))
+    lose_and_regain_a_group(cluster)
+    kept = [old == new for old, new in zip(before, pids_of_group(cluster, group), strict=True)]
+    assert kept == [other != rank for other in range(4)] or not CAN_KEEP_PROCESSES
+
+
+def pause(cluster: Cluster, group: int, rank: int) -> None:
+    zombie, wakes_at = cluster.holder(group, rank), time.monotonic() + 40 * IS_FULL
+    cluster.send(SIGSTOP, zombie)
+    lose_and_regain_a_group(cluster)
+    time.sleep(max(0, wakes_at - time.monotonic()))
+    cluster.send(SIGCONT, zombie)
+    cluster.train(groups=GROUPS)
+
+
+def hang(cluster: Cluster, group: int, rank: int) -> None:
+    order = cluster.out / f"{cluster.holder(group, rank)}.hang"
+    order.touch()
+    cluster.train(groups=GROUPS - 1)
+    if IS_FULL:  # Until the hung rank has been replaced.
+        cluster.train(groups=GROUPS)
+    order.unlink()
+    cluster.train(groups=GROUPS)
+
+
+def follow_log(cluster: Cluster, layout: str, optimizer: str) -> dict[str, torch.Tensor]:
+    output = cluster.out / "reference.pt"
+    torchrun = [Path(sys.executable).with_name("torchrun"), "--standalone", "--nproc-per-node=4"]
+    reference = [HERE / "mesh_reference.py", cluster.dir, output, str(GROUPS), layout, optimizer]
+    subprocess.run(
+        [*torchrun, "--local-addr=127.0.0.1", *reference],
+        env=os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"},
+        check=True,
+        timeout=PATIENCE_S + len(cluster.log()),
+    )
+    return torch.load(output)
+
+
+@NEEDS_NEW_TORCH
+@pytest.mark.parametrize(
+    ("layout", "optimizer", "faults"),
+    [
+        ("fsdp+tp", "adamw", "kill blackout"),
+        ("fsdp+pp", "adamw", "kill hang"),
+        ("fsdp+ep", "adamw", "pause"),
+        *([("fsdp+cp", "adamw", "")] if IS_FULL else []),
+    ],
+)
+def test_the_weights_are_those_of_a_run_without_faults(cluster, layout, optimizer, faults):
+    script = [HERE / "mesh_script.py", cluster.out, f"--layout={layout}", "--steps=1000000"]
+    cluster.launch(OPTIONS, *script, f"--optimizer={optimizer}")
+    cluster.train(groups=GROUPS)
+    for fault, group, rank in [(kill, 1, 0), (pause, 0, 3), (hang, 1, 2)]:
+        if IS_FULL or fault.__name__ in faults:
+            fault(cluster, group, rank)
+    assert not cluster.events("restore")
+    if IS_FULL or "blackout" in faults:
+        cluster.until("a checkpoint was complete", lambda: cluster.events("checkpoint"))
+        cluster.black_out()
+        cluster.launch(OPTIONS, *script, f"--optimizer={optimizer}")
+        cluster.train(groups=GROUPS)
+    cluster.stop()
+    cluster.command("audit", cluster.dir)
+    assert_identical(cluster.export(), follow_log(cluster, layout, optimizer))
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_collectives_work_before_in_and_after_the_loop_also_for_a_replacement(cluster: Cluster):
+    dcp.save(setup_script.pretrained()[0].state_dict(), checkpoint_id=cluster.out / "pretrained")
+    cluster.launch(OPTIONS, HERE / "setup_script.py", cluster.out)
+    cluster.train(groups=GROUPS)
+    kill(cluster, group=1, rank=2)
+
+    # A new rank 0 would broadcast another value, so the whole group runs set-up again.
+    before = pids_of_group(cluster, 1)
+    cluster.send(SIGKILL, cluster.holder(1, rank=0))
+    lose_and_regain_a_group(cluster)
+    assert not set(before) & set(pids_of_group(cluster, 1))
+
+    cluster.command("stop", "--wait")
+    cluster.finish()
+    logs = "".join(log.read_text() for log in cluster.dir.glob("logs/h*.log"))
+    assert "Traceback" not in logs
+    assert not cluster.events("restore")
+    saved = setup_script.pretrained().state_dict()
+    dcp.load(saved, checkpoint_id=cluster.out / "final")
+    assert_identical(saved, cluster.export())
+    assert_identical(torch.load(cluster.out / "final.pt"), saved)
