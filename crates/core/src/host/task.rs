@@ -140,8 +140,8 @@ pub struct Layout {
     pub state_bytes: u64,
     /// The most chunks that the state can usefully be cut into.
     pub shares_max: u32,
-    /// The update runs user code, which may compute one share from another. A host that applies
-    /// steps to some of the shares may then fail its digest check each time, so after a failed
+    /// The update runs user code, which may compute one chunk from another. A host that applies
+    /// steps to some of the chunks may then fail its digest check each time, so after a failed
     /// resync it asks for the state in one piece.
     pub update_may_span_shares: bool,
     /// The trainer moves gradients between groups itself, as over NCCL.

@@ -20,6 +20,10 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_layout(layout())
+    }
+
+    fn with_layout(layout: Layout) -> Self {
         let (name, domain, wish) = Default::default();
         let identity =
             Identity { name, domain, run_name: None, peer: peer(0), wish, last_step: None };
@@ -32,7 +36,7 @@ impl Fixture {
         it.tell(Notice::Welcome { session: 1, run, spec, mark: Mark::default() });
         it.tell(Notice::Lane(lane(&[0, 1, 2])));
         it.tell(Notice::Seat(Some(assignment())));
-        assert!(matches!(it.answer(Done::Prepared(layout())), Task::Prepare { .. }));
+        assert!(matches!(it.answer(Done::Prepared(layout)), Task::Prepare { .. }));
         assert!(matches!(it.answer(Done::Warm { after: ms(0) }), Task::Warm(_)));
         it
     }
@@ -186,6 +190,30 @@ fn a_group_that_rejoins_fetches_the_sum_that_it_missed_and_then_computes() {
     assert_eq!(it.update(), Some(float(5.0)));
     it.answer(Done::Applied { before: DIGEST, after: Digest(8) });
     assert!(matches!(it.task, Some(Task::Compute { step: Step(6), .. })));
+}
+
+#[test]
+fn a_bad_copy_is_tried_again_in_one_chunk_until_that_proves_too_slow() {
+    let chunks_wanted = |it: &mut Fixture| {
+        sent(&mut it.effects).into_iter().find_map(|(_, message)| match message {
+            PeerMessage::WantState { share: chunk, .. } => Some(chunk.of),
+            _ => None,
+        })
+    };
+    let summed_bytes = 4 << 20;
+    let mut it =
+        Fixture::with_layout(Layout { summed_bytes, update_may_span_shares: true, ..layout() });
+    it.advance(&[], round(&[1, 2], 5));
+    for index in 0..4 {
+        it.send_chunk(4, index);
+        it.answer(Done::Changed);
+    }
+    it.answer(Done::Digest(Digest(8)));
+    assert_eq!(chunks_wanted(&mut it), Some(1));
+    for step in 5..8 {
+        it.advance(&[commit(&[1, 2], step)], round(&[1, 2], step + 1));
+    }
+    assert_eq!(chunks_wanted(&mut it), Some(4));
 }
 
 #[test]

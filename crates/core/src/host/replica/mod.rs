@@ -278,10 +278,18 @@ impl Replica {
                 if !is_applying {
                     resync.restart_if_cheaper(committed);
                 }
-                if backlog(resync.step()) >= backlog_max {
+                let is_backlog_full = backlog(resync.step()) >= backlog_max;
+                if is_backlog_full {
                     resync.stop_waiting();
                 }
-                has_missed_commits || resync.has_chunks() && backlog(resync.step()) > backlog_max
+                // A state that is too large to arrive in one chunk must be tried in chunks again.
+                let is_too_large = layout.update_may_span_shares
+                    && resync.is_one_chunk()
+                    && !resync.has_chunks()
+                    && is_backlog_full;
+                has_missed_commits
+                    || is_too_large
+                    || resync.has_chunks() && backlog(resync.step()) > backlog_max
             }
         };
         if is_lost {

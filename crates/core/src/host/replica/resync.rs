@@ -157,6 +157,10 @@ impl Resync {
         self.installed > 0
     }
 
+    pub fn is_one_chunk(&self) -> bool {
+        self.plan.chunks == 1
+    }
+
     pub fn is_complete(&self) -> bool {
         self.installed == self.plan.chunks
     }
