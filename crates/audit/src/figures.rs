@@ -2,7 +2,12 @@
 
 use serde::Serialize;
 
-use crate::{Expect, Run, checks::Evidence, record::Kind, timeline::Timeline};
+use crate::{
+    checks::Evidence,
+    record::Kind,
+    run::{Expect, Run},
+    timeline::Timeline,
+};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {

@@ -8,9 +8,9 @@ use std::{
 use serde::Serialize;
 
 use crate::{
-    Run,
     log::Log,
     record::{Fault, Group, Kind, Record, Slot, Step},
+    run::Run,
     timeline::{Timeline, median},
 };
 

@@ -9,8 +9,8 @@ use multiversion::multiversion;
 use rayon::prelude::*;
 
 use crate::{
-    Workload,
     record::{Group, Step},
+    run::Workload,
 };
 
 const BLOCK: usize = 1024;

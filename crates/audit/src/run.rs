@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::error::Error;
 
 /// The description of a run. It is kept beside the record, as `run.json`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Run,
     log::{Log, Seen},
     record::{Group, Step},
+    run::Run,
 };
 
 /// A time may lose its last digits on the way through JSON.

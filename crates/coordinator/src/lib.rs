@@ -17,6 +17,7 @@ mod chronicle;
 mod decider;
 mod disk;
 mod http;
+mod inbox;
 mod links;
 mod peers;
 #[cfg(test)]

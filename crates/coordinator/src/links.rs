@@ -7,7 +7,7 @@ use spareline_net::{Connection, Frame, Greeting, Movers, Outbox, Purpose};
 use spareline_protocol::{Refusal, RunSpec, Up};
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::decider::{Inbox, Input};
+use crate::inbox::{Inbox, Input, Link};
 
 /// A host that lets this much pile up is cut off, and catches up when it dials again.
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
@@ -46,12 +46,6 @@ impl Doorkeeper {
         }
         Ok(())
     }
-}
-
-/// The decider's end of a connection. Dropping it closes the connection.
-pub struct Link {
-    outbox: Outbox,
-    _hang_up: oneshot::Sender<()>,
 }
 
 /// The threads that write to the links. Every step waits for its commit to reach the last of them.

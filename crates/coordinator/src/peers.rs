@@ -7,7 +7,6 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use spareline_core::coordinator::ReplicaMessage;
 use spareline_net::{Connection, DialError, Network, Outbox, Purpose};
 use spareline_protocol::{Refusal, RunId};
 use tokio::{
@@ -15,24 +14,12 @@ use tokio::{
     time::timeout,
 };
 
-use crate::decider::{Inbox, Input};
+use crate::inbox::{CoordinatorMessage, Inbox, Input};
 
 /// Raft sends again whatever is dropped beyond this.
 const OUTBOX_BYTES_MAX: usize = 16 << 20;
 const REDIAL_MIN: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum CoordinatorMessage {
-    Replica(ReplicaMessage),
-    /// A leader makes sure that it still is one, before it answers an operator.
-    Probe(u64),
-    /// `term` is missing if the sender is in no state to vouch for it.
-    Echo {
-        probe: u64,
-        term: Option<u64>,
-    },
-}
 
 /// Raft would take another run's entry for its own if the term and the index happened to match.
 #[derive(Debug, Serialize, Deserialize)]

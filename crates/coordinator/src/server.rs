@@ -18,8 +18,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     admin,
-    decider::{Decider, INBOX_MAX, Inbox, Input},
+    decider::Decider,
     http::Page,
+    inbox::{INBOX_MAX, Inbox, Input},
     links::{self, Doorkeeper},
     peers::Peers,
     store_watch::StoreWatch,

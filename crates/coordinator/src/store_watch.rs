@@ -14,8 +14,8 @@ use tokio::{
 };
 
 use crate::{
-    admin::Reply,
-    decider::{Inbox, Input},
+    admin::messages::Reply,
+    inbox::{Inbox, Input},
     peers::Peers,
 };
 

@@ -9,7 +9,7 @@ mod steps;
 
 use serde::Serialize;
 
-use crate::{Run, incidents::Incident, log::Log, record::Record, timeline::Timeline};
+use crate::{incidents::Incident, log::Log, record::Record, run::Run, timeline::Timeline};
 
 /// One cause tends to breach a check thousands of times, and the first few tell the story.
 const BREACHES_SHOWN_MAX: usize = 5;

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 
 use super::{Check, Evidence};
 use crate::{
-    Workload,
     record::{Holding, Record},
     replay::Replay,
+    run::Workload,
 };
 
 pub fn committed_first(&Evidence { record, log, .. }: &Evidence) -> Check {

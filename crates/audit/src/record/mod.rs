@@ -19,7 +19,7 @@ pub use self::{
     event::{Event, Group, Holding, Index, Kind, Shard, Slot, Step},
     fault::Fault,
 };
-use crate::Error;
+use crate::error::Error;
 
 pub struct Record {
     /// In the order of their names.

@@ -3,11 +3,12 @@
 use serde::Serialize;
 
 use crate::{
-    Expectation, Figures, Promise, Run, Verdict,
-    checks::{self, Evidence},
+    checks::{self, Evidence, Promise, Verdict},
+    figures::{Expectation, Figures},
     incidents::{self, Eviction, FaultKind, Incident},
     log::Log,
     record::Record,
+    run::Run,
     timeline::{SKEW, Timeline},
 };
 

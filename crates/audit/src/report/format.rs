@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::{Expectation, Verdict, incidents::Eviction};
+use crate::{checks::Verdict, figures::Expectation, incidents::Eviction};
 
 /// Text from the record, which must not be able to inject markup.
 pub struct Escaped<'a>(pub &'a str);
@@ -32,7 +32,7 @@ pub(super) fn percent(share: f64) -> String {
     format!("{:.1}%", share * 100.0)
 }
 
-pub(super) fn median_and_worst(spread: Option<crate::Spread>) -> String {
+pub(super) fn median_and_worst(spread: Option<crate::incidents::Spread>) -> String {
     or_dash(spread, |spread| format!("{} / {}", seconds(spread.median), seconds(spread.worst)))
 }
 

@@ -7,7 +7,10 @@ use super::{
     findings::Report,
     format::{Escaped, median_and_worst, or_dash, percent, seconds},
 };
-use crate::{Check, Incident, Verdict};
+use crate::{
+    checks::{Check, Verdict},
+    incidents::Incident,
+};
 
 const NAMES_SHOWN_MAX: usize = 3;
 const EVICTIONS_SHOWN_MAX: usize = 20;

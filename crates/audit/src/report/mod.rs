@@ -9,7 +9,7 @@ mod text;
 use std::{fs, path::Path};
 
 pub use self::findings::Report;
-use crate::Error;
+use crate::error::Error;
 
 impl Report {
     /// Writes `report.json` and `report.html` into `dir`.

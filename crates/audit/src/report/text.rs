@@ -6,7 +6,7 @@ use super::{
     findings::Report,
     format::{median_and_worst, or_dash, percent, seconds},
 };
-use crate::Verdict;
+use crate::checks::Verdict;
 
 const EVICTIONS_SHOWN_MAX: usize = 5;
 

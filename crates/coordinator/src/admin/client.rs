@@ -10,7 +10,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::{Reply, Request, Span};
+use super::messages::{Reply, Request, Span};
 use crate::status::{Detail, Status};
 
 const TIMEOUT: Duration = Duration::from_secs(5);

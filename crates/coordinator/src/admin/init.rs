@@ -10,7 +10,10 @@ use std::time::Duration;
 use spareline_protocol::{ErrorClass, Refusal, RunId};
 use tokio::time::{Instant, sleep};
 
-use super::{Client, DiskContents, Error, Reply, Request};
+use super::{
+    client::{Client, Error},
+    messages::{DiskContents, Reply, Request},
+};
 
 const RETRY: Duration = Duration::from_millis(50);
 /// Longer than a store's client takes to give up.

@@ -5,8 +5,8 @@ use std::io;
 use spareline_net::Connection;
 use tokio::sync::oneshot;
 
-use super::{Reply, Request};
-use crate::decider::{Inbox, Input};
+use super::messages::{Reply, Request};
+use crate::inbox::{Inbox, Input};
 
 /// Answers one operator's requests, one at a time.
 pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {

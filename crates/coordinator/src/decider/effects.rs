@@ -10,10 +10,7 @@ use spareline_protocol::{Command, Down, Notice};
 use tokio::task::yield_now;
 
 use super::Decider;
-use crate::{
-    disk::Label,
-    peers::{CoordinatorMessage, Envelope},
-};
+use crate::{disk::Label, inbox::CoordinatorMessage, peers::Envelope};
 
 impl Decider {
     pub(super) async fn feed(&mut self, event: Event) {

@@ -5,57 +5,38 @@
 
 mod desk;
 mod effects;
+mod requests;
 mod start;
+mod startup;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use desk::Desk;
 use spareline_consensus::{Replica, ReplicaId};
-use spareline_core::coordinator::{self, Coordinator, Event, LinkId};
+use spareline_core::coordinator::{self, Coordinator, Event};
 use spareline_net::Outbox;
 use spareline_node::{History, Hooks, unix_seconds};
-use spareline_protocol::{Now, Refusal, RunSpec, Up};
-use spareline_store::StoredRun;
+use spareline_protocol::{Now, Refusal, RunSpec};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::mpsc,
     task::yield_now,
     time::{Instant, timeout_at},
 };
 
+use self::{desk::Desk, startup::Startup};
 use crate::{
-    admin::{Reply, Request},
     chronicle::Chronicle,
     disk::{Contents, Disk, OpenError},
-    links::{Link, Links},
-    peers::{CoordinatorMessage, Peers},
+    inbox::{CoordinatorMessage, Input},
+    links::Links,
+    peers::Peers,
     store_watch::StoreWatch,
-    timeline::Story,
 };
 
-/// Beyond this, readers wait, and TCP makes the senders wait.
-pub const INBOX_MAX: usize = 4096;
 const SNAPSHOT_EVERY_ENTRIES: u64 = 4096;
 /// A flood of messages can put off a decision no longer than this.
 const DRAIN_MAX: Duration = Duration::from_millis(50);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
 const HAND_OVER_MAX: Duration = Duration::from_secs(2);
-
-pub type Inbox = mpsc::Sender<Input>;
-
-pub enum Input {
-    LinkOpened(LinkId, Link),
-    Up(LinkId, Up),
-    LinkClosed(LinkId),
-    /// The way to a peer, or that there is none, perhaps because the peer refuses us.
-    PeerLink(usize, Result<Outbox, Option<Refusal>>),
-    PeerMoved,
-    Peer(usize, CoordinatorMessage),
-    Admin(Request, oneshot::Sender<Reply>),
-    /// What the store has of this run.
-    Stored(Vec<StoredRun>),
-    Story(oneshot::Sender<Story>),
-    Stop,
-}
 
 pub struct Decider {
     spec: RunSpec,
@@ -70,7 +51,7 @@ pub struct Decider {
     life: Result<Life, Outage>,
     chronicle: Chronicle,
     desk: Desk,
-    startup: start::Startup,
+    startup: Startup,
     /// Set once a leader has been told to stop.
     hand_over_by: Option<Instant>,
     is_stopping: bool,
@@ -114,7 +95,7 @@ impl Decider {
             life: Err(Outage { why: String::new(), retry_at: Instant::now() }),
             chronicle: Chronicle::new(history),
             desk: Desk::default(),
-            startup: start::Startup::default(),
+            startup: Startup::default(),
             hand_over_by: None,
             is_stopping: false,
         };

@@ -5,51 +5,18 @@ use std::time::Duration;
 
 use spareline_consensus::{Evidence, Gated, InitError, Replica};
 use spareline_core::coordinator::Event;
-use spareline_protocol::{Refusal, RunId, RunSpec, Testimony, Up};
+use spareline_protocol::{Refusal, RunId};
 use spareline_store::StoredRun;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::Decider;
 use crate::{
-    admin::{DiskContents, Reply},
+    admin::messages::{DiskContents, Reply},
     status::{Detail, Status},
-    store_watch::{StoreWatch, already_stored},
 };
 
 /// Waits that are shorter than this are normal, and are not logged.
 const WAIT_CHECK_GAP: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub struct Startup {
-    pub store: Option<StoreWatch>,
-    /// What the store had of this run when it was last read.
-    pub stored: Vec<StoredRun>,
-    /// The first host that named a run as its own.
-    host_of_a_run: Option<(String, RunId)>,
-    wait_checked_at: Option<Instant>,
-    wait_logged: String,
-}
-
-impl Startup {
-    pub fn note_host(&mut self, up: &Up) {
-        if let Up::Testimony(Testimony { name, run: Some(run), .. }) = up {
-            self.host_of_a_run.get_or_insert_with(|| (name.clone(), *run));
-        }
-    }
-
-    /// The sign that empty disks have lost a run, and what to do about that.
-    pub fn earlier_run(&self, spec: &RunSpec) -> Option<Refusal> {
-        if let Some(run) = self.stored.first() {
-            return Some(already_stored(spec, run));
-        }
-        let (host, run) = self.host_of_a_run.as_ref()?;
-        Some(Refusal::new(
-            format!("host {host} has taken part in run {run}"),
-            "to resume that run, give the coordinators their folders back; to give it up, empty \
-             the hosts' folders and run `spareline init`",
-        ))
-    }
-}
 
 impl Decider {
     fn replica(&self) -> Result<&Replica, Refusal> {

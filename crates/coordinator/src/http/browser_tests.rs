@@ -15,8 +15,8 @@ use tokio::{net::TcpListener, process::Command};
 use crate::{
     rig::Rig,
     status::{
-        Condition, CoordinatorStatus, Detail, Resync, Standing, State, Status, Tier, read_ledger,
-        take_census,
+        Condition, CoordinatorStatus, Detail, Resync, Standing, State, Status, Tier,
+        hosts::take_census, survey::read_ledger,
     },
 };
 

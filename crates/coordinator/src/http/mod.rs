@@ -26,8 +26,11 @@ use tokio::{
 };
 
 use crate::{
-    admin::{self, Client, Reply, Request},
-    decider::{Inbox, Input},
+    admin::{
+        self, Client,
+        messages::{Reply, Request},
+    },
+    inbox::{Inbox, Input},
     peers::Peers,
     status::{Detail, Status},
     timeline::Story,

@@ -1,14 +1,11 @@
 //! How a run is doing, as `spareline status`, the page and the metrics tell it.
 
-mod hosts;
-mod survey;
+pub(crate) mod hosts;
+pub(crate) mod survey;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Epoch, GroupId, Slot, Step};
 use strum::{Display, IntoStaticStr, VariantArray};
-pub(crate) use survey::Survey;
-#[cfg(test)]
-pub(crate) use {hosts::take_census, survey::read_ledger};
 
 /// One coordinator's picture of the run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
