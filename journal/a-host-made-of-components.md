@@ -55,7 +55,16 @@ All 10,000 traces were the same, byte for byte, and no invariant was broken. To 
 kept two oddities on purpose, and a later one removed them: a host that had moved to another slot went
 on reporting the group version of its former slot, and a relay woke up for a batch that it had dropped.
 
+Removing them shifts the timing, so for that we ran the seeds 7,000,000 to 7,039,999, as they were
+numbered then. None failed with the oddities, and one failed without them: a group was still out 40 s
+after the last fault had ended. We first blamed a spare that never withdrew its trouble, but changing
+that did not help, and we took the change back. The cause was in the leader. A fault had stretched
+the latest step from 0.16 s to 12.2 s, and the leader measures a quarantine in steps, so two hosts that
+it blamed at that moment got 49 s and 97 s.
+
 ## What it cost
+
+These figures compare the same two commits as the traces.
 
 | | Before | After |
 |---|--:|--:|
