@@ -1,8 +1,10 @@
 //! What a process has used, as the kernel tells it.
 
-use std::fs;
-
 use anyhow::{Context, Result};
+use procfs_core::{
+    FromRead, LoadAverage,
+    process::{Stat, Status},
+};
 
 pub struct Usage {
     pub cpu_s: f64,
@@ -12,22 +14,14 @@ pub struct Usage {
 
 impl Usage {
     pub fn of(pid: u32) -> Result<Self> {
-        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}"));
-        Self::parse(&read("stat")?, &read("status")?).context("cannot make sense of /proc")
-    }
-
-    fn parse(stat: &str, status: &str) -> Option<Self> {
-        // After the program's name, the user and system times are the 12th and 13th fields.
-        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: f64 = times.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<_>>()?;
-        let megabytes = |label| {
-            let line = status.lines().find_map(|line| line.strip_prefix(label))?;
-            Some(line.split_whitespace().next()?.parse::<f64>().ok()? * 1024.0 / 1e6)
-        };
-        Some(Self {
-            cpu_s: ticks / rustix::param::clock_ticks_per_second() as f64,
-            rss_mb: megabytes("VmRSS:")?,
-            peak_rss_mb: megabytes("VmHWM:")?,
+        let stat = Stat::from_file(format!("/proc/{pid}/stat"))?;
+        let status = Status::from_file(format!("/proc/{pid}/status"))?;
+        let megabytes = |kib: Option<u64>| kib.map(|kib| kib as f64 * 1024.0 / 1e6);
+        Ok(Self {
+            cpu_s: (stat.utime + stat.stime) as f64
+                / rustix::param::clock_ticks_per_second() as f64,
+            rss_mb: megabytes(status.vmrss).context("the process has ended")?,
+            peak_rss_mb: megabytes(status.vmhwm).context("the process has ended")?,
         })
     }
 }
@@ -35,6 +29,6 @@ impl Usage {
 /// The machine's load, to be printed beside any timing.
 pub fn load() -> String {
     let cores = std::thread::available_parallelism().map_or(0, usize::from);
-    let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-    format!("{} on {cores} cores", load.split(' ').next().unwrap_or_default())
+    let load = LoadAverage::from_file("/proc/loadavg").map_or(f32::NAN, |load| load.one);
+    format!("{load:.2} on {cores} cores")
 }

@@ -2,6 +2,10 @@
 
 use std::{fs, time::Duration};
 
+use procfs_core::{
+    FromRead, Meminfo,
+    process::{Stat, Status},
+};
 use serde::Serialize;
 use spareline_node::unix_seconds;
 
@@ -32,19 +36,17 @@ pub fn gap(nodes: usize) -> Duration {
 impl Sample {
     /// `None` if the process is gone, or the system has no `/proc`.
     pub fn take(record: &Record, node: String, is_host: bool, pid: u32) -> Option<Self> {
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        // After the program's name, the user and system times are the 12th and 13th fields.
-        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: f64 = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
+        let status = Status::from_file(format!("/proc/{pid}/status")).ok()?;
+        let stat = Stat::from_file(format!("/proc/{pid}/stat")).ok()?;
+        let ticks = (stat.utime + stat.stime) as f64;
         let files = files_under(&record.data(&node));
         Some(Self {
             t: unix_seconds(),
             node,
             is_host,
-            rss_bytes: field(&status, "VmRSS:")? * 1024,
-            peak_rss_bytes: field(&status, "VmHWM:")? * 1024,
-            threads: field(&status, "Threads:")?,
+            rss_bytes: status.vmrss? * 1024,
+            peak_rss_bytes: status.vmhwm? * 1024,
+            threads: status.threads,
             descriptors: fs::read_dir(format!("/proc/{pid}/fd")).ok()?.count() as u64,
             cpu_s: ticks / rustix::param::clock_ticks_per_second() as f64,
             folder_bytes: files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum(),
@@ -53,11 +55,7 @@ impl Sample {
 }
 
 pub fn machine_memory_bytes() -> Option<u64> {
-    Some(field(&fs::read_to_string("/proc/meminfo").ok()?, "MemTotal:")? * 1024)
-}
-
-fn field(text: &str, label: &str) -> Option<u64> {
-    text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+    Some(Meminfo::from_file("/proc/meminfo").ok()?.mem_total)
 }
 
 /// For each round of samples, the most that any coordinator and any host used.
