@@ -15,7 +15,7 @@ CARGO_TEST := cargo test --workspace --locked
 PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
 	pytest --numprocesses=auto --maxprocesses=4 --dist=worksteal
 
-.PHONY: test test-rust test-python test-mesh test-deploy build extension check lint format
+.PHONY: test test-rust test-python test-mesh test-deploy build extension check lint format golden
 
 test: build extension
 	$(CARGO_TEST) --no-fail-fast
@@ -56,6 +56,10 @@ lint: $(VENV)/.ready
 format: $(VENV)/.ready
 	cargo fmt --all
 	ruff format
+
+# After a change to a message or to the log, and to its version.
+golden:
+	UPDATE_GOLDEN=1 $(CARGO_TEST) --lib golden_bytes
 
 # The tests start hundreds of interpreters, which must not each have to compile torch.
 $(VENV)/.ready: pyproject.toml

@@ -370,4 +370,18 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn golden_bytes_change_only_with_the_version() {
+        use spareline_core::coordinator::{Stamped, State};
+
+        spareline_golden::Golden::new("FORMAT_VERSION", FORMAT_VERSION)
+            .with::<Label>("label")
+            .with::<HardState>("raft's state")
+            .with::<Entry>("raft's entry")
+            .with::<Snapshot>("raft's snapshot")
+            .with::<Stamped>("an entry's data")
+            .with::<State>("a snapshot's data")
+            .check("golden/log.txt");
+    }
 }

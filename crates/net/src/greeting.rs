@@ -141,4 +141,12 @@ mod tests {
         let frame = Greeting { name: "../etc".into(), purpose: Purpose::Control }.encode();
         assert!(Greeting::decode(PROTOCOL_VERSION, &frame.payload).is_err());
     }
+
+    #[test]
+    fn golden_bytes_change_only_with_the_version() {
+        spareline_golden::Golden::new("PROTOCOL_VERSION", spareline_protocol::PROTOCOL_VERSION)
+            .with::<Greeting>("greeting")
+            .with::<Answer>("answer")
+            .check("golden/greetings.txt");
+    }
 }

@@ -167,3 +167,16 @@ impl Incoming {
         io::Error::new(io::ErrorKind::InvalidData, "its copy is damaged")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_change_only_with_the_version() {
+        spareline_golden::Golden::new("PROTOCOL_VERSION", spareline_protocol::PROTOCOL_VERSION)
+            .with::<Request>("request")
+            .with::<Answer>("answer")
+            .check("golden/transfers.txt");
+    }
+}

@@ -29,14 +29,15 @@ const TENURE_MIN: Duration = Duration::from_millis(1500);
 
 /// An entry as the log holds it.
 #[derive(Serialize, Deserialize)]
-struct Stamped {
+pub struct Stamped {
     /// The leader's wall clock, for display. No decision reads it.
     unix_ms: u64,
     entry: Entry,
 }
 
+/// All that the log's entries add up to. A snapshot holds it.
 #[derive(Default, Serialize, Deserialize)]
-struct State {
+pub struct State {
     /// `None` until the log's first entry.
     ledger: Option<Ledger>,
     /// The index of the entry that last ended the run.
