@@ -88,6 +88,7 @@ fn an_absent_store_is_not_taken_for_an_empty_one() {
 fn a_run_that_lost_every_disk_goes_on_only_from_its_store() {
     let mut cluster = with_a_stored_checkpoint();
     let lost = cluster.until_whole().run_id.unwrap();
+    assert!(cluster.refusal("init").contains("nothing was changed"));
     wipe(&mut cluster, &COORDINATORS);
     wipe(&mut cluster, &HOSTS);
     cluster.start(&COORDINATORS);

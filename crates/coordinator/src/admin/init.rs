@@ -78,8 +78,14 @@ impl Client {
     async fn try_init(&self, init: Init) -> Result<Initialized, Error> {
         let (disks, absent) = self.disks().await?;
         if let Some(run) = disks.iter().find(|disk| disk.has_entries).and_then(|disk| disk.run) {
-            self.check_store(StoreRule::RunHasBegun).await?;
-            return Ok(Initialized::Earlier(run));
+            return match self.check_store(StoreRule::RunHasBegun).await {
+                Ok(()) => Ok(Initialized::Earlier(run)),
+                Err(Error::Refused(found)) => Err(Error::Refused(Refusal::new(
+                    format!("{}, and a coordinator has the log of run {run}", found.cause),
+                    "nothing was changed; `spareline status` says how the run is doing",
+                ))),
+                Err(error) => Err(error),
+            };
         }
         if !absent.is_empty() {
             return Err(Error::Unavailable(absent.join("; ")));
