@@ -68,6 +68,7 @@ pub struct Seating {
     hosts: Vec<HostRecord>,
     by_name: BTreeMap<String, HostId>,
     /// Consulted for every message, and never iterated.
+    #[serde(serialize_with = "in_order")]
     by_incarnation: HashMap<Incarnation, HostId>,
     domains: Vec<String>,
     /// By group, then by rank.
@@ -75,6 +76,14 @@ pub struct Seating {
     understudies: BTreeMap<Slot, HostId>,
     crew_versions: Vec<u64>,
     lane_versions: Vec<u64>,
+}
+
+/// Equal ledgers must encode to equal bytes, and a hash map's order differs between processes.
+fn in_order<S: serde::Serializer>(
+    map: &HashMap<Incarnation, HostId>,
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    map.iter().collect::<BTreeMap<_, _>>().serialize(to)
 }
 
 impl Seating {
