@@ -58,7 +58,7 @@ fn an_operator_holds_drains_stops_and_starts_again() {
     cluster.audit();
 }
 
-/// All but those that start a node, or that are for a run in trouble: `recovery` has those.
+/// All but those that start a node, or that are for a run in trouble: other tests have those.
 #[test]
 fn the_commands_of_the_runbook_work_as_written() {
     let mut cluster = Cluster::new();
@@ -73,7 +73,8 @@ fn the_commands_of_the_runbook_work_as_written() {
 
     let lines = include_str!("../../../../docs/RUNBOOK.md").lines();
     let commands = lines.filter_map(|line| line.strip_prefix("spareline ")?.split('#').next());
-    for command in commands.filter(|it| !it.starts_with("accept-loss") && !it.contains("s3://")) {
+    let needs_trouble = |it: &str| it.starts_with("accept-loss") || it.contains("forget-store");
+    for command in commands.filter(|it| !needs_trouble(it) && !it.contains("s3://")) {
         cluster.run(command);
     }
     cluster.until("it has stopped", |status| status.state == State::Stopped);
