@@ -189,8 +189,6 @@ mod tests {
     fn golden_bytes_change_only_with_the_version() {
         use spareline_protocol::{Down, Inspected, PeerMessage, Up};
 
-        use crate::admin::{Reply, Request};
-
         spareline_golden::Golden::new("PROTOCOL_VERSION", spareline_protocol::PROTOCOL_VERSION)
             .with::<Up>("host to coordinator")
             .with::<Down>("coordinator to host")
@@ -198,8 +196,6 @@ mod tests {
             .with::<Inspected>("host to operator")
             .with::<Hello>("coordinator's hello")
             .with::<Envelope>("coordinator to coordinator")
-            .with::<Request>("operator to coordinator")
-            .with::<Reply>("coordinator to operator")
             .check("golden/messages.txt");
     }
 }

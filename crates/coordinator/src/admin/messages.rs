@@ -89,4 +89,12 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn golden_bytes_change_only_with_the_version() {
+        spareline_golden::Golden::new("PROTOCOL_VERSION", spareline_protocol::PROTOCOL_VERSION)
+            .with::<Request>("operator to coordinator")
+            .with::<Reply>("coordinator to operator")
+            .check("golden/admin.txt");
+    }
 }
