@@ -91,6 +91,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn three_of_five_are_a_majority() {
+        let has_majority = |verified| Census { verified, ..Census::default() }.has_majority(5);
+        assert!(has_majority(3) && !has_majority(2));
+    }
+
+    #[test]
     fn the_rule_for_each_size() {
         // Replicas, bad disks tolerated, the answers (verified, unverified, incomplete), the verdict.
         let cases = [

@@ -7,5 +7,6 @@ mod machine;
 mod model;
 mod rejoin;
 mod steady;
+mod steps;
 mod veto;
 mod world;

@@ -3,10 +3,7 @@
 use spareline_protocol::RunId;
 
 use super::world::{RUN, World};
-use crate::{
-    Declined, Gated, Image, InitError, ReplicaId,
-    message::{Body, Rpc},
-};
+use crate::{Declined, Gated, Image, InitError, ReplicaId};
 
 fn three(without_gate: bool) -> World {
     let mut world = World::new(3, 7);
@@ -165,31 +162,6 @@ fn an_empty_disk_is_still_known_to_be_incomplete_after_a_restart_in_its_catch_up
     world.run(10_000);
     assert_eq!(world.gated(refilling), Some(Gated::TooFewLogs { absent: Vec::new() }));
     assert!(!world.process(leader).leading);
-}
-
-#[test]
-fn a_replica_that_is_catching_up_votes_for_no_log_below_the_best_that_it_saw() {
-    let mut world = three(false);
-    let [leader, forgetful, stale] = world.cast();
-    let old = world.disk(forgetful);
-    world.cut(leader, stale);
-    world.run(2_000);
-    world.restart_with(forgetful, old);
-    // Answers get through, but not the leader's entries, nor what it says of its commits.
-    for _ in 0..2_000 {
-        world.in_flight.retain(|_, (from, _, message)| match &mut message.body {
-            Body::Report(crate::message::Report { commits, .. }) | Body::Ask { commits, .. } => {
-                commits.clear();
-                true
-            }
-            Body::Raft { rpc, .. } => from.0 as usize != leader || matches!(rpc, Rpc::Vote { .. }),
-            _ => true,
-        });
-        world.run(5);
-    }
-    assert!(matches!(world.gated(forgetful), Some(Gated::CatchingUp { .. })));
-    world.cuts.clear();
-    world.expect_progress();
 }
 
 #[test]
