@@ -48,7 +48,7 @@ pub enum Command {
     /// best log in reach. The steps after that log's end are lost. See docs/RUNBOOK.md first.
     #[command(after_help = "Example:\n  spareline accept-loss --config run.toml --yes")]
     AcceptLoss {
-        /// Really do it. Without this, the command only says what would be lost
+        /// Really do it. Without this, the command only says what the run is waiting for
         #[arg(long)]
         yes: bool,
         #[command(flatten)]

@@ -17,7 +17,7 @@ const FAULTS: usize = 40;
 enum Regime {
     /// No more disks are bad at a time than the gate allows for, and no host testifies. No commit
     /// is lost, and the group resumes by itself.
-    FewBadDisks,
+    WithinBound,
     /// Any disk is emptied at any time, and no host testifies. The group pauses and loses nothing.
     EmptyDisks,
     /// Any disk goes back at any time. Nothing that a host acted on is lost without an operator.
@@ -119,7 +119,7 @@ impl Chaos {
         world.start_all();
         // An operator accepts a loss whenever the group asks for it.
         for _ in 0..3 {
-            if regime == Regime::FewBadDisks || world.makes_progress(20_000) {
+            if regime == Regime::WithinBound || world.makes_progress(20_000) {
                 break;
             }
             assert_eq!(world.judge.breach, None);
@@ -160,7 +160,7 @@ fn failing_seeds(regime: Regime, seeds: Range<u64>, without_gate: bool) -> Vec<u
 
 #[test]
 fn few_bad_disks_lose_nothing_and_the_group_resumes_unattended() {
-    assert_eq!(failing_seeds(Regime::FewBadDisks, seeds(), false), [0; 0]);
+    assert_eq!(failing_seeds(Regime::WithinBound, seeds(), false), [0; 0]);
 }
 
 #[test]
@@ -176,7 +176,7 @@ fn no_disk_fault_silently_loses_what_a_host_acted_on() {
 #[test]
 fn the_judge_notices_a_missing_gate() {
     let is_caught = |seed: &u64| {
-        let mut chaos = Chaos::new(Regime::FewBadDisks, *seed, true);
+        let mut chaos = Chaos::new(Regime::WithinBound, *seed, true);
         (0..FAULTS).any(|_| {
             chaos.strike();
             chaos.pass_time();

@@ -3,14 +3,14 @@
 //! The model shows which steps of the gate are needed. These tests show that the replica takes them.
 //! Random faults seldom do, since one safeguard usually covers for another.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{Incarnation, Mark, Now, RunId};
 
 use super::world::RUN;
 use crate::{
     Config, Entry, Evidence, Gated, HardState, Image, Message, Output, Provenance, Replica,
-    ReplicaId, Role, TICK,
+    ReplicaId, Role, Snapshot, TICK,
     gate::{DiskState, block_of, later_term},
     message::{Body, Report, Rpc},
     outline::Outline,
@@ -157,8 +157,38 @@ fn with_a_replica_absent_every_answer_is_given_again_in_a_fresh_term() {
 }
 
 #[test]
-fn the_fresh_term_is_random() {
-    assert_ne!(Script::confirming(0).term(), Script::confirming(1).term());
+fn the_fresh_term_is_random_within_the_next_block() {
+    let terms: BTreeSet<_> = (0..20).map(|seed| Script::confirming(seed).term()).collect();
+    assert_eq!(terms.len(), 20);
+    assert!(terms.into_iter().all(|term| block_of(term) == 1));
+}
+
+#[test]
+fn a_late_message_from_an_earlier_process_cannot_displace_a_later_one() {
+    let mut script = Script::admitted(3);
+    let issued_before = script.tickets[1];
+    script.restart(1);
+    script.send_as(1, Body::Challenge, |it| {
+        (it.ticket.life, it.echo, it.term) = (Incarnation(99), issued_before, 9);
+    });
+    assert_eq!(script.term(), 1);
+}
+
+#[test]
+fn a_leader_with_another_entry_at_our_last_commit_is_not_followed() {
+    let mut script = Script::admitted(3);
+    let rpc = Rpc::Append { before: Mark { term: 2, index: 1 }, entries: Vec::new(), commit: 1 };
+    script.send_as(1, Body::Raft { term: 2, rpc }, |message| message.term = 2);
+    assert_eq!(script.replica.gated(), Some(Gated::Forked));
+}
+
+#[test]
+fn a_late_snapshot_of_our_own_log_is_no_fork() {
+    let mut script = Script::admitted(3);
+    script.send(1, Body::Raft { term: 1, rpc: Rpc::Heartbeat { commit: 3 } });
+    let snapshot = Snapshot { mark: Mark { term: 1, index: 2 }, ..Snapshot::default() };
+    script.send(1, Body::Raft { term: 1, rpc: Rpc::Install(snapshot) });
+    assert_eq!(script.replica.gated(), None);
 }
 
 #[test]

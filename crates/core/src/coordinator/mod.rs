@@ -211,7 +211,7 @@ impl Coordinator {
     /// time this returns, so that it never welcomes the host to a shorter log.
     fn note_testimony(&mut self, now: Now, testimony: &Testimony) {
         let Testimony { ref name, run: Some(run), mark } = *testimony else { return };
-        if self.replica.run() != Some(run) || !self.replica.holds(mark) {
+        if !self.replica.holds(mark) {
             self.replica.note_evidence(Evidence { run, mark, source: format!("host {name}") });
             self.settle(now);
         }

@@ -215,6 +215,7 @@ fn answers_from_before_and_after_a_restart_must_not_be_added_up() {
 fn larger_bounds() {
     Gate::new(3, 3, 2).thorough().assert_safe();
     Gate::new(3, 4, 1).thorough().assert_safe();
+    Gate { bad_disks_max: 2, ..Gate::new(4, 2, 2) }.assert_safe();
     Gate::new(5, 1, 2).thorough().assert_safe();
     Gate::new(5, 2, 1).assert_safe();
     Gate { bad_disks_max: 2, ..Gate::new(5, 2, 1) }.assert_safe();
