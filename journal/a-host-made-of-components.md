@@ -62,6 +62,11 @@ that did not help, and we took the change back. The cause was in the leader. A f
 the latest step from 0.16 s to 12.2 s, and the leader measures a quarantine in steps, so two hosts that
 it blamed at that moment got 49 s and 97 s.
 
+The invariants found an older bug within the hour. In a later campaign one seed broke the rule that a
+useless task is cancelled. A host that was computing had discarded its current state, because no peer
+had the sum of a step that its resync had long passed. Such a sum was dropped only if it was the oldest
+in the queue. Now all of them are, and `a_sum_that_the_state_has_passed_is_no_longer_fetched` tests that.
+
 ## What it cost
 
 These figures compare the same two commits as the traces.

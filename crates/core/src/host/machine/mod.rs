@@ -479,10 +479,11 @@ impl Host {
     fn advance(&mut self, now: Now) {
         self.replica.record_move(&self.view, self.step.vote().is_some(), &mut self.out);
         self.review_step(now);
-        self.cancel_useless_task(now);
         if let Err(reason) = self.replica.fetch(now, &self.view, &mut self.out) {
             self.discard(reason);
         }
+        // This comes after every possible discard, because a discard makes a pass useless.
+        self.cancel_useless_task(now);
         self.exchange_and_vote(now);
         // A save is of one exact step, so it must start before the next update does.
         if let Some((at, _)) = self.holds() {

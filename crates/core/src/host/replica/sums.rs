@@ -237,9 +237,10 @@ impl Sums {
             bytes => bytes.min(KEPT_BYTES as u64) as usize,
         };
         let kept = (kept_bytes / layout.gradient_bytes().max(1)).clamp(1, STEPS_MAX);
-        while self.steps.front().is_some_and(|oldest| {
-            oldest.at.step <= applied && (self.steps.len() > kept || !oldest.is_complete())
-        }) {
+        // A resync can skip past a sum that is still being fetched. If the host went on fetching
+        // that sum, it would discard a current state when no peer had the sum any more.
+        self.steps.retain(|committed| committed.at.step > applied || committed.is_complete());
+        while self.steps.len() > kept && self.steps[0].at.step <= applied {
             self.steps.pop_front();
         }
     }
@@ -374,6 +375,18 @@ mod tests {
         assert_eq!(asked(&mut sums, ms(1000)), Some(vec![peer(2), peer(2)]));
         sums.on_block(ms(1100), peer(1).incarnation, at(5), 0, Bytes::from_static(&[0; 4]));
         assert_eq!(sums.reach(Step(4)), Step(5));
+    }
+
+    #[test]
+    fn a_sum_that_the_state_has_passed_is_no_longer_fetched() {
+        let mut sums = Sums::default();
+        miss(&mut sums, 5);
+        asked(&mut sums, ms(0));
+        sums.on_block(ms(0), peer(1).incarnation, at(5), 0, Bytes::from_static(&[0; 4]));
+        miss(&mut sums, 6);
+        sums.trim(Step(6), &layout(), 0);
+        assert_eq!(asked(&mut sums, ms(0)), Some(vec![]));
+        assert!(sums.get(Step(5)).is_some());
     }
 
     #[test]
