@@ -67,6 +67,14 @@ writes the same bytes under the same name, so a checkpoint that had been retired
 could be called durable again with that object still in it. An upload now skips an object only if its
 folder has no manifest.
 
+## Checkpoints that the log does not know
+
+A sweep removes only torn uploads and checkpoints that the log has retired. We first recognized those
+by their step and their shards' checksums. The simulator showed that to be wrong: a log that had gone
+back committed the same steps again, saved the very same bytes, retired them, and swept the lost
+branch's manifest, which was the proof that the log had gone back. A checkpoint is now known by its
+step and the Raft term in which it was saved.
+
 ## Full disks
 
 Every host could read its slice from the store itself, but that multiplies the store's load by the

@@ -40,16 +40,8 @@ pub struct Shard {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CheckpointId {
     pub step: Step,
-    /// The sum of the first eight bytes of its shards' checksums.
-    pub content: u64,
-}
-
-impl CheckpointId {
-    pub fn of<'a>(step: Step, shards: impl IntoIterator<Item = &'a Shard>) -> Self {
-        let prefix =
-            |shard: &Shard| u64::from_le_bytes(std::array::from_fn(|at| shard.checksum[at]));
-        Self { step, content: shards.into_iter().map(prefix).fold(0, u64::wrapping_add) }
-    }
+    /// The Raft term in which it was saved. Two branches of a log never share a term.
+    pub term: u64,
 }
 
 /// A shard and the hosts that have it, nearest first.
@@ -157,6 +149,8 @@ pub struct Manifest {
     /// that entry has lost commits.
     pub mark: Mark,
     pub step: Step,
+    /// See [`CheckpointId::term`].
+    pub saved_in_term: u64,
     pub seed: u64,
     pub groups: u32,
     pub ranks: u32,
@@ -169,6 +163,6 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn id(&self) -> CheckpointId {
-        CheckpointId::of(self.step, &self.shards)
+        CheckpointId { step: self.step, term: self.saved_in_term }
     }
 }

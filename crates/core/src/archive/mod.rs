@@ -53,6 +53,7 @@ const WARNINGS_OF_A_KIND_MAX: usize = 8;
 
 /// Decides what is saved, copied, uploaded, removed and restored.
 pub struct Archivist {
+    term: u64,
     stock: Stock,
     jobs: Jobs,
     proposals: Proposals,
@@ -109,6 +110,7 @@ struct Unreported {
 impl Archivist {
     pub fn new(now: Now, term: u64) -> Self {
         Self {
+            term,
             stock: Stock::default(),
             jobs: Jobs::new(term),
             proposals: Proposals::default(),

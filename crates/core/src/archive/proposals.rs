@@ -28,7 +28,7 @@ impl Proposals {
         let catalog = scene.catalog;
         let rank_of = |host| Some(scene.host(host)?.place()?.rank);
         self.pending.retain(|(entry, _)| match *entry {
-            CatalogEntry::Complete { step, ref shards } => {
+            CatalogEntry::Complete { step, ref shards, .. } => {
                 let is_refused = scene.spec.hosts_per_group > 1
                     && shards.iter().any(|placed| placed.is_in_one_rank(rank_of));
                 catalog.get(step).is_none() && !is_refused

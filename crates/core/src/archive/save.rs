@@ -193,7 +193,7 @@ impl Archivist {
                 }
                 Progress::Complete(shards) => {
                     self.saves.retain(|older| older.step > step);
-                    self.proposals.add(CatalogEntry::Complete { step, shards });
+                    self.proposals.add(CatalogEntry::Complete { step, term: self.term, shards });
                     (self.save_trouble, self.saves_overtaken) = (None, 0);
                 }
             }

@@ -214,6 +214,7 @@ fn manifest(scene: &Scene, checkpoint: &Checkpoint) -> Manifest {
         origin: scene.spec.origin.clone(),
         mark: scene.mark,
         step: checkpoint.step,
+        saved_in_term: checkpoint.term,
         seed: scene.spec.seed,
         groups: scene.spec.groups,
         ranks: scene.spec.hosts_per_group,

@@ -24,6 +24,8 @@ pub struct Catalog {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub step: Step,
+    /// The Raft term in which it was saved.
+    pub term: u64,
     /// In the order of their ids. Shared, as a large run has thousands and the ledger is cloned.
     pub shards: Arc<Vec<Placed>>,
     pub on_disks: bool,
@@ -47,7 +49,7 @@ pub enum Tier {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatalogEntry {
     /// The manifest of a checkpoint whose copies are all durable.
-    Complete { step: Step, shards: Vec<Placed> },
+    Complete { step: Step, term: u64, shards: Vec<Placed> },
     /// The store has the checkpoint's shards and manifest.
     Durable { step: Step },
     /// Copies were made again, on other hosts.
@@ -66,15 +68,20 @@ pub enum CatalogChange {
 impl Catalog {
     pub fn apply(&mut self, entry: CatalogEntry) -> Option<CatalogChange> {
         match entry {
-            CatalogEntry::Complete { step, mut shards } => {
+            CatalogEntry::Complete { step, term, mut shards } => {
                 let of_step = shards.iter().all(|placed| placed.shard.id.step == step);
                 if shards.is_empty() || !of_step || self.checkpoints.contains_key(&step) {
                     return None;
                 }
                 shards.sort_by_key(|placed| placed.shard.id);
                 let shards = Arc::new(shards);
-                let checkpoint =
-                    Checkpoint { step, shards: shards.clone(), on_disks: true, in_store: false };
+                let checkpoint = Checkpoint {
+                    step,
+                    term,
+                    shards: shards.clone(),
+                    on_disks: true,
+                    in_store: false,
+                };
                 self.checkpoints.insert(step, checkpoint);
                 Some(CatalogChange::Complete { step, shards })
             }
@@ -172,7 +179,7 @@ impl Placed {
 
 impl Checkpoint {
     pub fn id(&self) -> CheckpointId {
-        CheckpointId::of(self.step, self.shards.iter().map(|placed| &placed.shard))
+        CheckpointId { step: self.step, term: self.term }
     }
 
     pub fn is_in(&self, tier: Tier) -> bool {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_protocol::{Origin, Step};
+use spareline_protocol::{Manifest, Origin, Step};
 use spareline_store::{Pace, Store, StoreError, read_origin};
 use tempfile::tempdir;
 
@@ -42,14 +42,15 @@ async fn exercise(store: &Store) {
 
     // A log that has lost its end has another step 1, and has never heard of step 3.
     let (other, snapshot) = shard(1, 2000);
+    let other_manifest = Manifest { saved_in_term: 2, ..manifest(other) };
     store.upload(RUN, &other, ranges_of(snapshot.bytes), &pace).await.unwrap();
-    assert!(matches!(store.publish(&manifest(other), &[]).await, Err(StoreError::Occupied(_))));
-    store.sweep(RUN, &[Step(4)], &[manifest(other).id()]).await.unwrap();
+    assert!(matches!(store.publish(&other_manifest, &[]).await, Err(StoreError::Occupied(_))));
+    store.sweep(RUN, &[Step(4)], &[other_manifest.id()]).await.unwrap();
     assert_eq!(store.steps(RUN).await.unwrap(), [1, 3, 4, 5].map(Step));
     assert_eq!(store.manifest(RUN, Step(1)).await.unwrap().id(), retired[0]);
 
-    store.publish(&manifest(other), &retired).await.unwrap();
-    store.sweep(RUN, &[Step(3), Step(4)], &[manifest(other).id()]).await.unwrap();
+    store.publish(&other_manifest, &retired).await.unwrap();
+    store.sweep(RUN, &[Step(3), Step(4)], &[other_manifest.id()]).await.unwrap();
     assert_eq!(store.steps(RUN).await.unwrap(), [3, 4, 5].map(Step));
 
     let (sound, _) = shard(4, 1000);

@@ -30,6 +30,7 @@ fn manifest(shard: Shard) -> Manifest {
         origin: None,
         mark: Mark { term: 1, index: shard.id.step.0 + 5 },
         step: shard.id.step,
+        saved_in_term: 1,
         seed: 7,
         groups: 1,
         ranks: 1,

@@ -33,8 +33,6 @@ pub struct Rig {
     pub stuck: Vec<usize>,
     /// Hosts whose snapshots hold a flipped bit.
     pub flipped: Vec<usize>,
-    /// Of every snapshot.
-    pub checksum: [u8; 32],
     pub loses_proposals: bool,
     pub complete: Vec<u64>,
     pub durable: Vec<u64>,
@@ -88,7 +86,6 @@ impl Rig {
             archivist: Archivist::new(Now::ZERO, 0),
             stuck: Vec::new(),
             flipped: Vec::new(),
-            checksum: [0; 32],
             loses_proposals: false,
             complete: Vec::new(),
             durable: Vec::new(),
@@ -154,8 +151,7 @@ impl Rig {
             let digest =
                 Digest(u64::from(id.share.index == 0) + u64::from(self.flipped.contains(&host)));
             let size_bytes = SHARD_BYTES;
-            let shard =
-                Shard { id, start: 0, stop: 0, size_bytes, digest, checksum: self.checksum };
+            let shard = Shard { id, start: 0, stop: 0, size_bytes, digest, checksum: [0; 32] };
             if self.hosts[host].alive && !self.stuck.contains(&host) {
                 self.keepers[host].store(shard);
             }

@@ -241,8 +241,7 @@ fn a_log_that_has_lost_its_end_destroys_no_checkpoint_of_the_lost_steps() {
 
     rig.fail_over();
     (rig.catalog, rig.position, rig.committed) = (old_catalog, Step(15), Step(15));
-    // The steps that are committed again come out differently.
-    rig.checksum = [1; 32];
+    // The steps that are committed again even give the same bytes.
     rig.wait(1);
     rig.run_to(59);
     assert_eq!(rig.store.published[&Step(20)], lost.id());

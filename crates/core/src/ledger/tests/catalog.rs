@@ -11,7 +11,7 @@ fn placed(step: u64, rank: u32, holders: [u32; 2]) -> Placed {
 
 fn complete(step: u64) -> CatalogEntry {
     let shards = vec![placed(step, 1, [0, 1]), placed(step, 0, [0, 1])];
-    CatalogEntry::Complete { step: Step(step), shards }
+    CatalogEntry::Complete { step: Step(step), term: 1, shards }
 }
 
 fn in_both_tiers(steps: &[u64]) -> Catalog {
@@ -34,8 +34,8 @@ fn an_entry_that_is_repeated_or_malformed_changes_nothing() {
         complete(10),
         CatalogEntry::Durable { step: Step(10) },
         CatalogEntry::Durable { step: Step(20) },
-        CatalogEntry::Complete { step: Step(20), shards: Vec::new() },
-        CatalogEntry::Complete { step: Step(20), shards: vec![placed(21, 0, [0, 1])] },
+        CatalogEntry::Complete { step: Step(20), term: 1, shards: Vec::new() },
+        CatalogEntry::Complete { step: Step(20), term: 1, shards: vec![placed(21, 0, [0, 1])] },
     ] {
         assert_eq!(catalog.apply(entry), None);
         assert_eq!(catalog, in_both_tiers(&[10]));
@@ -88,7 +88,10 @@ fn a_checkpoint_with_both_copies_of_a_shard_in_one_rank_is_refused() {
     for (holders, is_taken) in [([0, 2], false), ([0, 3], true), ([0, 4], true), ([4, 5], true)] {
         let mut ledger = seats::two_by_two();
         let shards = vec![placed(1, 0, [0, 1]), placed(1, 1, holders)];
-        append(&mut ledger, Entry::Catalog(CatalogEntry::Complete { step: Step(1), shards }));
+        append(
+            &mut ledger,
+            Entry::Catalog(CatalogEntry::Complete { step: Step(1), term: 1, shards }),
+        );
         assert_eq!(ledger.catalog().get(Step(1)).is_some(), is_taken, "{holders:?}");
     }
     let mut one_rank = training(false);
