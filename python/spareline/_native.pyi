@@ -46,7 +46,7 @@ class Snapshot:
 class View:
     def __new__(
         cls,
-        tensors: Sequence[tuple[tuple[str, str, list[int], _Memory], tuple[int, int]]],
+        tensors: Sequence[tuple[tuple[str, str, list[int], _Memory], tuple[int, int] | None]],
         metadata: dict[str, str],
         metadata_digest: int,
         start: int,
@@ -127,6 +127,7 @@ class Task:
 
     class End(Task):
         step: int | None
+        is_finished: bool
 
 class Done:
     class Prepared(Done):
@@ -151,7 +152,12 @@ class Done:
 
     class Computed(Done):
         def __init__(
-            self, gradient: Bytes, finite: bool, digest: int, loss: float | None
+            self,
+            gradient: Bytes,
+            finite: bool,
+            digest: int,
+            loss: float | None,
+            stop_asked_in: int | None,
         ) -> None: ...
 
     class Exchanged(Done):

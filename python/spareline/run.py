@@ -22,6 +22,7 @@ from spareline.parallel import replica_group
 from spareline.parallel.communicator import is_out_of_memory
 from spareline.parallel.store import StoreServer
 from spareline.state.model import facts, join_parts
+from spareline.training.loop import Batches
 from spareline.training.metrics import Metrics, Number
 from spareline.training.trainer import Setup, Trainer, Transport
 from spareline.training.update import Commit
@@ -109,6 +110,10 @@ class Run:
         self._rank = 0 if self._setup.group is None else self._setup.group.rank
         self._warmup_id = _WARMUP_BATCH
         self._phase: str | None = None
+        #: The step that the script is working on, as far as `stop` is concerned. `None` while the
+        #: script's code runs on a state that is not the run's: in a warm-up pass or a resync.
+        self._script_step: int | None = None
+        self._stop_asked_in: int | None = None
         #: The group that this host last computed in. It can change after a fault.
         self.group: int | None = None
         #: The number of the step that the latest batch is for, counted from 1 over the whole run.
@@ -146,11 +151,12 @@ class Run:
 
     def batches(
         self, source: DataLoader[Any] | Callable[[BatchId], Any], *, steps: int | None = None
-    ) -> Generator[Any, None, None]:
+    ) -> Batches:
         """Yields each batch that this host must compute, with the random generators seeded.
 
         If the loop ends, training has finished and the model has the final weights. On any other
-        host, and on all of them if the run is stopped before `steps`, it raises `RunExit`.
+        host, and on all of them if the run is stopped before `steps`, it raises `RunExit`. To
+        end training early, call `stop`. Leaving the loop by `break` raises an error.
 
         If a rank of a sharded model is lost during a pass, this loop restarts the other processes
         of its group. `train` keeps them.
@@ -160,6 +166,11 @@ class Run:
                 whenever it is given the same `BatchId`.
             steps: The run stops cleanly after this step.
         """
+        return Batches(self._loop(source, steps))
+
+    def _loop(
+        self, source: DataLoader[Any] | Callable[[BatchId], Any], steps: int | None
+    ) -> Generator[Any, None, None]:
         if self._started:
             raise refusal("batches() was called twice", "use one loop: it runs through all epochs")
         if steps is not None and steps < 1:
@@ -183,6 +194,7 @@ class Run:
             if sharding is not None and not sharding.group.all_finished(task.step or 0):
                 raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
         except GeneratorExit:
+            self._trainer.is_main_group = False
             _log.warning(
                 "the script left its loop at step %d, before the run ended", self.current_step
             )
@@ -203,7 +215,7 @@ class Run:
         `for` loop cannot catch that, but this does. So the other ranks of the group keep their
         processes and their state, and go on when the lost one has been replaced.
         """
-        with closing(self.batches(source, steps=steps)) as batches:
+        with closing(self._loop(source, steps)) as batches:
             for batch in batches:
                 try:
                     step_fn(batch)
@@ -250,6 +262,19 @@ class Run:
         trainer.checks.after_commit()
         return trainer.commit
 
+    def stop(self) -> None:
+        """Declares training finished, as for early stopping. One host's call is enough.
+
+        The run saves, and the loop ends on every host as it does at `steps`. The last step is the
+        one that this host is computing or has just applied, or a later one if its group is sitting
+        out. The loop's body runs once more on the way, and that pass is thrown away.
+
+        A call in a warm-up pass has no effect. Neither has one in a replay of a step that the run
+        has already gone past.
+        """
+        if self._script_step is not None:
+            self._stop_asked_in = self._script_step
+
     @contextmanager
     def evaluating(self) -> Iterator[None]:
         """Marks code that may take long on one group only, such as an evaluation or an export.
@@ -294,7 +319,10 @@ class Run:
     def _compute(self, load: Source, task: Task.Compute) -> Iterator[Any]:
         self.group = task.members.group
         if batch_id := self._trainer.begin(task):
-            self.current_step = task.step
+            self.current_step = self._script_step = task.step
+            # A request made during this very step must let it commit, also if it is redone.
+            if self._stop_asked_in is not None and self._stop_asked_in < task.step:
+                self._trainer.stop_asked_in = self._stop_asked_in
             with self._reporting("load_batch"):
                 batch = load(batch_id)
             yield from self._offer(batch, batch_id)
@@ -304,6 +332,7 @@ class Run:
     def _rendezvous(
         self, load: Source, sharding: "Sharding", task: Task.Rendezvous
     ) -> Iterator[Any]:
+        self._script_step = None
         try:
             if sharding.rendezvous(task.members):
                 yield from self._offer(load(self._warmup_id), self._warmup_id)
@@ -390,6 +419,11 @@ class Run:
                 return task
 
     def _answer(self, task: Task) -> Done:
+        if isinstance(task, Task.Apply):
+            outer, self._script_step = self._script_step, task.step if task.whole else None
+            done = self._trainer.serve(task)
+            self._script_step = self._script_step or outer
+            return done
         if not isinstance(task, Task.Exchange):
             return self._trainer.serve(task)
         assert self._exchange is not None
@@ -400,7 +434,7 @@ class Run:
         commit = self._trainer.commit
         if end.step is None:
             raise RunExit(ExitReason.RELEASED)
-        if steps is not None and end.step < steps:
+        if steps is not None and end.step < steps and not end.is_finished:
             raise RunExit(ExitReason.STOPPED_EARLY)
         if commit is None or commit.step != end.step:
             raise RunExit(ExitReason.NO_FINAL_WEIGHTS)

@@ -88,7 +88,9 @@ def train_step(batch: list[torch.Tensor]) -> None:
     if strikes("nan"):
         model.wide.grad.data[-1, -1] = float("nan")
     time.sleep(0.03)
-    run.step(loss)
+    if (commit := run.step(loss)) and strikes("stop"):
+        (args.out / "stopped").write_text(str(commit.step))
+        run.stop()
 
 
 if args.catch:

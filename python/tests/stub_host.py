@@ -42,15 +42,18 @@ class _Host:
         yield Task.Install(run.shards) if run.shards else Task.Seed()
         digest = (yield Task.Digest()).digest
         assert run.digest in (None, digest), "the state was not put together as it was saved"
-        members = GroupMembers(0, 0, [])
+        members, is_finished = GroupMembers(0, 0, []), False
         for step in range(run.step + 1, steps + 1):
             # An attempt that is thrown away must leave no trace.
             for _ in range(1 + step % 2):
                 done = yield Task.Compute(step, 0, step - 1, members)
                 assert done.digest == digest
+            if (done.stop_asked_in or 0) > run.step:
+                steps, is_finished = step - 1, True
+                break
             applied = yield Task.Apply(step, Sum([done.gradient], 1), 0.0, True, True, True)
             assert applied.before == digest
             digest = applied.after
         run.step, run.digest = steps, digest
         run.shards = [self._view(index, 2).snapshot().bytes for index in range(2)]
-        yield Task.End(steps)
+        yield Task.End(steps, is_finished)

@@ -193,6 +193,9 @@ pub struct Vote {
     pub blocked: Duration,
     /// From a reducer: the group whose parts came last, and how long after all the others.
     pub waited: Option<(GroupId, Duration)>,
+    /// The training script asked, during this step or an earlier one, that training end. If the
+    /// request still stands, the leader finishes the run instead of committing this step.
+    pub stop_asked_in: Option<Step>,
 }
 
 /// From the leader to a host. Notices arrive in order and say only what the log holds.
@@ -266,6 +269,8 @@ pub enum Ending {
     Relieved,
     /// The run cannot go on, or cannot go on with this host.
     Failed(Refusal),
+    /// The run stopped cleanly after this step, because its script declared training finished.
+    Finished(Step),
 }
 
 /// What an operator can ask of the leader.

@@ -177,7 +177,13 @@ impl Trainer {
         if is_cancelled {
             return Done::Failed;
         }
-        Done::Computed { gradient, finite: found.finite, digest: found.digest, loss: found.loss }
+        Done::Computed {
+            gradient,
+            finite: found.finite,
+            digest: found.digest,
+            loss: found.loss,
+            stop_asked_in: None,
+        }
     }
 
     /// How long this host takes for a part of this step. The run's seed fixes the draw.

@@ -87,6 +87,8 @@ class Trainer:
         self.commit: Commit | None = None
         #: Whether this host's group was the lowest of those that computed that step.
         self.is_main_group = False
+        #: The latest step during which the script asked to stop. It goes with every later vote.
+        self.stop_asked_in: int | None = None
 
     def facts(self) -> list[tuple[str, str]]:
         """What must be the same on all hosts, apart from the model's tensors."""
@@ -182,7 +184,7 @@ class Trainer:
         self.state.constants.check()
         divisor = 1 if floats is None else float(floats[0]) or 1
         reported = None if loss is None else gradient.loss / divisor
-        return Done.Computed(gradient.data, gradient.finite, digest, reported)
+        return Done.Computed(gradient.data, gradient.finite, digest, reported, self.stop_asked_in)
 
     def finish_warmup_pass(self, metrics: Metrics) -> None:
         """Tries the optimizers too, whose state exists only after a step, and undoes it all.

@@ -42,6 +42,7 @@ impl Trainer {
                 finite: true,
                 digest: self.state,
                 loss: None,
+                stop_asked_in: None,
             },
             Task::Exchange { .. } => Done::Exchanged(Bytes::new()),
             Task::Measure(_) => Done::Measured(0.0),

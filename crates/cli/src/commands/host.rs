@@ -93,7 +93,9 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         lane_threads: 0,
     };
     match spareline_workload::train(options, workload)? {
-        Ending::Stopped(step) => tracing::info!(%step, "the run has stopped"),
+        Ending::Stopped(step) | Ending::Finished(step) => {
+            tracing::info!(%step, "the run has stopped")
+        }
         Ending::Relieved => tracing::info!("this host has left the run"),
         Ending::Failed(refusal) => return Err(refusal.into()),
     }

@@ -68,6 +68,9 @@ pub enum Done {
         /// have reached the gradient.
         digest: Digest,
         loss: Option<f32>,
+        /// The latest step during which the script asked that training end. The run then finishes
+        /// without the step of this gradient, unless the request is an outdated one.
+        stop_asked_in: Option<Step>,
     },
     Exchanged(Bytes),
     /// The gradients add up to something that is not finite.

@@ -88,6 +88,7 @@ pub fn vote(generation: u64, step: u64) -> Vote {
         excused: Duration::ZERO,
         blocked: Duration::ZERO,
         waited: None,
+        stop_asked_in: None,
     }
 }
 

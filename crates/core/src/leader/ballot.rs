@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Digest, GroupId, HostId, Rank, Slot, Vote};
+use spareline_protocol::{Digest, GroupId, HostId, Rank, Slot, Step, Vote};
 
 use super::timing::median;
 use crate::ledger::Ledger;
@@ -89,6 +89,11 @@ impl Ballot {
         let (sum, count) =
             losses.fold((0.0, 0u32), |(sum, n), loss| (sum + f64::from(loss), n + 1));
         (count > 0).then(|| (sum / f64::from(count)) as f32)
+    }
+
+    /// The latest step during which a voter's script asked that training end.
+    pub fn stop_asked_in(&self) -> Option<Step> {
+        self.all().filter_map(|vote| vote.stop_asked_in).max()
     }
 
     pub fn verdict(&self, ledger: &Ledger) -> Verdict {

@@ -46,6 +46,13 @@ impl Leader {
     fn count(&mut self, now: Now, ledger: &Ledger) -> Entry {
         let step = ledger.position();
         match self.ballot.verdict(ledger) {
+            // The step is dropped only now that every host has finished its pass, so that the end
+            // of the run interrupts no collective.
+            Verdict::Agreed(_)
+                if self.ballot.stop_asked_in().is_some_and(|it| ledger.accepts_stop(it)) =>
+            {
+                Entry::Finish(step)
+            }
             Verdict::Agreed(digests) => self.commit(now, ledger, digests),
             Verdict::Outvoted(hosts) => {
                 let mut lineup = unchanged(ledger);
@@ -166,7 +173,8 @@ impl Leader {
         let patience = if can_save { view.timeouts().final_save } else { view.patience * 2 };
         let is_saved = self.with_scene(now, ledger, |archivist, scene| archivist.is_saved(scene));
         let is_over = is_saved || waited > patience + self.sessions.timing.step.get() * 2;
-        is_over.then_some(Entry::End(Ending::Stopped(step)))
+        let ending = if ledger.is_finishing() { Ending::Finished } else { Ending::Stopped };
+        is_over.then_some(Entry::End(ending(step)))
     }
 
     /// Falls back to a checkpoint if a lane is lost, or to an older one if that cannot be read.

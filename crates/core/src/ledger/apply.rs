@@ -51,11 +51,16 @@ impl Ledger {
                 self.hold = Some(Hold { after, then_stop });
                 self.set_roster(self.roster.clone(), false, out);
             }
+            Entry::Finish(step) if step == self.committed() => {
+                (self.finishing, self.stops_outdated_until) = (true, step);
+                self.set_roster(GroupSet::default(), true, out);
+            }
             Entry::Amend(wanted) => self.spec = self.spec.amended(&wanted),
             Entry::End(ending) => self.end(ending, out),
             Entry::Resume => {
-                if self.ending.take().is_some() {
+                if let Some(ending) = self.ending.take() {
                     self.last_step = None;
+                    self.finishing &= !matches!(ending, Ending::Finished(_));
                 }
                 self.hold = None;
                 out.push(Change::Resumed);
@@ -64,6 +69,7 @@ impl Ledger {
             | Entry::Reshape { .. }
             | Entry::Commit { .. }
             | Entry::Seal { .. }
+            | Entry::Finish(_)
             | Entry::Restore { .. } => {}
         }
         changes
@@ -234,6 +240,7 @@ impl Ledger {
     fn fall_back(&mut self, step: Step, out: &mut Vec<Change>) {
         self.restore.0 += 1;
         self.restored_from = step;
+        self.stops_outdated_until = self.stops_outdated_until.max(self.committed().previous());
         (self.position, self.loading) = (step, true);
         self.absences = self.steps.absences(step, self.absences.len());
         self.recent.clear();

@@ -58,6 +58,8 @@ pub enum Entry {
     Resume,
     /// Takes over those keys of this spec that may change during a run.
     Amend(RunSpec),
+    /// A host's script has declared training finished. The run saves this step and ends.
+    Finish(Step),
 }
 
 /// The outcome of a round in which every host voted.

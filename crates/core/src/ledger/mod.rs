@@ -58,6 +58,11 @@ pub struct Ledger {
 
     /// The step after which the hosts' training script ends.
     last_step: Option<Step>,
+    /// A script has declared training finished, and the run has not been resumed since it ended.
+    finishing: bool,
+    /// A script may ask to stop again while it replays a step. The run has already gone past the
+    /// steps up to this one, or has finished there once, so such a request is ignored.
+    stops_outdated_until: Step,
     hold: Option<Hold>,
     ending: Option<Ending>,
     /// The last ending, for hosts that were away when it was announced.
@@ -118,6 +123,8 @@ impl Ledger {
             loss: None,
             step_time: Duration::ZERO,
             last_step: None,
+            finishing: false,
+            stops_outdated_until: Step(0),
             hold: None,
             ending: None,
             farewell: None,
@@ -196,6 +203,16 @@ impl Ledger {
         self.last_step
     }
 
+    /// Whether a script has declared training finished, so that no further step will commit.
+    pub fn is_finishing(&self) -> bool {
+        self.finishing
+    }
+
+    /// Whether a request to stop, which a script made during this step, ends the run now.
+    pub fn accepts_stop(&self, asked_in: Step) -> bool {
+        self.position == self.committed() && asked_in > self.stops_outdated_until
+    }
+
     /// The latest faults, oldest first.
     pub fn faults(&self) -> &VecDeque<FaultRecord> {
         &self.faults
@@ -247,7 +264,7 @@ impl Ledger {
             Phase::Ended(ending.clone())
         } else if self.is_held() {
             let is_over = self.last_step.is_some_and(|last| self.position >= last);
-            let stops = is_over || self.hold.is_some_and(|hold| hold.then_stop);
+            let stops = is_over || self.finishing || self.hold.is_some_and(|hold| hold.then_stop);
             if stops { Phase::Stopping } else { Phase::Held }
         } else if self.gathering && (self.committed() == Step(0) || !self.loading) {
             Phase::Starting
@@ -265,7 +282,8 @@ impl Ledger {
     /// Whether the run has got as far as it was asked to. A replay always runs to its end.
     pub fn is_held(&self) -> bool {
         let mut limits = self.last_step.into_iter().chain(self.hold.map(|hold| hold.after));
-        self.position == self.committed() && limits.any(|limit| self.position >= limit)
+        self.position == self.committed()
+            && (self.finishing || limits.any(|limit| self.position >= limit))
     }
 }
 

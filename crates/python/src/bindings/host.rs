@@ -141,8 +141,15 @@ impl Host {
                     py.check_signals()?;
                     on_idle.map(PyAnyMethods::call0).transpose()?;
                 }
-                Next::End(Ending::Stopped(step)) => return Ok(Task::End { step: Some(step.0) }),
-                Next::End(Ending::Relieved) => return Ok(Task::End { step: None }),
+                Next::End(Ending::Stopped(step)) => {
+                    return Ok(Task::End { step: Some(step.0), is_finished: false });
+                }
+                Next::End(Ending::Finished(step)) => {
+                    return Ok(Task::End { step: Some(step.0), is_finished: true });
+                }
+                Next::End(Ending::Relieved) => {
+                    return Ok(Task::End { step: None, is_finished: false });
+                }
                 Next::End(Ending::Failed(refusal)) => return Err(failure(refusal)),
                 Next::Task(task) => {
                     if let host::Task::Compute { crew, .. } = &task {

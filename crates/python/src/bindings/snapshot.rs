@@ -17,8 +17,9 @@ use crate::passes;
 #[pyclass(frozen, module = "spareline._native")]
 pub struct View {
     tensors: Vec<Tensor<Memory>>,
-    /// For the digest of each tensor: its key, and the size of its words.
-    keys: Vec<(u64, usize)>,
+    /// For the digest of each tensor: its key, and the size of its words. A tensor without
+    /// them is a cache, which the state's digest does not cover.
+    keys: Vec<Option<(u64, usize)>>,
     metadata: Metadata,
     /// With the digest of the metadata alone.
     label: Label,
@@ -33,7 +34,7 @@ impl View {
         }
         let of_tensors =
             write_tensors(&views, self.metadata.clone(), sink, |nth, offset, block| {
-                let (key, word_bytes) = self.keys[nth];
+                let Some((key, word_bytes)) = self.keys[nth] else { return Digest(0) };
                 Digest(passes::digest_piece(key, word_bytes, offset, block))
             })?;
         Ok(Label { digest: [self.label.digest, of_tensors].into_iter().sum(), ..self.label })
@@ -44,7 +45,7 @@ impl View {
 impl View {
     #[new]
     fn new(
-        tensors: Vec<(Tensor<Memory>, (u64, usize))>,
+        tensors: Vec<(Tensor<Memory>, Option<(u64, usize)>)>,
         metadata: Metadata,
         metadata_digest: u64,
         start: u64,

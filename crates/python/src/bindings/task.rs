@@ -55,6 +55,8 @@ pub enum Task {
     /// The host has no more work: the run stopped after `step`, or goes on without this host.
     End {
         step: Option<u64>,
+        /// Whether a script asked for the stop.
+        is_finished: bool,
     },
 }
 
@@ -82,6 +84,7 @@ pub enum Done {
         finite: bool,
         digest: u64,
         loss: Option<f32>,
+        stop_asked_in: Option<u64>,
     },
     Exchanged {
         total: Bytes,
@@ -273,8 +276,15 @@ impl From<Done> for host::Done {
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Warm { after: Duration::ZERO },
-            Done::Computed { gradient, finite, digest, loss } => {
-                Self::Computed { gradient: gradient.0, finite, digest: Digest(digest), loss }
+            Done::Computed { gradient, finite, digest, loss, stop_asked_in } => {
+                let stop_asked_in = stop_asked_in.map(protocol::Step);
+                Self::Computed {
+                    gradient: gradient.0,
+                    finite,
+                    digest: Digest(digest),
+                    loss,
+                    stop_asked_in,
+                }
             }
             Done::Exchanged { total } => Self::Exchanged(total.0),
             Done::Overflowed {} => Self::Overflowed,

@@ -202,7 +202,13 @@ impl World {
                     words.fill(f32::NAN.to_bits());
                 }
                 let gradient = pack(&words, shape.ballast_bytes);
-                Done::Computed { gradient, finite, digest: slice.digest(), loss: None }
+                Done::Computed {
+                    gradient,
+                    finite,
+                    digest: slice.digest(),
+                    loss: None,
+                    stop_asked_in: None,
+                }
             }
             Task::Exchange { .. } => {
                 Done::Exchanged(pack(&self.exchanged(node, company), self.shape.ballast_bytes))

@@ -408,13 +408,16 @@ impl Host {
                 return Err(Discard::TrainerFailed);
             }
 
-            (Job::Compute(_, group), Done::Computed { gradient, finite, digest, loss }) => {
+            (
+                Job::Compute(_, group),
+                Done::Computed { gradient, finite, digest, loss, stop_asked_in },
+            ) => {
                 let size = self.replica.layout().map(Layout::gradient_bytes);
                 assert_eq!(Some(gradient.len()), size, "a gradient is as large as its layout says");
                 if !self.replica.has_digest(digest) {
                     return Err(Discard::CorruptAfterCompute);
                 } else if finite {
-                    self.step.on_computed(group, gradient, loss);
+                    self.step.on_computed(group, gradient, loss, stop_asked_in);
                 } else {
                     self.reporter.raise(view, TroubleKind::NonFinite);
                 }

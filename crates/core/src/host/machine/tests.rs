@@ -115,8 +115,13 @@ impl Fixture {
     }
 
     fn compute(&mut self, value: f32) {
-        let done =
-            Done::Computed { gradient: float(value), finite: true, digest: DIGEST, loss: None };
+        let done = Done::Computed {
+            gradient: float(value),
+            finite: true,
+            digest: DIGEST,
+            loss: None,
+            stop_asked_in: None,
+        };
         assert!(matches!(self.answer(done), Task::Compute { .. }));
     }
 

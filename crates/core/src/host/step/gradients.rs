@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use spareline_protocol::{GroupId, Now, Part};
+use spareline_protocol::{GroupId, Now, Part, Step};
 
 use crate::host::view::{ClusterView, PassId};
 
@@ -18,6 +18,7 @@ pub struct Gradients {
     /// One gradient for each batch, named by the group that the batch belongs to.
     computed: Vec<(GroupId, Bytes)>,
     pub loss: Option<f32>,
+    pub stop_asked_in: Option<Step>,
     /// The time from `requested_at` until the host first had all of its gradients.
     pub took: Option<Duration>,
     /// The previous step's update waits for a snapshot, and how long that has delayed this step.
@@ -36,6 +37,7 @@ impl Gradients {
             requested_at: now,
             computed: Vec::new(),
             loss: None,
+            stop_asked_in: None,
             took: None,
             waits_for_snapshot: false,
             snapshot_delay: Duration::ZERO,

@@ -160,9 +160,16 @@ impl CurrentStep {
         }
     }
 
-    pub fn on_computed(&mut self, group: GroupId, gradient: Bytes, loss: Option<f32>) {
+    pub fn on_computed(
+        &mut self,
+        group: GroupId,
+        gradient: Bytes,
+        loss: Option<f32>,
+        stop_asked_in: Option<Step>,
+    ) {
         if let Some(gradients) = &mut self.gradients {
             gradients.add(group, gradient, loss);
+            gradients.stop_asked_in = gradients.stop_asked_in.max(stop_asked_in);
         }
     }
 
@@ -235,6 +242,7 @@ impl CurrentStep {
             excused: took.min(gradients.snapshot_delay + gradients.script_time),
             blocked: took.min(gradients.blocked),
             waited: attempt.straggler(),
+            stop_asked_in: gradients.stop_asked_in,
         };
         attempt.set_vote(Some(CastVote { slot, vote }));
         Some(vote)
@@ -316,7 +324,7 @@ mod tests {
         step.update_gradients(ms(0), view);
         let computes = step.compute_task(ms(0), view).is_some();
         if computes {
-            step.on_computed(SLOT.group, Bytes::from_static(&[0; 4]), None);
+            step.on_computed(SLOT.group, Bytes::from_static(&[0; 4]), None, None);
         }
         step.send_gradients(ms(0), view, &mut Vec::new()).unwrap();
         computes

@@ -72,7 +72,18 @@ fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
         let (norm_squared, loss, waited) = (0.0, None, None);
         ballot.cast(
             slot,
-            Vote { epoch, step, digest, norm_squared, loss, took, excused, blocked, waited },
+            Vote {
+                epoch,
+                step,
+                digest,
+                norm_squared,
+                loss,
+                took,
+                excused,
+                blocked,
+                waited,
+                stop_asked_in: None,
+            },
         );
     }
     (0..count).for_each(|_| leader.stragglers.record(ledger, &ballot, &mut leader.sessions.timing));

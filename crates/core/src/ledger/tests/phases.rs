@@ -65,6 +65,42 @@ fn the_last_step_of_the_script_stops_the_run_until_it_is_resumed() {
 }
 
 #[test]
+fn a_finish_outlasts_a_restore_and_is_not_repeated_after_a_resume() {
+    let mut ledger = training(false);
+    (0..2).for_each(|digest| drop(step(&mut ledger, digest)));
+    assert!(ledger.accepts_stop(Step(2)));
+    append(&mut ledger, Entry::Finish(Step(2)));
+    assert_eq!((ledger.phase(), ledger.roster()), (Phase::Stopping, &set(&[])));
+
+    append(&mut ledger, Entry::Restore { step: Step(1) });
+    reshape(&mut ledger, &[0, 1]);
+    step(&mut ledger, 1);
+    assert_eq!(ledger.phase(), Phase::Stopping);
+
+    // An operator's stop comes first, so the scripts have not seen their loops end.
+    append(&mut ledger, Entry::End(Ending::Stopped(Step(2))));
+    append(&mut ledger, Entry::Resume);
+    assert_eq!(ledger.phase(), Phase::Stopping);
+
+    append(&mut ledger, Entry::End(Ending::Finished(Step(2))));
+    append(&mut ledger, Entry::Resume);
+    assert_eq!([2, 3].map(|step| ledger.accepts_stop(Step(step))), [false, true]);
+    assert!(!ledger.is_held());
+}
+
+#[test]
+fn only_the_last_replayed_step_may_ask_to_stop() {
+    let mut ledger = training(false);
+    (0..2).for_each(|digest| drop(step(&mut ledger, digest)));
+    append(&mut ledger, Entry::Restore { step: Step(0) });
+    reshape(&mut ledger, &[0, 1]);
+    step(&mut ledger, 0);
+    assert!(!ledger.accepts_stop(Step(2)));
+    step(&mut ledger, 1);
+    assert_eq!([1, 2].map(|step| ledger.accepts_stop(Step(step))), [false, true]);
+}
+
+#[test]
 fn a_run_that_has_halted_takes_no_roster() {
     let mut ledger = training(false);
     append(&mut ledger, Entry::End(Ending::Failed(Refusal::new("cause", "hint"))));
