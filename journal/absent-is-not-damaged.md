@@ -100,7 +100,9 @@ held right after a restore made no repairs.
 
 The simulator's judge now checks the holders when a checkpoint completes, and that copies do not stay
 in one rank. With the repair removed, 1,500 random seeds did not notice. `crates/sim/tests/checkpoints.rs`
-stages a change of seat in a run that saves only once, and does notice.
+stages a change of seat in a run that saves only once, and does notice. The judge then found
+one more way: the first host of a second domain joined just before a checkpoint completed in one
+domain. The ledger now checks domains as well as ranks.
 
 ## Mutation testing
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use spareline_protocol::{Now, Step};
 
 use super::{Order, Scene};
-use crate::ledger::{CatalogEntry, Tier};
+use crate::ledger::{CatalogEntry, Tier, are_apart};
 
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
@@ -26,12 +26,11 @@ impl Proposals {
     /// Drops the entries that the ledger has applied, or will refuse.
     pub fn settle(&mut self, scene: &Scene) {
         let catalog = scene.catalog;
-        let rank_of = |host| Some(scene.host(host)?.place()?.rank);
         self.pending.retain(|(entry, _)| match *entry {
             CatalogEntry::Complete { step, ref shards, .. } => {
-                let is_refused = scene.spec.hosts_per_group > 1
-                    && shards.iter().any(|placed| placed.is_in_one_rank(rank_of));
-                catalog.get(step).is_none() && !is_refused
+                let hosts = scene.hosts.iter().map(|it| (it.domain, it.place().map(|at| at.rank)));
+                catalog.get(step).is_none()
+                    && are_apart(shards, scene.spec.hosts_per_group, &Vec::from_iter(hosts))
             }
             CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.in_store),
             CatalogEntry::Retire { step, tier } => catalog.get(step).is_some_and(|c| c.is_in(tier)),

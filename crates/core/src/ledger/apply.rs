@@ -38,7 +38,7 @@ impl Ledger {
                 self.loading = false;
                 self.set_roster(self.roster.clone(), true, out);
             }
-            // A change of seat can overtake the entry.
+            // A change of seat, or the first host of a second domain, can overtake the entry.
             Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
             Entry::ForgetStore => self.catalog.forget_store(),
             Entry::Catalog(entry) => out.extend(self.catalog.apply(entry).map(Change::Catalog)),
@@ -84,8 +84,9 @@ impl Ledger {
     }
 
     fn are_apart(&self, shards: &[Placed]) -> bool {
-        let rank_of = |host| Some(self.seating.host(host).role.place()?.rank);
-        self.spec.hosts_per_group == 1 || !shards.iter().any(|it| it.is_in_one_rank(rank_of))
+        let hosts =
+            self.seating.hosts().map(|(_, it)| (it.domain, it.role.place().map(|at| at.rank)));
+        super::are_apart(shards, self.spec.hosts_per_group, &Vec::from_iter(hosts))
     }
 
     fn contradicts(&self, tally: &Tally) -> bool {

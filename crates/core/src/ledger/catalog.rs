@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{CheckpointId, HostId, Rank, Shard, ShardId, Step};
+use spareline_protocol::{CheckpointId, DomainId, HostId, Rank, Shard, ShardId, Step};
 
 /// A sweep follows within moments. A checkpoint that no sweep has removed after this many further
 /// retirements stays in the store.
@@ -170,11 +170,16 @@ impl Catalog {
     }
 }
 
-impl Placed {
-    /// Whether both holders have a place in one rank, so that the loss of a lane would take both.
-    pub fn is_in_one_rank(&self, rank_of: impl Fn(HostId) -> Option<Rank>) -> bool {
-        matches!(self.holders[..], [a, b] if rank_of(a).is_some() && rank_of(a) == rank_of(b))
-    }
+/// Whether each shard's two holders are in different domains and ranks, as far as the cluster has
+/// several. `hosts` gives the domain and the rank of every host, by id.
+pub fn are_apart(shards: &[Placed], ranks: u32, hosts: &[(DomainId, Option<Rank>)]) -> bool {
+    let has_domains = hosts.iter().any(|(domain, _)| *domain != hosts[0].0);
+    shards.iter().all(|placed| {
+        let [a, b] = placed.holders[..] else { return true };
+        let ((a_domain, a_rank), (b_domain, b_rank)) = (hosts[a.index()], hosts[b.index()]);
+        (!has_domains || a_domain != b_domain)
+            && (ranks == 1 || a_rank.is_none() || a_rank != b_rank)
+    })
 }
 
 impl Checkpoint {

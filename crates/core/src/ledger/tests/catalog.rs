@@ -83,11 +83,12 @@ fn forgetting_the_store_leaves_the_disks() {
 }
 
 #[test]
-fn a_checkpoint_with_both_copies_of_a_shard_in_one_rank_is_refused() {
-    // Hosts 0 and 2 have rank 0, hosts 1 and 3 have rank 1, and 4 and 5 are spares.
-    for (holders, is_taken) in [([0, 2], false), ([0, 3], true), ([0, 4], true), ([4, 5], true)] {
+fn a_checkpoint_with_both_copies_of_a_shard_in_one_rank_or_domain_is_refused() {
+    // Hosts 0 and 2 have rank 0, hosts 1 and 3 have rank 1, and 4 and 5 are spares. Each two
+    // share a domain.
+    for (holders, is_taken) in [([0, 2], false), ([0, 3], true), ([0, 4], true), ([4, 5], false)] {
         let mut ledger = seats::two_by_two();
-        let shards = vec![placed(1, 0, [0, 1]), placed(1, 1, holders)];
+        let shards = vec![placed(1, 0, [1, 2]), placed(1, 1, holders)];
         append(
             &mut ledger,
             Entry::Catalog(CatalogEntry::Complete { step: Step(1), term: 1, shards }),
