@@ -43,10 +43,12 @@ pub enum PeerMessage {
         at: StateId,
         share: Share,
     },
-    /// With that share. `digest` is that of the donor's whole slice.
+    /// With one piece of that share, which for a small share is all of it. `digest` is that of the
+    /// donor's whole slice.
     State {
         at: StateId,
         share: Share,
+        piece: Share,
         digest: Digest,
     },
     NoState {

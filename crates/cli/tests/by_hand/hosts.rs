@@ -138,7 +138,8 @@ fn forgeries(epoch: Epoch, from: Step) -> Vec<(PeerMessage, Bytes)> {
                 PeerMessage::Sum { at, block },
                 PeerMessage::WantSum { at, blocks: vec![block; 3] },
                 PeerMessage::WantState { at, share },
-                PeerMessage::State { at, share: WHOLE, digest: Digest(0) },
+                PeerMessage::State { at, share: WHOLE, piece: WHOLE, digest: Digest(0) },
+                PeerMessage::State { at, share: WHOLE, piece: share, digest: Digest(0) },
             ]
         })
     });

@@ -9,6 +9,7 @@ use spareline_protocol::{Digest, Incarnation, Peer, PeerMessage, ShardId, Share,
 
 use super::{
     io::{Effect, Leeway, SnapshotId},
+    replica::pieces,
     task::Snapshot,
 };
 
@@ -127,15 +128,20 @@ impl Snapshots {
         &mut self,
         id: SnapshotId,
         snapshot: Option<Snapshot>,
+        state_bytes: u64,
+        link_mbit: u64,
         out: &mut Vec<Effect>,
     ) {
         let Some(Purpose::Resync { peer, at, chunk, digest }) = self.in_progress.remove(&id) else {
             return;
         };
         match snapshot {
-            Some(Snapshot { bytes: payload, .. }) => {
-                let message = PeerMessage::State { at, share: chunk, digest };
-                out.push(Effect::ToPeer { peer, message, payload });
+            Some(Snapshot { bytes, .. }) => {
+                let size = state_bytes.div_ceil(chunk.of.into());
+                for (piece, payload) in pieces::split(bytes, size, link_mbit) {
+                    let message = PeerMessage::State { at, share: chunk, piece, digest };
+                    out.push(Effect::ToPeer { peer, message, payload });
+                }
             }
             None => refuse(peer, chunk, out),
         }

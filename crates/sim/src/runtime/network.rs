@@ -100,7 +100,9 @@ impl World {
             return self.propagate(side, packet);
         };
         let bytes = match *message {
-            PeerMessage::State { share, .. } => self.shape.share_bytes(share),
+            PeerMessage::State { share, piece, .. } => {
+                self.shape.share_bytes(share) / u64::from(piece.of)
+            }
             _ => payload.len() as u64,
         };
         let flow = Flow::Peer(side.id);

@@ -195,7 +195,11 @@ impl Host {
             Event::Progress(progress) => self.activity.on_task_progress(progress),
             Event::Done(done) => self.on_done(now, done),
             Event::Saved(id, is_copied) => self.snapshots.on_saved(id, is_copied),
-            Event::Snapshot(id, snapshot) => self.snapshots.on_snapshot(id, snapshot, out),
+            Event::Snapshot(id, snapshot) => {
+                let state_bytes = self.replica.layout().map_or(0, |layout| layout.state_bytes);
+                let link_mbit = self.view.spec().map_or(0, |spec| spec.link_mbit);
+                self.snapshots.on_snapshot(id, snapshot, state_bytes, link_mbit, out);
+            }
             Event::Fetched(id, bytes) => self.replica.on_shard(now, id, bytes),
             Event::Inventory(inventory) => {
                 self.control.send(Request::Inventory(Box::new(inventory.clone())), out);
@@ -332,10 +336,7 @@ impl Host {
             }
             PeerMessage::WantSum { at, blocks } => self.replica.sums.serve(peer, at, &blocks, out),
             PeerMessage::Sum { at, block } => {
-                // A standby keeps receiving sums even if its trainer hangs, so they prove nothing.
-                if view.is_participant() {
-                    self.activity.on_data_received(now);
-                }
+                self.activity.on_data_received(now);
                 self.backpressure.on_data_received(now);
                 self.replica.sums.on_block(now, from, at, block as usize, payload);
             }
@@ -343,10 +344,11 @@ impl Host {
             PeerMessage::WantState { at, share: which } => {
                 self.snapshots.on_request(peer, at, which, out)
             }
-            PeerMessage::State { at, share: which, digest } => {
+            PeerMessage::State { at, share: which, piece, digest } => {
+                self.activity.on_data_received(now);
                 self.backpressure.on_data_received(now);
                 let chunk = Chunk { at, which, digest, bytes: payload };
-                self.replica.on_chunk(now, view, from, chunk, self.trainer.applying());
+                self.replica.on_chunk(now, view, from, (piece, chunk), self.trainer.applying());
             }
             PeerMessage::NoState { .. } => self.replica.on_chunk_refused(from),
             PeerMessage::Lagging(is_lagging) => self.backpressure.on_signal(now, from, is_lagging),

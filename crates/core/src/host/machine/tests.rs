@@ -105,7 +105,16 @@ impl Fixture {
 
     fn send_chunk(&mut self, step: u64, index: u32) {
         let at = at(step);
-        self.send(1, PeerMessage::State { at, share: Share { index, of: 4 }, digest: DIGEST }, 0.0);
+        self.send(
+            1,
+            PeerMessage::State {
+                at,
+                share: Share { index, of: 4 },
+                piece: Share { index: 0, of: 1 },
+                digest: DIGEST,
+            },
+            0.0,
+        );
     }
 
     fn send_part(&mut self, from: u32, generation: u64, step: u64, value: f32) {

@@ -14,16 +14,17 @@
 mod checkpoint;
 mod discard;
 mod fetcher;
+pub mod pieces;
 mod resync;
 mod sums;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use spareline_protocol::{Digest, Incarnation, Now, Rank, ShardId, Slot, Step, StepRecord};
+use spareline_protocol::{Digest, Incarnation, Now, Rank, ShardId, Share, Slot, Step, StepRecord};
 
 use self::{checkpoint::Load, resync::Resync, sums::Sums};
-pub use self::{checkpoint::ShardLocations, discard::Discard, resync::Chunk};
+pub use self::{checkpoint::ShardLocations, discard::Discard, pieces::Chunk};
 use super::{
     io::{Effect, Record},
     task::{Layout, Sum, Task},
@@ -384,7 +385,7 @@ impl Replica {
         now: Now,
         view: &ClusterView,
         source: Incarnation,
-        chunk: Chunk,
+        (piece, chunk): (Share, Chunk),
         applying: Option<Step>,
     ) {
         let Some(Memory { slot, layout, state: State::Resyncing(resync) }) = &mut self.memory
@@ -395,6 +396,7 @@ impl Replica {
         if view.state_id(slot.rank, at.step) != at {
             return;
         }
+        let Some(chunk) = resync.on_piece(now, source, piece, chunk) else { return };
         // A single participant waits for hosts that resync, so its chunks are never late.
         let age = view.last_committed().0.saturating_sub(at.step.0);
         let age = if view.has_one_participant() { 0 } else { age };

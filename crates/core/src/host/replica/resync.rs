@@ -27,10 +27,12 @@ use std::{
 use bytes::Bytes;
 use spareline_protocol::{Digest, Incarnation, Now, PeerMessage, RunSpec, Share, StateId, Step};
 
-use super::fetcher::{Fetcher, PeerRequest, best_tier};
+use super::{
+    fetcher::{Fetcher, PeerRequest, best_tier},
+    pieces::{CHUNK_BYTES_MAX, Chunk, Reassembly},
+};
 use crate::host::{io::Effect, task::Layout, view::RecoverySources};
 
-const CHUNK_BYTES_MAX: u64 = 1 << 20;
 const CHUNK_BYTES_MIN: u64 = 4 << 10;
 /// On a capped link, chunks get only the bandwidth that gradients leave. During one step that is
 /// enough for this fraction of a gradient.
@@ -93,16 +95,6 @@ impl PeerRequest for ChunkRequest {
     }
 }
 
-/// A chunk that a peer has sent.
-#[derive(Debug)]
-pub struct Chunk {
-    pub at: StateId,
-    pub which: Share,
-    /// The digest of the source's whole state at that step.
-    pub digest: Digest,
-    pub bytes: Bytes,
-}
-
 /// Every chunk is in one of four places: `wanted`, `requests`, `arrived`, or installed.
 #[derive(Debug)]
 pub struct Resync {
@@ -111,6 +103,7 @@ pub struct Resync {
     step: Step,
     wanted: VecDeque<u32>,
     requests: Fetcher<u32, ChunkRequest>,
+    pieces: Reassembly,
     arrived: BTreeMap<u32, Chunk>,
     /// This includes the chunks that the trainer is installing.
     installed: u32,
@@ -135,6 +128,7 @@ impl Resync {
             step,
             wanted: (0..plan.chunks).collect(),
             requests,
+            pieces: Reassembly::default(),
             arrived: BTreeMap::new(),
             installed: 0,
             installed_in_step: 0,
@@ -230,6 +224,18 @@ impl Resync {
             let share = Share { index, of: self.plan.chunks };
             out.push(Effect::message(peer, PeerMessage::WantState { at, share }));
         }
+    }
+
+    /// Returns the chunk if this was its last piece. Any piece shows that the source is at work.
+    pub fn on_piece(
+        &mut self,
+        now: Now,
+        source: Incarnation,
+        piece: Share,
+        chunk: Chunk,
+    ) -> Option<Chunk> {
+        self.requests.on_heard(now, source);
+        self.pieces.add(source, piece, chunk)
     }
 
     /// A chunk has come from `source`, `age` steps after it was copied.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{Blocker, HostId, TroubleKind};
+use spareline_protocol::{Activity, Blocker, HostId, HostPhase, TroubleKind};
 
 use super::{Severity, Suspicion};
 use crate::{
@@ -95,7 +95,12 @@ pub fn is_reduction_stalled(view: View) -> bool {
         true => view.patience * (2 << timing.redos.min(2)),
         false => (view.timeouts().reduce + usual * 3) * (1 << timing.redos.min(8)),
     };
-    let is_stalled = |host| view.has_gradient(host) && view.activity(host).elapsed > limit;
+    let is_stalled = |host| {
+        let Activity { phase, elapsed, waits_for, .. } = view.activity(host);
+        // A lone group holds back its vote on purpose while a standby catches up.
+        let is_holding_back = (phase, waits_for) == (HostPhase::Idle, Some(Blocker::Peers));
+        view.has_gradient(host) && elapsed > limit && !is_holding_back
+    };
     !view.is_paused()
         && view.now > timing.round_began_at + limit
         && view.workers().all(|(_, host)| is_stalled(host))
