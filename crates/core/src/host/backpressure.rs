@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{Incarnation, Now, Peer, PeerMessage};
+use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, Step};
 
 use super::{io::Effect, view::ClusterView};
 
@@ -18,6 +18,8 @@ use super::{io::Effect, view::ClusterView};
 pub struct Backpressure {
     /// While this host lags: when it last received a sum or a chunk, or else when it began to lag.
     progressed_at: Option<Now>,
+    /// The step during which this host's trainer last lost the state.
+    failed_in: Option<Step>,
     /// The participant that has been told that this host lags.
     signalled: Option<Peer>,
     /// The standbys that lag behind this host, and when each last said so.
@@ -31,6 +33,11 @@ impl Backpressure {
 
     pub fn on_data_received(&mut self, now: Now) {
         self.progressed_at = self.progressed_at.and(Some(now));
+    }
+
+    /// A host whose resync keeps failing would otherwise hold back one step without end.
+    pub fn on_trainer_failed(&mut self, view: &ClusterView) {
+        self.failed_in = Some(view.round.step);
     }
 
     pub fn on_signal(&mut self, now: Now, from: Incarnation, is_lagging: bool) {
@@ -58,6 +65,7 @@ impl Backpressure {
         self.lagging.retain(|_, signalled_at| now < *signalled_at + lifetime);
 
         let is_standby = !view.is_spare() && !view.is_participant();
+        let is_lagging = is_lagging && self.failed_in != Some(view.round.step);
         let is_outpaced = is_lagging && is_standby && view.has_one_participant();
         let ahead = if is_outpaced { view.participants().next() } else { None };
         self.progressed_at = ahead.map(|_| self.progressed_at.unwrap_or(now));
@@ -95,6 +103,15 @@ mod tests {
         standby.on_data_received(ms(850));
         assert_eq!(signals(&mut standby, 900, true), [true]);
         assert_eq!(signals(&mut standby, 950, false), [false]);
+    }
+
+    #[test]
+    fn a_standby_whose_trainer_has_failed_lets_the_step_go_on() {
+        let mut standby = Backpressure::default();
+        assert_eq!(signals(&mut standby, 0, true), [true]);
+        standby.on_trainer_failed(&view(&[1], 5));
+        standby.on_data_received(ms(100));
+        assert_eq!(signals(&mut standby, 100, true), [false]);
     }
 
     #[test]

@@ -55,6 +55,10 @@ impl Leader {
         if !report.deaf {
             session.hearing_at = now;
         }
+        let Report { computed, warm_for, .. } = session.report;
+        if report.computed > computed || report.warm_for > warm_for {
+            session.finished_at = now;
+        }
         let is_urgent = report.trouble != session.report.trouble;
         session.report = report;
         if is_urgent {

@@ -29,6 +29,8 @@ pub struct Session {
     pub report: Report,
     /// When it last connected, was assigned, or was told to restore a checkpoint.
     pub(super) watched_since: Now,
+    /// When it last reported that it had finished a pass or a rendezvous.
+    pub(super) finished_at: Now,
     /// When this leader gave it its seat.
     pub(super) seated_at: Now,
     /// When it last reported that it hears the leader.

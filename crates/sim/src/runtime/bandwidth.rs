@@ -15,8 +15,11 @@ use crate::{
     world::World,
 };
 
-/// A flow sends this much in one turn.
-const TURN_BYTES: u64 = 256 << 10;
+/// A flow sends at most this much in one turn.
+const TURN_BYTES_MAX: u64 = 256 << 10;
+/// On a slow link a turn is smaller, as in the real pacer. Otherwise a healthy flow would be mute
+/// for seconds. The real turns take a millisecond, which would cost too many events here.
+const TURNS_PER_S_MIN: u64 = 20;
 
 impl World {
     /// Returns how many transfers the flow now has waiting.
@@ -41,7 +44,7 @@ impl World {
         let Some((left, _)) = link.flows.get_mut(&flow).and_then(VecDeque::front_mut) else {
             return;
         };
-        let bytes = TURN_BYTES.min(*left);
+        let bytes = TURN_BYTES_MAX.min(rate / TURNS_PER_S_MIN).min(*left);
         (*left, link.last_served, link.is_busy) = (*left - bytes, Some(flow), true);
         self.after(Duration::from_nanos(bytes * 1_000_000_000 / rate), node, Local::Transmitted);
     }

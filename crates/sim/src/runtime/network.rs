@@ -120,7 +120,9 @@ impl World {
         }
         let (from, to) = (self.node_at(side), self.node_at(side.other()));
         let mut arrival = self.now + self.latency(from, to);
-        if matches!(&packet, Packet::Peer(_, message, _) if message.is_bulk()) {
+        // The delay is drawn once for each share. Its other pieces follow the first.
+        if matches!(&packet, Packet::Peer(_, PeerMessage::State { piece, .. }, _) if piece.index == 0)
+        {
             arrival += self.dice.up_to(self.shape.share_time);
         }
         let coming = &mut self.end(side.other()).coming;

@@ -474,6 +474,7 @@ impl Host {
         // place, because it may finish a resync before the leader fences it.
         self.step.on_state_discarded(reason == Discard::SumUnavailable);
         if let Some(trouble) = reason.trouble() {
+            self.backpressure.on_trainer_failed(&self.view);
             self.reporter.raise(&self.view, trouble);
         }
     }

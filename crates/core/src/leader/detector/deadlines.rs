@@ -60,9 +60,9 @@ impl Deadline {
             HostPhase::Snapshot => (None, step + margin + (step / 2).max(view.patience)),
             // The quickest peer counts, as so large a factor would multiply any delay of the others.
             HostPhase::Init => {
-                let best = peer_times.min();
-                let limit = best.map_or(Duration::MAX, |took| took * COLD_START_FACTOR);
-                (best, limit.min(timeouts.init_max).max(margin))
+                let times: Vec<_> = peer_times.collect();
+                let limit = times.iter().min().map_or(Duration::MAX, |&it| it * COLD_START_FACTOR);
+                (median(times), limit.min(timeouts.init_max).max(margin))
             }
             _ => match median(peer_times) {
                 None if phase == HostPhase::Rendezvous => (None, timeouts.init_max),
@@ -223,7 +223,14 @@ fn check_group(
     severity: Severity,
     cause: Cause,
 ) -> Vec<Suspicion> {
-    let missed = ranks.map(|rank| rank.is_missed().then_some(rank));
+    // A rank that has just finished may be the one that kept the others waiting until now.
+    let is_just_released = |&Deadline { host, activity, limit, .. }: &Deadline| {
+        let mut group = view.group(host).into_iter().flat_map(|group| view.crew(group));
+        activity.elapsed.saturating_sub(activity.blocked) <= limit
+            && group
+                .any(|mate| view.session(host).heard_at < view.session(mate).finished_at + limit)
+    };
+    let missed = ranks.map(|it| (it.is_missed() && !is_just_released(&it)).then_some(it));
     let mut ranks = missed.collect::<Option<Vec<_>>>().unwrap_or_default();
     let waiting = ranks.iter().filter(|rank| rank.is_blocked()).count() as u32;
     let has_collectives =
@@ -284,9 +291,9 @@ pub fn check_last_copy(view: View, host: HostId) -> Option<Suspicion> {
 
 /// Whether a spare's trainer is still occupied, as with the task that cost the host its slot.
 pub fn is_busy(view: View, host: HostId) -> bool {
-    let Activity { phase, elapsed, times, .. } = view.session(host).report.activity;
-    let limit = times.get(phase).unwrap_or_default() + view.patience;
-    phase == HostPhase::Init || phase != HostPhase::Idle && elapsed > limit
+    let Activity { phase, elapsed, .. } = view.session(host).report.activity;
+    let times = view.workers().filter_map(|(_, it)| view.activity(it).times.get(phase));
+    phase != HostPhase::Idle && elapsed > view.patience + median(times).unwrap_or_default()
 }
 
 /// What the hosts with the same rank in the other groups have reported.

@@ -169,6 +169,8 @@ fn the_rank_that_the_others_wait_for_is_named() {
             &[("g1r0", Late, Blocking)]),
         ("none while one rank evaluates",
             |c| { in_collectives(c, Compute, 9000, [(false, 0), (true, 1), (true, 1)]); c.doing("g1r0", UserCode, 9000); }, &[]),
+        ("none when that rank has just finished, and the others' reports are on their way",
+            |c| { in_collectives(c, Compute, 2000, [(false, 9), (true, 8), (true, 8)]); let it = c.session("g1r0"); (it.report.computed, it.finished_at) = (Some(Step(2)), NOW) }, &[]),
         ("without collectives, each late rank",
             |c| ["g1r0", "g1r2"].iter().for_each(|it| _ = c.doing(it, Compute, 2000)),
             &[("g1r0", Late, Blocking), ("g1r2", Late, Blocking)]),
