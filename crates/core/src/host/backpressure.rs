@@ -18,8 +18,8 @@ use super::{io::Effect, view::ClusterView};
 pub struct Backpressure {
     /// While this host lags: when it last received a sum or a chunk, or else when it began to lag.
     progressed_at: Option<Now>,
-    /// The step during which this host's trainer last lost the state.
-    failed_in: Option<Step>,
+    /// The step for which this host neither asks for a wait nor grants one any more.
+    given_up_in: Option<Step>,
     /// The participant that has been told that this host lags.
     signalled: Option<Peer>,
     /// The standbys that lag behind this host, and when each last said so.
@@ -28,16 +28,19 @@ pub struct Backpressure {
 
 impl Backpressure {
     pub fn delays_vote(&self, view: &ClusterView) -> bool {
-        !self.lagging.is_empty() && view.has_one_participant()
+        !self.lagging.is_empty()
+            && view.has_one_participant()
+            && self.given_up_in != Some(view.round.step)
     }
 
     pub fn on_data_received(&mut self, now: Now) {
         self.progressed_at = self.progressed_at.and(Some(now));
     }
 
-    /// A host whose resync keeps failing would otherwise hold back one step without end.
-    pub fn on_trainer_failed(&mut self, view: &ClusterView) {
-        self.failed_in = Some(view.round.step);
+    /// Lets the step in flight go on. A standby does so when its trainer has failed, and a
+    /// participant when it has waited too long. Otherwise one step could be held back without end.
+    pub fn give_up(&mut self, view: &ClusterView) {
+        self.given_up_in = Some(view.round.step);
     }
 
     pub fn on_signal(&mut self, now: Now, from: Incarnation, is_lagging: bool) {
@@ -65,7 +68,7 @@ impl Backpressure {
         self.lagging.retain(|_, signalled_at| now < *signalled_at + lifetime);
 
         let is_standby = !view.is_spare() && !view.is_participant();
-        let is_lagging = is_lagging && self.failed_in != Some(view.round.step);
+        let is_lagging = is_lagging && self.given_up_in != Some(view.round.step);
         let is_outpaced = is_lagging && is_standby && view.has_one_participant();
         let ahead = if is_outpaced { view.participants().next() } else { None };
         self.progressed_at = ahead.map(|_| self.progressed_at.unwrap_or(now));
@@ -109,7 +112,7 @@ mod tests {
     fn a_standby_whose_trainer_has_failed_lets_the_step_go_on() {
         let mut standby = Backpressure::default();
         assert_eq!(signals(&mut standby, 0, true), [true]);
-        standby.on_trainer_failed(&view(&[1], 5));
+        standby.give_up(&view(&[1], 5));
         standby.on_data_received(ms(100));
         assert_eq!(signals(&mut standby, 100, true), [false]);
     }

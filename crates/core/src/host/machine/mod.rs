@@ -440,6 +440,10 @@ impl Host {
         let (testimony, timeout) = (self.testimony(), self.control.heartbeat_timeout());
         let (activity, view, out) = (self.current_activity(now), &self.view, &mut self.out);
         self.probe.on_heartbeat(now, timeout, &activity, view, out);
+        if self.step.stage() == Some(Stage::Reduced) && activity.elapsed > view.timeouts().late_max
+        {
+            self.backpressure.give_up(view);
+        }
         self.next_heartbeat = now + view.heartbeat();
         self.control.on_heartbeat(now, &testimony, out);
         self.replica.expire(now, view, timeout);
@@ -474,7 +478,7 @@ impl Host {
         // place, because it may finish a resync before the leader fences it.
         self.step.on_state_discarded(reason == Discard::SumUnavailable);
         if let Some(trouble) = reason.trouble() {
-            self.backpressure.on_trainer_failed(&self.view);
+            self.backpressure.give_up(&self.view);
             self.reporter.raise(&self.view, trouble);
         }
     }
