@@ -48,7 +48,8 @@ impl Deadline {
         let (peers_took, limit) = match phase {
             HostPhase::UserCode => (None, timeouts.user_code),
             HostPhase::LoadBatch => (None, timeouts.load_batch),
-            HostPhase::Compute => (compute, step + margin),
+            // A single peer may have been unusually quick, or its clock may be off.
+            HostPhase::Compute => (compute, step.max(view.timing().slowest.get() * 3 / 4) + margin),
             // A resync that makes progress must still not hold up a step without end.
             HostPhase::Resync
                 if round_began_at.is_some() && watched > timeouts.catch_up + step + margin =>
@@ -155,8 +156,9 @@ fn margin(
             margin = margin.min(worth.max(step / 8).max(timing.grace(group)));
         }
     }
-    // Groups that replace each other within one step get longer each time, until one finishes.
-    let doubled = margin * (1 << timing.admissions.saturating_sub(1).min(DOUBLINGS_MAX));
+    // Hosts that replace each other within one step get longer each time, until one finishes.
+    let retries = (timing.admissions + timing.redos).saturating_sub(1);
+    let doubled = margin * (1 << retries.min(DOUBLINGS_MAX));
     doubled.min(timeouts.late_max).max(margin) + timeouts.first_step * ledger.is_loading().into()
 }
 
@@ -168,8 +170,7 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     let was_late = |host| matches!(seating.host(host).blamed, Some(Cause::Late | Cause::Hung));
     let deadline = |host| match view.activity(host).phase {
         HostPhase::Update if was_late(host) => Deadline::new(view, host, None, view.patience),
-        // The host may have been replaced before over a transfer that rightly takes longer.
-        _ => Deadline::new(view, host, None, stall * (1 << view.failures(host).min(DOUBLINGS_MAX))),
+        _ => Deadline::new(view, host, None, backed_off(view, host, stall)),
     };
     let absent = view.absent_groups();
     let hosts =
@@ -215,6 +216,11 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     out.extend(stalled.into_iter().filter(|it| has_source(it.fault.host)));
 }
 
+/// A host may have been blamed before over a task that rightly takes longer, so it gets more time.
+fn backed_off(view: View, host: HostId, limit: Duration) -> Duration {
+    limit * (1 << view.failures(host).min(DOUBLINGS_MAX))
+}
+
 /// A group is overdue once all of its unfinished ranks are, since any of them may be waiting for
 /// another that is within its limit. The rank that the others wait for is then suspected.
 fn check_group(
@@ -241,6 +247,10 @@ fn check_group(
     // The first lateness may be a hiccup. A host that is late alone, and again, is replaced.
     let is_repeated = matches!(ranks[..], [only] if view.failures(only.host) > 0);
     let cause = if is_repeated { Cause::Hung } else { cause };
+    // A deadlock never ends by itself, so the group must start over even if the run has to pause.
+    let is_deadlocked = matches!(ranks[..], [only] if only.is_blocked()
+        && only.activity.blocked > only.limit + backed_off(view, only.host, view.timeouts().stall));
+    let severity = if is_deadlocked { Severity::Failed } else { severity };
     ranks
         .iter()
         .map(|it| it.suspicion(severity, cause, waiting - u32::from(it.is_blocked())))

@@ -43,7 +43,9 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
         let mut group = view.group(host).into_iter().flat_map(|group| view.crew(group));
         // A group that does not hear the leader, or still owes its gradient, is no loss.
         let is_deaf = group.clone().any(|mate| view.session(mate).report.deaf);
-        (is_deaf, counts[&host], group.any(|mate| !view.has_gradient(mate)))
+        let is_unfinished = group.any(|mate| !view.has_gradient(mate));
+        // A host that waits has pinged its neighbours, so its count is known to be no higher.
+        (is_deaf, counts[&host], is_unfinished, view.activity(host).waits_for.is_none())
     };
     while let Some((host, peer)) = needed.iter().copied().max_by_key(guilt) {
         needed.retain(|&(a, b)| ![view.group(a), view.group(b)].contains(&view.group(host)));
@@ -70,9 +72,10 @@ fn broken_links(view: View) -> (Links, Links) {
                 && silence > view.start_up_allowance().max(view.patience * 2);
             if is_needed { &mut needed } else { &mut known }.extend([(host, peer), (peer, host)]);
         }
+        // A complaint counts once the host has waited long enough for the pings to show more.
         if let Some(TroubleKind::Unreachable { peers }) = view.trouble(host)
             && view.participates(host)
-            && activity.elapsed >= view.start_up_allowance()
+            && activity.elapsed >= view.start_up_allowance().max(view.patience)
         {
             let peers = peers.iter().filter_map(find).filter(|&peer| view.participates(peer));
             needed.extend(peers.flat_map(|peer| [(host, peer), (peer, host)]));

@@ -50,6 +50,7 @@ fn deaf(cluster: &mut Cluster, slot: &str, millis: u64) {
 
 fn unreachable(cluster: &mut Cluster, slot: &str, peers: &[&str]) {
     cluster.complains(slot, TroubleKind::Unreachable { peers: cluster.incarnations(peers) });
+    cluster.session(slot).report.activity.elapsed = ms(1000);
 }
 
 fn unanswered(cluster: &mut Cluster, slot: &str, peers: &[&str], millis: u64) {
@@ -130,6 +131,8 @@ fn a_participant_has_a_deadline_for_each_phase() {
             |c| { c.timing().admissions = 3; c.doing("g1r1", Compute, 1900); }, &[]),
         ("few groups have finished",
             |c| (1..7).for_each(|group| _ = c.doing(&format!("g{group}r0"), Compute, 5000)), &[]),
+        ("peers that were unusually quick",
+            |c| { c.quicken(); c.timing().slowest.push(ms(1000)); c.doing("g1r1", Compute, 800); }, &[]),
         ("a long update", |c| _ = c.doing("g1r1", Update, 1100), &[]),
         ("a hung update", |c| _ = c.doing("g1r1", Update, 1200), &[("g1r1", Late, Blocking)]),
         ("a new process group", |c| _ = c.doing("g1r1", Rendezvous, 3000), &[]),
@@ -167,6 +170,9 @@ fn the_rank_that_the_others_wait_for_is_named() {
         ("without any sign, the one that was assigned first",
             |c| { in_collectives(c, Compute, 2000, [(true, 5); 3]); ["g1r1", "g1r2"].iter().for_each(|it| c.session(it).seated_at = NOW) },
             &[("g1r0", Late, Blocking)]),
+        ("a deadlock is ended even at the quorum",
+            |c| { let it = c.doing("g1r1", Compute, 8000); (it.waits_for, it.blocked) = (Some(Blocker::Collective), ms(7500)) },
+            &[("g1r1", Late, Failed)]),
         ("none while one rank evaluates",
             |c| { in_collectives(c, Compute, 9000, [(false, 0), (true, 1), (true, 1)]); c.doing("g1r0", UserCode, 9000); }, &[]),
         ("none when that rank has just finished, and the others' reports are on their way",
@@ -216,6 +222,11 @@ fn the_end_of_a_broken_link_with_more_broken_links_is_named() {
         ("it was in a broken link before",
             |c| { unreachable(c, "g2r1", &["g1r1"]); c.had_broken_link("g7r1", "g1r1") },
             &[("g1r1", Unreachable, Blocking)]),
+        ("the accuser has tested its other links, and the accused has not",
+            |c| { unreachable(c, "g2r1", &["g1r1"]); c.session("g2r1").report.activity.waits_for = Some(Blocker::Peers) },
+            &[("g1r1", Unreachable, Blocking)]),
+        ("not while the accuser still receives from others",
+            |c| { unreachable(c, "g2r1", &["g1r1"]); c.session("g2r1").report.activity.elapsed = ms(10) }, &[]),
         ("a silent peer explains itself",
             |c| { unreachable(c, "g2r1", &["g1r1"]); c.silent("g1r1", 400) }, &[("g1r1", Silent, Blocking)]),
         ("a link that nothing needs", |c| unanswered(c, "g1r1", &["g1r0"], 5000), &[]),
