@@ -25,6 +25,8 @@ pub struct Run {
     pub ended_t: Option<f64>,
     /// Some histories were lost with their machines, so a missing event proves nothing.
     pub partial: bool,
+    /// The drill itself emptied every coordinator's disk, so `steps.jsonl` is rightly empty.
+    pub is_log_erased: bool,
     /// Draws of a storm that found no fit target.
     pub skipped_draws: u64,
     /// What went wrong with the drill itself, such as a fault whose moment never came.

@@ -23,6 +23,10 @@ impl Replacement {
         record.scratch().map(Self)
     }
 
+    pub fn is_empty(&self) -> bool {
+        !self.0.path().join("data").exists()
+    }
+
     pub fn put_in_place(self, data: &Path) -> io::Result<()> {
         or_gone(fs::rename(data, self.0.path().join("discarded")))?;
         or_gone(fs::rename(self.0.path().join("data"), data))?;

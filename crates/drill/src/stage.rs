@@ -59,6 +59,8 @@ struct Node {
     leaving: bool,
     peer: Option<Peer>,
     next_disk: Option<Replacement>,
+    /// A fault has at some time emptied its disk.
+    was_emptied: bool,
 }
 
 impl Node {
@@ -173,7 +175,12 @@ impl Stage {
     }
 
     pub fn replace_disk(&mut self, node: NodeId, replacement: Replacement) {
+        self.nodes[node.0].was_emptied |= replacement.is_empty();
         self.nodes[node.0].next_disk = Some(replacement);
+    }
+
+    pub fn was_emptied(&self, node: NodeId) -> bool {
+        self.nodes[node.0].was_emptied
     }
 
     /// From now on exactly these nodes report these moments.

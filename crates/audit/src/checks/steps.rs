@@ -30,6 +30,9 @@ pub fn once(&Evidence { record, .. }: &Evidence) -> Check {
 pub fn logged(&Evidence { run, record, log, .. }: &Evidence) -> Check {
     let mut check = Check::new("the final log holds exactly the steps that were committed");
     let Some(steps) = &record.steps else { return check.skip("the record has no steps.jsonl") };
+    if run.is_log_erased && steps.is_empty() {
+        return check.skip("the faults emptied every coordinator's disk");
+    }
     let mut listed = BTreeSet::new();
     for logged in steps {
         let (step, commit) = (logged.step, &log.commits[&logged.step]);

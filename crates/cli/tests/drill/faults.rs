@@ -352,6 +352,7 @@ fn a_run_whose_every_disk_is_emptied_stays_paused_and_names_the_remedy() {
     .passes();
     let notes = drill.json("report.json")["notes"].to_string();
     assert!(notes.contains("no final log can be read") && notes.contains("has a log"), "{notes}");
+    assert_eq!(std::fs::read_to_string(drill.path("steps.jsonl")).unwrap(), "");
     let struck_t = drill.strikes()[0]["t"].as_f64().unwrap();
     let is_later = |event: &serde_json::Value| event["t"].as_f64().unwrap() > struck_t + 1.0;
     assert!(!drill.events("committed").iter().any(is_later), "a new run has begun");

@@ -7,10 +7,7 @@ use spareline_coordinator::admin::Span;
 use spareline_protocol::{Peer, Rank, Step};
 
 use super::Drill;
-use crate::{
-    harvest::{self, Parameters},
-    scenario::Disk,
-};
+use crate::harvest::{self, Parameters};
 
 /// How long the harvest is tried with the faults that are still in force.
 const HARVEST_WAIT: Duration = Duration::from_secs(10);
@@ -26,7 +23,8 @@ impl Drill {
             self.note(
                 "the faults emptied every coordinator's disk, so no final log can be read".into(),
             );
-            return Ok(());
+            self.description.is_log_erased = true;
+            return harvest::write_steps(&self.stage.record, &[]);
         }
         let mut crop = Crop::default();
         if !self.gather_for(HARVEST_WAIT, last, &mut crop).await? {
@@ -49,9 +47,8 @@ impl Drill {
 
     /// Whether the scenario has itself destroyed every copy of the log. The run must then stay paused.
     fn has_erased_the_log(&self) -> bool {
-        let mut erasures = self.scenario.faults.iter().filter(|it| it.disk == Some(Disk::Empty));
         self.lookout.view().status.has_no_log
-            && erasures.any(|fault| fault.targets.iter().any(|target| target.can_be_coordinator()))
+            && self.stage.layout.coordinators().all(|node| self.stage.was_emptied(node))
     }
 
     async fn gather_for(
