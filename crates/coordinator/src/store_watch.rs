@@ -190,7 +190,7 @@ mod tests {
             name: name.into(),
             origin: origin.map(RunId),
             step: Step(5),
-            mark: Mark::default(),
+            marks: [Mark::default()].into(),
         };
         let runs = [stored(1, "gpt", None), stored(2, "gpt", Some(1)), stored(3, "other", Some(2))];
         let in_the_way = |origin: Option<u64>| {

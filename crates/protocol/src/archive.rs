@@ -137,6 +137,9 @@ pub struct Inventory {
     pub disk_trouble: Option<String>,
     /// How many shards this process has found damaged, and removed.
     pub damaged_count: u64,
+    /// The [`Manifest::mark`]s that the store had when this host last looked. The coordinators read
+    /// them too, but may not see the store that the hosts see.
+    pub store_marks: Vec<Mark>,
 }
 
 /// Describes a checkpoint in the store. It is written last: shards without one are a torn upload.

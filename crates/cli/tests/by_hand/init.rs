@@ -85,6 +85,19 @@ fn an_absent_store_is_not_taken_for_an_empty_one() {
 }
 
 #[test]
+fn init_makes_no_new_store_while_hosts_name_an_earlier_run() {
+    let mut cluster = with_a_stored_checkpoint();
+    wipe(&mut cluster, &COORDINATORS);
+    fs::rename(cluster.path("store"), cluster.path("unmounted")).unwrap();
+    cluster.start(&COORDINATORS);
+    cluster.until("a host is heard", |status| status.summary.contains("has taken part in run"));
+    let refused = cluster.try_run("init");
+    assert_eq!(refused.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("mount the store"));
+    assert!(!cluster.path("store").exists());
+}
+
+#[test]
 fn a_run_that_lost_every_disk_goes_on_only_from_its_store() {
     let mut cluster = with_a_stored_checkpoint();
     let lost = cluster.until_whole().run_id.unwrap();
@@ -159,6 +172,16 @@ fn a_store_that_is_mounted_late_stops_a_leader_whose_log_is_behind() {
     cluster.start(&COORDINATORS);
     cluster.until("nothing shows the loss", |status| status.current);
     fs::rename(cluster.path("unmounted"), cluster.path("store")).unwrap();
+    until_the_store_vetoes(&cluster);
+    assert_eq!(cluster.run("checkpoint list --store store"), stored);
+}
+
+#[test]
+fn a_store_that_only_the_hosts_see_stops_a_leader_whose_log_is_behind() {
+    let (mut cluster, stored) = with_old_logs_of_a_stopped_run();
+    // The hosts take the store's location from the log.
+    COORDINATORS.into_iter().for_each(|name| cluster.start_with(name, "--store elsewhere"));
+    cluster.start(&HOSTS);
     until_the_store_vetoes(&cluster);
     assert_eq!(cluster.run("checkpoint list --store store"), stored);
 }

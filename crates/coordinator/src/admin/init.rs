@@ -36,13 +36,10 @@ pub enum Initialized {
     Earlier(RunId),
 }
 
-/// Whether some coordinator must be able to read the store.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum StoreRule {
-    Required,
-    Optional,
-    /// It need not, and a store that is absent must not be created.
-    RunHasBegun,
+/// What the coordinators found in the store, given that none of them found the run.
+enum StoreCheck {
+    LacksTheRun,
+    Unreadable(Error),
 }
 
 impl Init {
@@ -78,8 +75,8 @@ impl Client {
     async fn try_init(&self, init: Init) -> Result<Initialized, Error> {
         let (disks, absent) = self.disks().await?;
         if let Some(run) = disks.iter().find(|disk| disk.has_entries).and_then(|disk| disk.run) {
-            return match self.check_store(StoreRule::RunHasBegun).await {
-                Ok(()) => Ok(Initialized::Earlier(run)),
+            return match self.check_store(false).await {
+                Ok(_) => Ok(Initialized::Earlier(run)),
                 Err(Error::Refused(found)) => Err(Error::Refused(Refusal::new(
                     format!("{}, and a coordinator has the log of run {run}", found.cause),
                     "nothing was changed; `spareline status` says how the run is doing",
@@ -91,8 +88,19 @@ impl Client {
             return Err(Error::Unavailable(absent.join("; ")));
         }
         check_all_are_listed(&disks)?;
-        let rule = if init.skip_store_check { StoreRule::Optional } else { StoreRule::Required };
-        self.check_store(rule).await?;
+        // A missing folder passes for a new store only while nothing points to an earlier run.
+        let host = disks.iter().find_map(|disk| disk.host_of_a_run.as_ref());
+        match (self.check_store(host.is_none()).await?, host) {
+            (StoreCheck::LacksTheRun, _) => {}
+            (StoreCheck::Unreadable(_), _) if init.skip_store_check => {}
+            (StoreCheck::Unreadable(Error::Refused(why)), Some((host, run))) => {
+                return Err(Error::Refused(Refusal::unavailable(
+                    format!("{}, and host {host} has taken part in run {run}", why.cause),
+                    "mount the store, which may have that run; if the store is new, make its folder",
+                )));
+            }
+            (StoreCheck::Unreadable(error), _) => return Err(error),
+        }
         let run = disks.iter().find_map(|disk| disk.run).unwrap_or_else(|| RunId(rand::random()));
         // In the order of their names, so that the first one decides between two such commands.
         let mut order: Vec<_> = (0..disks.len()).collect();
@@ -118,9 +126,9 @@ impl Client {
     }
 
     /// Refuses if any coordinator finds the run in the store.
-    async fn check_store(&self, rule: StoreRule) -> Result<(), Error> {
+    async fn check_store(&self, may_create: bool) -> Result<StoreCheck, Error> {
         let client = self.clone().with_timeout(STORE_CHECK_MAX);
-        let request = Request::CheckStore { may_create: rule != StoreRule::RunHasBegun };
+        let request = Request::CheckStore { may_create };
         let (mut has_looked, mut failure) = (false, None);
         for reply in client.ask_each(&request).await {
             match reply {
@@ -131,7 +139,7 @@ impl Client {
                 Err(error) => failure = Some(error),
             }
         }
-        failure.filter(|_| rule == StoreRule::Required && !has_looked).map_or(Ok(()), Err)
+        Ok(failure.filter(|_| !has_looked).map_or(StoreCheck::LacksTheRun, StoreCheck::Unreadable))
     }
 }
 

@@ -46,6 +46,8 @@ pub(crate) struct DiskContents {
     /// The run that the disk belongs to, if any.
     pub run: Option<RunId>,
     pub has_entries: bool,
+    /// A host that has told this coordinator of a run that it took part in.
+    pub host_of_a_run: Option<(String, RunId)>,
 }
 
 /// Consecutive steps of the log that list the same groups.

@@ -33,6 +33,7 @@ impl Decider {
             coordinators: self.peers.names.clone(),
             run: replica.run(),
             has_entries: replica.status().last.index > 0,
+            host_of_a_run: self.startup.host_of_a_run.clone(),
         })
     }
 
@@ -64,9 +65,11 @@ impl Decider {
 
     /// The replica refuses to lead from a log that lacks an entry which the store knows of.
     pub(super) async fn feed_stored(&mut self) {
-        for StoredRun { id, mark, .. } in self.startup.stored.clone() {
-            self.feed(Event::Evidence(Evidence { run: id, mark, source: "the store".into() }))
-                .await;
+        for StoredRun { id: run, marks, .. } in self.startup.stored.clone() {
+            for mark in marks {
+                self.feed(Event::Evidence(Evidence { run, mark, source: "the store".into() }))
+                    .await;
+            }
         }
     }
 

@@ -12,7 +12,7 @@ pub struct Startup {
     /// What the store had of this run when it was last read.
     pub stored: Vec<StoredRun>,
     /// The first host that named a run as its own.
-    host_of_a_run: Option<(String, RunId)>,
+    pub host_of_a_run: Option<(String, RunId)>,
     pub wait_checked_at: Option<Instant>,
     pub wait_logged: String,
 }

@@ -176,6 +176,7 @@ impl ModelKeeper {
             disk_trouble: (self.is_full && self.has_failed_write).then(|| "it is full".into()),
             in_memory: self.in_memory.iter().copied().collect(),
             damaged_count: self.damaged_count,
+            store_marks: Vec::new(),
         }
     }
 }

@@ -12,7 +12,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spareline_consensus::{Evidence, Output, Replica, ReplicaId};
 use spareline_protocol::{
-    Down, Hello, Mark, Notice, Now, Refusal, RefusalKind, Request, Testimony, Up,
+    Down, Hello, Incarnation, Mark, Notice, Now, Refusal, RefusalKind, Request, RunId, Testimony,
+    Up,
 };
 
 pub use self::io::*;
@@ -195,6 +196,9 @@ impl Coordinator {
                             continue;
                         }
                     }
+                    if let Request::Inventory(inventory) = &request {
+                        self.note_store_marks(now, from, &inventory.store_marks);
+                    }
                     let Some((leader, ledger)) = self.leading() else { return };
                     leader.on_request(ledger, link, from, request);
                 }
@@ -211,8 +215,21 @@ impl Coordinator {
     /// time this returns, so that it never welcomes the host to a shorter log.
     fn note_testimony(&mut self, now: Now, testimony: &Testimony) {
         let Testimony { ref name, run: Some(run), mark } = *testimony else { return };
+        self.note_commit(now, run, mark, || format!("host {name}"));
+    }
+
+    /// An inventory names no run, so it counts only from a process that this run has admitted.
+    fn note_store_marks(&mut self, now: Now, from: Incarnation, marks: &[Mark]) {
+        let ledger = self.ledger().filter(|ledger| ledger.seating().incarnated(from).is_some());
+        let Some(run) = ledger.map(Ledger::run) else { return };
+        for &mark in marks {
+            self.note_commit(now, run, mark, || "the store".into());
+        }
+    }
+
+    fn note_commit(&mut self, now: Now, run: RunId, mark: Mark, source: impl FnOnce() -> String) {
         if !self.replica.holds(mark) {
-            self.replica.note_evidence(Evidence { run, mark, source: format!("host {name}") });
+            self.replica.note_evidence(Evidence { run, mark, source: source() });
             self.settle(now);
         }
     }

@@ -61,9 +61,8 @@ impl World {
             return;
         }
         let is_readable = !self.is_store_down() && !self.is_store_absent();
-        if let Some((_, &mark)) =
-            self.judge.store.manifests.last_key_value().filter(|_| is_readable)
-        {
+        let marks = self.judge.store.manifests.values().copied().filter(|_| is_readable);
+        for mark in Vec::from_iter(marks) {
             self.judge_proof(node, mark);
             let evidence = Evidence { run: RUN, mark, source: "the store".into() };
             self.tell_coordinator(node, Event::Evidence(evidence));

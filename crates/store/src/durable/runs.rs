@@ -1,6 +1,6 @@
 //! What the store knows of whole runs. Coordinators check their logs against it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{Mark, RunId, Step};
 
@@ -15,8 +15,9 @@ pub struct StoredRun {
     pub origin: Option<RunId>,
     /// The step of its latest checkpoint.
     pub step: Step,
-    /// The latest log entry that one of its manifests shows to be committed.
-    pub mark: Mark,
+    /// The log entries that its manifests show to be committed. The latest does not imply the
+    /// others: a log that lost its end and went on has written later entries than those it lost.
+    pub marks: BTreeSet<Mark>,
 }
 
 /// The manifests that have been read so far, so that each is downloaded only once.
@@ -41,18 +42,20 @@ impl RunIndex {
             match store.manifest(id, step).await {
                 Ok(manifest) => {
                     let origin = manifest.origin.map(|origin| origin.run);
-                    let (name, mark) = (manifest.run_name, manifest.mark);
-                    self.0.insert((id, step), StoredRun { id, name, origin, step, mark });
+                    let (name, marks) = (manifest.run_name, [manifest.mark].into());
+                    self.0.insert((id, step), StoredRun { id, name, origin, step, marks });
                 }
                 Err(error @ StoreError::Unavailable(_)) => return Err(error),
                 Err(error) => damage = Some(error),
             }
         }
         // After an accepted loss, the highest step need not be the latest in the log.
-        let latest = self.0.values().filter(|run| run.id == id).max_by_key(|run| run.mark);
+        let manifests = self.0.values().filter(|run| run.id == id);
+        let latest = manifests.clone().max_by_key(|run| &run.marks);
+        let marks = manifests.flat_map(|run| run.marks.iter().copied()).collect();
         match (latest, damage) {
             (None, Some(error)) => Err(error),
-            (latest, _) => Ok(latest.cloned()),
+            (latest, _) => Ok(latest.map(|latest| StoredRun { marks, ..latest.clone() })),
         }
     }
 }

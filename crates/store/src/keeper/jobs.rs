@@ -73,12 +73,12 @@ impl Keeper {
             Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s).await,
             Job::Download { shard, bytes_per_s } => self.download(shard, bytes_per_s).await,
             Job::Publish { manifest, retired } => {
-                self.present_store().await?.publish(&manifest, &retired).await?;
+                self.reported_store().await?.publish(&manifest, &retired).await?;
                 // The store may have been unmounted in the meantime.
                 self.present_store().await.map(drop)
             }
             Job::Sweep { keep, retired } => {
-                Ok(self.present_store().await?.sweep(run, &keep, &retired).await?)
+                Ok(self.reported_store().await?.sweep(run, &keep, &retired).await?)
             }
         }
     }
@@ -121,7 +121,7 @@ impl Keeper {
         // What the store lacks is damage only if the store was there both before and after.
         let downloaded = self.present_store().await?.download(run, &shard, &pace).await;
         if downloaded.is_err() {
-            self.present_store().await?;
+            self.reported_store().await?;
         }
         let bytes = downloaded?;
         let (keeper, blocks) = (self.clone(), [bytes.clone()]);
@@ -135,6 +135,22 @@ impl Keeper {
         Ok(())
     }
 
+    /// The store, once its manifests' marks have been reported. That comes before a manifest is written
+    /// or removed, and before a shard is called damaged, because the cause may be a log that has lost
+    /// its end. If a mark shows that, the leader stops the run.
+    async fn reported_store(&self) -> Result<&Store, Outcome> {
+        let store = self.present_store().await?;
+        match self.0.manifests.lock().await.read(store, self.0.config.run).await {
+            Ok(run) => self.change(|state| {
+                state.store_marks = run.into_iter().flat_map(|run| run.marks).collect();
+            }),
+            Err(error @ StoreError::Unavailable(_)) => return Err(error.into()),
+            // A damaged manifest proves nothing.
+            Err(_) => {}
+        }
+        Ok(store)
+    }
+
     /// The store, once it has shown that it is the one that the log knows.
     async fn present_store(&self) -> Result<&Store, Outcome> {
         let (store, listed) = (self.durable().await?, self.0.state.lock().in_store.clone());
@@ -145,9 +161,8 @@ impl Keeper {
     async fn durable(&self) -> Result<&Store, Outcome> {
         let open = async {
             let location = self.0.config.store.clone().ok_or("the run has no store")?;
-            let is_unused = self.0.state.lock().in_store.is_empty();
-            let open = if is_unused { Store::open_for_new_run } else { Store::open };
-            let store = blocking(move || open(&location)).await;
+            // `spareline init` has made the folder, so one that is missing is absent and not new.
+            let store = blocking(move || Store::open(&location)).await;
             Ok(store.map_err(|refusal| refusal.cause)?.obeying(self.0.config.hooks.clone()))
         };
         self.0.store.get_or_try_init(|| open).await.map_err(Outcome::StoreFailed)

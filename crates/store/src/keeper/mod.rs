@@ -29,12 +29,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use spareline_net::Network;
 use spareline_node::{History, Hooks};
-use spareline_protocol::{Chore, Inventory, RunId, Shard, ShardId, Step, Ticket};
+use spareline_protocol::{Chore, Inventory, Mark, RunId, Shard, ShardId, Step, Ticket};
 use tokio::sync::{OnceCell, Semaphore};
 
 pub use self::draft::Draft;
 use self::{draft::Spool, jobs::Assigned};
-use crate::Store;
+use crate::{RunIndex, Store};
 
 /// Shards that a host has on their way in at once.
 const FETCHES_MAX: usize = 4;
@@ -69,6 +69,7 @@ struct Shared {
     log_index: AtomicU64,
     /// Built on first use: most hosts of a large run never touch the store.
     store: OnceCell<Store>,
+    manifests: tokio::sync::Mutex<RunIndex>,
     /// One thread changes files and one reads them, which bounds the threads that are used.
     writing: Arc<tokio::sync::Mutex<()>>,
     reading: Arc<tokio::sync::Mutex<()>>,
@@ -93,6 +94,7 @@ struct State {
     jobs: BTreeMap<Ticket, Assigned>,
     /// The checkpoints that the log lists in the store.
     in_store: Vec<Step>,
+    store_marks: Vec<Mark>,
     disk_trouble: Option<String>,
     damaged_count: u64,
 }
@@ -109,6 +111,7 @@ impl Keeper {
             state: Mutex::default(),
             log_index: AtomicU64::new(0),
             store: OnceCell::new(),
+            manifests: Default::default(),
             writing: Arc::default(),
             reading: Arc::default(),
             loaded: Default::default(),
@@ -158,6 +161,7 @@ impl Keeper {
                 jobs: state.jobs.iter().map(|(&ticket, job)| (ticket, job.outcome())).collect(),
                 disk_trouble: state.disk_trouble.clone(),
                 damaged_count: state.damaged_count,
+                store_marks: state.store_marks.clone(),
             }));
         }
         result

@@ -9,8 +9,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_protocol::{Manifest, Origin, Step};
-use spareline_store::{Pace, Store, StoreError, read_origin};
+use spareline_protocol::{Manifest, Mark, Origin, Step};
+use spareline_store::{Pace, RunIndex, Store, StoreError, read_origin};
 use tempfile::tempdir;
 
 use crate::{RUN, manifest, shard};
@@ -161,4 +161,19 @@ async fn a_bucket_is_a_store() {
 
 fn ranges_of(bytes: Bytes) -> impl Fn(Range<u64>) -> Ready<Result<Bytes, StoreError>> {
     move |range| ready(Ok(bytes.slice(range.start as usize..range.end as usize)))
+}
+
+#[tokio::test]
+async fn a_later_manifest_does_not_hide_the_mark_of_a_lost_one() {
+    let dir = tempdir().unwrap();
+    let store = Store::open(dir.path().to_str().unwrap()).unwrap();
+    // The log went back from the first mark, and went on in a new term while the store was absent.
+    let marks = [Mark { term: 1, index: 90 }, Mark { term: 2, index: 40 }];
+    for (step, mark) in [50, 20].into_iter().zip(marks) {
+        let (shard, snapshot) = shard(step, 1000);
+        store.upload(RUN, &shard, ranges_of(snapshot.bytes), &Pace::unlimited()).await.unwrap();
+        store.publish(&Manifest { mark, ..manifest(shard) }, &[]).await.unwrap();
+    }
+    let run = RunIndex::default().read(&store, RUN).await.unwrap().unwrap();
+    assert_eq!((run.step, run.marks), (Step(20), marks.into()));
 }

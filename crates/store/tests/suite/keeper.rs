@@ -252,6 +252,9 @@ async fn a_shard_goes_through_the_store_to_an_empty_disk() {
     let (shard, bytes) = a.save(5, 1000).await;
     let (publish, bytes_per_s) = (publish(shard), 0);
 
+    // A host never makes the store's folder, not even for the first checkpoint.
+    assert!(matches!(a.run(Job::Upload { shard, bytes_per_s }).await, Outcome::StoreFailed(_)));
+    fs::create_dir(&store).unwrap();
     assert!(matches!(b.run(publish.clone()).await, Outcome::Damaged(_)));
     assert!(matches!(b.run(Job::Download { shard, bytes_per_s }).await, Outcome::Damaged(_)));
     assert_eq!(a.run(Job::Upload { shard, bytes_per_s }).await, Outcome::Done);
