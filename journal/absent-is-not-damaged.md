@@ -99,7 +99,7 @@ held that rank's state. A writer could change rank before its shard was copied. 
 held right after a restore made no repairs.
 
 The simulator's judge now checks the holders when a checkpoint completes, and that copies do not stay
-in one rank. With the repair removed, 1,500 random seeds did not notice. `crates/sim/tests/checkpoints.rs`
+in one rank. With the repair removed, 1,500 random seeds did not notice. `testing/sim/tests/checkpoints.rs`
 stages a change of seat in a run that saves only once, and does notice. The judge then found
 one more way: the first host of a second domain joined just before a checkpoint completed in one
 domain. The ledger now checks domains as well as ranks.
@@ -114,7 +114,7 @@ Most of the ledger had been tested only through the simulator. We first wrote di
 then ran cargo-mutants 27.1 against those and retention's own tests alone:
 
 ```sh
-cargo mutants -p spareline-core -f 'crates/core/src/ledger/*.rs' -f crates/core/src/archive/retention.rs \
+cargo mutants -p spareline-coordinator-core -f 'crates/coordinator/core/src/ledger/*.rs' -f crates/coordinator/core/src/archive/retention.rs \
     -- --lib -- ledger:: retention::
 ```
 

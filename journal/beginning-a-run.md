@@ -50,4 +50,4 @@ whether a process started after some log entry. Each process now notes where the
 first caught up, and compares indices.
 
     cargo test -p spareline-cli --test by_hand init
-    cargo test -p spareline-core coordinator::clock_tests
+    cargo test -p spareline-coordinator-core coordinator::clock_tests

@@ -24,8 +24,8 @@ Let M be the number of disks that may be bad at once. A restarted coordinator go
 
 A disk is *verified* once its coordinator has caught up since its start. It is *incomplete* from being
 empty or damaged until then, and that is written on the disk. Every commit is on a majority, so some
-sound holder of it has answered. `crates/consensus/src/gate.rs` has the count, and
-`crates/consensus/src/replica/rejoin.rs` the steps around it.
+sound holder of it has answered. `crates/coordinator/consensus/src/gate.rs` has the count, and
+`crates/coordinator/consensus/src/replica/rejoin.rs` the steps around it.
 
 M is 1, and can be raised to half of the coordinators, rounded down. One coordinator has M = 0. Two
 tolerate a bad disk but no crash, and four behave as five with one of them dead.
@@ -120,7 +120,7 @@ Three end at full strength, and `all-disks-empty.toml` ends paused.
 
 We ran this with `SEEDS=0..60`. At first 43 of 278 mutants survived, and some were serious: the floor, the refusal
 of a vote and the repeated survey could each be deleted. The model needed them, but no test of the real code did,
-and one test that was named after the floor did not test it. `crates/consensus/src/tests/steps.rs` now plays the
+and one test that was named after the floor did not test it. `crates/coordinator/consensus/src/tests/steps.rs` now plays the
 peers of one real replica, message by message. Then 19 of 279 survived, 2 hung, and 4 more tests left these 15:
 
 | Survivors | Where | Why it does not matter for safety |
@@ -136,7 +136,7 @@ peers of one real replica, message by message. Then 19 of 279 survived, 2 hung, 
 | 1 | The clamp on terms in `accept_loss` | It guards only against a host that lies. |
 | 1 | `set_log_aside` leaves the run out of its write | The next write has it, and a crash between them leaves an empty disk. |
 
-Of 11 mutants of the hosts' testimony in `crates/core/src/coordinator/mod.rs`, one survived in a needless condition,
+Of 11 mutants of the hosts' testimony in `crates/coordinator/core/src/coordinator/mod.rs`, one survived in a needless condition,
 which we removed. Of the four planted bugs that nothing had noticed, three were in the witnesses and the round in
 doubt, which are gone. `a_host_behind_a_captain_stops_the_leader_before_it_is_answered` catches the fourth, a leader
 that ignores a host that has seen more.

@@ -37,4 +37,4 @@ picking each fresh spare; the second did not reset the mates' clocks, and blamed
 caches. A spare that hung there kept its group out for that long. After three times the usual, a second
 spare now tries as an understudy, and the first to be ready keeps the seat. Nobody is blamed for losing.
 
-Each case is staged in `crates/sim/tests/corners.rs`. None has run on real accelerators.
+Each case is staged in `testing/sim/tests/corners.rs`. None has run on real accelerators.

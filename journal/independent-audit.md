@@ -1,7 +1,7 @@
 # The independent audit
 
 **Decision.** The promises were listed from the documents, and a checker was written for them before
-its author had read any code. It is kept, in [`tests/outside`](../tests/outside/README.md). It judges
+its author had read any code. It is kept, in [`testing/outside`](../testing/outside/README.md). It judges
 service as well as safety, because a run that waits for ever breaks no promise about its log.
 
 ## What was run
@@ -19,7 +19,7 @@ The times below tell a stall from none. They are not benchmarks.
 | Random storms, with a loss for good in their midst | 240 | 9 |
 | All 225 hand-written cases and 60 new storms, after the last fixes | 285 | 2 |
 
-    python tests/outside/audit.py '*' --random 440..500 --jobs 75
+    python testing/outside/audit.py '*' --random 440..500 --jobs 75
 
 Of the last two, one is the late ending described below. The other missed its goodput while the load
 had doubled every step's time; its straggler was replaced in 2 s, and on its own it passed.
@@ -78,8 +78,8 @@ their histories, their shards and their final state.
 By another auditor, who had written none of the code. The same machine, at a load of 15 to 69. Each
 drill was run once.
 
-    python tests/outside/audit.py '*' --random 700..760 --jobs 60
-    python tests/outside/audit.py --random 100700..100724 --jobs 24
+    python testing/outside/audit.py '*' --random 700..760 --jobs 60
+    python testing/outside/audit.py --random 100700..100724 --jobs 24
 
 | Round | Drills | With a finding |
 |---|---|---|
@@ -129,7 +129,7 @@ machine, at a load of up to about 100, with 12 to 20 drills at a time and their 
 
 The judge now also reads the store (manifests, shards, retention, an export), and checks that compute, caps
 and warm-ups are really paid for. It had drawn only faults that came at any time and were mostly undone, on
-tiny states. Six [families of seeds](../tests/outside/README.md) were added.
+tiny states. Six [families of seeds](../testing/outside/README.md) were added.
 
 | Round | Drills | Real findings |
 |---|---|---|
@@ -179,7 +179,7 @@ drill's checker, which then rightly complained.
 
 By a fourth auditor, on one build. The same machine, at a load of 10 to 37, with 35 drills at a time, each run once.
 
-    python tests/outside/audit.py '*' --random 9000..9068 --jobs 35    # and 109000..109068, up to 709000..709068
+    python testing/outside/audit.py '*' --random 9000..9068 --jobs 35    # and 109000..109068, up to 709000..709068
 
 First, one passing record was doctored in 20 ways that span the five promises, from a flipped bit to a
 stall of 31 s. The judge noticed each, by the check that is meant for it. Then the 232 hand-written cases had no

@@ -6,7 +6,7 @@ histories from machines whose clocks disagree.
 
 **Decisions.**
 
-- `crates/audit` depends on no other Spareline crate. It parses the histories with its own types,
+- `testing/audit` depends on no other Spareline crate. It parses the histories with its own types,
   and has a second implementation of the workload, tested against the known answers.
 - The replay never holds the model. No parameter depends on another, so each block of 1,024 goes
   through the whole log while it is in the first-level cache, and adds its share to every step's

@@ -10,7 +10,7 @@ modulo the number of ranks. Of 1,108,000 fresh simulator seeds at 4156e9a, six f
 ## What the six seeds showed
 
 Each was traced at 4156e9a with `spareline-sim --seed N --trace`, and is staged in
-`crates/sim/tests/culprits.rs`. Every test in that file fails on the old detector.
+`testing/sim/tests/culprits.rs`. Every test in that file fails on the old detector.
 
 | Seed | What happened | What was missing |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The Raft library
 
-**Decision.** `raft` 0.7 (TiKV's), wrapped in `crates/consensus`.
+**Decision.** `raft` 0.7 (TiKV's), wrapped in `crates/coordinator/consensus`.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 *This rule lost commits, and was [replaced](counting-disks.md) on 2027-01-01.*
 
 **Decision.** No replica trusts its disk at a start. It asks the others, and where they cannot
-vouch for it, the hosts. The rules are in `crates/consensus/src/gate.rs`.
+vouch for it, the hosts. The rules are in `crates/coordinator/consensus/src/gate.rs`.
 
 ## The problem
 

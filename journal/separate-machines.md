@@ -22,7 +22,7 @@ loss, which we had expected to be the hard part, found nothing. The network foun
 | There, the first step evicted up to 19 healthy hosts. | A reducer opens some 90 TLS connections in that step. | Silences and unanswered pings get 5 s in the first step. Nobody was evicted in the one run since. |
 | With clocks that jumped, the audit reported a goodput of 405%. | It believed the coordinators' times. | It says that the clocks disagree, and gives no goodput. |
 
-The cases are kept in `crates/sim/tests/networks.rs`. That test later showed that a leader elected as an
+The cases are kept in `testing/sim/tests/networks.rs`. That test later showed that a leader elected as an
 outage ends made the first mistake anew; this last fix has run only in the simulator.
 
 **Wrong guesses.**

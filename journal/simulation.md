@@ -1,7 +1,7 @@
 # The simulator, and what it found
 
 The state machines passed the first drills almost at once. But a drill tries a few faults a minute,
-and the races that matter need two or three things to happen within a millisecond. `crates/sim` runs
+and the races that matter need two or three things to happen within a millisecond. `testing/sim` runs
 the real coordinators (Raft and the gate included) and the real hosts in one thread, over models of
 TCP, disks, clocks and a trainer, and a seed decides everything.
 
@@ -137,7 +137,7 @@ five cost time and not state. So did all that later ranges found, at about one s
 | 1161914 | A healthy donor was evicted, just after hangs were made quicker to notice | Its update had waited for a joiner's share. Hosts now say for how long |
 | 1252603 | A restore never ended, after its checkpoint was lost halfway | Downloads for that one and for the one before cancelled each other |
 
-A seed does not outlive a change, so the first seven are staged by hand in `crates/sim/tests/corners.rs`.
+A seed does not outlive a change, so the first seven are staged by hand in `testing/sim/tests/corners.rs`.
 Two of those tests passed on the unfixed code at first, and had to be sharpened. One of them showed
 that the model let a collective finish across a broken link, if a third host could reach both ends.
 

@@ -183,14 +183,19 @@ fn crates_depend_only_on_those_below_them_in_the_architecture() {
     let text = fs::read_to_string(format!("{ROOT}/docs/ARCHITECTURE.md")).unwrap();
     let table = text.lines().skip_while(|line| !line.starts_with("| Crate ")).skip(2);
     let order: Vec<_> = table.map_while(|row| row.split('`').nth(1)).collect();
-    assert_eq!(order.len(), fs::read_dir(format!("{ROOT}/crates")).unwrap().count());
-    for (row, name) in order.iter().enumerate() {
-        let manifest = fs::read_to_string(format!("{ROOT}/crates/{name}/Cargo.toml")).unwrap();
-        let manifest: toml::Table = manifest.parse().unwrap();
+    let manifest = |folder: &str| -> toml::Table {
+        fs::read_to_string(format!("{ROOT}/{folder}/Cargo.toml")).unwrap().parse().unwrap()
+    };
+    let name = |folder: &&str| manifest(folder)["package"]["name"].as_str().unwrap().to_owned();
+    let names: Vec<_> = order.iter().map(name).collect();
+    let locked = fs::read_to_string(format!("{ROOT}/Cargo.lock")).unwrap();
+    assert_eq!(names.len(), locked.matches("name = \"spareline-").count());
+    for (row, folder) in order.iter().enumerate() {
+        let manifest = manifest(folder);
         let dependencies = manifest["dependencies"].as_table().unwrap().keys();
-        for ours in dependencies.filter_map(|it| it.strip_prefix("spareline-")) {
-            assert!(order[row..].contains(&ours), "{name} depends on {ours}");
-            assert_ne!(*name, "audit", "the audit shares no code with what it checks");
+        for ours in dependencies.filter(|it| it.starts_with("spareline-")) {
+            assert!(names[row..].contains(ours), "{folder} depends on {ours}");
+            assert_ne!(*folder, "testing/audit", "the audit shares no code with what it checks");
         }
     }
 }

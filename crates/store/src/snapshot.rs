@@ -8,7 +8,7 @@ use safetensors::{
     View,
     tensor::{Metadata, TensorInfo, TensorView},
 };
-use spareline_core::host::Snapshot;
+use spareline_host_core::Snapshot;
 use spareline_protocol::Digest;
 
 /// A copy of this size is still in the processor's cache when its digest is taken. It is also the

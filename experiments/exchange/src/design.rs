@@ -3,7 +3,7 @@
 use std::{fmt, ops::Range, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use spareline_core::host::{Blocks, Layout};
+use spareline_host_core::{Blocks, Layout};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Design {

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use spareline_core::placement::{Floor, Health, Move, Occupant, Spare};
+use spareline_coordinator_core::placement::{Floor, Health, Move, Occupant, Spare};
 use spareline_protocol::{DomainId, GroupId, HostId, Rank, RunSpec, Slot, Wish};
 
 use crate::{Cluster, Policy, Target};

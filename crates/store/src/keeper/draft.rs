@@ -14,7 +14,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use spareline_core::host::Leeway;
+use spareline_host_core::Leeway;
 use spareline_protocol::{Shard, ShardId};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},

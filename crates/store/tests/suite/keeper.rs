@@ -5,7 +5,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_core::host::Leeway;
+use spareline_host_core::Leeway;
 use spareline_net::{Network, Role, Security};
 use spareline_node::{History, Hooks};
 use spareline_protocol::{

@@ -6,7 +6,7 @@ mod keeper;
 mod kills;
 
 use bytes::Bytes;
-use spareline_core::host::Snapshot;
+use spareline_host_core::Snapshot;
 use spareline_protocol::{Digest, Manifest, Mark, Rank, RunId, Shard, ShardId, Share, Step};
 
 const RUN: RunId = RunId(0xabc);

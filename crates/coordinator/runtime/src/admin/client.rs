@@ -1,0 +1,255 @@
+//! The operator's end.
+
+use std::{sync::Arc, time::Duration};
+
+use spareline_coordinator_core::ledger::Catalog;
+use spareline_net::{Connection, DialError, Network, Purpose};
+use spareline_protocol::{Command, Refusal};
+use tokio::{
+    sync::{Mutex, mpsc},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use super::messages::{Reply, Request, Span};
+use crate::status::{Detail, Status};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// How much longer than the first follower a leader may take to answer.
+const LEADER_GRACE: Duration = Duration::from_secs(1);
+/// A leader that takes longer than this has probably been replaced.
+const ATTEMPT: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// Asking again will not help.
+    #[error("the coordinators refused")]
+    Refused(#[source] Refusal),
+    /// No coordinator answered in time, or none leads. That may change.
+    #[error("{0}\n\nhint: check that a majority of the coordinators run, at these addresses")]
+    Unavailable(String),
+}
+
+/// Talks to a run's coordinators. It asks them all at once, so a dead one costs no time.
+#[derive(Clone)]
+pub struct Client {
+    lines: Vec<Arc<Line>>,
+    timeout: Duration,
+}
+
+/// The way to one coordinator.
+struct Line {
+    address: String,
+    network: Network,
+    connection: Mutex<Option<Connection>>,
+}
+
+impl Client {
+    pub fn new(addresses: Vec<String>, network: Network) -> Self {
+        let line = |address| Line { address, network: network.clone(), connection: None.into() };
+        Self { lines: addresses.into_iter().map(line).map(Arc::new).collect(), timeout: TIMEOUT }
+    }
+
+    /// How long each call may take.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// The leader's status. Without a leader it is the freshest that any coordinator has, and is
+    /// not [`Status::current`].
+    pub async fn status(&self, detail: Detail) -> Result<Status, Error> {
+        Ok(self.survey(detail, Instant::now() + self.timeout).await?.1)
+    }
+
+    /// Every step that had committed when this was called.
+    pub async fn log(&self) -> Result<Vec<Span>, Error> {
+        match self.ask_leader(Request::Log).await? {
+            Reply::Log(spans) => Ok(spans),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The log of the coordinator that knows the most. Unlike [`Self::log`] this needs no
+    /// majority: every step in it has committed, but the latest may be missing.
+    pub async fn known_log(&self) -> Result<Vec<Span>, Error> {
+        let deadline = Instant::now() + self.timeout;
+        let (best, _) = self.survey(Detail::Summary, deadline).await?;
+        match timeout_at(deadline, self.lines[best].ask(&Request::KnownLog)).await {
+            Ok(Ok(Reply::Log(spans))) => Ok(spans),
+            Ok(Ok(_)) => Err(unexpected()),
+            Ok(Err(error)) => Err(error),
+            Err(_) => Err(sum_up(Vec::new())),
+        }
+    }
+
+    pub async fn catalog(&self) -> Result<Catalog, Error> {
+        match self.ask_leader(Request::Catalog).await? {
+            Reply::Catalog(catalog) => Ok(catalog),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Returns once the command is in the log.
+    pub async fn command(&self, command: Command) -> Result<(), Error> {
+        self.ask_leader(Request::Command(command)).await.map(drop)
+    }
+
+    /// Lets gated coordinators serve with the logs that they have. Returns their addresses.
+    pub async fn accept_loss(&self) -> Result<Vec<String>, Error> {
+        let mut replies = self.ask_all(&Request::AcceptLoss);
+        let deadline = Instant::now() + self.timeout;
+        let (mut told, mut errors) = (Vec::new(), Vec::new());
+        while let Ok(Some((nth, reply))) = timeout_at(deadline, replies.recv()).await {
+            match reply {
+                Ok(_) => told.push(self.lines[nth].address.clone()),
+                Err(error) => errors.push(error),
+            }
+        }
+        if told.is_empty() { Err(sum_up(errors)) } else { Ok(told) }
+    }
+
+    async fn survey(&self, detail: Detail, mut until: Instant) -> Result<(usize, Status), Error> {
+        let mut replies = self.ask_all(&Request::Status(detail));
+        let (mut stale, mut errors) = (Vec::new(), Vec::new());
+        while let Ok(Some((nth, reply))) = timeout_at(until, replies.recv()).await {
+            match reply {
+                Ok(Reply::Status(status)) if status.current => {
+                    return Ok((nth, Arc::unwrap_or_clone(status)));
+                }
+                Ok(Reply::Status(status)) => {
+                    stale.push((nth, Arc::unwrap_or_clone(status)));
+                    until = until.min(Instant::now() + LEADER_GRACE);
+                }
+                Ok(_) => errors.push(unexpected()),
+                Err(error) => errors.push(error),
+            }
+        }
+        stale.into_iter().max_by_key(|(_, status)| status.index).ok_or_else(|| sum_up(errors))
+    }
+
+    /// Only the leader is sent the request. A copy that waited in a paused follower's socket
+    /// could take effect long after, and undo a later command.
+    async fn ask_leader(&self, request: Request) -> Result<Reply, Error> {
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            let why = match self.survey(Detail::Summary, deadline).await {
+                Ok((leader, status)) if status.current => {
+                    let until = deadline.min(Instant::now() + ATTEMPT);
+                    match timeout_at(until, self.lines[leader].ask(&request)).await {
+                        Ok(Ok(Reply::NotLeader)) => "the leader has just changed".into(),
+                        Ok(Err(Error::Unavailable(why))) => why,
+                        Ok(outcome) => return outcome,
+                        Err(_) => format!("the leader, {}, did not answer", status.coordinator),
+                    }
+                }
+                Ok((_, status)) => status.summary,
+                Err(Error::Unavailable(why)) => why,
+                Err(refused) => return Err(refused),
+            };
+            sleep(RETRY).await;
+            if Instant::now() + RETRY >= deadline {
+                return Err(Error::Unavailable(why));
+            }
+        }
+    }
+
+    /// The replies of all coordinators, and an error for each that does not answer in time.
+    pub(super) async fn ask_each(&self, request: &Request) -> Vec<Result<Reply, Error>> {
+        let mut all: Vec<_> = self.lines.iter().map(|line| Err(line.silence())).collect();
+        let mut replies = self.ask_all(request);
+        while let Some((nth, reply)) = replies.recv().await {
+            all[nth] = reply;
+        }
+        all
+    }
+
+    pub(super) async fn ask_one(&self, nth: usize, request: &Request) -> Result<Reply, Error> {
+        let line = &self.lines[nth];
+        timeout(self.timeout, line.ask(request)).await.unwrap_or_else(|_| Err(line.silence()))
+    }
+
+    fn ask_all(&self, request: &Request) -> mpsc::Receiver<(usize, Result<Reply, Error>)> {
+        let (sender, replies) = mpsc::channel(self.lines.len().max(1));
+        for (nth, line) in self.lines.iter().cloned().enumerate() {
+            let (sender, request, patience) = (sender.clone(), request.clone(), self.timeout);
+            // A question that is out runs to its end, so that its connection can be used again.
+            tokio::spawn(async move {
+                let asking = async {
+                    let mut connection = tokio::select! {
+                        connection = line.connection.lock() => connection,
+                        () = sender.closed() => return,
+                    };
+                    let reply = line.exchange(&mut connection, &request).await;
+                    let _ = sender.try_send((nth, reply));
+                };
+                let _ = timeout(patience, asking).await;
+            });
+        }
+        replies
+    }
+}
+
+impl Line {
+    fn silence(&self) -> Error {
+        Error::Unavailable(format!("{}: no answer", self.address))
+    }
+
+    async fn ask(&self, request: &Request) -> Result<Reply, Error> {
+        self.exchange(&mut *self.connection.lock().await, request).await
+    }
+
+    /// The connection is put back only after a whole exchange, so no reply is ever mistaken.
+    async fn exchange(
+        &self,
+        kept: &mut Option<Connection>,
+        request: &Request,
+    ) -> Result<Reply, Error> {
+        let unavailable = |why: String| Error::Unavailable(format!("{}: {why}", self.address));
+        loop {
+            let was_kept = kept.is_some();
+            let mut connection = match kept.take() {
+                Some(connection) => connection,
+                None => match self.network.dial(&self.address, Purpose::Admin).await {
+                    Ok(connection) => connection,
+                    Err(DialError::Unreachable(error)) => {
+                        break Err(unavailable(error.to_string()));
+                    }
+                    Err(DialError::Refused(why) | DialError::Incompatible(why)) => {
+                        break Err(Error::Refused(why));
+                    }
+                },
+            };
+            let round_trip = async {
+                connection.writer.send(request).await?;
+                connection.reader.recv().await
+            };
+            match round_trip.await {
+                Ok(Reply::Refused(refusal)) => break Err(Error::Refused(refusal)),
+                Ok(reply) => {
+                    *kept = Some(connection);
+                    break Ok(reply);
+                }
+                // The coordinator may have restarted since the last question.
+                Err(_) if was_kept => {}
+                Err(error) => break Err(unavailable(error.to_string())),
+            }
+        }
+    }
+}
+
+fn sum_up(errors: Vec<Error>) -> Error {
+    let mut words = String::from("no coordinator answered");
+    for error in errors {
+        match error {
+            Error::Refused(_) => return error,
+            Error::Unavailable(why) => words += &format!("\n  {why}"),
+        }
+    }
+    Error::Unavailable(words)
+}
+
+pub(super) fn unexpected() -> Error {
+    let hint = "run the same release of Spareline on every machine";
+    Error::Refused(Refusal::new("a coordinator answered another question than was asked", hint))
+}

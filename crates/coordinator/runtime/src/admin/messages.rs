@@ -1,0 +1,102 @@
+//! The requests of the admin protocol, and their replies.
+
+use std::{io, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use spareline_coordinator_core::ledger::Catalog;
+use spareline_protocol::{Command, GroupId, Refusal, RunId, Step};
+
+use crate::status::{Detail, Status};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Status(Detail),
+    Log,
+    /// As far as this coordinator has applied it, whether or not it leads.
+    KnownLog,
+    Catalog,
+    Command(Command),
+    AcceptLoss,
+    /// What this coordinator's disk holds. This and the next two make up [`Client::init`].
+    Disk,
+    /// Whether the store lacks the run. Its folder may be made only for a run that has not begun.
+    CheckStore {
+        may_create: bool,
+    },
+    Init(RunId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Status(Arc<Status>),
+    Log(Vec<Span>),
+    Catalog(Catalog),
+    Disk(DiskContents),
+    Done,
+    Refused(Refusal),
+    /// Only the leader can answer, and this coordinator is not sure to be it.
+    NotLeader,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct DiskContents {
+    pub coordinator: String,
+    /// The names of all the run's coordinators.
+    pub coordinators: Vec<String>,
+    /// The run that the disk belongs to, if any.
+    pub run: Option<RunId>,
+    pub has_entries: bool,
+    /// A host that has told this coordinator of a run that it took part in.
+    pub host_of_a_run: Option<(String, RunId)>,
+}
+
+/// Consecutive steps of the log that list the same groups.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub first: Step,
+    pub last: Step,
+    pub groups: Vec<GroupId>,
+}
+
+impl Span {
+    pub fn steps(&self) -> impl Iterator<Item = Step> + use<> {
+        (self.first.0..=self.last.0).map(Step)
+    }
+}
+
+/// Writes a log as `steps.jsonl` has it: a line for each step, with `step` and `groups`.
+pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
+    for span in log {
+        let groups = serde_json::to_string(&span.groups)?;
+        span.steps()
+            .try_for_each(|step| writeln!(out, r#"{{"step":{step},"groups":{groups}}}"#))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn no_bytes_make_a_decoder_panic(noise: Vec<u8>, at: prop::sample::Index, byte: u8) {
+            let mut mutated = postcard::to_stdvec(&Reply::Status(Arc::default())).unwrap();
+            *at.get_mut(&mut mutated) = byte;
+            for bytes in [noise, mutated] {
+                let _ = postcard::from_bytes::<Request>(&bytes);
+                let _ = postcard::from_bytes::<Reply>(&bytes);
+            }
+        }
+    }
+
+    #[test]
+    fn golden_bytes_change_only_with_the_version() {
+        spareline_golden::Golden::new("PROTOCOL_VERSION", spareline_protocol::PROTOCOL_VERSION)
+            .with::<Request>("operator to coordinator")
+            .with::<Reply>("coordinator to operator")
+            .check("golden/admin.txt");
+    }
+}

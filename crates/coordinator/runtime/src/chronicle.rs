@@ -1,0 +1,135 @@
+//! Tells of the ledger's changes: in the history, in the log for people, and on the timeline.
+
+use serde_json::json;
+use spareline_coordinator_core::ledger::{CatalogChange, Change, Ledger, Placed};
+use spareline_node::{Event, History, ShardCopies};
+use spareline_protocol::{Ending, HostId, Mark, Step};
+use tracing::{debug, error, info, warn};
+
+use crate::timeline::Timeline;
+
+pub struct Chronicle {
+    pub timeline: Timeline,
+    history: History,
+    /// Entries up to this index are applied again after a start, and are no news to people.
+    known_index: u64,
+    is_store_failing: bool,
+}
+
+impl Chronicle {
+    pub fn new(history: History) -> Self {
+        Self { timeline: Timeline::default(), history, known_index: 0, is_store_failing: false }
+    }
+
+    /// The log is about to be applied again from its snapshot.
+    pub fn begin(&mut self, known_index: u64) {
+        (self.timeline, self.known_index) = (Timeline::default(), known_index);
+    }
+
+    pub fn record(&mut self, ledger: &Ledger, mark: Mark, unix_ms: u64, change: &Change) {
+        if self.history.is_kept() {
+            write_history(&self.history, ledger, mark.index, change);
+        }
+        if mark.index > self.known_index {
+            log(ledger, change);
+        }
+        self.timeline.observe(ledger, mark.term, unix_ms as f64 / 1000.0, change);
+    }
+
+    /// Logs when the store begins to fail, and when it works again.
+    pub fn note_store(&mut self, trouble: Option<&str>) {
+        match (std::mem::replace(&mut self.is_store_failing, trouble.is_some()), trouble) {
+            (false, Some(why)) => {
+                warn!(why, "the store is failing; uploads and restores wait for it")
+            }
+            (true, None) => info!("the store works again"),
+            _ => {}
+        }
+    }
+
+    pub fn reject(&self, mark: Mark, from: &str, step: Step, why: &str) {
+        self.history.record(mark.index, Event::Rejected { from, step, why });
+        debug!(host = from, step = step.0, why, "refused a vote");
+    }
+}
+
+fn name(ledger: &Ledger, host: HostId) -> &str {
+    &ledger.seating().host(host).name
+}
+
+fn write_history(history: &History, ledger: &Ledger, index: u64, change: &Change) {
+    let copies = |Placed { shard, holders }: &Placed| ShardCopies {
+        start: shard.start,
+        stop: shard.stop,
+        nodes: holders.iter().map(|&holder| name(ledger, holder).to_owned()).collect(),
+    };
+    let event = match change {
+        Change::Committed { step, groups, .. } => Event::Committed { step: *step, groups },
+        Change::Catalog(CatalogChange::Complete { step, shards }) => {
+            Event::Checkpoint { step: *step, shards: shards.iter().map(copies).collect() }
+        }
+        Change::Catalog(CatalogChange::Durable { step }) => Event::Durable { step: *step },
+        Change::Restore { id, step } => Event::Restore { id: *id, step: *step },
+        Change::Fault { fault, fenced: Some(group), .. } => {
+            let (host, why) = (name(ledger, fault.host), fault.reason());
+            return history.note(
+                index,
+                "fenced",
+                json!({"groups": [group], "host": host, "why": why}),
+            );
+        }
+        Change::Diverged { step } => return history.note(index, "diverged", json!({"step": step})),
+        _ => return,
+    };
+    history.record(index, event);
+}
+
+fn log(ledger: &Ledger, change: &Change) {
+    let name = |host: &HostId| name(ledger, *host);
+    // A large run's first hosts would fill screens.
+    let has_begun = ledger.committed() > Step(0);
+    match change {
+        Change::Began => info!(run = ledger.spec().name, id = %ledger.run(), "the run began"),
+        Change::Joined(host) if has_begun => info!(host = name(host), "a host joined"),
+        Change::Seated { host, slot: Some(slot) } if has_begun => {
+            info!(host = name(host), %slot, "a host took a slot");
+        }
+        Change::Joined(_) | Change::Seated { .. } => debug!(?change),
+        Change::Understudy { host, slot } => {
+            info!(host = name(host), %slot, "a spare prepares to take over")
+        }
+        Change::Dismissed(host) => info!(host = name(host), "a drained host left"),
+        Change::Fault { fault, slot, fenced } => {
+            let (slot, why) = (slot.map(tracing::field::display), fault.reason());
+            warn!(host = name(&fault.host), slot, why, fenced = fenced.is_some(), "a host failed");
+        }
+        Change::Outage { groups } => {
+            warn!(?groups, "too many groups fell silent at once, so no host is blamed");
+        }
+        Change::Roster { epoch, roster, .. } if roster.is_empty() => {
+            info!(epoch = epoch.0, "training paused")
+        }
+        Change::Roster { epoch, roster, left, entered } => {
+            info!(epoch = epoch.0, groups = roster.len(), ?left, ?entered, "a new epoch began");
+        }
+        Change::Committed { step, groups, loss } => {
+            debug!(step = step.0, groups = groups.len(), loss, "committed")
+        }
+        Change::Replayed { step } => debug!(step = step.0, "replayed"),
+        Change::Diverged { step } => warn!(step = step.0, "a replay left the logged state"),
+        Change::Restore { id, step } => {
+            warn!(id = id.0, step = step.0, "restoring from a checkpoint")
+        }
+        Change::Catalog(CatalogChange::Complete { step, .. }) => {
+            info!(step = step.0, "a checkpoint is complete")
+        }
+        Change::Catalog(CatalogChange::Durable { step }) => {
+            info!(step = step.0, "a checkpoint is in the store")
+        }
+        Change::Ended(Ending::Failed(why)) => {
+            error!(cause = why.cause, hint = why.hint, "the run halted")
+        }
+        Change::Ended(_) => info!(step = ledger.committed().0, "the run stopped"),
+        Change::Resumed => info!("the run resumed"),
+    }
+}

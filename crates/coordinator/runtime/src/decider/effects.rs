@@ -1,0 +1,104 @@
+//! Carries out what the coordinator asks for, in order.
+
+use spareline_coordinator_core::{
+    coordinator::{Effect, Event},
+    ledger::Change,
+};
+use spareline_net::Frame;
+use spareline_node::{Moment, unix_seconds};
+use spareline_protocol::{Command, Down, Notice};
+use tokio::task::yield_now;
+
+use super::Decider;
+use crate::{disk::Label, inbox::CoordinatorMessage, peers::Envelope};
+
+impl Decider {
+    pub(super) async fn feed(&mut self, event: Event) {
+        let mut next = Some(event);
+        while let (Some(event), Ok(life)) = (next, &mut self.life) {
+            let effects = life.coordinator.handle(life.now(), event);
+            if let Some(leader) = life.coordinator.leader() {
+                self.chronicle.note_store(leader.archivist().store_trouble());
+            }
+            let hold = self.hold_if_time_is_up(&effects);
+            if let Err(error) = self.carry_out(effects).await {
+                return self.end_life(&error);
+            }
+            next = hold.or_else(|| self.links.take_cut().map(Event::LinkClosed));
+        }
+    }
+
+    /// The command that ends a drill's run, if these effects commit its last step.
+    fn hold_if_time_is_up(&mut self, effects: &[Effect]) -> Option<Event> {
+        self.hooks.switches().time_up_t.filter(|&t| unix_seconds() > t)?;
+        let after = effects.iter().rev().find_map(|effect| match effect {
+            Effect::Changed { change: Change::Committed { step, .. }, .. } => Some(*step),
+            _ => None,
+        });
+        let hold = Command::Hold { after: Some(after?) };
+        Some(Event::Command(self.desk.next_command_id(), hold))
+    }
+
+    async fn carry_out(&mut self, effects: Vec<Effect>) -> Result<(), redb::Error> {
+        self.label_disk()?;
+        let mut has_committed = false;
+        for effect in effects {
+            let Ok(life) = &self.life else { break };
+            match (effect, life.coordinator.ledger()) {
+                (Effect::Persist(write), _) => {
+                    // What is queued leaves first, so that peers sync while we do.
+                    yield_now().await;
+                    life.disk.persist(&write)?;
+                }
+                (Effect::ToReplica(peer, message), _) => {
+                    self.send_to_peer(peer, CoordinatorMessage::Replica(message));
+                }
+                (Effect::Down(link, down), _) => self.links.send(&[link], &Frame::new(&down)),
+                (Effect::Broadcast(down), _) => self.broadcast(&down, has_committed).await,
+                (Effect::Changed { mark, unix_ms, change }, Some(ledger)) => {
+                    has_committed |= matches!(change, Change::Committed { .. });
+                    self.chronicle.record(ledger, mark, unix_ms, &change);
+                }
+                (Effect::Rejected { mark, from, step, why }, Some(ledger)) => {
+                    self.chronicle.reject(mark, &ledger.seating().host(from).name, step, why);
+                }
+                (Effect::Changed { .. } | Effect::Rejected { .. }, None) => {}
+                (Effect::Answer(id, outcome), _) => self.desk.settle(id, outcome),
+            }
+        }
+        Ok(())
+    }
+
+    async fn broadcast(&mut self, down: &Down, has_committed: bool) {
+        let (frame, ids) = (Frame::new(down), self.links.ids());
+        let tells_commit = has_committed && matches!(down, Down::All(Notice::Advance { .. }));
+        let mut rest = &ids[..];
+        if tells_commit && self.hooks.is_armed(Moment::Commit) {
+            let first;
+            (first, rest) = ids.split_at(ids.len() / 2);
+            self.links.send(first, &frame);
+            self.links.flush().await;
+            self.hooks.reach(Moment::Commit);
+        }
+        self.links.send(rest, &frame);
+    }
+
+    pub(super) fn send_to_peer(&self, peer: usize, message: CoordinatorMessage) {
+        if let Ok(outbox) = &self.peer_links[peer] {
+            let _ =
+                outbox.send(Frame::new(&Envelope { run: self.peers.run.get().copied(), message }));
+        }
+    }
+
+    /// Writes down whose log this is, as soon as its first entry has been applied.
+    fn label_disk(&self) -> Result<(), redb::Error> {
+        let Ok(life) = &self.life else { return Ok(()) };
+        let unlabelled = life.coordinator.ledger().filter(|_| self.peers.run.get().is_none());
+        if let Some(ledger) = unlabelled {
+            let (run, spec) = (ledger.run(), ledger.spec().clone());
+            life.disk.label(&Label { run, spec, coordinators: self.peers.names.clone() })?;
+            let _ = self.peers.run.set(run);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,292 @@
+//! The one task that drives the [`Coordinator`]: it feeds it events and carries out its effects.
+//!
+//! It shares a thread with the tasks that read the sockets. That is what lets it know, before it
+//! judges anyone's silence, that no message is waiting unread.
+
+mod desk;
+mod effects;
+mod requests;
+mod start;
+mod startup;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use spareline_consensus::{Replica, ReplicaId};
+use spareline_coordinator_core::coordinator::{self, Coordinator, Event};
+use spareline_net::Outbox;
+use spareline_node::{History, Hooks, unix_seconds};
+use spareline_protocol::{Now, Refusal, RunSpec};
+use tokio::{
+    sync::mpsc,
+    task::yield_now,
+    time::{Instant, timeout_at},
+};
+
+use self::{desk::Desk, startup::Startup};
+use crate::{
+    chronicle::Chronicle,
+    disk::{Contents, Disk, OpenError},
+    inbox::{CoordinatorMessage, Input},
+    links::Links,
+    peers::Peers,
+    store_watch::StoreWatch,
+};
+
+const SNAPSHOT_EVERY_ENTRIES: u64 = 4096;
+/// A flood of messages can put off a decision no longer than this.
+const DRAIN_MAX: Duration = Duration::from_millis(50);
+const REOPEN_AFTER: Duration = Duration::from_millis(500);
+const HAND_OVER_MAX: Duration = Duration::from_secs(2);
+
+pub struct Decider {
+    spec: RunSpec,
+    dir: PathBuf,
+    hooks: Hooks,
+    peers: Arc<Peers>,
+    /// By peer.
+    peer_links: Vec<Result<Outbox, Option<Refusal>>>,
+    has_met_a_peer: bool,
+    links: Links,
+    /// What lies on the disk, or why it cannot be written to.
+    life: Result<Life, Outage>,
+    chronicle: Chronicle,
+    desk: Desk,
+    startup: Startup,
+    /// Set once a leader has been told to stop.
+    hand_over_by: Option<Instant>,
+    is_stopping: bool,
+}
+
+/// A coordinator that cannot write must not acknowledge, nor go on from what it failed to write.
+/// So its life ends as in a crash, and the next one begins from the disk, behind the gate.
+struct Life {
+    coordinator: Coordinator,
+    disk: Disk,
+    began: Instant,
+}
+
+struct Outage {
+    why: String,
+    retry_at: Instant,
+}
+
+impl Life {
+    fn now(&self) -> Now {
+        self.began.elapsed()
+    }
+}
+
+impl Decider {
+    pub fn new(
+        spec: RunSpec,
+        dir: PathBuf,
+        peers: Arc<Peers>,
+        history: History,
+        hooks: Hooks,
+    ) -> Result<Self, Refusal> {
+        let mut decider = Self {
+            spec,
+            dir,
+            hooks,
+            peer_links: peers.names.iter().map(|_| Err(None)).collect(),
+            peers,
+            has_met_a_peer: false,
+            links: Links::default(),
+            life: Err(Outage { why: String::new(), retry_at: Instant::now() }),
+            chronicle: Chronicle::new(history),
+            desk: Desk::default(),
+            startup: Startup::default(),
+            hand_over_by: None,
+            is_stopping: false,
+        };
+        decider.begin_life()?;
+        Ok(decider)
+    }
+
+    /// Must run as a spawned task: only then does yielding put it behind the readers.
+    pub async fn run(
+        mut self,
+        mut inputs: mpsc::Receiver<Input>,
+        store: StoreWatch,
+    ) -> Result<(), Refusal> {
+        self.startup.store = Some(store);
+        // The gate gives hosts a moment to be heard. The wait for the store must not use it up.
+        self.life.iter_mut().for_each(|life| life.began = Instant::now());
+        while !self.may_stop() {
+            let until = self.wake_at().min(self.desk.wake_at().unwrap_or(self.wake_at()));
+            if let Ok(input) = timeout_at(until, inputs.recv()).await {
+                self.take(input.unwrap_or(Input::Stop)).await?;
+            }
+            self.drain(&mut inputs).await?;
+            if Instant::now() >= self.wake_at() {
+                match self.life {
+                    Ok(_) => self.feed(Event::Wake).await,
+                    Err(_) => match Disk::check_room(&self.dir, &self.hooks) {
+                        Ok(()) => {
+                            self.begin_life()?;
+                            self.feed_stored().await;
+                        }
+                        Err(error) => self.end_life(&error.into()),
+                    },
+                }
+            }
+            self.log_wait();
+            self.serve_desk();
+        }
+        if let Some(successor) = self.hand_over_by.and(self.successor()) {
+            tracing::info!(to = self.peers.names[successor], "handed over");
+        }
+        // The last messages are still in their outboxes.
+        yield_now().await;
+        self.links.flush().await;
+        Ok(())
+    }
+
+    fn wake_at(&self) -> Instant {
+        match &self.life {
+            Ok(life) => life.began + life.coordinator.wake_at(),
+            Err(outage) => outage.retry_at,
+        }
+    }
+
+    fn leader(&self) -> Option<usize> {
+        Some(self.life.as_ref().ok()?.coordinator.replica().leader()?.0 as usize)
+    }
+
+    fn successor(&self) -> Option<usize> {
+        self.leader().filter(|&leader| leader != self.peers.me)
+    }
+
+    /// A leader stays until its successor is elected, who may need its vote.
+    fn may_stop(&self) -> bool {
+        let is_over = |deadline| self.successor().is_some() || Instant::now() >= deadline;
+        self.is_stopping && self.hand_over_by.is_none_or(is_over)
+    }
+
+    /// Takes in all that has arrived, also while this process was paused or waiting for its disk.
+    async fn drain(&mut self, inputs: &mut mpsc::Receiver<Input>) -> Result<(), Refusal> {
+        let deadline = Instant::now() + DRAIN_MAX;
+        loop {
+            yield_now().await;
+            if inputs.is_empty() {
+                return Ok(());
+            }
+            while let Ok(input) = inputs.try_recv() {
+                self.take(input).await?;
+            }
+            if Instant::now() >= deadline {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn take(&mut self, input: Input) -> Result<(), Refusal> {
+        match input {
+            Input::LinkOpened(id, link) => self.links.insert(id, link),
+            Input::Up(id, up) if self.links.contains(id) => {
+                self.startup.note_host(&up);
+                self.feed(Event::Up(id, up)).await;
+            }
+            Input::Up(..) => {}
+            Input::LinkClosed(id) => {
+                if self.links.remove(id) {
+                    self.feed(Event::LinkClosed(id)).await;
+                }
+            }
+            Input::PeerLink(peer, link) => {
+                let has_hung_up = self.peer_links[peer].is_ok() && link.is_err();
+                self.set_peer_link(peer, link)?;
+                if has_hung_up {
+                    self.feed(Event::ReplicaHungUp(peer)).await;
+                }
+            }
+            Input::PeerMoved => self.feed(Event::Addresses(self.peers.addresses())).await,
+            Input::Peer(peer, CoordinatorMessage::Replica(message)) => {
+                self.feed(Event::FromReplica(peer, message)).await;
+            }
+            Input::Peer(peer, CoordinatorMessage::Probe(probe)) => self.echo(peer, probe),
+            Input::Peer(peer, CoordinatorMessage::Echo { probe, term }) => {
+                self.desk.hear(peer, probe, term)
+            }
+            Input::Admin(request, reply) => self.receive(request, reply).await,
+            Input::Stored(runs) => {
+                self.startup.stored = runs;
+                self.feed_stored().await;
+            }
+            Input::Story(reply) => drop(reply.send(self.chronicle.timeline.story(unix_seconds()))),
+            Input::Stop => {
+                self.is_stopping = true;
+                if self.leader() == Some(self.peers.me) && self.peer_links.iter().any(Result::is_ok)
+                {
+                    self.hand_over_by.get_or_insert(Instant::now() + HAND_OVER_MAX);
+                    self.feed(Event::HandOver).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a majority has refused this coordinator from the start: the mistake is then ours.
+    fn set_peer_link(
+        &mut self,
+        peer: usize,
+        link: Result<Outbox, Option<Refusal>>,
+    ) -> Result<(), Refusal> {
+        let coordinator = &self.peers.names[peer];
+        match (&self.peer_links[peer], &link) {
+            (Ok(_), Err(_)) => tracing::warn!(coordinator, "lost the connection to a coordinator"),
+            (Err(None), Err(Some(Refusal { cause, hint, .. }))) => tracing::warn!(hint, "{cause}"),
+            _ => {}
+        }
+        self.has_met_a_peer |= link.is_ok();
+        self.peer_links[peer] = link;
+        match self.refusals().nth(self.peers.majority() - 1) {
+            Some(refusal) if !self.has_met_a_peer => Err(refusal.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    fn refusals(&self) -> impl Iterator<Item = &Refusal> {
+        self.peer_links.iter().filter_map(|link| link.as_ref().err()?.as_ref())
+    }
+
+    fn begin_life(&mut self) -> Result<(), Refusal> {
+        let (disk, Contents { image, label }) = match Disk::open(&self.dir, &self.hooks) {
+            Ok(opened) => opened,
+            Err(OpenError::OtherFormat(refusal)) => return Err(refusal),
+            Err(OpenError::Disk(error)) => {
+                self.end_life(&error);
+                return Ok(());
+            }
+        };
+        if let Some(label) = label {
+            label.check(&self.spec, &self.peers.names, &self.dir)?;
+            let _ = self.peers.run.set(label.run);
+        }
+        tracing::info!(entries = image.last().index, "opened the log");
+        self.chronicle.begin(image.state.commit);
+        // Hosts testify when they connect, and this life has heard no testimony.
+        self.links = Links::default();
+        let config = coordinator::Config {
+            spec: self.spec.clone(),
+            addresses: self.peers.addresses(),
+            started_unix_ms: (unix_seconds() * 1000.0) as u64,
+            snapshot_every_entries: SNAPSHOT_EVERY_ENTRIES,
+        };
+        let (me, count) = (ReplicaId(self.peers.me as u32), self.peers.names.len() as u32);
+        let mut replica = spareline_consensus::Config::new(me, count, rand::random());
+        replica.bad_disks_max = self.spec.bad_coordinator_disks.unwrap_or(replica.bad_disks_max);
+        let coordinator = Coordinator::new(config, Replica::new(replica, image));
+        self.life = Ok(Life { coordinator, disk, began: Instant::now() });
+        Ok(())
+    }
+
+    fn end_life(&mut self, error: &redb::Error) {
+        let why = format!("cannot write to {}: {error}", self.dir.display());
+        if self.life.as_ref().err().is_none_or(|outage| outage.why != why) {
+            tracing::error!("{why}; taking no part until that changes");
+        }
+        self.life = Err(Outage { why, retry_at: Instant::now() + REOPEN_AFTER });
+        self.desk.forget_commands();
+    }
+}

@@ -1,0 +1,154 @@
+//! Operators' requests.
+//!
+//! A leader that was paused or cut off may not know that it has been replaced. So questions are
+//! answered in *inquiries*: the leader probes its peers after the questions have come, and calls
+//! its answer current only if a majority is still in its term. No clock is trusted for that.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use spareline_coordinator_core::{coordinator::Event, ledger::Ledger};
+use spareline_protocol::Refusal;
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    Decider,
+    desk::{Inquiry, Query, Question},
+};
+use crate::{
+    admin::messages::{Reply, Request, Span},
+    inbox::CoordinatorMessage,
+    status::{Detail, Status, survey::Survey},
+};
+
+const WAITING_MAX: usize = 1024;
+const PROBE_PATIENCE: Duration = Duration::from_millis(500);
+/// After an inquiry the desk rests this many times as long as it worked, however many are asking.
+const REST_FACTOR: u32 = 20;
+
+impl Decider {
+    /// Dropping `asker` hangs up on it, and it will try again.
+    pub(super) async fn receive(&mut self, request: Request, asker: oneshot::Sender<Reply>) {
+        if self.desk.waiting.len() + self.desk.commands.len() >= WAITING_MAX {
+            return;
+        }
+        match request {
+            Request::Status(detail) => self.desk.waiting.push((Question::Status(detail), asker)),
+            Request::Log => self.desk.waiting.push((Question::Log, asker)),
+            Request::KnownLog => {
+                let ledger = self.life.as_ref().ok().and_then(|life| life.coordinator.ledger());
+                drop(asker.send(Reply::Log(ledger.map(spans).unwrap_or_default())));
+            }
+            Request::Catalog => self.desk.waiting.push((Question::Catalog, asker)),
+            Request::Command(_) if self.term_led().is_none() => drop(asker.send(Reply::NotLeader)),
+            Request::Command(command) => {
+                tracing::info!(?command, "an operator gave a command");
+                let id = self.desk.next_command_id();
+                self.desk.commands.insert(id, asker);
+                self.feed(Event::Command(id, command)).await;
+            }
+            Request::AcceptLoss => drop(asker.send(self.accept_loss().await)),
+            Request::Disk => {
+                drop(asker.send(self.disk_contents().map_or_else(Reply::Refused, Reply::Disk)));
+            }
+            Request::CheckStore { may_create } => self.check_store(may_create, asker),
+            Request::Init(run) => {
+                drop(
+                    asker.send(self.init(run).await.map_or_else(Reply::Refused, |()| Reply::Done)),
+                );
+            }
+        }
+    }
+
+    async fn accept_loss(&mut self) -> Reply {
+        let gated = self.life.as_ref().ok().and_then(|life| life.coordinator.replica().gated());
+        let Some(gated) = gated.filter(|gated| gated.can_be_overridden()) else {
+            return Reply::Refused(Refusal::new(
+                "there is no loss to accept: no majority waits for entries that may be lost",
+                "`spareline status` says what the run is waiting for",
+            ));
+        };
+        tracing::warn!(%gated, "an operator accepts that the log may have lost its end");
+        self.feed(Event::AcceptLoss).await;
+        Reply::Done
+    }
+
+    pub(super) fn echo(&self, peer: usize, probe: u64) {
+        let replica = self.life.as_ref().ok().map(|life| life.coordinator.replica().status());
+        let term = replica.filter(|replica| replica.gated.is_none()).map(|replica| replica.term);
+        self.send_to_peer(peer, CoordinatorMessage::Echo { probe, term });
+    }
+
+    fn term_led(&self) -> Option<u64> {
+        let coordinator = &self.life.as_ref().ok()?.coordinator;
+        coordinator.leader().map(|_| coordinator.replica().status().term)
+    }
+
+    pub(super) fn serve_desk(&mut self) {
+        let Some(due) = self.desk.wake_at() else { return };
+        let (now, term) = (Instant::now(), self.term_led());
+        if self.desk.inquiry.is_none() && now >= due {
+            let (probe, queries) = (rand::random(), mem::take(&mut self.desk.waiting));
+            let (until, vouchers) = (now + PROBE_PATIENCE, [self.peers.me].into());
+            self.desk.inquiry = Some(Inquiry { probe, term, until, vouchers, queries });
+            for peer in self.peers.others().filter(|_| term.is_some()) {
+                self.send_to_peer(peer, CoordinatorMessage::Probe(probe));
+            }
+        }
+        let Some(inquiry) = &self.desk.inquiry else { return };
+        let leads = term.is_some() && term == inquiry.term;
+        let current = leads && inquiry.vouchers.len() >= self.peers.majority();
+        if let Some(inquiry) =
+            self.desk.inquiry.take_if(|inquiry| current || !leads || now >= inquiry.until)
+        {
+            self.answer(inquiry.queries, current);
+            self.desk.rest_until = Some(Instant::now() + REST_FACTOR * now.elapsed());
+        }
+    }
+
+    fn answer(&self, queries: Vec<Query>, current: bool) {
+        let life = self.life.as_ref().ok().filter(|_| current);
+        let ledger = life.and_then(|life| life.coordinator.ledger());
+        let mut statuses = BTreeMap::new();
+        for (question, asker) in queries {
+            let _ = asker.send(match (question, ledger) {
+                (Question::Status(detail), _) => {
+                    let build = || Arc::new(self.status(detail, current));
+                    Reply::Status(statuses.entry(detail).or_insert_with(build).clone())
+                }
+                (Question::Log, Some(ledger)) => Reply::Log(spans(ledger)),
+                (Question::Catalog, Some(ledger)) => Reply::Catalog(ledger.catalog().clone()),
+                (Question::Log | Question::Catalog, None) => Reply::NotLeader,
+            });
+        }
+    }
+
+    pub(super) fn status(&self, detail: Detail, current: bool) -> Status {
+        let survey = Survey {
+            spec: &self.spec,
+            peers: &self.peers,
+            connected: self.peer_links.iter().map(Result::is_ok).collect(),
+            coordinator: match &self.life {
+                Ok(life) => Ok((&life.coordinator, life.now())),
+                Err(outage) => Err(outage.why.as_str()),
+            },
+            current,
+            earlier_run: self.startup.earlier_run(&self.spec),
+            timeline: &self.chronicle.timeline,
+        };
+        let mut status = survey.status(detail);
+        status.warnings.extend(self.refusals().map(|refusal| refusal.cause.clone()));
+        status
+    }
+}
+
+fn spans(ledger: &Ledger) -> Vec<Span> {
+    let spans = ledger.steps().spans();
+    let lasts = spans.iter().skip(1).map(|(next, _)| next.previous()).chain([ledger.committed()]);
+    (spans.iter().zip(lasts))
+        .map(|((first, groups), last)| Span {
+            first: *first,
+            last,
+            groups: groups.iter().collect(),
+        })
+        .collect()
+}

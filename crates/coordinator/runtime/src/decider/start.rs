@@ -1,0 +1,95 @@
+//! A coordinator that does not serve yet: beginning a run, checking the log against the store, and
+//! telling operators what it waits for.
+
+use std::time::Duration;
+
+use spareline_consensus::{Evidence, Gated, InitError, Replica};
+use spareline_coordinator_core::coordinator::Event;
+use spareline_protocol::{Refusal, RunId};
+use spareline_store::StoredRun;
+use tokio::{sync::oneshot, time::Instant};
+
+use super::Decider;
+use crate::{
+    admin::messages::{DiskContents, Reply},
+    status::{Detail, Status},
+};
+
+/// Waits that are shorter than this are normal, and are not logged.
+const WAIT_CHECK_GAP: Duration = Duration::from_secs(1);
+
+impl Decider {
+    fn replica(&self) -> Result<&Replica, Refusal> {
+        self.life.as_ref().map(|life| life.coordinator.replica()).map_err(|outage| {
+            let cause = format!("{} {}", self.peers.names[self.peers.me], outage.why);
+            Refusal::unavailable(cause, "free some space on its disk")
+        })
+    }
+
+    pub(super) fn disk_contents(&self) -> Result<DiskContents, Refusal> {
+        let replica = self.replica()?;
+        Ok(DiskContents {
+            coordinator: self.peers.names[self.peers.me].clone(),
+            coordinators: self.peers.names.clone(),
+            run: replica.run(),
+            has_entries: replica.status().last.index > 0,
+            host_of_a_run: self.startup.host_of_a_run.clone(),
+        })
+    }
+
+    pub(super) fn check_store(&self, may_create: bool, asker: oneshot::Sender<Reply>) {
+        if let Some(store) = &self.startup.store {
+            store.check(may_create, asker);
+        }
+    }
+
+    /// Returns once the run's id is on this coordinator's disk.
+    pub(super) async fn init(&mut self, run: RunId) -> Result<(), Refusal> {
+        let replica = self.replica()?;
+        replica.may_init(run).map_err(|error| {
+            let absent = match &error {
+                InitError::Waiting { absent } => &absent[..],
+                InitError::OtherRun(_) => &[],
+            };
+            let names =
+                absent.iter().map(|it| format!("; missing: {}", self.peers.names[it.0 as usize]));
+            let cause = format!("{error}{}", names.collect::<String>());
+            Refusal::unavailable(cause, "run `spareline init` again")
+        })?;
+        if replica.run().is_none() {
+            tracing::info!(%run, "an operator begins a new run");
+        }
+        self.feed(Event::Init(run)).await;
+        self.replica().map(drop)
+    }
+
+    /// The replica refuses to lead from a log that lacks an entry which the store knows of.
+    pub(super) async fn feed_stored(&mut self) {
+        for StoredRun { id: run, marks, .. } in self.startup.stored.clone() {
+            for mark in marks {
+                self.feed(Event::Evidence(Evidence { run, mark, source: "the store".into() }))
+                    .await;
+            }
+        }
+    }
+
+    /// Logs each new reason for which this coordinator waits for an operator.
+    pub(super) fn log_wait(&mut self) {
+        let checked_at = self.startup.wait_checked_at.get_or_insert_with(Instant::now);
+        if checked_at.elapsed() < WAIT_CHECK_GAP {
+            return;
+        }
+        *checked_at = Instant::now();
+        match self.replica().ok().and_then(Replica::gated) {
+            None => self.startup.wait_logged.clear(),
+            Some(Gated::Asking | Gated::CatchingUp { .. }) => {}
+            Some(_) => {
+                let Status { summary, hint, .. } = self.status(Detail::Summary, false);
+                if summary != self.startup.wait_logged {
+                    tracing::warn!(hint, "{summary}");
+                    self.startup.wait_logged = summary;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,387 @@
+//! The replicated log on disk: one redb file.
+
+use std::{
+    fs, io,
+    panic::catch_unwind,
+    path::{Path, PathBuf},
+};
+
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use spareline_consensus::{Image, Write};
+use spareline_node::{Hooks, write_atomically};
+use spareline_protocol::{Refusal, RunId, RunSpec};
+
+/// Goes up with every change to what the log holds, be it here, in an entry or in the ledger.
+const FORMAT_VERSION: u32 = 7;
+
+const FILE: &str = "log.redb";
+const ROOM_FILE: &str = "room";
+const ROOM_BYTES: usize = 1 << 20;
+/// The log is read once, at the start.
+const CACHE_BYTES: usize = 8 << 20;
+
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+/// Each has a table of its own, or every write would copy the page that holds the snapshot.
+const STATE: Single = TableDefinition::new("state");
+const SNAPSHOT: Single = TableDefinition::new("snapshot");
+const LABEL: Single = TableDefinition::new("label");
+const FORMAT: Single = TableDefinition::new("format");
+type Single = TableDefinition<'static, (), &'static [u8]>;
+
+/// Says which run a log belongs to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Label {
+    pub run: RunId,
+    pub spec: RunSpec,
+    pub coordinators: Vec<String>,
+}
+
+pub struct Disk {
+    database: Database,
+    folder: PathBuf,
+    hooks: Hooks,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Contents {
+    pub image: Image,
+    /// Missing until the run's first entry has committed.
+    pub label: Option<Label>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// A sound log that this version would misread. It must not be taken for a damaged one.
+    #[error(transparent)]
+    OtherFormat(Refusal),
+    /// This may pass, as when the disk is full.
+    #[error(transparent)]
+    Disk(redb::Error),
+}
+
+impl<E: Into<redb::Error>> From<E> for OpenError {
+    fn from(error: E) -> Self {
+        Self::Disk(error.into())
+    }
+}
+
+impl Disk {
+    /// Reads and checks the whole log. A damaged one is moved aside. The disk is then empty, so
+    /// the gate counts it as known to be bad until it has caught up.
+    pub fn open(folder: &Path, hooks: &Hooks) -> Result<(Self, Contents), OpenError> {
+        hooks.check_disk()?;
+        let path = folder.join(FILE);
+        let loaded =
+            catch_unwind(|| load(&path)).unwrap_or_else(|_| Err(damaged("unreadable").into()));
+        let (database, contents) = match loaded {
+            Err(OpenError::Disk(error)) if is_damage(&error) => {
+                let aside = unused_name(folder, "damaged");
+                tracing::warn!(%error, moved_to = %aside.display(), "the log is damaged; starting with none");
+                fs::rename(&path, aside)?;
+                load(&path)?
+            }
+            loaded => loaded?,
+        };
+        // A new file's name must survive a power cut too.
+        fs::File::open(folder)?.sync_all()?;
+        Ok((Self { database, folder: folder.into(), hooks: hooks.clone() }, contents))
+    }
+
+    /// Whether there is room to go on. A write to the log proves nothing, as it may reuse pages.
+    pub fn check_room(folder: &Path, hooks: &Hooks) -> io::Result<()> {
+        hooks.check_disk()?;
+        let path = folder.join(ROOM_FILE);
+        write_atomically(&path, &vec![1; ROOM_BYTES])?;
+        fs::remove_file(path)
+    }
+
+    /// Returns once the write is durable. After an error, the disk must be opened again.
+    pub fn persist(&self, write: &Write) -> Result<(), redb::Error> {
+        self.hooks.check_disk()?;
+        if write.set_aside {
+            let aside = self.folder.join(format!("{FILE}.before-term-{}", write.state.term));
+            tracing::warn!(copied_to = %aside.display(), "the run went on without this log");
+            write_atomically(&aside, &fs::read(self.folder.join(FILE))?)?;
+        }
+        let transaction = self.database.begin_write()?;
+        transaction.open_table(STATE)?.insert((), &*encode(&write.state))?;
+        let mut entries = transaction.open_table(ENTRIES)?;
+        if let Some(snapshot) = &write.snapshot {
+            transaction.open_table(SNAPSHOT)?.insert((), &*encode(snapshot))?;
+            entries.retain_in(..=snapshot.mark.index, |_, _| false)?;
+        }
+        if let Some(from) = write.truncate_from {
+            entries.retain_in(from.., |_, _| false)?;
+        }
+        for entry in &write.entries {
+            entries.insert(entry.mark.index, &*encode(entry))?;
+        }
+        drop(entries);
+        commit(&self.database, transaction)
+    }
+
+    pub fn label(&self, label: &Label) -> Result<(), redb::Error> {
+        self.hooks.check_disk()?;
+        write_single(&self.database, LABEL, label)
+    }
+}
+
+impl Label {
+    /// Refuses to go on with this log under another run's configuration.
+    pub fn check(
+        &self,
+        spec: &RunSpec,
+        coordinators: &[String],
+        dir: &Path,
+    ) -> Result<(), Refusal> {
+        let keys = |spec: &RunSpec, coordinators: &[String]| {
+            [
+                format!("name = {:?}", spec.name),
+                format!("seed = {}", spec.seed),
+                format!("groups = {}", spec.groups),
+                format!("hosts_per_group = {}", spec.hosts_per_group),
+                format!("hosts_per_domain = {}", spec.hosts_per_domain),
+                format!("the coordinators {}", coordinators.join(", ")),
+            ]
+        };
+        let pairs = keys(&self.spec, &self.coordinators).into_iter().zip(keys(spec, coordinators));
+        if let Some((logged, given)) = pairs.into_iter().find(|(logged, given)| logged != given) {
+            return Err(Refusal::new(
+                format!("{} holds another run: it has {logged}, not {given}", dir.display()),
+                "pass a new folder as --dir to begin a new run, or that run's configuration to resume it",
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn load(path: &Path) -> Result<(Database, Contents), OpenError> {
+    let mut builder = Database::builder();
+    let database =
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
+    let format = read_single::<u32>(&database.begin_read()?, FORMAT)?;
+    match format {
+        Some(FORMAT_VERSION) => {}
+        Some(other) => return Err(OpenError::OtherFormat(other_format(path, other))),
+        None => write_single(&database, FORMAT, &FORMAT_VERSION)?,
+    }
+    let transaction = database.begin_read()?;
+    let mut image = Image {
+        state: read_single(&transaction, STATE)?.unwrap_or_default(),
+        snapshot: read_single(&transaction, SNAPSHOT)?.unwrap_or_default(),
+        entries: Vec::new(),
+    };
+    match transaction.open_table(ENTRIES) {
+        Err(TableError::TableDoesNotExist(_)) => {}
+        table => {
+            for row in table?.iter()? {
+                image.entries.push(decode(row?.1.value())?);
+            }
+        }
+    }
+    if !image.is_well_formed() {
+        return Err(damaged("its entries do not form a log").into());
+    }
+    let label = read_single(&transaction, LABEL)?;
+    drop(transaction);
+    Ok((database, Contents { image, label }))
+}
+
+fn other_format(path: &Path, format: u32) -> Refusal {
+    Refusal::new(
+        format!(
+            "{} has format {format}, but this Spareline reads format {FORMAT_VERSION}",
+            path.display()
+        ),
+        "use the version of Spareline that wrote it, or start a new run with --from-store",
+    )
+}
+
+fn write_single(
+    database: &Database,
+    table: Single,
+    value: &impl Serialize,
+) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    transaction.open_table(table)?.insert((), &*encode(value))?;
+    commit(database, transaction)
+}
+
+/// Commits, and then commits an empty transaction.
+///
+/// redb takes damage to its latest commit for a torn write, and silently opens the commit before.
+/// After the empty one, both hold the same log: damage then either loses nothing, or spoils both
+/// and is reported. `journal/a-damaged-log.md` compares this with redb's two-phase commit.
+fn commit(database: &Database, transaction: redb::WriteTransaction) -> Result<(), redb::Error> {
+    transaction.commit()?;
+    Ok(database.begin_write()?.commit()?)
+}
+
+/// A name for a log that is set aside, which overwrites no earlier one.
+fn unused_name(folder: &Path, why: &str) -> PathBuf {
+    let numbered = (2..).map(|nth| format!("{FILE}.{why}.{nth}"));
+    let mut names = [format!("{FILE}.{why}")].into_iter().chain(numbered);
+    names.find_map(|name| Some(folder.join(name)).filter(|path| !path.exists())).expect("endless")
+}
+
+fn read_single<T: DeserializeOwned>(
+    transaction: &redb::ReadTransaction,
+    table: Single,
+) -> Result<Option<T>, redb::Error> {
+    match transaction.open_table(table) {
+        Err(TableError::TableDoesNotExist(_)) => Ok(None),
+        table => table?.get(())?.map(|bytes| decode(bytes.value())).transpose(),
+    }
+}
+
+/// An error of the system's says nothing about the file, which must then stay where it is.
+fn is_damage(error: &redb::Error) -> bool {
+    match error {
+        redb::Error::Io(error) => {
+            matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+        }
+        redb::Error::DatabaseAlreadyOpen | redb::Error::PreviousIo => false,
+        _ => true,
+    }
+}
+
+fn damaged(why: impl ToString) -> redb::Error {
+    redb::Error::Corrupted(why.to_string())
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("records have known lengths")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
+    postcard::from_bytes(bytes).map_err(damaged)
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_consensus::{Entry, HardState, Snapshot};
+    use spareline_protocol::Mark;
+
+    use super::*;
+
+    /// Appends, truncates and compacts. Returns the disk, still open, and what it holds.
+    fn fill(folder: &Path) -> (Disk, Image) {
+        let entry =
+            |term, index| Entry { mark: Mark { term, index }, data: vec![index as u8; 900] };
+        let state = |term, commit| HardState { term, commit, ..HardState::default() };
+        let snapshot = Snapshot {
+            mark: Mark { term: 1, index: 4 },
+            data: vec![7; 9000],
+            ..Snapshot::default()
+        };
+        let writes = [
+            Write {
+                state: state(1, 0),
+                entries: (1..=9).map(|n| entry(1, n)).collect(),
+                ..Write::default()
+            },
+            Write {
+                state: state(2, 5),
+                truncate_from: Some(7),
+                entries: vec![entry(2, 7)],
+                ..Write::default()
+            },
+            Write { state: state(2, 7), snapshot: Some(snapshot), ..Write::default() },
+        ];
+        let (disk, Contents { mut image, .. }) = Disk::open(folder, &Hooks::default()).unwrap();
+        for write in writes {
+            disk.persist(&write).unwrap();
+            image.apply(&write);
+        }
+        (disk, image)
+    }
+
+    fn reopen(folder: &Path) -> Image {
+        Disk::open(folder, &Hooks::default()).unwrap().1.image
+    }
+
+    #[test]
+    fn what_was_written_is_read_back() {
+        let temp = tempfile::tempdir().unwrap();
+        let image = fill(temp.path()).1;
+        assert_eq!(reopen(temp.path()), image);
+    }
+
+    #[test]
+    fn every_damaged_log_is_kept() {
+        let temp = tempfile::tempdir().unwrap();
+        let damaged = [("log.redb.damaged", [0xab; 5000]), ("log.redb.damaged.2", [0xcd; 5000])];
+        for (_, bytes) in damaged {
+            fs::write(temp.path().join(FILE), bytes).unwrap();
+            assert_eq!(reopen(temp.path()), Image::default());
+        }
+        for (name, bytes) in damaged {
+            assert_eq!(fs::read(temp.path().join(name)).unwrap(), bytes);
+        }
+    }
+
+    #[test]
+    fn a_log_of_another_format_is_refused_and_left_in_place() {
+        let temp = tempfile::tempdir().unwrap();
+        let last = fill(temp.path()).1;
+        let stamp = |format: u32| {
+            write_single(&Database::open(temp.path().join(FILE)).unwrap(), FORMAT, &format)
+                .unwrap();
+        };
+        stamp(FORMAT_VERSION + 1);
+        let opened = Disk::open(temp.path(), &Hooks::default());
+        assert!(matches!(opened, Err(OpenError::OtherFormat(_))));
+        stamp(FORMAT_VERSION);
+        assert_eq!(last, reopen(temp.path()));
+    }
+
+    /// Damages every kind of byte: redb's flags, header and commit slots, and then each page in use,
+    /// at its start and throughout its contents. It also cuts the file short.
+    #[test]
+    fn a_damaged_log_is_read_whole_or_set_aside_but_never_as_an_older_one() {
+        const FLAGS_AT: usize = 9;
+        const HEADER_BYTES: usize = 320;
+        const PAGE_BYTES: usize = 4096;
+
+        // Thousands of syncs would take long on a real disk.
+        let temp = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let (path, aside) = (temp.path().join(FILE), temp.path().join("log.redb.damaged"));
+        let (disk, image) = fill(temp.path());
+        let after_a_crash = fs::read(&path).unwrap();
+        drop(disk);
+        for sound in [after_a_crash, fs::read(&path).unwrap()] {
+            let is_sampled = |at: usize| at % PAGE_BYTES < 8 || at.is_multiple_of(251);
+            let in_use = (HEADER_BYTES..sound.len()).filter(|&at| sound[at] != 0 && is_sampled(at));
+            let flips = (0..HEADER_BYTES).chain(in_use).map(|at| (at, at % 8));
+            let flipped = flips.chain((0..8).map(|bit| (FLAGS_AT, bit))).map(|(at, bit)| {
+                let mut bytes = sound.clone();
+                bytes[at] ^= 1 << bit;
+                (format!("bit {bit} of byte {at} flipped"), bytes)
+            });
+            let cuts = (1..sound.len()).step_by(sound.len() / 20);
+            let cut = cuts.map(|at| (format!("cut at byte {at}"), sound[..at].to_vec()));
+            for (damage, bytes) in flipped.chain(cut) {
+                fs::write(&path, bytes).unwrap();
+                let read = reopen(temp.path());
+                let was_set_aside = fs::remove_file(&aside).is_ok();
+                let expected = if was_set_aside { &Image::default() } else { &image };
+                assert!(read == *expected, "with {damage}, the log opened as another one");
+            }
+        }
+    }
+
+    #[test]
+    fn golden_bytes_change_only_with_the_version() {
+        use spareline_coordinator_core::coordinator::{Stamped, State};
+
+        spareline_golden::Golden::new("FORMAT_VERSION", FORMAT_VERSION)
+            .with::<Label>("label")
+            .with::<HardState>("raft's state")
+            .with::<Entry>("raft's entry")
+            .with::<Snapshot>("raft's snapshot")
+            .with::<Stamped>("an entry's data")
+            .with::<State>("a snapshot's data")
+            .check("golden/log.txt");
+    }
+}

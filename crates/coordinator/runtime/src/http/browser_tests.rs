@@ -1,0 +1,149 @@
+//! The page in a real browser. These are skipped if `chromium` is not installed.
+//!
+//! Set `SPARELINE_SCREENSHOTS` to a folder to get a picture of each.
+
+use std::{
+    io::{ErrorKind, Write, stderr},
+    path::Path,
+};
+
+use axum::{Json, Router, routing::get};
+use spareline_coordinator_core::ledger::Cause;
+use spareline_protocol::{RunSpec, Step};
+use tokio::{net::TcpListener, process::Command};
+
+use crate::{
+    rig::Rig,
+    status::{
+        Condition, CoordinatorStatus, Detail, Resync, Standing, State, Status, Tier,
+        hosts::take_census, survey::read_ledger,
+    },
+};
+
+/// The document after its scripts have run.
+async fn visit(name: &str, router: Router) -> Option<String> {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", socket.local_addr().unwrap());
+    tokio::spawn(super::listener::serve(socket, None, router));
+    let profile = tempfile::tempdir().unwrap();
+    let mut chromium = Command::new("chromium");
+    chromium.args([
+        "--headless",
+        "--no-sandbox",
+        "--disable-gpu",
+        "--disable-background-networking",
+    ]);
+    chromium.args(["--window-size=1440,1040", "--virtual-time-budget=900", "--dump-dom"]);
+    chromium.arg(format!("--user-data-dir={}", profile.path().display()));
+    if let Some(folder) = std::env::var_os("SPARELINE_SCREENSHOTS") {
+        chromium.arg(format!("--screenshot={}.png", Path::new(&folder).join(name).display()));
+    }
+    match chromium.arg(url).kill_on_drop(true).output().await {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            // Past the test harness, which would swallow it.
+            let _ = writeln!(stderr(), "\nSKIPPED: the page is NOT tested. Put chromium on PATH.");
+            None
+        }
+        output => Some(String::from_utf8(output.unwrap().stdout).unwrap()),
+    }
+}
+
+/// 3,456 hosts after five hours, with two groups out.
+fn kestrel() -> (Status, Rig) {
+    let (groups, min_groups, hosts_per_group, hosts_per_domain) = (48, 40, 64, 8);
+    let store = Some("s3://runs".into());
+    let spec = RunSpec {
+        groups,
+        min_groups,
+        hosts_per_group,
+        hosts_per_domain,
+        store,
+        ..RunSpec::default()
+    };
+    let mut rig = Rig::new(spec, 5.0);
+    for (group, cause) in
+        (3..).step_by(5).zip([Cause::Closed, Cause::Silent, Cause::Corrupt].repeat(3))
+    {
+        rig.steps(400);
+        rig.fail(&format!("g{group}r9"), cause, 1.5);
+        rig.seat_spare(&format!("g{group}r9"), 8 * group + group % 2);
+        rig.steps(7);
+        rig.admit(&[group]);
+    }
+    rig.steps(90);
+    rig.fail("g17r42", Cause::Hung, 9.0);
+    rig.seat_spare("g17r42", 141);
+    rig.steps(3);
+    rig.fail("g30r3", Cause::Closed, 0.1);
+    rig.steps(2);
+
+    let coordinator = |(name, standing): (&str, _)| CoordinatorStatus {
+        name: name.into(),
+        address: String::new(),
+        standing,
+    };
+    let standings =
+        [("c0", Standing::Follower), ("c1", Standing::Leader), ("c2", Standing::Follower)];
+    let slot = "g17r42".parse().unwrap();
+    let mut status = Status {
+        coordinator: "c1".into(),
+        current: true,
+        run: "<b>kestrel</b>".into(),
+        state: State::Reduced,
+        summary: "46 of 48 groups train on, without g17, g30".into(),
+        step_s: Some(5.0),
+        coordinators: standings.map(coordinator).into(),
+        resyncs: vec![Resync {
+            host: "h3213".into(),
+            slot,
+            progress: 0.62,
+            donor: Some("h554".into()),
+        }],
+        groups,
+        min_groups,
+        hosts_per_group,
+        hosts_per_domain,
+        ..Status::default()
+    };
+    read_ledger(&mut status, &rig.ledger);
+    take_census(&mut status, &rig.ledger, None, Detail::Hosts);
+    status.hosts[3213].condition = Condition::Resyncing;
+    status.checkpoints.disks = Tier { step: Some(Step(3700)), age_steps: status.step.0 - 3700 };
+    status.checkpoints.store =
+        Some(Tier { step: Some(Step(3600)), age_steps: status.step.0 - 3600 });
+    (status, rig)
+}
+
+#[tokio::test]
+async fn the_page_tells_the_story_of_a_large_run() {
+    let (status, rig) = kestrel();
+    let story = rig.story();
+    let router = super::files()
+        .route("/status", get(async move || Json(status)))
+        .route("/timeline", get(async move || Json(story)));
+    let Some(page) = visit("kestrel", router).await else { return };
+
+    for expected in [
+        ">Reduced</h1>",
+        "46 of 48",
+        "g17r42 on h1130: its work did not finish",
+        "h3213, from h554",
+        "waiting for a host",
+        "<polyline class=\"throughput\"",
+        "&lt;b&gt;kestrel&lt;/b&gt;",
+    ] {
+        assert!(page.contains(expected), "the page lacks {expected:?}");
+    }
+    assert_eq!(
+        page.matches("<i class=\"cell ").count() - page.matches("<li><i class=\"cell ").count(),
+        3456
+    );
+    assert_eq!(page.matches("class=\"group out\"").count(), 2);
+    assert!(!page.contains("NaN") && !page.contains("undefined"));
+}
+
+#[tokio::test]
+async fn the_page_says_when_its_coordinator_does_not_answer() {
+    let Some(page) = visit("silent", super::files()).await else { return };
+    assert!(page.contains(">No answer</h1>"));
+}

@@ -1,0 +1,205 @@
+//! Starts and stops a coordinator.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+    pin::pin,
+    sync::Arc,
+    thread,
+};
+
+use spareline_coordinator_core::coordinator::LinkId;
+use spareline_net::{Listener, Movers, Network, Purpose, Role, Security};
+use spareline_node::{Folder, History, Hooks};
+use spareline_protocol::{Refusal, RunSpec, is_valid_name};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{
+    admin,
+    decider::Decider,
+    http::Page,
+    inbox::{INBOX_MAX, Inbox, Input},
+    links::{self, Doorkeeper},
+    peers::Peers,
+    store_watch::StoreWatch,
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    pub name: String,
+    pub dir: PathBuf,
+    pub spec: RunSpec,
+    /// Where each coordinator is reached, as `host:port` by name. This one is among them.
+    pub coordinators: BTreeMap<String, String>,
+    /// Where to listen, if not at this coordinator's own address.
+    pub listen: Option<SocketAddr>,
+    /// Where to serve the status page and the metrics.
+    pub http: Option<SocketAddr>,
+    pub security: Security,
+    pub history: Option<PathBuf>,
+    /// The socket of a drill.
+    pub hooks: Option<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("this coordinator cannot serve")]
+    Refused(#[from] Refusal),
+    #[error("cannot start the coordinator's threads")]
+    Threads(#[from] io::Error),
+    #[error("the coordinator stopped on an internal error")]
+    Crashed,
+}
+
+/// A running coordinator. It has threads of its own, so it never blocks its caller's runtime.
+pub struct Server {
+    inbox: Inbox,
+    http_address: Option<SocketAddr>,
+    ended: oneshot::Receiver<Result<(), Error>>,
+}
+
+impl Server {
+    /// Returns once the ports are bound and the log is read.
+    pub async fn start(config: Config) -> Result<Self, Error> {
+        let (inbox, inputs) = mpsc::channel(INBOX_MAX);
+        let ((ready, started), (end, ended)) = (oneshot::channel(), oneshot::channel());
+        let serving = serve(config, inbox.clone(), inputs, ready);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        thread::Builder::new().name("decider".into()).spawn(move || {
+            let outcome = runtime.block_on(serving);
+            runtime.shutdown_background();
+            let _ = end.send(outcome);
+        })?;
+        match started.await {
+            Ok(http_address) => Ok(Self { inbox, http_address, ended }),
+            Err(_) => Err(ended.await.ok().and_then(Result::err).unwrap_or(Error::Crashed)),
+        }
+    }
+
+    /// The address of the page, with the port that was chosen if 0 was asked for.
+    pub fn http_address(&self) -> Option<SocketAddr> {
+        self.http_address
+    }
+
+    /// Serves until `shutdown` completes. A leader then hands over before it returns.
+    pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), Error> {
+        let stop = async {
+            shutdown.await;
+            let _ = self.inbox.send(Input::Stop).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            outcome = &mut self.ended => outcome.unwrap_or(Err(Error::Crashed)),
+            never = pin!(stop) => never,
+        }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.inbox.try_send(Input::Stop);
+    }
+}
+
+async fn serve(
+    config: Config,
+    inbox: Inbox,
+    inputs: mpsc::Receiver<Input>,
+    ready: oneshot::Sender<Option<SocketAddr>>,
+) -> Result<(), Error> {
+    config.spec.validate()?;
+    let peers = Arc::new(config.peers()?);
+    let network = Network::new(&config.name, config.security.clone());
+    let listen = config.listen.map_or_else(|| resolve(&config.coordinators[&config.name]), Ok)?;
+    let folder = Folder::open(&config.dir, spareline_node::Owner::Coordinator(&config.name))?;
+    spareline_node::raise_open_files_limit();
+    let doorkeeper = Doorkeeper::new(spareline_node::open_files_limit());
+    let at_the_door = doorkeeper.clone();
+    let listener = network.listen(listen, Role::Coordinator, move |it| at_the_door.vet(it))?;
+    let page = config.http.map(|address| Page::bind(address, &network)).transpose()?;
+    let history = History::open(config.history.as_deref())?;
+    let hooks = Hooks::connect(config.hooks.as_deref(), &config.name, None).await?;
+    network.obey(&hooks);
+    let writers = Arc::new(links::start_writers(&config.spec));
+    let (spec, dir) = (config.spec, folder.path().into());
+    let decider = Decider::new(spec.clone(), dir, peers.clone(), history, hooks.clone())?;
+    let store = StoreWatch::start(spec, peers.clone(), hooks, inbox.clone()).await?;
+
+    let http_address = page.as_ref().map(Page::address);
+    let _page = page.map(|page| page.spawn(inbox.clone(), peers.clone())).transpose()?;
+    for peer in peers.others() {
+        tokio::spawn(peers.clone().dial(peer, network.clone(), inbox.clone()));
+    }
+    tokio::spawn(accept(listener, doorkeeper, writers, peers, inbox));
+    let http = http_address.map(tracing::field::display);
+    tracing::info!(name = config.name, address = %listen, http, "the coordinator is listening");
+    let _ = ready.send(http_address);
+    Ok(tokio::spawn(decider.run(inputs, store)).await.map_err(|_| Error::Crashed)??)
+}
+
+async fn accept(
+    mut listener: Listener,
+    doorkeeper: Doorkeeper,
+    writers: Arc<Movers>,
+    peers: Arc<Peers>,
+    inbox: Inbox,
+) {
+    for id in (0..).map(LinkId) {
+        let (connection, inbox) = (listener.accept().await, inbox.clone());
+        match connection.purpose {
+            Purpose::Control => {
+                tokio::spawn(links::serve(
+                    id,
+                    connection,
+                    inbox,
+                    writers.clone(),
+                    doorkeeper.clone(),
+                ));
+            }
+            Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),
+            Purpose::Admin => drop(tokio::spawn(admin::serve(connection, inbox))),
+            // The listener turns away whoever is looking for a host.
+            _ => {}
+        }
+    }
+}
+
+impl Config {
+    fn peers(&self) -> Result<Peers, Refusal> {
+        let names: Vec<_> = self.coordinators.keys().map(String::as_str).collect();
+        if let Some(name) = names.iter().find(|name| !is_valid_name(name)) {
+            let cause = format!("{name:?} cannot be the name of a coordinator");
+            return Err(Refusal::new(cause, "use letters, digits, `-`, `_` and `.`"));
+        }
+        let me = names.iter().position(|name| *name == self.name).ok_or_else(|| {
+            let cause = format!("{} is not one of the run's coordinators", self.name);
+            Refusal::new(cause, format!("pass one of these as --name: {}", names.join(", ")))
+        })?;
+        let tolerable = spareline_consensus::Config::bad_disks_range(names.len() as u32);
+        if let Some(wanted) = self.spec.bad_coordinator_disks.filter(|it| !tolerable.contains(it)) {
+            let (least, most) = tolerable.into_inner();
+            return Err(Refusal::new(
+                format!(
+                    "bad_coordinator_disks is {wanted}, but the run has {} coordinators",
+                    names.len()
+                ),
+                format!(
+                    "set it between {least} and {most}; five coordinators tolerate two bad disks"
+                ),
+            ));
+        }
+        Ok(Peers::new(me, self.spec.name.clone(), self.coordinators.clone().into_iter().collect()))
+    }
+}
+
+fn resolve(address: &str) -> Result<SocketAddr, Refusal> {
+    let first = address
+        .to_socket_addrs()
+        .and_then(|mut found| found.next().ok_or_else(|| io::ErrorKind::NotFound.into()));
+    first.map_err(|error| {
+        let cause = format!("cannot find this coordinator's own address {address}: {error}");
+        Refusal::new(cause, "correct it under [coordinators], or pass --listen IP:PORT")
+    })
+}

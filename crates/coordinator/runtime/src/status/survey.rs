@@ -1,0 +1,330 @@
+//! Draws a [`Status`] from what one coordinator knows.
+
+use spareline_consensus::{Gated, Role};
+use spareline_coordinator_core::{
+    archive::StoreWait,
+    coordinator::Coordinator,
+    leader::View,
+    ledger::{self, Ledger, Phase},
+};
+use spareline_node::unix_seconds;
+use spareline_protocol::{Ending, Now, Refusal, RunSpec, Step};
+
+use super::{
+    Checkpoints, CoordinatorStatus, Detail, RestoreProgress, Standing, State, Status, Tier,
+    hosts::{overdue_step, take_census},
+};
+use crate::{peers::Peers, timeline::Timeline};
+
+/// A follower that the leader has not heard for this long is reported as unreachable.
+const PEER_SILENCE_MS: u64 = 2000;
+const GROUPS_NAMED_MAX: usize = 6;
+
+pub struct Survey<'a> {
+    /// As configured here. Once the log has begun, its own counts.
+    pub spec: &'a RunSpec,
+    pub peers: &'a Peers,
+    /// By peer, whether there is a connection to it.
+    pub connected: Vec<bool>,
+    /// With its clock, or why it is out of service.
+    pub coordinator: Result<(&'a Coordinator, Now), &'a str>,
+    pub current: bool,
+    /// What shows that this run has begun before, in case no coordinator has a log.
+    pub earlier_run: Option<Refusal>,
+    pub timeline: &'a Timeline,
+}
+
+/// The state, its reason, and what to do about it.
+type Verdict = (State, String, Option<String>);
+
+impl Survey<'_> {
+    pub fn status(&self, detail: Detail) -> Status {
+        let coordinator = self.coordinator.ok().map(|(coordinator, _)| coordinator);
+        let replica = coordinator.map(|coordinator| coordinator.replica().status());
+        let ledger = coordinator.and_then(Coordinator::ledger);
+        let spec = ledger.map_or(self.spec, Ledger::spec);
+        let name = |peer: usize| self.peers.names[peer].clone();
+        let leader = replica.as_ref().and_then(|replica| replica.leader);
+        let mut status = Status {
+            coordinator: name(self.peers.me),
+            current: self.current,
+            run: spec.name.clone(),
+            groups: spec.groups,
+            min_groups: spec.min_groups,
+            hosts_per_group: spec.hosts_per_group,
+            hosts_per_domain: spec.hosts_per_domain,
+            step_s: self.timeline.step_s(),
+            since_commit_s: self.timeline.since_commit_s(unix_seconds()),
+            leader: leader.map(|leader| name(leader.0 as usize)),
+            term: replica.as_ref().map_or(0, |replica| replica.term),
+            coordinators: self.coordinators(replica.as_ref()),
+            ..Status::default()
+        };
+        let gated = replica.as_ref().and_then(|replica| replica.gated.as_ref());
+        status.has_no_log = matches!(gated, Some(Gated::NoLog { absent }) if absent.is_empty());
+        if let Some(ledger) = ledger {
+            read_ledger(&mut status, ledger);
+            take_census(&mut status, ledger, self.view(ledger), detail);
+            status.restore = restore_progress(ledger, self.view(ledger));
+            status.warnings = self.warnings(&status, ledger);
+        }
+        (status.state, status.summary, status.hint) = match ledger {
+            Some(ledger) if self.current => {
+                self.store_wait(ledger).unwrap_or_else(|| of_run(&status, ledger))
+            }
+            _ => self.of_coordinators(&status, replica.as_ref()),
+        };
+        status
+    }
+
+    /// The verdict on a run whose restore is waiting for the store.
+    fn store_wait(&self, ledger: &Ledger) -> Option<Verdict> {
+        let archivist = self.coordinator.ok()?.0.leader()?.archivist();
+        let is_paused =
+            matches!(ledger.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_));
+        let StoreWait { step, fallback, time_left } =
+            archivist.store_wait().filter(|_| is_paused)?;
+        let limit = time_left.map_or(String::new(), |left| {
+            format!("; in {} s the run replays from step {fallback} instead", left.as_secs())
+        });
+        let hint = "mount or repair the store, and the run goes on by itself; if the store is gone \
+                    for good, run `spareline checkpoint forget-store`";
+        let summary =
+            format!("waiting for the store, to restore the checkpoint of step {step}{limit}");
+        Some((State::Paused, summary, Some(hint.into())))
+    }
+
+    fn view<'a>(&'a self, ledger: &'a Ledger) -> Option<View<'a>> {
+        let (coordinator, now) = self.coordinator.ok()?;
+        Some(coordinator.leader()?.view(now, ledger))
+    }
+
+    fn coordinators(
+        &self,
+        replica: Option<&spareline_consensus::Status>,
+    ) -> Vec<CoordinatorStatus> {
+        let standing = |nth: usize| {
+            let Some(replica) = replica else {
+                let is_up = nth != self.peers.me && self.connected[nth];
+                return if is_up { Standing::Follower } else { Standing::Unreachable };
+            };
+            let peer = replica.peers.iter().find(|peer| peer.id.0 as usize == nth);
+            // Only a leader hears from everyone.
+            let is_silent = replica.role == Role::Leader
+                && peer.is_some_and(|peer| peer.silent_ms.is_none_or(|ms| ms > PEER_SILENCE_MS));
+            let is_gated = match peer {
+                Some(peer) => !peer.trusted && replica.role != Role::Follower,
+                None => replica.role == Role::Gated,
+            };
+            if nth != self.peers.me && (is_silent || !self.connected[nth]) {
+                Standing::Unreachable
+            } else if replica.leader.is_some_and(|leader| leader.0 as usize == nth) {
+                Standing::Leader
+            } else if is_gated {
+                Standing::Gated
+            } else {
+                Standing::Follower
+            }
+        };
+        let named = self.peers.names.iter().cloned().zip(self.peers.addresses()).enumerate();
+        named
+            .map(|(nth, (name, address))| CoordinatorStatus {
+                name,
+                address,
+                standing: standing(nth),
+            })
+            .collect()
+    }
+
+    /// Why this coordinator cannot speak for the run.
+    fn of_coordinators(
+        &self,
+        status: &Status,
+        replica: Option<&spareline_consensus::Status>,
+    ) -> Verdict {
+        let me = &status.coordinator;
+        let is_new = replica.is_some_and(|replica| replica.last.index == 0);
+        let gated = replica.and_then(|replica| replica.gated.as_ref());
+        let cut_off: Vec<_> = self.peers.others().filter(|&peer| !self.connected[peer]).collect();
+        // The first election is no loss of the majority.
+        let is_unbegun = replica.is_some_and(|replica| replica.commit.index <= 1);
+        let (summary, hint) = match (self.coordinator, gated, &status.leader) {
+            (Err(why), ..) => {
+                (format!("{me} {why}"), "free some space; it then rejoins by itself".into())
+            }
+            (_, Some(Gated::NoLog { absent }), _)
+                if self.earlier_run.is_some() || absent.is_empty() =>
+            {
+                return self.without_log(absent.iter().map(|replica| replica.0 as usize));
+            }
+            (_, Some(gated), _) => {
+                let absent = gated.absent().iter().map(|replica| replica.0 as usize);
+                let summary = format!("{me} cannot serve yet: {gated}{}", self.missing(absent));
+                (summary, gated.hint().into())
+            }
+            _ if self.current || (is_unbegun && cut_off.is_empty()) => {
+                return (State::Starting, "the log is beginning".into(), None);
+            }
+            (_, _, Some(leader)) if leader != me => (
+                format!("{me} follows {leader}, which gave no answer; the run may be going on"),
+                format!("check the way to {leader}"),
+            ),
+            _ => (
+                format!(
+                    "no coordinator has a majority behind it{}",
+                    self.missing(cut_off.into_iter())
+                ),
+                "start or reconnect the missing coordinators; training then resumes by itself"
+                    .into(),
+            ),
+        };
+        let is_starting = is_new && matches!(gated, Some(Gated::Asking | Gated::NoLog { .. }));
+        (if is_starting { State::Starting } else { State::Paused }, summary, Some(hint))
+    }
+
+    /// No coordinator that answers has a log.
+    fn without_log(&self, absent: impl Iterator<Item = usize>) -> Verdict {
+        let Some(Refusal { cause, hint, .. }) = &self.earlier_run else {
+            let hint = "if the run is new, run `spareline init`; if it is not, the coordinators \
+                        have lost their folders, and need them back";
+            let summary = "no coordinator has a log; waiting for `spareline init`";
+            return (State::Starting, summary.into(), Some(hint.into()));
+        };
+        let summary =
+            format!("no coordinator that answers has a log, but {cause}{}", self.missing(absent));
+        (State::Paused, summary, Some(hint.clone()))
+    }
+
+    /// The end of a sentence that names these coordinators, if there are any.
+    fn missing(&self, peers: impl Iterator<Item = usize>) -> String {
+        let names: Vec<_> = peers.map(|peer| self.peers.names[peer].as_str()).collect();
+        if names.is_empty() { String::new() } else { format!("; missing: {}", names.join(", ")) }
+    }
+
+    fn warnings(&self, status: &Status, ledger: &Ledger) -> Vec<String> {
+        let leader = self.coordinator.ok().and_then(|(coordinator, _)| coordinator.leader());
+        let name = |host| ledger.seating().host(host).name.clone();
+        let mut warnings =
+            leader.map(|leader| leader.archivist().warnings(name)).unwrap_or_default();
+        for CoordinatorStatus { name, address, standing } in &status.coordinators {
+            if matches!(standing, Standing::Gated | Standing::Unreachable) && self.current {
+                warnings.push(format!("coordinator {name} at {address} is {standing}"));
+            }
+        }
+        warnings.extend(self.view(ledger).and_then(|view| overdue_step(status, view)));
+        if let Some(step) = ledger.diverged().last() {
+            warnings.push(format!("a replay left the logged state at step {step}"));
+        }
+        if self.spec != ledger.spec() {
+            let me = &status.coordinator;
+            warnings.push(format!("{me} was started with another [run] table than the log has"));
+        }
+        warnings
+    }
+}
+
+pub fn read_ledger(status: &mut Status, ledger: &Ledger) {
+    let tier = |tier| {
+        let step = ledger.catalog().newest_in(tier);
+        Tier { step, age_steps: ledger.committed().0.saturating_sub(step.unwrap_or_default().0) }
+    };
+    status.run_id = Some(ledger.run().to_string());
+    status.index = ledger.mark().index;
+    status.step = ledger.committed();
+    status.epoch = ledger.epoch();
+    status.restores = ledger.restore().0;
+    status.roster = ledger.roster().iter().collect();
+    status.last_step = ledger.last_step();
+    status.loss = ledger.loss().filter(|loss| loss.is_finite());
+    status.checkpoints = Checkpoints {
+        every_steps: ledger.spec().checkpoint_every_steps,
+        disks: tier(ledger::Tier::Disks),
+        store: ledger.spec().store.is_some().then(|| tier(ledger::Tier::Store)),
+    };
+}
+
+fn restore_progress(ledger: &Ledger, view: Option<View>) -> Option<RestoreProgress> {
+    let is_restoring =
+        ledger.restore().0 > 0 && matches!(ledger.phase(), Phase::Loading(_) | Phase::Replaying);
+    let view = view.filter(|_| is_restoring)?;
+    let loaded = |host| match view.holding(host) {
+        Some(_) => 1.0,
+        None => f32::from(view.session(host).report.gathered_permille.min(1000)) / 1000.0,
+    };
+    let seated = ledger
+        .seating()
+        .hosts()
+        .filter(|(host, record)| record.slot().is_some() && view.is_alive(*host));
+    let (sum, count) =
+        seated.fold((0.0, 0.0), |(sum, count), (host, _)| (sum + loaded(host), count + 1.0));
+    Some(RestoreProgress {
+        from: ledger.restored_from(),
+        at: ledger.position(),
+        loaded: sum / f32::max(count, 1.0),
+    })
+}
+
+fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
+    let Status { step, groups, min_groups, census, .. } = *status;
+    let ready = format!(
+        "{} of {groups} groups are ready, and {min_groups} {} needed",
+        census.ready_groups,
+        if min_groups == 1 { "is" } else { "are" }
+    );
+    // A spare that may take a vacant slot does so within a second or two.
+    let will_be_filled = ledger.spec().borrow_spares && census.spare >= census.vacant_slots;
+    let staffing = (census.vacant_slots > 0 && !will_be_filled)
+        .then(|| format!("start or repair hosts; slots without one: {}", census.vacant_slots));
+    match ledger.phase() {
+        Phase::Starting => (State::Starting, format!("gathering hosts: {ready}"), staffing),
+        Phase::Loading(_) if status.restores == 0 => (State::Starting, ready, staffing),
+        Phase::Training if status.roster.len() == groups as usize => (
+            State::Training,
+            format!("all {groups} groups are at work on step {}", step.next()),
+            None,
+        ),
+        Phase::Training => (State::Reduced, reduced(status, ledger), staffing),
+        Phase::BelowQuorum => {
+            (State::Paused, format!("below quorum after step {step}: {ready}"), staffing)
+        }
+        Phase::Loading(from) => {
+            let percent = 100.0 * status.restore.map_or(0.0, |restore| restore.loaded);
+            let source = if from == Step(0) {
+                "step 0".into()
+            } else {
+                format!("the checkpoint of step {from}")
+            };
+            (State::Restoring, format!("loading {source}, {percent:.0}% done: {ready}"), staffing)
+        }
+        Phase::Replaying => (
+            State::Restoring,
+            format!("replaying the log: at step {} of {step}", ledger.position()),
+            None,
+        ),
+        Phase::Held => {
+            let hint = "`spareline resume` lets it go on";
+            (State::Held, format!("an operator holds the run after step {step}"), Some(hint.into()))
+        }
+        Phase::Stopping => (State::Held, format!("saving step {step} in order to stop"), None),
+        Phase::Ended(Ending::Failed(why)) => (State::Halted, why.cause, Some(why.hint)),
+        Phase::Ended(_) => match status.checkpoints.shortfall(step) {
+            None => (State::Stopped, format!("the run stopped cleanly after step {step}"), None),
+            Some(shortfall) => {
+                let hint = "keep the folders of the coordinators and the hosts; repair the cause, \
+                            start the hosts again, and stop the run once more";
+                (State::Stopped, format!("the run stopped, but {shortfall}"), Some(hint.into()))
+            }
+        },
+    }
+}
+
+fn reduced(status: &Status, ledger: &Ledger) -> String {
+    let out = ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group));
+    let mut names: Vec<_> = out.map(|group| group.to_string()).collect();
+    if names.len() > GROUPS_NAMED_MAX {
+        names.truncate(GROUPS_NAMED_MAX);
+        names.push("more".into());
+    }
+    let (training, groups) = (status.roster.len(), status.groups);
+    format!("{training} of {groups} groups train on, without {}", names.join(", "))
+}

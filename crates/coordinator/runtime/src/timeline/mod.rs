@@ -1,0 +1,301 @@
+//! The run's story for operators: its progress, its incidents, and what they cost.
+//!
+//! It is built from the ledger's changes and the times that leaders wrote on their entries, so
+//! all coordinators tell the same story of the part of the log that they have applied. It decides
+//! nothing, and is not kept on disk.
+
+mod incident;
+mod series;
+
+use std::collections::VecDeque;
+
+pub use incident::{Incident, Phase, PhaseKind};
+use serde::Serialize;
+pub use series::{Point, Series};
+use spareline_coordinator_core::ledger::{Change, Ledger};
+use spareline_protocol::{Ending, GroupId, GroupSet, HostId, Slot, Step};
+
+/// Of those that have ended. Each open one waits for a group, so the groups bound those.
+const INCIDENTS_MAX: usize = 200;
+const GAPS_MAX: usize = 31;
+/// With no known cause, a step is an incident if it takes this much longer than twice the usual.
+const UNEXPLAINED_STALL_S: f64 = 1.0;
+
+const OUTAGE: &str = "Too many hosts were out of reach for a quorum";
+
+#[derive(Clone, Debug, Default)]
+pub struct Timeline {
+    series: Series,
+    open: Vec<Incident>,
+    ended: VecDeque<Incident>,
+    /// Whether the last open incident began since the last commit.
+    is_stalled: bool,
+    last_commit: Option<(Step, Point)>,
+    /// An operator has held or stopped the run, which is no loss.
+    is_idle: bool,
+    /// The host of the last change, if that was a join. A roster may follow from it.
+    just_joined: Option<HostId>,
+    gaps_s: VecDeque<f64>,
+    totals: Totals,
+    term: u64,
+    now_t: f64,
+    /// Added to leaders' times, so that a clock set back does not turn time around.
+    skew_s: f64,
+}
+
+/// What has happened while this coordinator watched.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Totals {
+    pub batches: u64,
+    pub incidents: u64,
+    pub watched_s: f64,
+    pub lost_s: f64,
+}
+
+/// The timeline as the page gets it.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Story {
+    pub now_t: f64,
+    /// The share of the watched time that was not lost to stalls and absent groups.
+    pub goodput: Option<f64>,
+    #[serde(flatten)]
+    pub totals: Totals,
+    /// As of the last commit. Unlike `totals` these never go down, which Prometheus would take
+    /// for a restart.
+    #[serde(skip)]
+    pub settled: Totals,
+    #[serde(flatten)]
+    pub series: Series,
+    pub incidents: Vec<Incident>,
+}
+
+impl Totals {
+    pub fn goodput(&self) -> Option<f64> {
+        (self.watched_s > 0.0).then(|| 1.0 - self.lost_s / self.watched_s)
+    }
+}
+
+impl Timeline {
+    /// Takes a change that the leader of `term` logged at `t`, and that `ledger` has applied.
+    pub fn observe(&mut self, ledger: &Ledger, term: u64, t: f64, change: &Change) {
+        self.skew_s = self.skew_s.max(self.now_t - t);
+        self.now_t = t + self.skew_s;
+        if std::mem::replace(&mut self.term, term) != term {
+            self.disturb(|incident| incident.add_cause("The leader changed".into()));
+        }
+        let just_joined = self.just_joined.take();
+        match change {
+            Change::Committed { step, groups, .. } => {
+                self.commit(*step, groups, ledger.spec().groups);
+                self.is_idle = ledger.is_held() && *step == ledger.committed();
+            }
+            Change::Fault { fault, slot: Some(slot), fenced } => {
+                let name = &ledger.seating().host(fault.host).name;
+                self.fault(
+                    *slot,
+                    fenced.is_some(),
+                    format!("{slot} on {name}: {}", fault.reason()),
+                );
+            }
+            Change::Outage { groups } => self.disturb(|incident| {
+                incident.groups.extend(groups.iter());
+                incident.add_cause("Too many groups fell silent at once to blame any host".into());
+            }),
+            Change::Seated { slot: Some(slot), .. } => self.seated(*slot),
+            Change::Joined(host) => {
+                self.just_joined = Some(*host);
+                ledger.seating().host(*host).slot().inspect(|&slot| self.seated(slot));
+            }
+            Change::Roster { roster, left, .. } => {
+                if let Some(host) = just_joined {
+                    let cause = format!("{} restarted", ledger.seating().host(host).name);
+                    self.disturb(|incident| {
+                        incident.groups.extend(left.iter());
+                        incident.add_cause(cause);
+                    });
+                }
+                self.is_idle |= ledger.is_held();
+                if roster.is_empty() && !ledger.is_loading() && ledger.ending().is_none() {
+                    self.pause();
+                }
+            }
+            Change::Restore { step, .. } => {
+                let cause = format!("A slice had no live copy: restored from step {step}");
+                self.disturb(|incident| incident.headline(cause));
+                self.enter(PhaseKind::Loading);
+            }
+            Change::Replayed { .. } => self.enter(PhaseKind::Replaying),
+            Change::Ended(ending) => {
+                if let Ending::Failed(why) = ending {
+                    self.disturb(|incident| incident.headline(format!("Halted: {}", why.cause)));
+                }
+                self.close_all();
+            }
+            _ => {}
+        }
+    }
+
+    /// The median time between recent commits.
+    pub fn step_s(&self) -> Option<f64> {
+        let mut gaps_s = Vec::from(self.gaps_s.clone());
+        gaps_s.sort_by(f64::total_cmp);
+        gaps_s.get(gaps_s.len().saturating_sub(1) / 2).copied()
+    }
+
+    /// `None` if no commit is due, as under a hold.
+    pub fn since_commit_s(&self, t: f64) -> Option<f64> {
+        let (_, last) = self.last_commit.filter(|_| !self.is_idle)?;
+        Some((t + self.skew_s - last.t).max(0.0))
+    }
+
+    /// The story until `t`, with a stall that still lasts counted in.
+    pub fn story(&self, t: f64) -> Story {
+        let now_t = self.now_t.max(t + self.skew_s);
+        let (mut totals, mut open) = (self.totals, self.open.clone());
+        if let Some((_, last)) = self.last_commit.filter(|_| !self.is_idle) {
+            let stall_s = self.stall_s(now_t - last.t);
+            totals.watched_s += stall_s;
+            totals.lost_s += stall_s;
+            if let Some(incident) = open.last_mut().filter(|_| self.is_stalled) {
+                incident.cost_s += stall_s;
+            }
+        }
+        let mut incidents: Vec<_> = self.ended.iter().cloned().chain(open).collect();
+        incidents.sort_by_key(|incident| incident.id);
+        let (settled, series) = (self.totals, self.series.clone());
+        Story { now_t, goodput: totals.goodput(), totals, settled, series, incidents }
+    }
+
+    /// How much of a gap between commits is lost. The jitter of an undisturbed step is not.
+    fn stall_s(&self, gap_s: f64) -> f64 {
+        let usual_s = self.step_s().unwrap_or(gap_s);
+        let is_stall = self.is_stalled || gap_s > 2.0 * usual_s + UNEXPLAINED_STALL_S;
+        if is_stall { (gap_s - usual_s).max(0.0) } else { 0.0 }
+    }
+
+    fn commit(&mut self, step: Step, groups: &GroupSet, group_count: u32) {
+        let mut stall_s = 0.0;
+        match self.last_commit {
+            Some((last_step, _)) if step != last_step.next() => {
+                // A snapshot came in place of the entries between.
+                self.close_all();
+                self.series = Series::default();
+            }
+            Some((_, last)) if !self.is_idle => {
+                let gap_s = self.now_t - last.t;
+                stall_s = self.stall_s(gap_s);
+                if stall_s > 0.0 {
+                    self.series.push(last, true);
+                    self.disturb(|incident| incident.cost_s += stall_s);
+                }
+                self.adopt_absent(groups, group_count);
+                self.account(gap_s, stall_s, groups, group_count);
+            }
+            _ => {}
+        }
+        self.is_stalled = false;
+        for incident in &mut self.open {
+            incident.groups = incident.groups.without(groups);
+            // What is left of the step after its stall is ordinary work.
+            let has_only_stalled = incident.phases.len() == 1;
+            let t = if has_only_stalled { incident.started_t + stall_s } else { self.now_t };
+            incident.review(t.min(self.now_t));
+        }
+        self.retire();
+        self.totals.batches += groups.len() as u64;
+        let goodput = self.totals.goodput().unwrap_or(1.0);
+        let point = Point { t: self.now_t, batches: self.totals.batches, goodput };
+        self.series.push(point, stall_s > 0.0);
+        self.last_commit = Some((step, point));
+    }
+
+    /// An outage blames no host, but the groups that are out after it are still its doing.
+    fn adopt_absent(&mut self, groups: &GroupSet, group_count: u32) {
+        let Some((stall, earlier)) = self.open.split_last_mut() else { return };
+        if self.is_stalled && stall.phases.iter().any(|phase| phase.kind == PhaseKind::Paused) {
+            let is_orphan = |&group: &GroupId| {
+                !groups.contains(group) && !earlier.iter().any(|it| it.groups.contains(group))
+            };
+            stall.groups.extend((0..group_count).map(GroupId).filter(is_orphan));
+        }
+    }
+
+    fn account(&mut self, gap_s: f64, stall_s: f64, groups: &GroupSet, group_count: u32) {
+        let group_s = (gap_s - stall_s) / f64::from(group_count);
+        for incident in &mut self.open {
+            incident.cost_s += group_s * incident.groups.without(groups).len() as f64;
+        }
+        self.totals.watched_s += gap_s;
+        self.totals.lost_s += stall_s + group_s * (f64::from(group_count) - groups.len() as f64);
+        if self.gaps_s.len() == GAPS_MAX {
+            self.gaps_s.pop_front();
+        }
+        self.gaps_s.push_back(gap_s);
+    }
+
+    /// A fault in a group that is out already prolongs the incident that took it out.
+    fn fault(&mut self, slot: Slot, was_training: bool, cause: String) {
+        let blame = |incident: &mut Incident| {
+            incident.groups.insert(slot.group);
+            if incident.vacant.insert(slot) {
+                incident.add_cause(cause);
+            }
+        };
+        match self.open.iter_mut().find(|incident| incident.groups.contains(slot.group)) {
+            Some(incident) => blame(incident),
+            None if was_training || self.is_stalled => self.disturb(blame),
+            None => {}
+        }
+    }
+
+    fn seated(&mut self, slot: Slot) {
+        let recovering = self.open.len() - usize::from(self.is_stalled);
+        for (nth, incident) in self.open.iter_mut().enumerate() {
+            if incident.vacant.remove(&slot) && nth < recovering {
+                incident.review(self.now_t);
+            }
+        }
+    }
+
+    fn pause(&mut self) {
+        self.disturb(|incident| {
+            if incident.causes.is_empty() {
+                incident.add_cause(OUTAGE.into());
+            }
+        });
+        self.enter(PhaseKind::Paused);
+    }
+
+    fn enter(&mut self, kind: PhaseKind) {
+        let t = self.now_t;
+        self.disturb(|incident| incident.enter(kind, t));
+    }
+
+    /// Amends the incident of the step in flight, and opens it if there is none.
+    fn disturb(&mut self, amend: impl FnOnce(&mut Incident)) {
+        let Some((step, last)) = self.last_commit.filter(|_| !self.is_idle) else { return };
+        if !std::mem::replace(&mut self.is_stalled, true) {
+            // A silence is noticed late. It has cost time since the step was due.
+            let started_t = self.now_t.min(last.t + self.step_s().unwrap_or(0.0));
+            self.totals.incidents += 1;
+            let id = self.totals.incidents;
+            let phases = vec![Phase { kind: PhaseKind::Stalled, started_t }];
+            self.open.push(Incident { id, step, started_t, phases, ..Incident::default() });
+        }
+        amend(self.open.last_mut().expect("a stall has an incident"));
+    }
+
+    fn close_all(&mut self) {
+        self.open.iter_mut().for_each(|incident| incident.ended_t = Some(self.now_t));
+        self.retire();
+        (self.last_commit, self.is_stalled) = (None, false);
+    }
+
+    fn retire(&mut self) {
+        self.ended.extend(self.open.extract_if(.., |incident| incident.ended_t.is_some()));
+        self.ended.drain(..self.ended.len().saturating_sub(INCIDENTS_MAX));
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,128 @@
+use spareline_coordinator_core::ledger::{Cause, Entry};
+use spareline_protocol::{Refusal, RunSpec};
+
+use super::*;
+use crate::rig::Rig;
+
+/// Four groups of two hosts that have done ten steps of a second.
+fn rig() -> Rig {
+    let spec = RunSpec { groups: 4, hosts_per_group: 2, min_groups: 2, ..RunSpec::default() };
+    let mut rig = Rig::new(spec, 1.0);
+    rig.steps(10);
+    rig
+}
+
+fn kinds(incident: &Incident) -> Vec<incident::PhaseKind> {
+    incident.phases.iter().map(|phase| phase.kind).collect()
+}
+
+#[test]
+fn a_healthy_run_loses_nothing() {
+    let story = rig().story();
+    assert_eq!((story.goodput, story.incidents.len()), (Some(1.0), 0));
+}
+
+#[test]
+fn an_incident_costs_its_stall_and_its_group_s_share() {
+    let mut rig = rig();
+    rig.fail("g2r1", Cause::Silent, 2.0);
+    rig.steps(3);
+    rig.seat_spare("g2r1", 5);
+    rig.steps(5);
+    rig.admit(&[2]);
+    rig.steps(1);
+
+    let story = rig.story();
+    let [incident] = &story.incidents[..] else { panic!("{:?}", story.incidents) };
+    assert_eq!(incident.causes, ["g2r1 on h5: it went silent"]);
+    assert_eq!(kinds(incident), [PhaseKind::Stalled, PhaseKind::Vacant, PhaseKind::Resyncing]);
+    assert_eq!((incident.cost_s, incident.ended_t), (2.0 + 8.0 / 4.0, Some(rig.t)));
+    assert_eq!(story.totals.lost_s, incident.cost_s);
+}
+
+#[test]
+fn a_restore_is_one_incident_that_costs_while_it_lasts() {
+    let mut rig = rig();
+    for slot in ["g0r0", "g1r0", "g2r0", "g3r0"] {
+        rig.fail(slot, Cause::Closed, 0.0);
+    }
+    rig.apply(Entry::Restore { step: Step(7) });
+    rig.t += 21.0;
+    assert_eq!(rig.story().incidents[0].cost_s, 20.0);
+    rig.admit(&[0, 1, 2, 3]);
+    rig.steps(4);
+
+    let [incident] = &rig.story().incidents[..] else { panic!() };
+    assert!(incident.causes[0].contains("restored from step 7"));
+    use PhaseKind::*;
+    assert_eq!(kinds(incident), [Stalled, Paused, Loading, Replaying]);
+    assert_eq!((incident.cost_s, incident.causes_left_out), (24.0, 2));
+}
+
+#[test]
+fn an_outage_lasts_until_the_last_of_its_groups_is_back() {
+    let mut rig = rig();
+    rig.outage();
+    rig.t += 5.0;
+    rig.admit(&[0, 1]);
+    rig.steps(4);
+    rig.admit(&[2, 3]);
+    rig.steps(1);
+
+    let story = rig.story();
+    let [incident] = &story.incidents[..] else { panic!("{:?}", story.incidents) };
+    assert_eq!(incident.causes, [OUTAGE]);
+    assert_eq!((incident.cost_s, story.totals.lost_s), (7.0, 7.0));
+}
+
+#[test]
+fn the_counters_do_not_go_down_when_a_stall_ends_in_a_stop() {
+    let mut rig = rig();
+    rig.outage();
+    rig.t += 60.0;
+    let during = rig.story();
+    rig.apply(Entry::End(Ending::Stopped(Step(10))));
+    assert!(during.totals.lost_s > 0.0 && during.settled.lost_s <= rig.story().settled.lost_s);
+}
+
+#[test]
+fn a_halt_is_an_incident_with_its_own_cause() {
+    let mut rig = rig();
+    rig.apply(Entry::End(Ending::Failed(Refusal::new("the loss is NaN", "fix the script"))));
+    assert_eq!(rig.story().incidents[0].causes, ["Halted: the loss is NaN"]);
+}
+
+#[test]
+fn a_hold_is_no_loss() {
+    let mut rig = rig();
+    rig.apply(Entry::Hold { after: Step(11), then_stop: false });
+    rig.steps(1);
+    rig.t += 3600.0;
+    rig.apply(Entry::Resume);
+    rig.admit(&[0, 1, 2, 3]);
+    rig.steps(2);
+    let story = rig.story();
+    assert_eq!((story.goodput, story.incidents.len()), (Some(1.0), 0));
+}
+
+#[test]
+fn time_goes_on_under_a_leader_whose_clock_is_behind() {
+    let mut rig = rig();
+    (rig.term, rig.t) = (2, rig.t - 500.0);
+    rig.steps(5);
+    let story = rig.story();
+    assert_eq!(story.incidents[0].causes, ["The leader changed"]);
+    assert_eq!(story.totals.watched_s, 13.0);
+}
+
+#[test]
+fn old_incidents_are_forgotten() {
+    let mut rig = rig();
+    for _ in 0..2 * INCIDENTS_MAX {
+        rig.fail("g1r0", Cause::Silent, 0.5);
+        rig.steps(1);
+        rig.admit(&[1]);
+        rig.steps(3);
+    }
+    assert_eq!(rig.story().incidents.len(), INCIDENTS_MAX);
+}

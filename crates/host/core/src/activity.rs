@@ -1,0 +1,224 @@
+//! Keeps the clock behind the [`Activity`] that the host reports to the leader's failure detector.
+
+use std::time::Duration;
+
+use spareline_protocol::{Activity, Blocker, HostPhase, Now, PhaseTimes};
+
+use super::{
+    task::{ScriptPhase, TaskProgress},
+    trainer::{InFlight, Job, Status},
+};
+
+/// What the host does while its trainer is idle, and whom it waits for.
+pub type Waiting = (HostPhase, Option<Blocker>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Doing {
+    Task(Job),
+    Waiting(Waiting),
+}
+
+#[derive(Debug)]
+pub struct ActivityTracker {
+    doing: Doing,
+    began_at: Now,
+    /// When the phase began, or when data last came that the host was waiting for.
+    progressed_at: Now,
+    /// What the trainer last said about its current task.
+    progress: TaskProgress,
+    /// What it last said about a task that has collectives.
+    collectives: (u32, Duration),
+    times: PhaseTimes,
+}
+
+impl ActivityTracker {
+    pub fn new() -> Self {
+        Self {
+            doing: Doing::Waiting((HostPhase::Idle, None)),
+            began_at: Now::ZERO,
+            progressed_at: Now::ZERO,
+            progress: TaskProgress::default(),
+            collectives: (0, Duration::ZERO),
+            times: PhaseTimes::default(),
+        }
+    }
+
+    /// The host is waiting. Nothing changes if it was waiting in the same way before.
+    pub fn set_waiting(&mut self, now: Now, waiting: Waiting) {
+        if self.doing != Doing::Waiting(waiting) {
+            self.begin(now, Doing::Waiting(waiting));
+        }
+    }
+
+    pub fn on_task_started(&mut self, now: Now, job: Job) {
+        self.begin(now, Doing::Task(job));
+        let script = self.progress.script;
+        self.on_task_progress(TaskProgress { script, ..TaskProgress::default() });
+    }
+
+    fn begin(&mut self, now: Now, doing: Doing) {
+        if let Doing::Waiting((phase, _)) = std::mem::replace(&mut self.doing, doing)
+            && phase != HostPhase::Idle
+        {
+            self.times.record(phase, now.saturating_sub(self.began_at));
+        }
+        (self.began_at, self.progressed_at) = (now, now);
+    }
+
+    pub fn on_task_progress(&mut self, progress: TaskProgress) {
+        self.progress = progress;
+        if let Doing::Task(Job::Rendezvous(_) | Job::Compute(..)) = self.doing {
+            self.collectives = (progress.collectives, progress.blocked);
+        }
+    }
+
+    /// Returns what the trainer last said about the task. Only a task that `has_succeeded` shows
+    /// how long its phase takes.
+    pub fn on_task_finished(&mut self, now: Now, has_succeeded: bool) -> TaskProgress {
+        if let (Doing::Task(job), true) = (self.doing, has_succeeded) {
+            self.times.record(phase_of(job), self.elapsed(now));
+            let TaskProgress { user_code, load_batch, .. } = self.progress;
+            for (phase, took) in
+                [(HostPhase::UserCode, user_code), (HostPhase::LoadBatch, load_batch)]
+            {
+                if !took.is_zero() {
+                    self.times.record(phase, took);
+                }
+            }
+        }
+        self.begin(now, Doing::Waiting((HostPhase::Idle, None)));
+        self.progress
+    }
+
+    /// An exchange that is aborted does not show how long an exchange takes.
+    pub fn on_round_ended(&mut self, now: Now) {
+        if let Doing::Waiting((HostPhase::Reduce, _)) = self.doing {
+            self.doing = Doing::Waiting((HostPhase::Idle, None));
+            (self.began_at, self.progressed_at) = (now, now);
+        }
+    }
+
+    /// Data that arrives is no sign that a task is getting anywhere, so it counts only between tasks.
+    pub fn on_data_received(&mut self, now: Now) {
+        if let Doing::Waiting(_) = self.doing {
+            self.progressed_at = now;
+        }
+    }
+
+    /// This process did not run for `pause`, so that time does not count towards the phase.
+    pub fn on_process_paused(&mut self, now: Now, pause: Duration) {
+        self.began_at = now.min(self.began_at + pause);
+        self.progressed_at = now.min(self.progressed_at + pause);
+    }
+
+    /// The time since the last progress. A task is not charged for the script's own code.
+    fn elapsed(&self, now: Now) -> Duration {
+        let elapsed = now.saturating_sub(self.progressed_at);
+        match self.doing {
+            Doing::Task(_) => elapsed.saturating_sub(self.progress.script_time()),
+            Doing::Waiting(_) => elapsed,
+        }
+    }
+
+    pub fn report(&self, now: Now, task: Option<InFlight>, group_version: u64) -> Activity {
+        let own_time = self.elapsed(now);
+        let (phase, elapsed, waits_for) = match (self.progress.script, self.doing) {
+            (Some((ScriptPhase::UserCode, elapsed)), _) => (HostPhase::UserCode, elapsed, None),
+            (Some((ScriptPhase::LoadBatch, elapsed)), _) => (HostPhase::LoadBatch, elapsed, None),
+            (None, Doing::Waiting((phase, blocker))) => (phase, own_time, blocker),
+            (None, Doing::Task(Job::Exchange(..))) => {
+                (HostPhase::Reduce, own_time, Some(Blocker::Peers))
+            }
+            (None, Doing::Task(job)) => {
+                (phase_of(job), own_time, self.progress.is_blocked.then_some(Blocker::Collective))
+            }
+        };
+        // The trainer cannot notice a cancellation while the script's own code runs.
+        let cancelled_for = task.and_then(|task| match task.status {
+            Status::Cancelled(at) => Some(now.saturating_sub(at).min(own_time)),
+            Status::Wanted | Status::Stale => None,
+        });
+        let ((collectives, blocked), times) = (self.collectives, self.times);
+        Activity {
+            phase,
+            elapsed,
+            waits_for,
+            cancelled_for,
+            collectives,
+            blocked,
+            group_version,
+            times,
+        }
+    }
+}
+
+fn phase_of(job: Job) -> HostPhase {
+    match job {
+        Job::Prepare(_) | Job::WarmUp(_) => HostPhase::Init,
+        Job::Seed | Job::Install => HostPhase::Resync,
+        Job::Verify => HostPhase::Checksum,
+        Job::Rendezvous(_) => HostPhase::Rendezvous,
+        Job::Apply(_) => HostPhase::Update,
+        Job::Compute(..) => HostPhase::Compute,
+        Job::Exchange(..) => HostPhase::Reduce,
+        Job::Measure(..) => HostPhase::GradNorm,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::Step;
+
+    use super::*;
+    use crate::testing::ms;
+
+    fn seen(tracker: &ActivityTracker, now: u64) -> (HostPhase, Duration, Option<Blocker>) {
+        let activity = tracker.report(ms(now), None, 0);
+        (activity.phase, activity.elapsed, activity.waits_for)
+    }
+
+    #[test]
+    fn data_restarts_the_clock_of_a_wait_but_not_that_of_a_task() {
+        let (mut tracker, peers) = (ActivityTracker::new(), Some(Blocker::Peers));
+        tracker.set_waiting(ms(0), (HostPhase::Resync, peers));
+        tracker.on_data_received(ms(300));
+        tracker.set_waiting(ms(300), (HostPhase::Resync, peers));
+        assert_eq!(seen(&tracker, 400), (HostPhase::Resync, ms(100), peers));
+        tracker.on_task_started(ms(400), Job::Apply(Step(5)));
+        tracker.on_data_received(ms(800));
+        assert_eq!(seen(&tracker, 900), (HostPhase::Update, ms(500), None));
+    }
+
+    #[test]
+    fn a_task_is_not_charged_for_the_script_or_for_a_pause_of_the_process() {
+        let mut tracker = ActivityTracker::new();
+        tracker.on_task_started(ms(0), Job::Apply(Step(5)));
+        let evaluated = TaskProgress { user_code: ms(9000), ..TaskProgress::default() };
+        let script = Some((ScriptPhase::UserCode, ms(9000)));
+        tracker.on_task_progress(TaskProgress { script, ..evaluated });
+        assert_eq!(seen(&tracker, 9000), (HostPhase::UserCode, ms(9000), None));
+
+        tracker.on_task_progress(evaluated);
+        tracker.on_process_paused(ms(11_000), ms(2000));
+        assert_eq!(seen(&tracker, 11_040), (HostPhase::Update, ms(40), None));
+        tracker.on_task_finished(ms(11_050), true);
+        assert_eq!(tracker.times.get(HostPhase::Update), Some(ms(50)));
+    }
+
+    #[test]
+    fn the_count_of_collectives_outlasts_its_task() {
+        let mut tracker = ActivityTracker::new();
+        tracker.on_task_started(ms(0), Job::Rendezvous(1));
+        tracker.on_task_progress(TaskProgress {
+            collectives: 3,
+            is_blocked: true,
+            ..Default::default()
+        });
+        assert_eq!(seen(&tracker, 10), (HostPhase::Rendezvous, ms(10), Some(Blocker::Collective)));
+        tracker.on_task_finished(ms(20), false);
+        tracker.on_task_started(ms(20), Job::Verify);
+        let activity = tracker.report(ms(30), None, 0);
+        assert_eq!((activity.collectives, activity.waits_for), (3, None));
+        assert_eq!(activity.times.get(HostPhase::Rendezvous), None);
+    }
+}

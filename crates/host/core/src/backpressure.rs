@@ -1,0 +1,130 @@
+//! The one case in which a participant waits for a standby.
+//!
+//! With two or more groups, every step moves a gradient over every link, so a step takes longer
+//! than a standby needs to fetch its sum. A single group has no exchange. If it computes faster
+//! than its link sends, standbys fall further behind with every step, and no group can ever rejoin.
+//!
+//! So a standby tells the only participant when it lags, and the participant then delays its vote.
+//! The signal expires unless it is repeated, and it is repeated only while data reaches the
+//! standby. A standby that dies, stalls or is cut off therefore costs one short wait.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, Step};
+
+use super::{io::Effect, view::ClusterView};
+
+#[derive(Debug, Default)]
+pub struct Backpressure {
+    /// While this host lags: when it last received a sum or a chunk, or else when it began to lag.
+    progressed_at: Option<Now>,
+    /// The step for which this host neither asks for a wait nor grants one any more.
+    given_up_in: Option<Step>,
+    /// The participant that has been told that this host lags.
+    signalled: Option<Peer>,
+    /// The standbys that lag behind this host, and when each last said so.
+    lagging: BTreeMap<Incarnation, Now>,
+}
+
+impl Backpressure {
+    pub fn delays_vote(&self, view: &ClusterView) -> bool {
+        !self.lagging.is_empty()
+            && view.has_one_participant()
+            && self.given_up_in != Some(view.round.step)
+    }
+
+    pub fn on_data_received(&mut self, now: Now) {
+        self.progressed_at = self.progressed_at.and(Some(now));
+    }
+
+    /// Lets the step in flight go on. A standby does so when its trainer has failed, and a
+    /// participant when it has waited too long. Otherwise one step could be held back without end.
+    pub fn give_up(&mut self, view: &ClusterView) {
+        self.given_up_in = Some(view.round.step);
+    }
+
+    pub fn on_signal(&mut self, now: Now, from: Incarnation, is_lagging: bool) {
+        if is_lagging {
+            self.lagging.insert(from, now);
+        } else {
+            self.forget(from);
+        }
+    }
+
+    pub fn forget(&mut self, peer: Incarnation) {
+        self.lagging.remove(&peer);
+    }
+
+    /// Expires old signals, and sends this host's own if it has changed or if `repeat` is set.
+    pub fn update(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        is_lagging: bool,
+        lifetime: Duration,
+        repeat: bool,
+        out: &mut Vec<Effect>,
+    ) {
+        self.lagging.retain(|_, signalled_at| now < *signalled_at + lifetime);
+
+        let is_standby = !view.is_spare() && !view.is_participant();
+        let is_lagging = is_lagging && self.given_up_in != Some(view.round.step);
+        let is_outpaced = is_lagging && is_standby && view.has_one_participant();
+        let ahead = if is_outpaced { view.participants().next() } else { None };
+        self.progressed_at = ahead.map(|_| self.progressed_at.unwrap_or(now));
+        let current = ahead.filter(|_| self.progressed_at.is_some_and(|at| now < at + lifetime));
+        let former = std::mem::replace(&mut self.signalled, current);
+        if let Some(peer) = former.filter(|_| former != current) {
+            out.push(Effect::message(peer, PeerMessage::Lagging(false)));
+        }
+        if let Some(peer) = current.filter(|_| repeat || former != current) {
+            out.push(Effect::message(peer, PeerMessage::Lagging(true)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{ms, peer, sent, view};
+
+    /// The signals that a standby behind a single group sends at a heartbeat.
+    fn signals(backpressure: &mut Backpressure, now: u64, is_lagging: bool) -> Vec<bool> {
+        let mut out = Vec::new();
+        backpressure.update(ms(now), &view(&[1], 5), is_lagging, ms(350), true, &mut out);
+        sent(&mut out).iter().map(|(_, message)| *message == PeerMessage::Lagging(true)).collect()
+    }
+
+    #[test]
+    fn a_standby_asks_the_participant_to_wait_only_while_data_flows() {
+        let mut standby = Backpressure::default();
+        assert_eq!(signals(&mut standby, 0, true), [true]);
+        standby.on_data_received(ms(300));
+        assert_eq!(signals(&mut standby, 600, true), [true]);
+        assert_eq!(signals(&mut standby, 700, true), [false]);
+        assert!(signals(&mut standby, 800, true).is_empty());
+        standby.on_data_received(ms(850));
+        assert_eq!(signals(&mut standby, 900, true), [true]);
+        assert_eq!(signals(&mut standby, 950, false), [false]);
+    }
+
+    #[test]
+    fn a_standby_whose_trainer_has_failed_lets_the_step_go_on() {
+        let mut standby = Backpressure::default();
+        assert_eq!(signals(&mut standby, 0, true), [true]);
+        standby.give_up(&view(&[1], 5));
+        standby.on_data_received(ms(100));
+        assert_eq!(signals(&mut standby, 100, true), [false]);
+    }
+
+    #[test]
+    fn a_standby_that_falls_silent_is_not_waited_for() {
+        let (mut participant, view) = (Backpressure::default(), view(&[0], 5));
+        participant.on_signal(ms(0), peer(1).incarnation, true);
+        let delays_vote = |now| {
+            participant.update(ms(now), &view, false, ms(350), true, &mut Vec::new());
+            participant.delays_vote(&view)
+        };
+        assert_eq!([300, 400].map(delays_vote), [true, false]);
+    }
+}

@@ -1,0 +1,344 @@
+//! The host's session with the leader.
+//!
+//! A host never searches for the leader. It stays connected to every coordinator, and a new leader
+//! announces itself on those connections, so a failover costs one round trip and no reconnects.
+//! In a large run the leader gives most hosts a relay, and they connect to the relay instead.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{Down, Notice, Now, Peer, Testimony, Timeouts, Up};
+
+use crate::io::{Effect, Route};
+
+/// The least time between two requests for a new leader.
+const LEADER_LOST_REPEAT: Duration = Duration::from_millis(400);
+/// The heartbeat timeout until the leader has sent the one that it measures.
+const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+const HEARTBEAT_TIMEOUT_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug)]
+enum Session {
+    /// No open route leads to the leader of the highest known term.
+    Closed,
+    /// The host has sent `Hello`, and waits for the leader's welcome.
+    Opening {
+        route: Route,
+        hello_at: Now,
+    },
+    Open(Route),
+}
+
+/// The connections that the runtime was last told to keep open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Dialled {
+    Nothing,
+    Coordinators,
+    /// The host is moving to a relay or away from one.
+    CoordinatorsAnd(Peer),
+    OnlyRelay(Peer),
+}
+
+impl Dialled {
+    fn relay(self) -> Option<Peer> {
+        match self {
+            Self::Nothing | Self::Coordinators => None,
+            Self::CoordinatorsAnd(relay) | Self::OnlyRelay(relay) => Some(relay),
+        }
+    }
+
+    fn has_coordinators(self) -> bool {
+        matches!(self, Self::Coordinators | Self::CoordinatorsAnd(_))
+    }
+}
+
+#[derive(Debug)]
+pub struct Client {
+    pub timeouts: Timeouts,
+    /// The open routes, each with the term of the leader that has announced itself on it.
+    routes: BTreeMap<Route, Option<u64>>,
+    dialled: Dialled,
+    /// The highest term that a leader has announced, and that leader's list of coordinators.
+    term: u64,
+    coordinators: Vec<String>,
+    session: Session,
+    /// Counts the sessions, so that a late welcome to an earlier one is ignored.
+    session_id: u64,
+    assigned_relay: Option<Peer>,
+    heartbeat_timeout: Duration,
+    leader_heard_at: Now,
+    relay_heard_at: Now,
+    /// When the leader last said that it does not hear this host.
+    unheard_at: Option<Now>,
+    /// When the host last asked the coordinators for a new leader.
+    complained_at: Now,
+}
+
+impl Client {
+    pub fn new() -> Self {
+        Self {
+            timeouts: Timeouts::default(),
+            routes: BTreeMap::new(),
+            dialled: Dialled::Nothing,
+            term: 0,
+            coordinators: Vec::new(),
+            session: Session::Closed,
+            session_id: 0,
+            assigned_relay: None,
+            heartbeat_timeout: FIRST_HEARTBEAT_TIMEOUT,
+            leader_heard_at: Now::ZERO,
+            relay_heard_at: Now::ZERO,
+            unheard_at: None,
+            complained_at: Now::ZERO,
+        }
+    }
+
+    /// The route of the current session.
+    pub fn route(&self) -> Option<Route> {
+        match self.session {
+            Session::Closed => None,
+            Session::Opening { route, .. } | Session::Open(route) => Some(route),
+        }
+    }
+
+    /// The relay that the current session goes through.
+    pub fn via(&self) -> Option<Peer> {
+        if let Some(Route::Captain(relay)) = self.route() { Some(relay) } else { None }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.session, Session::Open(_))
+    }
+
+    pub fn session_id(&self) -> u64 {
+        self.session_id
+    }
+
+    pub fn heartbeat_timeout(&self) -> Duration {
+        self.heartbeat_timeout
+    }
+
+    pub fn leader_silent_for(&self, now: Now) -> Duration {
+        now.saturating_sub(self.leader_heard_at)
+    }
+
+    /// The leader's announcement, for a relay to repeat.
+    pub fn announcement(&self) -> Down {
+        Down::Lead { term: self.term, coordinators: self.coordinators.clone() }
+    }
+
+    pub fn assign_relay(&mut self, relay: Option<Peer>) {
+        self.assigned_relay = relay;
+    }
+
+    pub fn on_opened(&mut self, route: Route) {
+        self.on_closed(route);
+        self.routes.insert(route, None);
+    }
+
+    pub fn on_closed(&mut self, route: Route) {
+        self.routes.remove(&route);
+        if self.route() == Some(route) {
+            self.session = Session::Closed;
+        }
+    }
+
+    /// Handles announcements and heartbeats. Returns any other message of the current session.
+    pub fn receive(
+        &mut self,
+        now: Now,
+        route: Route,
+        down: Down,
+        out: &mut Vec<Effect>,
+    ) -> Option<Down> {
+        if matches!(route, Route::Captain(_)) {
+            self.relay_heard_at = now;
+        }
+        match down {
+            Down::Lead { term, coordinators } => self.on_announced(route, term, coordinators, out),
+            _ if self.route() != Some(route) => {}
+            Down::Beat { patience: timeout } => {
+                self.leader_heard_at = now;
+                self.heartbeat_timeout = timeout.min(HEARTBEAT_TIMEOUT_MAX);
+            }
+            Down::To(..) | Down::All(_) => {
+                self.leader_heard_at = now;
+                return Some(down);
+            }
+        }
+        None
+    }
+
+    fn on_announced(
+        &mut self,
+        route: Route,
+        term: u64,
+        coordinators: Vec<String>,
+        out: &mut Vec<Effect>,
+    ) {
+        let Some(announced) = self.routes.get_mut(&route) else { return };
+        *announced = Some(term);
+        if term < self.term {
+            return;
+        }
+        // A relay repeats the announcement when its own session restarts. The sessions that go
+        // through it must then restart too.
+        if term > self.term || self.route() == Some(route) {
+            self.session = Session::Closed;
+        }
+        self.term = term;
+        if self.coordinators != coordinators {
+            self.coordinators.clone_from(&coordinators);
+            out.push(Effect::Coordinators(coordinators));
+        }
+    }
+
+    /// Returns whether the host should act on a notice of the current session.
+    pub fn accept(&mut self, now: Now, notice: &Notice) -> bool {
+        match notice {
+            Notice::Welcome { session, .. } if *session != self.session_id => return false,
+            Notice::Welcome { .. } => {
+                self.session = self.route().map_or(self.session, Session::Open)
+            }
+            Notice::Unheard => self.unheard_at = Some(now),
+            Notice::Refused(_) | Notice::End(_) => {}
+            // Notices build on each other, and before the welcome the host may have missed some.
+            _ => return self.is_open(),
+        }
+        true
+    }
+
+    /// Moves the session to the best open route. Returns whether the route has changed.
+    pub fn choose_route(&mut self, now: Now) -> bool {
+        let to_leader = self.routes.iter().filter(|&(_, &term)| term == Some(self.term));
+        let best = to_leader.map(|(&route, _)| route).max_by_key(|&route| match route {
+            Route::Captain(relay) if self.is_preferred(now, relay) => 2,
+            Route::Coordinator(_) => 1,
+            Route::Captain(_) => 0,
+        });
+        if best == self.route() {
+            return false;
+        }
+        self.session =
+            best.map_or(Session::Closed, |route| Session::Opening { route, hello_at: now });
+        self.session_id += 1;
+        self.leader_heard_at = now;
+        true
+    }
+
+    /// Whether this is the relay that the leader has assigned, and it has been heard lately.
+    fn is_preferred(&self, now: Now, relay: Peer) -> bool {
+        self.assigned_relay == Some(relay) && now < self.relay_heard_at + self.heartbeat_timeout / 2
+    }
+
+    /// Tells the runtime which connections to keep. An old route stays open until the new one
+    /// works, because the leader takes a closed connection for the death of the host.
+    pub fn update_connections(&mut self, now: Now, out: &mut Vec<Effect>) {
+        let is_direct = self.is_open() && self.via().is_none();
+        let is_connected = |relay: &Peer| self.routes.contains_key(&Route::Captain(*relay));
+        let old_relay = self.dialled.relay().filter(|relay| !is_direct && is_connected(relay));
+        // A host stays behind its relay while it waits for a new leader's welcome. Otherwise every
+        // failover would make all hosts connect to the coordinators at once.
+        let has_worked = |relay| self.is_open() || self.dialled == Dialled::OnlyRelay(relay);
+        let is_relayed = self.via().is_some_and(|it| has_worked(it) && self.is_preferred(now, it));
+        let wanted = match old_relay.or(self.assigned_relay) {
+            Some(relay) if is_relayed => Dialled::OnlyRelay(relay),
+            Some(relay) => Dialled::CoordinatorsAnd(relay),
+            None => Dialled::Coordinators,
+        };
+        if std::mem::replace(&mut self.dialled, wanted) != wanted {
+            let coordinators = wanted.has_coordinators();
+            out.push(Effect::Dial { coordinators, captain: wanted.relay() });
+            // The runtime closes the other routes without sending an event.
+            self.routes.retain(|route, _| match *route {
+                Route::Coordinator(_) => coordinators,
+                Route::Captain(relay) => wanted.relay() == Some(relay),
+            });
+        }
+    }
+
+    /// Returns true if the last `Hello` has gone unanswered for too long and must be sent again.
+    pub fn retry_hello(&mut self, now: Now) -> bool {
+        match &mut self.session {
+            Session::Opening { hello_at, .. } if now > *hello_at + self.timeouts.hello_retry => {
+                *hello_at = now;
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Tells every coordinator if the host cannot hear the leader, or the leader cannot hear the
+    /// host. When enough hosts say so, the coordinators elect another leader.
+    pub fn report_lost_leader(&mut self, now: Now, testimony: &Testimony, out: &mut Vec<Effect>) {
+        let is_unheard =
+            self.unheard_at.is_some_and(|at| now < at + self.timeouts.leader_silence / 2);
+        let is_silent =
+            self.leader_silent_for(now) > self.timeouts.leader_silence.max(self.heartbeat_timeout);
+        if (is_unheard || is_silent) && now > self.complained_at + LEADER_LOST_REPEAT {
+            self.complained_at = now;
+            for &route in self.routes.keys().filter(|it| matches!(it, Route::Coordinator(_))) {
+                out.push(Effect::Up(route, Up::Testimony(testimony.clone())));
+                out.push(Effect::Up(route, Up::Adrift));
+            }
+        }
+    }
+
+    /// This process did not run for `pause`, so that time does not count as the others' silence.
+    pub fn on_process_paused(&mut self, now: Now, pause: Duration) {
+        self.leader_heard_at += pause;
+        self.relay_heard_at += pause;
+        // The host is about to read `Unheard` notices that its own pause has caused. They are no
+        // reason to ask for another leader.
+        if pause > self.heartbeat_timeout / 2 {
+            self.complained_at = now + self.timeouts.leader_silence / 2;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{Mark, RunId};
+
+    use super::*;
+    use crate::testing::{ms, peer};
+
+    fn announce(client: &mut Client, route: Route, term: u64) {
+        let down = Down::Lead { term, coordinators: Vec::new() };
+        client.receive(ms(0), route, down, &mut Vec::new());
+    }
+
+    fn welcome(session: u64) -> Notice {
+        Notice::Welcome { session, run: RunId(0), spec: Box::default(), mark: Mark::default() }
+    }
+
+    #[test]
+    fn a_host_stays_behind_its_relay_through_a_failover() {
+        let (mut client, route, mut out) = (Client::new(), Route::Captain(peer(1)), Vec::new());
+        client.assign_relay(Some(peer(1)));
+        client.on_opened(route);
+        announce(&mut client, route, 1);
+        assert!(client.choose_route(ms(0)));
+        assert!(client.accept(ms(0), &welcome(1)));
+        client.update_connections(ms(0), &mut out);
+        assert!(matches!(out.pop(), Some(Effect::Dial { coordinators: false, .. })));
+
+        announce(&mut client, route, 2);
+        assert!(client.choose_route(ms(0)));
+        client.update_connections(ms(0), &mut out);
+        assert_eq!((client.session_id(), client.via()), (2, Some(peer(1))));
+        assert!(out.is_empty(), "{out:?}");
+    }
+
+    #[test]
+    fn notices_count_only_after_the_welcome_to_the_current_session() {
+        let (mut client, notice) = (Client::new(), Notice::Seat(None));
+        for nth in [0, 1] {
+            client.on_opened(Route::Coordinator(nth));
+            announce(&mut client, Route::Coordinator(nth), nth as u64 + 1);
+            assert!(client.choose_route(ms(0)));
+        }
+        assert!(!client.accept(ms(0), &welcome(1)) && !client.accept(ms(0), &notice));
+        assert_eq!([3000, 3001, 3002].map(|now| client.retry_hello(ms(now))), [false, true, false]);
+        assert!(client.accept(ms(0), &welcome(2)) && client.accept(ms(0), &notice));
+    }
+}

@@ -1,0 +1,163 @@
+//! The service that rank 0 of each group provides in a large run.
+//!
+//! A relay carries the control messages of its *members*: the other hosts of its group, and a few
+//! spares. It batches their requests, so the leader has one connection per group and not per host.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{Down, Epoch, Incarnation, Now, Peer, Request, Step};
+
+use crate::io::{Effect, MemberId};
+
+/// How long a request may wait for others to share its batch.
+const URGENT_LINGER: Duration = Duration::from_millis(1);
+const ROUTINE_LINGER: Duration = Duration::from_millis(50);
+const BATCH_MAX: usize = 1024;
+
+/// Requests to the leader, each with the host that makes it.
+pub type Batch = Vec<(Incarnation, Request)>;
+
+#[derive(Debug, Default)]
+struct Member {
+    /// The relay learns who a member is from its first request.
+    host: Option<Incarnation>,
+    heard_at: Now,
+    /// The round of its last vote.
+    voted_in: Option<(Epoch, Step)>,
+}
+
+#[derive(Debug, Default)]
+pub struct Relay {
+    members: BTreeMap<MemberId, Member>,
+    /// The hosts of the relay's own group. The other members are spares, and do not vote.
+    voters: BTreeSet<Incarnation>,
+    batch: Batch,
+    flush_at: Option<Now>,
+}
+
+impl Relay {
+    pub fn set_group(&mut self, group: &[Peer]) {
+        self.voters = group.iter().map(|peer| peer.incarnation).collect();
+    }
+
+    /// When the batch must leave for the leader.
+    pub fn flush_at(&self) -> Option<Now> {
+        self.flush_at
+    }
+
+    pub fn is_batch_full(&self) -> bool {
+        self.batch.len() >= BATCH_MAX
+    }
+
+    pub fn take_batch(&mut self) -> Batch {
+        self.flush_at = None;
+        std::mem::take(&mut self.batch)
+    }
+
+    pub fn on_heard(&mut self, now: Now, member: MemberId) {
+        self.members.entry(member).or_default().heard_at = now;
+    }
+
+    pub fn enqueue(&mut self, now: Now, member: MemberId, requests: Batch) {
+        for (host, request) in requests {
+            let sender = self.members.entry(member).or_default();
+            sender.host = Some(host);
+            if let Request::Vote(vote) = &request {
+                sender.voted_in = Some((vote.epoch, vote.step));
+            }
+            let due = now + self.linger(&request);
+            self.flush_at = Some(self.flush_at.map_or(due, |at| at.min(due)));
+            self.batch.push((host, request));
+        }
+    }
+
+    fn linger(&self, request: &Request) -> Duration {
+        match request {
+            Request::Report(report) if report.trouble.is_none() => ROUTINE_LINGER,
+            // A commit needs every vote, so only a group's last vote is urgent. If votes were sent
+            // one by one, they would queue at the leader in front of the one that decides.
+            Request::Vote(vote) => {
+                let has_yet_to_vote = |member: &Member| {
+                    member.voted_in != Some((vote.epoch, vote.step))
+                        && member.host.is_some_and(|host| self.voters.contains(&host))
+                };
+                let is_last = !self.members.values().any(has_yet_to_vote);
+                if is_last { Duration::ZERO } else { ROUTINE_LINGER }
+            }
+            _ => URGENT_LINGER,
+        }
+    }
+
+    /// Returns the host that has gone, unless it has connected again in the meantime.
+    pub fn on_closed(&mut self, member: MemberId) -> Option<Incarnation> {
+        let host = self.members.remove(&member)?.host?;
+        self.members.values().all(|other| other.host != Some(host)).then_some(host)
+    }
+
+    pub fn forward(&self, host: Incarnation, down: Down, out: &mut Vec<Effect>) {
+        let connections = self.members.iter().filter(|(_, member)| member.host == Some(host));
+        out.push(Effect::ToMembers(connections.map(|(&id, _)| id).collect(), down));
+    }
+
+    /// The message is built only if there are members, and most hosts have none.
+    pub fn broadcast(&self, down: impl FnOnce() -> Down, out: &mut Vec<Effect>) {
+        if !self.members.is_empty() {
+            out.push(Effect::ToMembers(self.members.keys().copied().collect(), down()));
+        }
+    }
+
+    pub fn disconnect_all(&mut self, out: &mut Vec<Effect>) {
+        out.extend(std::mem::take(&mut self.members).into_keys().map(Effect::CloseMember));
+    }
+
+    /// A member that hears the relay stays with it, even if its own messages are lost. Closing
+    /// the connection makes it try the coordinators.
+    pub fn disconnect_silent(&mut self, now: Now, timeout: Duration, out: &mut Vec<Effect>) {
+        let silent = self.members.extract_if(.., |_, member| now > member.heard_at + timeout);
+        out.extend(silent.map(|(member, _)| Effect::CloseMember(member)));
+    }
+
+    pub fn on_process_paused(&mut self, pause: Duration) {
+        self.members.values_mut().for_each(|member| member.heard_at += pause);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{ms, peer, vote};
+
+    fn report() -> Request {
+        Request::Report(Box::default())
+    }
+
+    #[test]
+    fn only_the_last_vote_of_the_group_is_sent_at_once() {
+        let mut relay = Relay::default();
+        // Host 3 talks to the leader directly, and host 4 is a spare.
+        relay.set_group(&[0, 1, 2, 3].map(peer));
+        let mut linger = |nth, request| {
+            relay.enqueue(ms(0), MemberId(nth), vec![(Incarnation(nth), request)]);
+            relay.flush_at.take().unwrap()
+        };
+        for nth in [1, 2, 4] {
+            assert_eq!(linger(nth, report()), ROUTINE_LINGER);
+        }
+        for generation in [1, 2] {
+            assert_eq!(linger(2, Request::Vote(vote(generation, 7))), ROUTINE_LINGER);
+            assert_eq!(linger(1, Request::Vote(vote(generation, 7))), Duration::ZERO);
+        }
+    }
+
+    #[test]
+    fn a_host_is_gone_only_when_its_last_connection_closes() {
+        let mut relay = Relay::default();
+        for member in [1, 2] {
+            relay.enqueue(ms(0), MemberId(member), vec![(Incarnation(9), report())]);
+        }
+        assert_eq!([1, 2].map(|it| relay.on_closed(MemberId(it))), [None, Some(Incarnation(9))]);
+    }
+}

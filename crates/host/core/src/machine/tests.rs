@@ -1,0 +1,260 @@
+//! One host, driven through its public interface. The simulator tests hosts together.
+
+use spareline_protocol::{
+    Down, Epoch, GroupId, Identity, Model, RestoreId, RunId, Share, Step, Up, Vote,
+};
+
+use super::*;
+use crate::{io::Route, testing::*};
+
+const LEADER: Route = Route::Coordinator(0);
+
+/// A host in `g0r0` that has allocated its memory and has run its warm-up pass.
+struct Fixture {
+    host: Host,
+    /// The task that the trainer has been given and has not answered.
+    task: Option<Task>,
+    /// The effects of the latest event, apart from a task.
+    effects: Vec<Effect>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self::with_layout(layout())
+    }
+
+    fn with_layout(layout: Layout) -> Self {
+        let (name, domain, wish) = Default::default();
+        let identity =
+            Identity { name, domain, run_name: None, peer: peer(0), wish, last_step: None };
+        let model = Model { parameters: 1, facts: Vec::new() };
+        let host = Host::new(Config { identity, model, remembered: None });
+        let mut it = Self { host, task: None, effects: Vec::new() };
+        it.handle(Event::RouteOpened(LEADER));
+        it.handle(Event::Down(LEADER, Down::Lead { term: 1, coordinators: Vec::new() }));
+        let (run, spec) = (RunId(1), Box::new(spec()));
+        it.tell(Notice::Welcome { session: 1, run, spec, mark: Mark::default() });
+        it.tell(Notice::Lane(lane(&[0, 1, 2])));
+        it.tell(Notice::Seat(Some(assignment())));
+        assert!(matches!(it.answer(Done::Prepared(layout)), Task::Prepare { .. }));
+        assert!(matches!(it.answer(Done::Warm { after: ms(0) }), Task::Warm(_)));
+        it
+    }
+
+    /// A new host in a run that is paused after step 25. It has prefetched the checkpoint of step 20.
+    fn prefetched() -> Self {
+        let (mut it, source) = (Self::new(), shard(20, &[1]));
+        it.advance(&[], round(&[], 26));
+        it.tell(Notice::Duty(Duty::Load { restore: RestoreId(1), sources: vec![source.clone()] }));
+        assert!(it.fetches_a_shard());
+        it.handle(Event::Fetched(source.shard.id, Some(Bytes::new())));
+        assert!(matches!(it.answer(Done::Changed), Task::Install(_)));
+        assert!(it.task.is_none() && it.host.holds().is_none());
+        it
+    }
+
+    /// A host that has resynced to step 4 from the groups 1 and 2, and has met its group.
+    fn resynced() -> Self {
+        let mut it = Self::new();
+        it.advance(&[], round(&[1, 2], 5));
+        for index in 0..4 {
+            assert_eq!(it.activity(), (HostPhase::Resync, Some(Blocker::Peers)));
+            it.send_chunk(4, index);
+            assert!(matches!(it.answer(Done::Changed), Task::Install(_)));
+        }
+        assert!(matches!(it.answer(Done::Digest(DIGEST)), Task::Digest));
+        it.tell(Notice::Warm { crew_version: 1 });
+        assert!(matches!(it.answer(Done::Warm { after: ms(0) }), Task::Warm(_)));
+        it
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.effects.clear();
+        for effect in self.host.handle(Now::ZERO, event) {
+            match effect {
+                Effect::Task(task) => assert!(self.task.replace(task).is_none()),
+                effect => self.effects.push(effect),
+            }
+        }
+        assert_eq!(self.host.check_invariants(), Ok(()));
+    }
+
+    fn tell(&mut self, notice: Notice) {
+        self.handle(Event::Down(LEADER, Down::All(notice)));
+    }
+
+    fn advance(&mut self, commits: &[StepRecord], round: Round) {
+        self.tell(Notice::Advance { mark: Mark::default(), records: commits.to_vec(), round });
+    }
+
+    fn restore(&mut self, step: u64) {
+        let (restore, epoch) = (RestoreId(1), Epoch(2));
+        self.advance(&[], Round { restore, epoch, loading: true, ..round(&[], step + 1) });
+    }
+
+    /// Answers the task in flight, and returns it.
+    fn answer(&mut self, done: Done) -> Task {
+        let task = self.task.take().expect("a task");
+        self.handle(Event::Done(done));
+        task
+    }
+
+    fn send(&mut self, from: u64, message: PeerMessage, value: f32) {
+        self.handle(Event::FromPeer { peer: peer(from), message, payload: float(value) });
+    }
+
+    fn send_chunk(&mut self, step: u64, index: u32) {
+        let at = at(step);
+        self.send(
+            1,
+            PeerMessage::State {
+                at,
+                share: Share { index, of: 4 },
+                piece: Share { index: 0, of: 1 },
+                digest: DIGEST,
+            },
+            0.0,
+        );
+    }
+
+    fn send_part(&mut self, from: u32, generation: u64, step: u64, value: f32) {
+        let (step, group) = (Step(step), GroupId(from));
+        let part = PeerMessage::Part { epoch: Epoch(generation), step, block: 0, group };
+        self.send(from.into(), part, value);
+    }
+
+    fn compute(&mut self, value: f32) {
+        let done = Done::Computed {
+            gradient: float(value),
+            finite: true,
+            digest: DIGEST,
+            loss: None,
+            stop_asked_in: None,
+        };
+        assert!(matches!(self.answer(done), Task::Compute { .. }));
+    }
+
+    fn fetches_a_shard(&self) -> bool {
+        self.effects.iter().any(|effect| matches!(effect, Effect::Fetch(_)))
+    }
+
+    fn vote(&self) -> Option<Vote> {
+        self.effects.iter().find_map(|effect| match effect {
+            Effect::Up(_, Up::Requests(requests)) => match requests[..] {
+                [(_, Request::Vote(vote))] => Some(vote),
+                _ => None,
+            },
+            _ => None,
+        })
+    }
+
+    fn activity(&self) -> (HostPhase, Option<Blocker>) {
+        let activity = self.host.report(Now::ZERO).activity;
+        (activity.phase, activity.waits_for)
+    }
+
+    /// The sum that the trainer has been told to apply.
+    fn update(&self) -> Option<Bytes> {
+        if let Some(Task::Apply { sum, .. }) = &self.task {
+            Some(sum.blocks[0].clone())
+        } else {
+            None
+        }
+    }
+}
+
+#[test]
+fn a_step_is_computed_reduced_and_voted_on_and_applied_only_after_its_commit() {
+    let mut it = Fixture::resynced();
+    it.advance(&[], Round { epoch: Epoch(2), ..round(&[0, 1], 5) });
+    assert_eq!(it.activity(), (HostPhase::Compute, None));
+    it.compute(1.0);
+    assert_eq!(it.activity(), (HostPhase::Reduce, Some(Blocker::Peers)));
+    it.send_part(1, 2, 5, 2.0);
+    assert_eq!(it.vote(), Some(vote(2, 5)));
+    assert_eq!((it.activity(), it.update()), ((HostPhase::Idle, Some(Blocker::Leader)), None));
+
+    let commit = StepRecord { epoch: Epoch(2), ..commit(&[0, 1], 5) };
+    it.advance(&[commit], Round { epoch: Epoch(2), ..round(&[0, 1], 6) });
+    assert_eq!((it.activity(), it.update()), ((HostPhase::Update, None), Some(float(3.0))));
+}
+
+#[test]
+fn a_redone_step_has_nothing_of_the_fenced_group() {
+    let mut it = Fixture::resynced();
+    it.advance(&[], Round { epoch: Epoch(2), ..round(&[0, 1, 2], 5) });
+    it.compute(1.0);
+    it.send_part(2, 2, 5, 100.0);
+    // Group 1 hears of the fence first.
+    it.send_part(1, 3, 5, 2.0);
+    it.advance(&[], Round { epoch: Epoch(3), ..round(&[0, 1], 5) });
+    assert_eq!(it.vote(), Some(vote(3, 5)));
+
+    let commit = StepRecord { epoch: Epoch(3), ..commit(&[0, 1], 5) };
+    it.advance(&[commit], Round { epoch: Epoch(3), ..round(&[0, 1], 6) });
+    assert_eq!(it.update(), Some(float(3.0)));
+}
+
+#[test]
+fn a_group_that_rejoins_fetches_the_sum_that_it_missed_and_then_computes() {
+    let mut it = Fixture::resynced();
+    it.advance(&[commit(&[1, 2], 5)], Round { epoch: Epoch(2), ..round(&[0, 1, 2], 6) });
+    let [(source, PeerMessage::WantSum { at, .. })] = sent(&mut it.effects)[..] else { panic!() };
+    it.send(source.incarnation.0, PeerMessage::Sum { at, block: 0 }, 5.0);
+    assert_eq!(it.update(), Some(float(5.0)));
+    it.answer(Done::Applied { before: DIGEST, after: Digest(8) });
+    assert!(matches!(it.task, Some(Task::Compute { step: Step(6), .. })));
+}
+
+#[test]
+fn a_bad_copy_is_tried_again_in_one_chunk_until_that_proves_too_slow() {
+    let chunks_wanted = |it: &mut Fixture| {
+        sent(&mut it.effects).into_iter().find_map(|(_, message)| match message {
+            PeerMessage::WantState { share: chunk, .. } => Some(chunk.of),
+            _ => None,
+        })
+    };
+    let summed_bytes = 4 << 20;
+    let mut it =
+        Fixture::with_layout(Layout { summed_bytes, update_may_span_shares: true, ..layout() });
+    it.advance(&[], round(&[1, 2], 5));
+    for index in 0..4 {
+        it.send_chunk(4, index);
+        it.answer(Done::Changed);
+    }
+    it.answer(Done::Digest(Digest(8)));
+    assert_eq!(chunks_wanted(&mut it), Some(1));
+    for step in 5..8 {
+        it.advance(&[commit(&[1, 2], step)], round(&[1, 2], step + 1));
+    }
+    assert_eq!(chunks_wanted(&mut it), Some(4));
+}
+
+#[test]
+fn a_prefetch_becomes_the_state_once_the_log_names_it_and_its_digest_is_right() {
+    for digest in [DIGEST, Digest(8)] {
+        let mut it = Fixture::prefetched();
+        it.restore(20);
+        assert!(matches!(it.answer(Done::Digest(digest)), Task::Digest));
+        assert_eq!(it.host.holds().is_some(), digest == DIGEST);
+    }
+}
+
+#[test]
+fn a_prefetch_of_another_checkpoint_is_ignored() {
+    let mut it = Fixture::prefetched();
+    it.restore(10);
+    assert!(it.task.is_none());
+    let mut it = Fixture::prefetched();
+    it.restore(0);
+    assert!(matches!(it.task, Some(Task::Seed)));
+}
+
+#[test]
+fn a_chunk_of_a_live_copy_ends_the_prefetch() {
+    let mut it = Fixture::prefetched();
+    it.send_chunk(25, 0);
+    it.answer(Done::Changed);
+    it.restore(20);
+    assert!(it.fetches_a_shard());
+}

@@ -1,0 +1,583 @@
+//! This host's copy of its rank's model state: how it gets one, and how it keeps it current.
+//!
+//! ```text
+//!            ┌─► Seeded ─────┐   the run starts
+//!    Empty ──┼─► Loading ────┼─► Verified ◄─┐ applies each committed sum
+//!      ▲     └─► Resyncing ──┘      │ └─────┘
+//!      └────────── Discard ─────────┘
+//! ```
+//!
+//! The bytes live in the trainer. This module knows what they hold, and chooses the tasks that
+//! change them. A method that finds the state unusable returns a [`Discard`], and the caller then
+//! drops everything else that depends on the state.
+
+mod checkpoint;
+mod discard;
+mod fetcher;
+pub mod pieces;
+mod resync;
+mod sums;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use spareline_protocol::{Digest, Incarnation, Now, Rank, ShardId, Share, Slot, Step, StepRecord};
+
+use self::{checkpoint::Load, resync::Resync, sums::Sums};
+pub use self::{checkpoint::ShardLocations, discard::Discard, pieces::Chunk};
+use super::{
+    io::{Effect, Record},
+    task::{Layout, Sum, Task},
+    trainer::{Job, Order},
+    view::ClusterView,
+};
+
+/// What the trainer's memory holds.
+#[derive(Debug)]
+enum State {
+    Empty,
+    /// The initial state of the run, whose digest has not been taken yet.
+    Seeded,
+    Loading(Load),
+    Resyncing(Box<Resync>),
+    Verified(Verified),
+}
+
+/// A complete state whose digest has been checked. Only such a state is reported, copied or
+/// computed from.
+#[derive(Clone, Copy, Debug)]
+pub struct Verified {
+    pub step: Step,
+    pub digest: Digest,
+    verified_at: Now,
+    /// The host has taken this state to another group, and its history does not say so yet.
+    has_unrecorded_move: bool,
+}
+
+impl Verified {
+    fn new(now: Now, step: Step, digest: Digest) -> Self {
+        Self { step, digest, verified_at: now, has_unrecorded_move: false }
+    }
+}
+
+/// The memory that the trainer has allocated for one rank.
+#[derive(Debug)]
+struct Memory {
+    /// The host's latest slot. A spare keeps its memory, because its lane may yet need the state.
+    slot: Slot,
+    layout: Layout,
+    state: State,
+}
+
+#[derive(Debug, Default)]
+pub struct Replica {
+    memory: Option<Memory>,
+    pub sums: Sums,
+    pub shard_locations: ShardLocations,
+    /// A checkpoint that is being fetched before the log names it. It can start even before the
+    /// trainer has allocated the memory.
+    prefetch: Option<Load>,
+    /// For the next resync only, because a large state may not arrive in time as one chunk. See
+    /// [`Layout::update_may_span_shares`].
+    resyncs_in_one_chunk: bool,
+}
+
+/// What the replica holds.
+impl Replica {
+    fn state(&self) -> &State {
+        self.memory.as_ref().map_or(&State::Empty, |memory| &memory.state)
+    }
+
+    fn state_mut(&mut self) -> Option<&mut State> {
+        self.memory.as_mut().map(|memory| &mut memory.state)
+    }
+
+    fn resync_mut(&mut self) -> Option<&mut Resync> {
+        if let State::Resyncing(resync) = self.state_mut()? { Some(resync) } else { None }
+    }
+
+    fn verified_mut(&mut self) -> Option<&mut Verified> {
+        if let State::Verified(verified) = self.state_mut()? { Some(verified) } else { None }
+    }
+
+    pub fn layout(&self) -> Option<&Layout> {
+        self.memory.as_ref().map(|memory| &memory.layout)
+    }
+
+    pub fn rank(&self) -> Option<Rank> {
+        self.memory.as_ref().map(|memory| memory.slot.rank)
+    }
+
+    pub fn verified(&self) -> Option<Verified> {
+        if let State::Verified(verified) = self.state() { Some(*verified) } else { None }
+    }
+
+    pub fn has_digest(&self, digest: Digest) -> bool {
+        self.verified().is_some_and(|verified| verified.digest == digest)
+    }
+
+    /// Whether this is the state that the current round starts from.
+    pub fn is_current(&self, view: &ClusterView) -> bool {
+        self.verified().is_some_and(|verified| verified.step.next() == view.round.step)
+    }
+
+    /// Whether the state is verified, and the sum of its next step is at hand.
+    pub fn has_update_ready(&self) -> bool {
+        self.verified().is_some_and(|Verified { step, .. }| self.sums.reach(step) > step)
+    }
+
+    /// While the run is paused no step checks the state, but peers and checkpoints still copy it.
+    pub fn is_checksum_due(&self, now: Now, view: &ClusterView) -> bool {
+        let is_old = |it: Verified| now > it.verified_at + view.timeouts().idle_checksum;
+        view.is_paused() && self.verified().is_some_and(is_old)
+    }
+
+    /// Whether a single participant must slow down for this host to catch up.
+    pub fn is_lagging(&self, view: &ClusterView) -> bool {
+        match self.state() {
+            // A standby is admitted only if it has applied one step by the time the next commits.
+            State::Verified(verified) => verified.step < view.last_committed(),
+            // Sums that came any faster would fill the link, and leave no room for chunks.
+            State::Resyncing(resync) => {
+                resync.step() < view.last_committed() || resync.is_starved()
+            }
+            State::Empty | State::Seeded | State::Loading(_) => false,
+        }
+    }
+
+    /// How many thousandths of the state have been fetched, and the peer of the latest chunk.
+    pub fn fetch_progress(&self) -> (u16, Option<Incarnation>) {
+        match self.state() {
+            State::Resyncing(resync) => (resync.permille(), resync.last_source()),
+            State::Loading(load) => (load.permille(), None),
+            State::Empty | State::Seeded | State::Verified(_) => (0, None),
+        }
+    }
+
+    /// When the next chunk is to be requested.
+    pub fn wake_at(&self, view: &ClusterView) -> Option<Now> {
+        let State::Resyncing(resync) = self.state() else { return None };
+        resync.due_at().filter(|_| !view.is_spare())
+    }
+
+    /// Whether the memory holds nothing that a prefetched shard could overwrite.
+    fn is_blank(&self) -> bool {
+        match self.state() {
+            State::Empty => true,
+            State::Resyncing(resync) => !resync.has_chunks(),
+            State::Seeded | State::Loading(_) | State::Verified(_) => false,
+        }
+    }
+
+    /// The step that the state's next update starts from, if the state follows the run.
+    fn step(&self) -> Option<Step> {
+        match self.state() {
+            State::Verified(verified) => Some(verified.step),
+            State::Resyncing(resync) => Some(resync.step()),
+            State::Empty | State::Seeded | State::Loading(_) => None,
+        }
+    }
+
+    /// Returns the first rule that does not hold. `applying` is the update whose result is wanted.
+    pub fn broken_invariant(
+        &self,
+        view: &ClusterView,
+        applying: Option<Step>,
+    ) -> Option<&'static str> {
+        let slots = self.memory.as_ref().map(|memory| memory.slot).zip(view.slot());
+        let rules = [
+            (
+                slots.is_none_or(|(own, assigned)| own == assigned),
+                "the memory is for the assigned slot",
+            ),
+            (
+                self.step().is_none_or(|it| it <= view.last_committed()),
+                "the state is of a committed step",
+            ),
+            (
+                self.step().is_none_or(|it| self.sums.are_consecutive_after(it)),
+                "no update is skipped",
+            ),
+            (applying.is_none_or(|it| self.step() == Some(it.previous())), "updates run in order"),
+            (self.prefetch.is_none() || self.is_blank(), "a prefetch overwrites no state"),
+            (
+                !matches!(self.state(), State::Resyncing(it) if !it.accounts_for_every_chunk()),
+                "a resync loses track of no chunk",
+            ),
+        ];
+        rules.into_iter().find(|(holds, _)| !holds).map(|(_, rule)| rule)
+    }
+}
+
+/// What the leader says.
+impl Replica {
+    pub fn on_assigned(&mut self, slot: Slot) -> Result<(), Discard> {
+        let Some(memory) = &mut self.memory else { return Ok(()) };
+        if memory.slot.rank != slot.rank {
+            return Err(Discard::RankChanged);
+        }
+        if std::mem::replace(&mut memory.slot, slot) != slot {
+            self.verified_mut().into_iter().for_each(|it| it.has_unrecorded_move = true);
+        }
+        Ok(())
+    }
+
+    /// Records that the state now serves another group. A step that the host has voted for is
+    /// recorded under its former slot, so the move is recorded after that step.
+    pub fn record_move(&mut self, view: &ClusterView, has_voted: bool, out: &mut Vec<Effect>) {
+        let Some(Memory { slot, state: State::Verified(state), .. }) = &mut self.memory else {
+            return;
+        };
+        let is_voted = |step| self.sums.get(step).is_some_and(|next| next.voted_as.is_some());
+        if state.has_unrecorded_move && !has_voted && !is_voted(state.step.next()) {
+            state.has_unrecorded_move = false;
+            let Verified { step, digest, .. } = *state;
+            view.record(Record::Resynced { step, slot: *slot, digest, bytes: 0 }, out);
+        }
+    }
+
+    /// Queues a committed step. `staged` is its sum, if this host voted for the step in that slot.
+    pub fn on_commit(
+        &mut self,
+        view: &ClusterView,
+        commit: StepRecord,
+        staged: Option<(Slot, Sum)>,
+    ) -> Result<(), Discard> {
+        if staged.is_none() && view.is_spare() {
+            return Err(Discard::Outdated);
+        }
+        let Some(Memory { slot, layout, state }) = &self.memory else { return Ok(()) };
+        if let State::Empty | State::Loading(_) = state {
+            return Ok(());
+        }
+        let at = view.state_id(slot.rank, commit.step);
+        if let Some((voted_as, sum)) = staged {
+            self.sums.push_staged(commit, at, voted_as, sum);
+        } else if let Some(blocks) = view.blocks(layout, slot.rank, commit.roster.len()) {
+            self.sums.push_missed(commit, at, blocks);
+        }
+        Ok(())
+    }
+
+    /// Checks that the state can still catch up with the run.
+    pub fn on_new_round(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        has_missed_commits: bool,
+        is_applying: bool,
+    ) -> Result<(), Discard> {
+        let Some(Memory { layout, state, .. }) = &mut self.memory else { return Ok(()) };
+        let (committed, backlog_max) = (view.last_committed(), Sums::backlog_max(layout));
+        let backlog = |step: Step| committed.0.saturating_sub(step.0);
+        let is_lost = match state {
+            State::Empty => false,
+            // The run has taken a step, so the seed or the checkpoint is no longer its state.
+            State::Seeded | State::Loading(_) => !view.round.loading,
+            State::Verified(verified) => has_missed_commits || backlog(verified.step) > backlog_max,
+            State::Resyncing(resync) => {
+                if !is_applying {
+                    resync.restart_if_cheaper(committed);
+                }
+                let is_backlog_full = backlog(resync.step()) >= backlog_max;
+                if is_backlog_full {
+                    resync.stop_waiting();
+                }
+                // A state that is too large to arrive in one chunk must be tried in chunks again.
+                let is_too_large = layout.update_may_span_shares
+                    && resync.is_one_chunk()
+                    && !resync.has_chunks()
+                    && is_backlog_full;
+                has_missed_commits
+                    || is_too_large
+                    || resync.has_chunks() && backlog(resync.step()) > backlog_max
+            }
+        };
+        if is_lost {
+            self.sums.avoid_silent_sources(now);
+            return Err(Discard::TooFarBehind);
+        }
+        Ok(())
+    }
+
+    pub fn discard(&mut self, view: &ClusterView, reason: Discard, out: &mut Vec<Effect>) {
+        if let Some(Verified { step, .. }) = self.verified() {
+            view.record(Record::Discarded { step, why: reason.why() }, out);
+        }
+        self.memory.take_if(|_| reason == Discard::RankChanged);
+        self.state_mut().into_iter().for_each(|state| *state = State::Empty);
+        if reason.keeps_sums() { self.sums.stop_fetching() } else { self.sums.clear() }
+    }
+}
+
+/// Fetching what the state lacks.
+impl Replica {
+    /// Starts a load or a resync if the state is empty, and sends the requests that are due.
+    pub fn fetch(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        out: &mut Vec<Effect>,
+    ) -> Result<(), Discard> {
+        self.fetch_shards(now, view, out);
+        let (Some(Memory { slot, layout, state }), Some(spec)) = (&mut self.memory, view.spec())
+        else {
+            return Ok(());
+        };
+        let at = view.state_id(slot.rank, view.last_committed());
+        let has_heard_of_round = view.round.step > Step(0);
+        if matches!(state, State::Empty) && !view.is_spare() && has_heard_of_round {
+            if !view.round.loading {
+                let mut layout = *layout;
+                if std::mem::take(&mut self.resyncs_in_one_chunk) {
+                    layout.shares_max = 1;
+                }
+                let resync = Resync::new(now, at.step, &layout, spec, slot.group.index());
+                *state = State::Resyncing(Box::new(resync));
+            } else if at.step > Step(0) {
+                *state = State::Loading(self.prefetch.take().unwrap_or_else(|| Load::new(at)));
+            }
+        }
+        if let State::Resyncing(resync) = state {
+            resync.skip_to(at.step);
+            if resync.is_due(now) && !view.is_spare() {
+                resync.request(now, at, &view.recovery_sources(), out);
+            }
+        }
+        let layout = *layout;
+        if let Some(step) = self.step() {
+            self.sums.trim(step, &layout, spec.link_mbit);
+        }
+        if self.sums.needs_requests() && !self.sums.request(now, &view.recovery_sources(), out) {
+            return Err(Discard::SumUnavailable);
+        }
+        Ok(())
+    }
+
+    fn fetch_shards(&mut self, now: Now, view: &ClusterView, out: &mut Vec<Effect>) {
+        let expected = self.shard_locations.expected(view).filter(|_| self.is_blank());
+        if self.prefetch.as_ref().map(|load| load.of) != expected {
+            self.prefetch = expected.map(Load::new);
+        }
+        if let (Some(load), locations) = self.load() {
+            load.request(now, view, locations, out);
+        }
+    }
+
+    /// The checkpoint that is being loaded or prefetched, and where its shards are.
+    fn load(&mut self) -> (Option<&mut Load>, &ShardLocations) {
+        let load = match &mut self.memory {
+            Some(Memory { state: State::Loading(load), .. }) => Some(load),
+            _ => self.prefetch.as_mut(),
+        };
+        (load, &self.shard_locations)
+    }
+
+    pub fn on_shard(&mut self, now: Now, id: ShardId, bytes: Option<Bytes>) {
+        if let (Some(load), _) = self.load() {
+            load.on_fetched(now, id, bytes);
+        }
+    }
+
+    /// A peer has sent a chunk. `applying` is the step that the trainer is applying, if any.
+    pub fn on_chunk(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        source: Incarnation,
+        (piece, chunk): (Share, Chunk),
+        applying: Option<Step>,
+    ) {
+        let Some(Memory { slot, layout, state: State::Resyncing(resync) }) = &mut self.memory
+        else {
+            return;
+        };
+        let at = chunk.at;
+        if view.state_id(slot.rank, at.step) != at {
+            return;
+        }
+        let Some(chunk) = resync.on_piece(now, source, piece, chunk) else { return };
+        // A single participant waits for hosts that resync, so its chunks are never late.
+        let age = view.last_committed().0.saturating_sub(at.step.0);
+        let age = if view.has_one_participant() { 0 } else { age };
+        resync.adapt_window(now, source, age, Sums::backlog_max(layout));
+        // During an update the memory has already left the step that `resync` still names. A chunk
+        // of that step could never be installed, and would hold up all later ones.
+        if applying.is_none_or(|step| at.step >= step) {
+            resync.on_chunk(source, chunk);
+        }
+    }
+
+    pub fn on_chunk_refused(&mut self, source: Incarnation) {
+        self.resync_mut().into_iter().for_each(|resync| resync.on_source_failed(source));
+    }
+
+    pub fn on_connection_lost(&mut self, peer: Incarnation) {
+        self.sums.on_connection_lost(peer);
+        self.on_chunk_refused(peer);
+    }
+
+    /// Gives up on the requests that have timed out.
+    pub fn expire(&mut self, now: Now, view: &ClusterView, heartbeat_timeout: Duration) {
+        let timeouts = view.timeouts();
+        self.sums.expire(now, heartbeat_timeout, timeouts.peer_backoff);
+        self.resync_mut().into_iter().for_each(|resync| resync.expire(now, timeouts.chunk_reply));
+    }
+}
+
+/// The trainer's tasks, and its answers.
+impl Replica {
+    /// The task that brings the state closer to the current one. A host with an unanswered trouble
+    /// passes `may_start = false`, so that a failing trainer is not asked again in a loop.
+    pub fn next_task(
+        &mut self,
+        view: &ClusterView,
+        may_start: bool,
+    ) -> Result<Option<Order>, Discard> {
+        let Some(Memory { slot, state, .. }) = &mut self.memory else {
+            let (Some(slot), Some(spec), true) = (view.slot(), view.spec(), may_start) else {
+                return Ok(None);
+            };
+            let task = Task::Prepare { slot, spec: Box::new(spec.clone()) };
+            return Ok(Some((Job::Prepare(slot.rank), task)));
+        };
+        let verify = Some((Job::Verify, Task::Digest));
+        let install = |it: Vec<_>| (!it.is_empty()).then_some((Job::Install, Task::Install(it)));
+        let apply = |step, whole| {
+            let committed = self.sums.get(step)?;
+            let (sum, norm_squared) = (committed.sum()?, committed.record.norm_squared);
+            let role = committed.role();
+            Some((Job::Apply(step), Task::Apply { step, sum, norm_squared, whole, role }))
+        };
+        Ok(match state {
+            State::Empty => {
+                let is_first_step = view.round.loading && view.round.step == Step(1);
+                (is_first_step && !view.is_spare() && may_start).then_some((Job::Seed, Task::Seed))
+            }
+            State::Seeded => verify,
+            State::Loading(load) if load.expected_digest(&self.shard_locations).is_some() => verify,
+            State::Loading(load) => install(load.take_installable()),
+            State::Resyncing(resync) if resync.is_complete() => verify,
+            State::Resyncing(resync) => {
+                let mut chunks = resync.take_installable();
+                // The first chunk of a live copy ends a prefetch.
+                self.prefetch.take_if(|_| resync.has_chunks());
+                chunks.extend(self.prefetch.iter_mut().flat_map(Load::take_installable));
+                install(chunks).or_else(|| apply(resync.next_update()?, false))
+            }
+            State::Verified(Verified { step, digest, .. }) => {
+                // Each commit has the digests of the state that its gradients were computed from.
+                let logged = self.sums.get(step.next()).map(|next| &next.record.digests);
+                if logged.is_some_and(|digests| digests.get(slot.rank.index()) != Some(digest)) {
+                    return Err(Discard::CorruptByLog);
+                }
+                apply(step.next(), true)
+            }
+        })
+    }
+
+    /// The memory is of no use if the host was assigned to another rank in the meantime.
+    pub fn on_allocated(&mut self, view: &ClusterView, rank: Rank, layout: Layout) {
+        let slot = view.slot().filter(|slot| slot.rank == rank);
+        self.memory = slot.map(|slot| Memory { slot, layout, state: State::Empty });
+    }
+
+    /// The seed is of no use if the run has taken its first step in the meantime.
+    pub fn on_seeded(&mut self, view: &ClusterView) {
+        if let Some(state) = self.state_mut().filter(|_| view.round.loading) {
+            *state = State::Seeded;
+        }
+    }
+
+    /// The trainer has taken the state's digest. This is the only way for a state to become verified.
+    pub fn on_digest(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        digest: Digest,
+        out: &mut Vec<Effect>,
+    ) -> Result<(), Discard> {
+        let Some(Memory { slot, layout, state }) = &mut self.memory else { return Ok(()) };
+        let (slot, committed) = (*slot, view.last_committed());
+        let restored = (committed, Record::Restored { step: committed, slot, digest });
+        let (step, record) = match state {
+            State::Verified(verified) if verified.digest == digest => {
+                verified.verified_at = now;
+                return Ok(());
+            }
+            State::Verified(_) => return Err(Discard::CorruptWhilePaused),
+            State::Seeded => restored,
+            State::Loading(load) if load.expected_digest(&self.shard_locations) == Some(digest) => {
+                restored
+            }
+            State::Resyncing(resync) if resync.expected_digest() == digest => {
+                let (step, bytes) = (resync.step(), resync.received_bytes());
+                (step, Record::Resynced { step, slot, digest, bytes })
+            }
+            State::Resyncing(_) if layout.update_may_span_shares => {
+                self.resyncs_in_one_chunk = true;
+                return Err(Discard::BadCopy);
+            }
+            State::Empty | State::Loading(_) | State::Resyncing(_) => return Err(Discard::BadCopy),
+        };
+        *state = State::Verified(Verified::new(now, step, digest));
+        view.record(record, out);
+        Ok(())
+    }
+
+    /// The trainer has applied `step`, and has taken the state's digest before and after.
+    pub fn on_applied(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        step: Step,
+        (before, digest): (Digest, Digest),
+        out: &mut Vec<Effect>,
+    ) -> Result<(), Discard> {
+        let Some(Memory { slot, state, .. }) = &mut self.memory else { return Ok(()) };
+        match state {
+            State::Resyncing(resync) => resync.on_applied(step),
+            State::Verified(verified) if verified.digest == before => {
+                let has_unrecorded_move = verified.has_unrecorded_move;
+                *verified = Verified { has_unrecorded_move, ..Verified::new(now, step, digest) };
+                let voted = self.sums.get(step).and_then(|it| Some((it.voted_as?, &it.record)));
+                let contributed =
+                    voted.is_some_and(|(slot, commit)| commit.groups.contains(slot.group));
+                let slot = voted.map_or(*slot, |(slot, _)| slot);
+                view.record(Record::Applied { step, slot, digest, contributed }, out);
+            }
+            _ => return Err(Discard::CorruptBeforeUpdate),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::PeerMessage;
+
+    use super::*;
+    use crate::testing::{DIGEST, SLOT, layout, ms, sent, view};
+
+    /// Starts a resync whose digest then turns out wrong. Returns how many chunks it was cut into.
+    fn fail_a_resync(replica: &mut Replica, view: &ClusterView) -> u32 {
+        let mut out = Vec::new();
+        replica.fetch(ms(0), view, &mut out).unwrap();
+        let Some((_, PeerMessage::WantState { share, .. })) = sent(&mut out).pop() else {
+            panic!("no chunk was requested");
+        };
+        let reason = replica.on_digest(ms(0), view, DIGEST, &mut out).unwrap_err();
+        replica.discard(view, reason, &mut out);
+        share.of
+    }
+
+    #[test]
+    fn an_update_that_may_span_chunks_gets_one_chunk_after_a_failed_resync() {
+        for (update_may_span_shares, expected) in [(false, 4), (true, 1)] {
+            let (mut replica, view) = (Replica::default(), view(&[1, 2], 8));
+            replica.on_allocated(&view, SLOT.rank, Layout { update_may_span_shares, ..layout() });
+            assert_eq!(fail_a_resync(&mut replica, &view), 4);
+            assert_eq!(fail_a_resync(&mut replica, &view), expected);
+        }
+    }
+}

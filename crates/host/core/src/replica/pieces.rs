@@ -1,0 +1,91 @@
+//! Sends a large chunk of state in several frames.
+//!
+//! A trainer may be unable to cut its state finely, and one chunk can then take many seconds on the
+//! link. In one frame it would show no progress until it is whole. The receiver would request it
+//! again and again, and the leader would conclude that the receiver hangs.
+
+use std::collections::BTreeMap;
+
+use bytes::{Bytes, BytesMut};
+use spareline_protocol::{Digest, Incarnation, Share, StateId};
+
+/// A resync asks for chunks of at most this size if the trainer can cut them.
+pub const CHUNK_BYTES_MAX: u64 = 1 << 20;
+const PIECES_MAX: u32 = 1 << 14;
+/// No more sources than this can be in the middle of a chunk.
+const SOURCES_MAX: usize = 64;
+
+/// A chunk that a peer has sent.
+#[derive(Debug)]
+pub struct Chunk {
+    pub at: StateId,
+    pub which: Share,
+    /// The digest of the source's whole state at that step.
+    pub digest: Digest,
+    pub bytes: Bytes,
+}
+
+/// Cuts a chunk into frames. `size` is what the layout says that the chunk has.
+pub fn split(bytes: Bytes, size: u64, link_mbit: u64) -> impl Iterator<Item = (Share, Bytes)> {
+    // On a capped link, a piece takes at most 50 ms.
+    let capped = link_mbit.saturating_mul(125_000 / 20);
+    let piece_bytes = if link_mbit == 0 { CHUNK_BYTES_MAX } else { capped.min(CHUNK_BYTES_MAX) };
+    let of = size.div_ceil(piece_bytes).clamp(1, PIECES_MAX.into()) as u32;
+    let edge = move |index: u32, len: usize| len * index as usize / of as usize;
+    (0..of).map(move |index| {
+        (Share { index, of }, bytes.slice(edge(index, bytes.len())..edge(index + 1, bytes.len())))
+    })
+}
+
+/// For each source, the chunk that it has begun to send, and the piece that must come next.
+#[derive(Debug, Default)]
+pub struct Reassembly(BTreeMap<Incarnation, ((StateId, Share, Share), BytesMut)>);
+
+impl Reassembly {
+    /// Takes a piece, and returns the chunk once it is whole. A source sends the pieces of one
+    /// chunk in order, so a gap means that its connection broke and that the chunk is lost.
+    pub fn add(&mut self, source: Incarnation, piece: Share, chunk: Chunk) -> Option<Chunk> {
+        let begun = self.0.remove(&source).filter(|it| it.0 == (chunk.at, chunk.which, piece));
+        let mut bytes = match begun {
+            _ if piece.of == 1 => return Some(chunk),
+            Some((_, bytes)) => bytes,
+            None if piece.index == 0 && piece.of <= PIECES_MAX => BytesMut::new(),
+            None => return None,
+        };
+        bytes.extend_from_slice(&chunk.bytes);
+        let next = Share { index: piece.index + 1, ..piece };
+        if next.index == piece.of {
+            return Some(Chunk { bytes: bytes.freeze(), ..chunk });
+        }
+        if next.index < piece.of && self.0.len() < SOURCES_MAX {
+            self.0.insert(source, ((chunk.at, chunk.which, next), bytes));
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{DIGEST, at};
+
+    #[test]
+    fn a_chunk_is_whole_only_if_every_piece_came_in_order() {
+        let whole = Bytes::from_iter(0..100);
+        assert_eq!(split(whole.clone(), CHUNK_BYTES_MAX, 0).count(), 1);
+        let pieces: Vec<_> = split(whole.clone(), 3 * CHUNK_BYTES_MAX, 0).collect();
+        for (order, is_whole) in
+            [(&[0, 1, 2][..], true), (&[0, 2], false), (&[1, 2], false), (&[0, 1, 0, 1, 2], true)]
+        {
+            let mut reassembly = Reassembly::default();
+            let mut add = |&nth: &usize| {
+                let (piece, bytes) = pieces[nth].clone();
+                let chunk =
+                    Chunk { at: at(5), which: Share { index: 0, of: 1 }, digest: DIGEST, bytes };
+                reassembly.add(Incarnation(1), piece, chunk)
+            };
+            let found: Vec<_> = order.iter().filter_map(&mut add).map(|it| it.bytes).collect();
+            assert_eq!(found, Vec::from_iter(is_whole.then(|| whole.clone())), "{order:?}");
+        }
+    }
+}

@@ -1,0 +1,402 @@
+//! The summed gradients of committed steps: those that the host has yet to apply, and the last
+//! few, which it keeps for peers.
+//!
+//! A participant has each sum from its own exchange. A standby fetches the sum from its peers after
+//! the commit. So the exchange never waits for a standby, a standby never sees a sum that could
+//! still be aborted, and its traffic falls into the time in which the participants compute.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use spareline_protocol::{Incarnation, Now, Peer, PeerMessage, Slot, StateId, Step, StepRecord};
+
+use super::fetcher::{Fetcher, PeerRequest, best_tier};
+use crate::{
+    blocks::Blocks,
+    io::Effect,
+    task::{Layout, StepRole, Sum},
+    view::RecoverySources,
+};
+
+/// Small sums are kept for several steps, so that a peer needs no resync after a short absence.
+const KEPT_BYTES: usize = 2 << 20;
+/// On a capped link, no more is kept than the link sends in two seconds. A standby asks for all
+/// missed sums at once, and the gradients of the next step would queue behind them.
+const KEPT_BYTES_PER_MBIT: u64 = 250_000;
+/// The limit on sums that wait to be applied.
+const BACKLOG_BYTES: usize = 12 << 20;
+const STEPS_MAX: usize = 64;
+/// After this many silent retries the host gives up on a sum, and resyncs from other peers.
+const RETRIES_MAX: u32 = 8;
+
+/// All the blocks of one sum that one source has been asked for.
+#[derive(Debug)]
+struct BlockRequest {
+    source: Incarnation,
+    blocks: Vec<u32>,
+}
+
+impl PeerRequest for BlockRequest {
+    fn source(&self) -> Incarnation {
+        self.source
+    }
+}
+
+/// A sum that is being fetched from peers.
+#[derive(Debug)]
+struct Download {
+    layout: Blocks,
+    blocks: Vec<Option<Bytes>>,
+    missing: usize,
+    requests: Fetcher<Incarnation, BlockRequest>,
+    /// Sources that have said that they do not have this sum. They are never asked again.
+    refused: BTreeSet<Incarnation>,
+}
+
+impl Download {
+    /// Spreads the blocks that nobody has been asked for over the best sources. Returns false if
+    /// no source is left to ask.
+    fn request(
+        &mut self,
+        now: Now,
+        at: StateId,
+        sources: &RecoverySources,
+        out: &mut Vec<Effect>,
+    ) -> bool {
+        let mut is_wanted: Vec<bool> = self.blocks.iter().map(Option::is_none).collect();
+        for &block in self.requests.pending().flat_map(|(request, _)| &request.blocks) {
+            is_wanted[block as usize] = false;
+        }
+        let wanted: Vec<u32> =
+            (0..).zip(is_wanted).filter_map(|(it, is)| is.then_some(it)).collect();
+        if wanted.is_empty() {
+            return true;
+        }
+        let Some(sources) = self.choose(sources) else { return false };
+        for nth in 0..sources.len().min(wanted.len()) {
+            // Where possible the host asks a block's reducer, to which it is connected already.
+            let peer = sources[(self.layout.reducer(0) + nth) % sources.len()];
+            let blocks: Vec<_> = wanted.iter().copied().skip(nth).step_by(sources.len()).collect();
+            let request = BlockRequest { source: peer.incarnation, blocks: Vec::new() };
+            self.requests.start(now, peer.incarnation, request).blocks.extend(&blocks);
+            out.push(Effect::message(peer, PeerMessage::WantSum { at, blocks }));
+        }
+        true
+    }
+
+    /// Sources that have timed out are asked again only if there are no others, and not forever.
+    fn choose(&mut self, sources: &RecoverySources) -> Option<Vec<Peer>> {
+        let may_have = |source| !self.refused.contains(&source);
+        if let Some(prompt) = best_tier(sources, |it| may_have(it) && !self.requests.avoids(it)) {
+            return Some(prompt);
+        }
+        self.requests.count_failure();
+        best_tier(sources, may_have).filter(|_| self.requests.failures() <= RETRIES_MAX)
+    }
+
+    /// A block counts if its source was asked, even if that request has timed out since.
+    fn on_block(&mut self, source: Incarnation, block: usize, payload: Bytes) {
+        if (self.requests.get(&source).is_some() || self.requests.avoids(source))
+            && self.blocks.get(block).is_some_and(Option::is_none)
+            && self.layout.range(block).len() == payload.len()
+        {
+            self.blocks[block] = Some(payload);
+            self.missing -= 1;
+            self.requests.reset_failures();
+        }
+    }
+
+    /// Gives up on the sources that still owe blocks and that `is_lost` selects. Returns them.
+    fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) -> Vec<Incarnation> {
+        let is_missing = |&block: &u32| self.blocks[block as usize].is_none();
+        self.requests
+            .give_up(|it, since| it.blocks.iter().any(is_missing) && is_lost(it.source, since))
+    }
+
+    /// The sources that have sent none of the blocks that they were asked for.
+    fn silent_sources(&self) -> impl Iterator<Item = Incarnation> {
+        let is_missing = move |&block: &u32| self.blocks[block as usize].is_none();
+        let requests = self.requests.pending().map(|(request, _)| request);
+        requests.filter(move |it| it.blocks.iter().all(is_missing)).map(|request| request.source)
+    }
+}
+
+#[derive(Debug)]
+enum Content {
+    Complete(Vec<Bytes>),
+    Fetching(Box<Download>),
+}
+
+/// A committed step.
+#[derive(Debug)]
+pub struct Committed {
+    pub record: StepRecord,
+    /// The state that this step leads to.
+    at: StateId,
+    /// The slot in which this host voted for the step, if it did.
+    pub voted_as: Option<Slot>,
+    content: Content,
+}
+
+impl Committed {
+    /// The sum, once the host has all of it. It shares its bytes with `self`.
+    pub fn sum(&self) -> Option<Sum> {
+        Some(Sum { blocks: self.blocks()?.to_vec(), count: self.record.groups.len() as u32 })
+    }
+
+    pub fn role(&self) -> StepRole {
+        let participants = &self.record.roster;
+        match self.voted_as.map(|slot| slot.group) {
+            Some(own) if participants.iter().next() == Some(own) => StepRole::FirstParticipant,
+            Some(own) if participants.contains(own) => StepRole::Participant,
+            _ => StepRole::Standby,
+        }
+    }
+
+    fn blocks(&self) -> Option<&[Bytes]> {
+        if let Content::Complete(blocks) = &self.content { Some(blocks) } else { None }
+    }
+
+    fn is_complete(&self) -> bool {
+        self.blocks().is_some()
+    }
+
+    fn download(&mut self) -> Option<&mut Download> {
+        if let Content::Fetching(download) = &mut self.content { Some(download) } else { None }
+    }
+
+    fn complete_if_fetched(&mut self) {
+        if let Some(download) = self.download().filter(|download| download.missing == 0) {
+            self.content = Content::Complete(download.blocks.drain(..).flatten().collect());
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Sums {
+    /// Oldest first.
+    steps: VecDeque<Committed>,
+    /// Some missing block may have no request out for it.
+    needs_requests: bool,
+    /// Sources that let a request time out, and when. Otherwise every sum would wait for them.
+    slow_sources: BTreeMap<Incarnation, Now>,
+}
+
+impl Sums {
+    /// How many steps a host may fall behind before it discards its state and resyncs.
+    pub fn backlog_max(layout: &Layout) -> u64 {
+        (BACKLOG_BYTES / layout.gradient_bytes().max(1)).clamp(3, STEPS_MAX) as u64
+    }
+
+    pub fn get(&self, step: Step) -> Option<&Committed> {
+        self.steps.iter().rev().find(|committed| committed.at.step == step)
+    }
+
+    /// The last step that a state at `step` can be brought to with the sums at hand.
+    pub fn reach(&self, step: Step) -> Step {
+        let later = self.steps.iter().filter(|committed| committed.at.step > step);
+        later.take_while(|committed| committed.is_complete()).last().map_or(step, |it| it.at.step)
+    }
+
+    /// Whether the steps after `step` follow it without a hole, so that they can be applied in turn.
+    pub fn are_consecutive_after(&self, step: Step) -> bool {
+        let later = self.steps.iter().map(|it| it.at.step).filter(|&later| later > step);
+        later.zip(step.0 + 1..).all(|(later, expected)| later.0 == expected)
+    }
+
+    pub fn needs_requests(&self) -> bool {
+        self.needs_requests
+    }
+
+    /// Adds a step whose sum the host has from its own exchange.
+    pub fn push_staged(&mut self, record: StepRecord, at: StateId, voted_as: Slot, sum: Sum) {
+        let content = Content::Complete(sum.blocks);
+        self.steps.push_back(Committed { record, at, voted_as: Some(voted_as), content });
+    }
+
+    /// Adds a step whose sum the host must fetch.
+    pub fn push_missed(&mut self, record: StepRecord, at: StateId, layout: Blocks) {
+        let (count, mut requests) = (layout.count(), Fetcher::new());
+        requests.avoid(self.slow_sources.keys().copied());
+        let (blocks, refused) = (vec![None; count], BTreeSet::new());
+        let download = Download { layout, blocks, missing: count, requests, refused };
+        let content = Content::Fetching(Box::new(download));
+        let mut committed = Committed { record, at, voted_as: None, content };
+        committed.complete_if_fetched();
+        self.needs_requests |= !committed.is_complete();
+        self.steps.push_back(committed);
+    }
+
+    /// Drops the oldest sums, but none that a state at `applied` still needs.
+    pub fn trim(&mut self, applied: Step, layout: &Layout, link_mbit: u64) {
+        let kept_bytes = match link_mbit.saturating_mul(KEPT_BYTES_PER_MBIT) {
+            0 => KEPT_BYTES,
+            bytes => bytes.min(KEPT_BYTES as u64) as usize,
+        };
+        let kept = (kept_bytes / layout.gradient_bytes().max(1)).clamp(1, STEPS_MAX);
+        // A resync can skip past a sum that is still being fetched. If the host went on fetching
+        // that sum, it would discard a current state when no peer had the sum any more.
+        self.steps.retain(|committed| committed.at.step > applied || committed.is_complete());
+        while self.steps.len() > kept && self.steps[0].at.step <= applied {
+            self.steps.pop_front();
+        }
+    }
+
+    /// Drops all sums. The slow sources are remembered, because they may be why the host gave up.
+    pub fn clear(&mut self) {
+        self.steps.clear();
+        self.needs_requests = false;
+    }
+
+    /// Drops the first incomplete sum and all later ones.
+    pub fn stop_fetching(&mut self) {
+        let complete = self.steps.iter().take_while(|committed| committed.is_complete()).count();
+        self.steps.truncate(complete);
+        self.needs_requests = false;
+    }
+
+    /// Steps can be so short that the host falls too far behind before any request times out. It
+    /// then blames the sources that have sent nothing of the oldest incomplete sum.
+    pub fn avoid_silent_sources(&mut self, now: Now) {
+        if let Some(oldest) = self.steps.iter_mut().find_map(Committed::download) {
+            self.slow_sources.extend(oldest.silent_sources().map(|source| (source, now)));
+        }
+    }
+
+    /// Requests the missing blocks. Returns false if some sum cannot be had from any source.
+    pub fn request(&mut self, now: Now, sources: &RecoverySources, out: &mut Vec<Effect>) -> bool {
+        self.needs_requests = false;
+        self.steps.iter_mut().all(|committed| {
+            let at = committed.at;
+            committed.download().is_none_or(|download| download.request(now, at, sources, out))
+        })
+    }
+
+    pub fn on_block(
+        &mut self,
+        now: Now,
+        source: Incarnation,
+        at: StateId,
+        block: usize,
+        payload: Bytes,
+    ) {
+        // The block shows that the source is alive and has not reached the later steps yet. It says
+        // nothing about earlier steps, whose answers may have been lost.
+        let later = self.steps.iter_mut().filter(|committed| committed.at.step >= at.step);
+        later.filter_map(Committed::download).for_each(|it| it.requests.on_heard(now, source));
+        if let Some(committed) = self.find(at)
+            && let Some(download) = committed.download()
+        {
+            download.on_block(source, block, payload);
+            committed.complete_if_fetched();
+        }
+    }
+
+    pub fn on_refused(&mut self, source: Incarnation, at: StateId) {
+        if let Some(download) = self.find(at).and_then(Committed::download) {
+            download.requests.remove(&source);
+            download.refused.insert(source);
+            self.needs_requests = true;
+        }
+    }
+
+    pub fn on_connection_lost(&mut self, peer: Incarnation) {
+        self.give_up(|source, _| source == peer);
+    }
+
+    /// A source that is silent for `timeout` is avoided for `backoff`, for later sums too.
+    pub fn expire(&mut self, now: Now, timeout: Duration, backoff: Duration) {
+        self.slow_sources.retain(|_, since| now < *since + backoff);
+        let silent = self.give_up(|_, since| now > since + timeout);
+        self.slow_sources.extend(silent.into_iter().map(|source| (source, now)));
+    }
+
+    fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) -> Vec<Incarnation> {
+        let downloads = self.steps.iter_mut().filter_map(Committed::download);
+        let lost: Vec<_> = downloads.flat_map(|download| download.give_up(&is_lost)).collect();
+        self.needs_requests |= !lost.is_empty();
+        lost
+    }
+
+    /// Answers a peer's request for blocks of a committed sum.
+    pub fn serve(&mut self, peer: Peer, at: StateId, wanted: &[u32], out: &mut Vec<Effect>) {
+        let Some(blocks) = self.find(at).and_then(|committed| committed.blocks()) else {
+            return out.push(Effect::message(peer, PeerMessage::NoSum { at }));
+        };
+        for &block in wanted.iter().take(blocks.len()) {
+            if let Some(payload) = blocks.get(block as usize).cloned() {
+                out.push(Effect::ToPeer { peer, message: PeerMessage::Sum { at, block }, payload });
+            }
+        }
+    }
+
+    fn find(&mut self, at: StateId) -> Option<&mut Committed> {
+        self.steps.iter_mut().rev().find(|committed| committed.at == at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{TIMEOUT, at, commit, layout, ms, peer, sent};
+
+    fn miss(sums: &mut Sums, step: u64) {
+        sums.push_missed(commit(&[1, 2], step), at(step), Blocks::new(&layout(), 2, 0));
+    }
+
+    /// The peers that get a request, or `None` if the host gives up.
+    fn asked(sums: &mut Sums, now: Now) -> Option<Vec<Peer>> {
+        let mut out = Vec::new();
+        let has_sources = sums.request(now, &[vec![peer(1)], vec![peer(2)]], &mut out);
+        has_sources.then(|| sent(&mut out).into_iter().map(|(peer, _)| peer).collect())
+    }
+
+    #[test]
+    fn a_sum_is_given_up_once_every_source_has_refused() {
+        let mut sums = Sums::default();
+        miss(&mut sums, 5);
+        for source in [peer(1), peer(2)] {
+            assert_eq!(asked(&mut sums, ms(0)), Some(vec![source]));
+            sums.on_refused(source.incarnation, at(5));
+        }
+        assert_eq!(asked(&mut sums, ms(0)), None);
+    }
+
+    #[test]
+    fn a_source_that_timed_out_is_avoided_for_the_next_sum_but_its_late_answer_counts() {
+        let mut sums = Sums::default();
+        miss(&mut sums, 5);
+        asked(&mut sums, ms(0));
+        sums.expire(ms(1000), TIMEOUT, ms(10_000));
+        miss(&mut sums, 6);
+        assert_eq!(asked(&mut sums, ms(1000)), Some(vec![peer(2), peer(2)]));
+        sums.on_block(ms(1100), peer(1).incarnation, at(5), 0, Bytes::from_static(&[0; 4]));
+        assert_eq!(sums.reach(Step(4)), Step(5));
+    }
+
+    #[test]
+    fn a_sum_that_the_state_has_passed_is_no_longer_fetched() {
+        let mut sums = Sums::default();
+        miss(&mut sums, 5);
+        asked(&mut sums, ms(0));
+        sums.on_block(ms(0), peer(1).incarnation, at(5), 0, Bytes::from_static(&[0; 4]));
+        miss(&mut sums, 6);
+        sums.trim(Step(6), &layout(), 0);
+        assert_eq!(asked(&mut sums, ms(0)), Some(vec![]));
+        assert!(sums.get(Step(5)).is_some());
+    }
+
+    #[test]
+    fn silent_sources_are_not_retried_forever() {
+        let mut sums = Sums::default();
+        miss(&mut sums, 5);
+        let retry = |&second: &u64| {
+            sums.expire(ms(1000 * second), TIMEOUT, ms(10_000));
+            asked(&mut sums, ms(1000 * second)).is_some()
+        };
+        assert_eq!((0..100).take_while(retry).count(), 2 + RETRIES_MAX as usize);
+    }
+}

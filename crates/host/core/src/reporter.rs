@@ -1,0 +1,117 @@
+//! What the host has to tell the leader, and when.
+//!
+//! Each report replaces the previous one, so none needs an acknowledgement. A report goes out with
+//! every heartbeat, and at once if the leader may be waiting for its news.
+
+use spareline_protocol::{Inventory, Report, Trouble, TroubleKind};
+
+use super::view::{ClusterView, Role};
+
+#[derive(Debug, Default)]
+pub struct Reporter {
+    /// Why the host cannot go on. It stands until the leader responds or the cause goes away.
+    trouble: Option<Trouble>,
+    last_sent: Report,
+    /// The shards on this host's disk, which every new leader needs to hear of.
+    pub inventory: Option<Inventory>,
+}
+
+impl Reporter {
+    pub fn trouble(&self) -> Option<&Trouble> {
+        self.trouble.as_ref()
+    }
+
+    pub fn has_trouble(&self) -> bool {
+        self.trouble.is_some()
+    }
+
+    /// An unreachable peer may yet answer, so that trouble alone does not stop the host's work.
+    pub fn is_blocked(&self) -> bool {
+        self.trouble.as_ref().is_some_and(|trouble| !is_about_links(trouble))
+    }
+
+    pub fn raise(&mut self, view: &ClusterView, kind: TroubleKind) {
+        let group_version = view.group_version().unwrap_or_default();
+        self.trouble = Some(Trouble { epoch: view.round.epoch, crew_version: group_version, kind });
+    }
+
+    /// Replaces what was last found about the links to the other participants.
+    pub fn set_link_trouble(&mut self, view: &ClusterView, kind: Option<TroubleKind>) {
+        self.trouble.take_if(|trouble| is_about_links(trouble));
+        kind.into_iter().for_each(|kind| self.raise(view, kind));
+    }
+
+    /// The leader responds to a host's own trouble with a new version of its group.
+    pub fn on_assigned(&mut self, view: &ClusterView) {
+        self.trouble.take_if(|trouble| Some(trouble.crew_version) != view.group_version());
+    }
+
+    /// The leader responds to trouble in an exchange with a new round.
+    pub fn on_new_round(&mut self) {
+        self.trouble.take_if(|it| is_about_links(it) || it.kind == TroubleKind::Overflow);
+    }
+
+    /// The leader does not respond to the trouble of a replacement, so a replacement just retries.
+    pub fn on_heartbeat(&mut self, view: &ClusterView) {
+        self.trouble.take_if(|_| matches!(view.role(), Role::Replacement(_)));
+    }
+
+    /// Makes a standby tell a new session about its state without waiting for a heartbeat.
+    pub fn on_welcome(&mut self) {
+        self.last_sent.holding = None;
+    }
+
+    /// Whether it is worth building a report between two heartbeats. A participant's votes show
+    /// how far it is. Any other host may have just become ready to rejoin.
+    pub fn may_have_news(&self, view: &ClusterView) -> bool {
+        !view.is_participant() || self.trouble != self.last_sent.trouble
+    }
+
+    /// Returns the report if it is to be sent now.
+    pub fn submit(&mut self, report: Report, is_heartbeat: bool) -> Option<Report> {
+        let last = &self.last_sent;
+        let is_news = (report.holding, report.warm_for, &report.trouble)
+            != (last.holding, last.warm_for, &last.trouble);
+        (is_heartbeat || is_news).then(|| {
+            self.last_sent = report.clone();
+            report
+        })
+    }
+}
+
+fn is_about_links(trouble: &Trouble) -> bool {
+    matches!(trouble.kind, TroubleKind::Unreachable { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::Seat;
+
+    use super::*;
+    use crate::testing::{assignment, view};
+
+    #[test]
+    fn a_trouble_stands_until_the_response_that_fits_it() {
+        let (mut reporter, mut view) = (Reporter::default(), view(&[0, 1], 5));
+        reporter.raise(&view, TroubleKind::Overflow);
+        reporter.on_new_round();
+        assert!(!reporter.has_trouble());
+
+        reporter.raise(&view, TroubleKind::Failed);
+        reporter.on_new_round();
+        reporter.on_heartbeat(&view);
+        reporter.on_assigned(&view);
+        assert!(reporter.is_blocked());
+        view.assign(Some(Seat { crew_version: 2, ..assignment() }));
+        reporter.on_assigned(&view);
+        assert!(!reporter.has_trouble());
+    }
+
+    #[test]
+    fn between_heartbeats_only_news_is_sent() {
+        let mut reporter = Reporter::default();
+        let ready = Report { warm_for: Some(1), ..Report::default() };
+        let sent = [false, false, true].map(|it| reporter.submit(ready.clone(), it).is_some());
+        assert_eq!(sent, [true, false, true]);
+    }
+}

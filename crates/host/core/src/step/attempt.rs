@@ -1,0 +1,271 @@
+//! This host's part in one round: the exchange of gradients, and then the vote.
+//!
+//! An attempt is created when the host hears of a round and is dropped when that round ends, so
+//! nothing of an aborted round can leak into the next. This file is the only one that knows who
+//! moves the gradient's bytes: the host's own [`AllReduce`], or the trainer.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use spareline_protocol::{
+    Epoch, GroupId, Incarnation, Now, PeerMessage, Slot, Step, TroubleKind, Vote,
+};
+
+use super::{all_reduce::AllReduce, link_monitor::LinkMonitor, participants::Participants};
+use crate::{
+    blocks::Blocks,
+    io::Effect,
+    task::{Layout, Sum},
+    view::ClusterView,
+};
+
+#[derive(Debug)]
+enum Exchange {
+    BuiltIn(AllReduce),
+    /// The trainer has its own means, such as NCCL, and exchanges gradients as a task.
+    ByTrainer(Blocks, TrainerExchange),
+}
+
+#[derive(Debug)]
+enum TrainerExchange {
+    NotStarted,
+    Running {
+        since: Now,
+    },
+    /// The collective broke. It is not tried again in this round.
+    Failed,
+    Done(Bytes),
+}
+
+/// How far an attempt has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The host has not handed its gradient to the exchange yet.
+    Computing,
+    Reducing,
+    /// The host holds the whole sum. The sum is *staged*: it is applied only if the step commits.
+    Reduced,
+    Voted,
+}
+
+/// A vote, and the slot that it was cast for. The host may move before the step commits.
+#[derive(Clone, Copy, Debug)]
+pub struct CastVote {
+    pub slot: Slot,
+    pub vote: Vote,
+}
+
+#[derive(Debug)]
+pub struct Attempt {
+    /// The generation and the step of the round.
+    pub round: (Epoch, Step),
+    hosts: Participants,
+    /// The number of groups whose gradients make up the sum.
+    group_count: u32,
+    exchange: Exchange,
+    links: LinkMonitor,
+    vote: Option<CastVote>,
+}
+
+impl Attempt {
+    /// Returns `None` if the host takes no part in the current round.
+    pub fn new(view: &ClusterView, layout: &Layout) -> Option<Self> {
+        let (slot, round) = (view.active_slot()?, &view.round);
+        let hosts = Participants::new(view, slot.group)?;
+        let blocks = view.blocks(layout, slot.rank, hosts.count())?;
+        let exchange = if layout.own_exchange {
+            Exchange::ByTrainer(blocks, TrainerExchange::NotStarted)
+        } else {
+            Exchange::BuiltIn(AllReduce::new(round, &hosts, blocks))
+        };
+        Some(Self {
+            round: (round.epoch, round.step),
+            group_count: round.parts().count() as u32,
+            exchange,
+            links: LinkMonitor::new(&hosts),
+            hosts,
+            vote: None,
+        })
+    }
+
+    pub fn stage(&self) -> Stage {
+        match &self.exchange {
+            _ if self.vote.is_some() => Stage::Voted,
+            Exchange::BuiltIn(all_reduce) if all_reduce.is_complete() => Stage::Reduced,
+            Exchange::BuiltIn(all_reduce) if all_reduce.sent_at().is_some() => Stage::Reducing,
+            Exchange::BuiltIn(_) => Stage::Computing,
+            Exchange::ByTrainer(_, TrainerExchange::NotStarted) => Stage::Computing,
+            Exchange::ByTrainer(_, TrainerExchange::Done(_)) => Stage::Reduced,
+            Exchange::ByTrainer(..) => Stage::Reducing,
+        }
+    }
+
+    /// The staged sum. It shares its bytes with the exchange.
+    pub fn sum(&self) -> Option<Sum> {
+        let blocks = match &self.exchange {
+            Exchange::BuiltIn(all_reduce) => all_reduce.sum()?,
+            // Standbys fetch a sum by blocks, whoever has added it up.
+            Exchange::ByTrainer(blocks, TrainerExchange::Done(sum)) => {
+                (0..blocks.count()).map(|block| sum.slice(blocks.range(block))).collect()
+            }
+            Exchange::ByTrainer(..) => return None,
+        };
+        Some(Sum { blocks, count: self.group_count })
+    }
+
+    pub fn vote(&self) -> Option<CastVote> {
+        self.vote
+    }
+
+    pub fn set_vote(&mut self, vote: Option<CastVote>) {
+        self.vote = vote;
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.all_reduce().is_some_and(AllReduce::has_overflowed)
+    }
+
+    pub fn needs_link(&self, now: Now, lull: Duration) -> bool {
+        self.all_reduce().is_some_and(|all_reduce| all_reduce.needs_link(now, lull))
+    }
+
+    pub fn straggler(&self) -> Option<(GroupId, Duration)> {
+        self.all_reduce()?.straggler()
+    }
+
+    fn all_reduce(&self) -> Option<&AllReduce> {
+        if let Exchange::BuiltIn(all_reduce) = &self.exchange { Some(all_reduce) } else { None }
+    }
+
+    /// Starts the built-in exchange, if that is the one in use.
+    pub fn send(&mut self, now: Now, gradients: Vec<(GroupId, Bytes)>, out: &mut Vec<Effect>) {
+        if let Exchange::BuiltIn(all_reduce) = &mut self.exchange {
+            all_reduce.start(now, &self.hosts, gradients, out);
+        }
+    }
+
+    /// Returns true if the trainer must now be given the task of exchanging gradients.
+    pub fn hand_to_trainer(&mut self, now: Now) -> bool {
+        let Exchange::ByTrainer(_, state @ TrainerExchange::NotStarted) = &mut self.exchange else {
+            return false;
+        };
+        *state = TrainerExchange::Running { since: now };
+        true
+    }
+
+    /// The trainer has finished its exchange, and has a sum unless the collective broke.
+    pub fn on_exchanged(&mut self, sum: Option<Bytes>) {
+        if let Exchange::ByTrainer(_, state) = &mut self.exchange {
+            *state = sum.map_or(TrainerExchange::Failed, TrainerExchange::Done);
+        }
+    }
+
+    /// Takes a frame of this round. Returns false if its sender is not supposed to send it.
+    pub fn receive(
+        &mut self,
+        now: Now,
+        from: Incarnation,
+        message: &PeerMessage,
+        payload: Bytes,
+        out: &mut Vec<Effect>,
+    ) -> bool {
+        let (Exchange::BuiltIn(all_reduce), Some(from)) =
+            (&mut self.exchange, self.hosts.index_of(from))
+        else {
+            return false;
+        };
+        all_reduce.receive(now, &self.hosts, from, message, payload, out)
+    }
+
+    pub fn on_heard(
+        &mut self,
+        now: Now,
+        from: Incarnation,
+        timeout: Duration,
+        out: &mut Vec<Effect>,
+    ) {
+        self.links.on_heard(now, &self.hosts, from, timeout, out);
+    }
+
+    pub fn on_connection_lost(&mut self, peer: Incarnation) {
+        if let (Exchange::BuiltIn(all_reduce), Some(host)) =
+            (&mut self.exchange, self.hosts.index_of(peer))
+        {
+            all_reduce.on_connection_lost(host);
+        }
+    }
+
+    pub fn on_process_paused(&mut self) {
+        self.links.on_process_paused();
+    }
+
+    /// Resends what may have been lost, and names the peers that the exchange cannot reach.
+    pub fn check_links(
+        &mut self,
+        now: Now,
+        timeout: Duration,
+        out: &mut Vec<Effect>,
+    ) -> Option<TroubleKind> {
+        let Self { hosts, links, .. } = self;
+        match &mut self.exchange {
+            Exchange::BuiltIn(all_reduce) if all_reduce.has_overflowed() => None,
+            Exchange::BuiltIn(all_reduce) => {
+                let sent_at = all_reduce.sent_at()?;
+                all_reduce.resend(hosts, out);
+                if all_reduce.is_complete() || now < sent_at + timeout / 3 {
+                    return None;
+                }
+                links.probe(now, hosts, all_reduce.awaited(hosts), timeout, out)
+            }
+            Exchange::ByTrainer(_, TrainerExchange::NotStarted) => None,
+            // A collective cannot say which link is broken, so the host pings every participant.
+            // Its pings most likely cross the same link.
+            Exchange::ByTrainer(_, state) => {
+                let has_failed = matches!(state, TrainerExchange::Failed);
+                let is_late =
+                    matches!(*state, TrainerExchange::Running { since } if now > since + timeout);
+                let others =
+                    (0..hosts.count()).filter(|&it| (has_failed || is_late) && it != hosts.me);
+                let unnamed = TroubleKind::Unreachable { peers: Vec::new() };
+                links.probe(now, hosts, others, timeout, out).or(has_failed.then_some(unnamed))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{TIMEOUT, layout, ms, view};
+
+    fn by_trainer() -> Attempt {
+        Attempt::new(&view(&[0, 1], 5), &Layout { own_exchange: true, ..layout() }).unwrap()
+    }
+
+    #[test]
+    fn a_standby_makes_no_attempt() {
+        assert!(Attempt::new(&view(&[1, 2], 5), &layout()).is_none());
+    }
+
+    #[test]
+    fn the_sum_of_a_trainer_is_staged_like_the_built_in_one() {
+        let mut attempt = by_trainer();
+        assert_eq!(attempt.stage(), Stage::Computing);
+        assert!(attempt.hand_to_trainer(ms(0)));
+        assert_eq!(attempt.stage(), Stage::Reducing);
+        attempt.on_exchanged(Some(Bytes::from_static(&[0; 4])));
+        assert_eq!((attempt.stage(), attempt.sum().unwrap().count), (Stage::Reduced, 2));
+    }
+
+    #[test]
+    fn a_broken_collective_is_reported_and_not_tried_again() {
+        let mut attempt = by_trainer();
+        assert!(attempt.hand_to_trainer(ms(0)));
+        attempt.on_exchanged(None);
+        assert!(!attempt.hand_to_trainer(ms(0)));
+        let trouble = attempt.check_links(ms(0), TIMEOUT, &mut Vec::new());
+        assert!(
+            matches!(trouble, Some(TroubleKind::Unreachable { peers, .. }) if peers.is_empty())
+        );
+    }
+}

@@ -1,0 +1,366 @@
+//! A participant's work on the current step: compute, reduce, vote.
+//!
+//! Two things have different lifetimes here. [`Gradients`] last as long as the step does. An
+//! [`Attempt`] lasts for one round, and a step takes a new round whenever the participants change.
+
+mod adder;
+mod all_reduce;
+mod attempt;
+mod early_frames;
+mod gradients;
+mod link_monitor;
+mod participants;
+mod preconnect;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use spareline_protocol::{
+    Digest, Epoch, GroupId, Incarnation, Now, Peer, PeerMessage, Slot, Step, StepRecord,
+    TroubleKind, Vote,
+};
+
+pub use self::attempt::Stage;
+use self::{
+    attempt::{Attempt, CastVote},
+    early_frames::{EarlyFrames, Frame},
+    gradients::Gradients,
+    preconnect::Preconnect,
+};
+use super::{
+    io::{Effect, Record},
+    task::{Layout, Sum, Task, TaskProgress},
+    trainer::{Job, Order},
+    view::{ClusterView, PassId},
+};
+
+#[derive(Debug, Default)]
+pub struct CurrentStep {
+    gradients: Option<Gradients>,
+    attempt: Option<Attempt>,
+    early_frames: EarlyFrames,
+    preconnect: Preconnect,
+    /// What the runtime was last told with [`Effect::Exchanging`].
+    holds_link: bool,
+    /// A gradient is many frames, and its rejection needs only one line in the history.
+    last_rejected: Option<(Incarnation, Epoch, Step)>,
+}
+
+impl CurrentStep {
+    /// How far the host has come in the current round, or `None` if it has no part in it.
+    pub fn stage(&self) -> Option<Stage> {
+        self.attempt.as_ref().map(Attempt::stage)
+    }
+
+    /// The round of the attempt.
+    pub fn round(&self) -> Option<(Epoch, Step)> {
+        self.attempt.as_ref().map(|attempt| attempt.round)
+    }
+
+    /// The pass whose gradients the host wants or has.
+    pub fn pass(&self) -> Option<PassId> {
+        self.gradients.as_ref().map(|gradients| gradients.pass)
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        Some(self.attempt.as_ref()?.vote()?.vote)
+    }
+
+    /// The step for which the host has its whole gradient.
+    pub fn computed(&self) -> Option<Step> {
+        let gradients = self.gradients.as_ref()?;
+        gradients.took.map(|_| gradients.pass.step)
+    }
+
+    /// How long ago the host heard that it has to compute this step.
+    pub fn elapsed(&self, now: Now) -> Duration {
+        self.gradients.as_ref().map_or(Duration::ZERO, |it| now.saturating_sub(it.requested_at))
+    }
+
+    /// Starts an attempt if the host takes part in the new round. It starts before the host has
+    /// its gradient, because faster peers may send theirs at any moment.
+    ///
+    /// Returns the frames that were deferred, for the caller to handle again.
+    pub fn begin_round(&mut self, view: &ClusterView, layout: Option<&Layout>) -> Vec<Frame> {
+        self.attempt = layout.and_then(|layout| Attempt::new(view, layout));
+        self.early_frames.take()
+    }
+
+    /// Keeps a frame whose sender has heard of a round before this host has.
+    pub fn defer(
+        &mut self,
+        layout: Option<&Layout>,
+        peer: Peer,
+        message: PeerMessage,
+        payload: Bytes,
+    ) {
+        if let Some(layout) = layout {
+            self.early_frames.keep(layout, peer, message, payload);
+        }
+    }
+
+    pub fn preconnect(
+        &mut self,
+        view: &ClusterView,
+        layout: Option<&Layout>,
+        out: &mut Vec<Effect>,
+    ) {
+        if let Some(layout) = layout {
+            self.preconnect.update(view, layout, out);
+        }
+    }
+
+    /// Ends the attempt if the host voted for exactly this commit, and returns the staged sum with
+    /// the slot of the vote. A staged sum leaves this module in no other way, so a host never
+    /// applies a sum that the log does not have.
+    pub fn take_committed(&mut self, commit: &StepRecord) -> Option<(Slot, Sum)> {
+        let is_committed =
+            |it: &mut Attempt| it.vote().is_some() && it.round == (commit.epoch, commit.step);
+        let attempt = self.attempt.take_if(is_committed)?;
+        Some((attempt.vote()?.slot, attempt.sum()?))
+    }
+
+    /// The round has ended without committing this attempt, so its staged sum is void.
+    pub fn abort_round(&mut self, out: &mut Vec<Effect>) {
+        if self.attempt.take().is_some() {
+            out.push(Effect::Abandon);
+        }
+    }
+
+    /// Drops everything that was computed from the model state.
+    pub fn on_state_discarded(&mut self, keep_attempt: bool) {
+        self.gradients = None;
+        self.attempt.take_if(|_| !keep_attempt);
+        self.attempt.iter_mut().for_each(|attempt| attempt.set_vote(None));
+    }
+
+    /// Drops gradients that are of no more use, and notes when a new step is requested. A pause
+    /// keeps the gradients, because the same step resumes after it.
+    pub fn update_gradients(&mut self, now: Now, view: &ClusterView) {
+        let is_needed = view.is_participant() || view.is_paused();
+        self.gradients.take_if(|it| Some(it.pass) != view.pass_id() || !is_needed);
+        if self.gradients.is_none() && view.is_participant() {
+            self.gradients = view.pass_id().map(|pass| Gradients::new(now, pass));
+        }
+    }
+
+    pub fn set_waiting_for_snapshot(&mut self, now: Now, is_waiting: bool) {
+        self.gradients.iter_mut().for_each(|it| it.set_waiting_for_snapshot(now, is_waiting));
+    }
+
+    /// Notes how a finished task has spent its time, so that the vote can say which part of the
+    /// step was no fault of this machine.
+    pub fn charge(&mut self, job: Job, progress: &TaskProgress) {
+        let Some(gradients) = self.gradients.as_mut().filter(|it| it.took.is_none()) else {
+            return;
+        };
+        gradients.script_time += progress.script_time();
+        if matches!(job, Job::Compute(pass, _) if pass == gradients.pass) {
+            gradients.blocked += progress.blocked;
+        }
+    }
+
+    pub fn on_computed(
+        &mut self,
+        group: GroupId,
+        gradient: Bytes,
+        loss: Option<f32>,
+        stop_asked_in: Option<Step>,
+    ) {
+        if let Some(gradients) = &mut self.gradients {
+            gradients.add(group, gradient, loss);
+            gradients.stop_asked_in = gradients.stop_asked_in.max(stop_asked_in);
+        }
+    }
+
+    /// Hands the gradients to the exchange, if the host has all of them and has not done so yet.
+    pub fn send_gradients(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        out: &mut Vec<Effect>,
+    ) -> Result<(), TroubleKind> {
+        let (Some(attempt), Some(gradients)) = (&mut self.attempt, &mut self.gradients) else {
+            return Ok(());
+        };
+        if attempt.stage() != Stage::Computing || gradients.next_batch(view).is_some() {
+            return Ok(());
+        }
+        gradients.took.get_or_insert(now.saturating_sub(gradients.requested_at));
+        attempt.send(now, gradients.for_round(view), out);
+        if attempt.has_overflowed() { Err(TroubleKind::Overflow) } else { Ok(()) }
+    }
+
+    /// Tells the runtime when the exchange starts or stops needing the network link.
+    pub fn reserve_link(&mut self, now: Now, lull: Duration, out: &mut Vec<Effect>) {
+        let needs_link = self.attempt.as_ref().is_some_and(|it| it.needs_link(now, lull));
+        if std::mem::replace(&mut self.holds_link, needs_link) != needs_link {
+            out.push(Effect::Exchanging(needs_link));
+        }
+    }
+
+    /// The forward and backward pass, or the trainer's own exchange after it.
+    pub fn compute_task(&mut self, now: Now, view: &ClusterView) -> Option<Order> {
+        let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Computing)?;
+        let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
+        if let Some(part) = gradients.next_batch(view) {
+            let task = Task::Compute { step, part, crew: view.group()?.clone() };
+            return Some((Job::Compute(gradients.pass, part.group), task));
+        }
+        attempt.hand_to_trainer(now).then(|| {
+            let (round, lane) = (view.round.clone(), view.lane().peers.clone());
+            let task = Task::Exchange { round, lane, parts: gradients.for_round(view) };
+            (Job::Exchange(generation, step), task)
+        })
+    }
+
+    /// The task of finding the norm of the staged sum, which gradient clipping needs.
+    pub fn norm_task(&self) -> Option<Order> {
+        let attempt = self.attempt.as_ref().filter(|it| it.stage() == Stage::Reduced)?;
+        let (generation, step) = attempt.round;
+        Some((Job::Measure(generation, step), Task::Measure(attempt.sum()?)))
+    }
+
+    pub fn on_exchanged(&mut self, sum: Option<Bytes>) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.on_exchanged(sum);
+        }
+    }
+
+    /// Votes for the staged sum. `digest` is that of the state that the gradient was computed from.
+    pub fn cast_vote(&mut self, slot: Slot, digest: Digest, norm_squared: f64) -> Option<Vote> {
+        let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Reduced)?;
+        let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
+        let took = gradients.took.unwrap_or_default();
+        let vote = Vote {
+            epoch: generation,
+            step,
+            digest,
+            norm_squared,
+            loss: gradients.loss,
+            took,
+            excused: took.min(gradients.snapshot_delay + gradients.script_time),
+            blocked: took.min(gradients.blocked),
+            waited: attempt.straggler(),
+            stop_asked_in: gradients.stop_asked_in,
+        };
+        attempt.set_vote(Some(CastVote { slot, vote }));
+        Some(vote)
+    }
+
+    /// Takes a gradient frame of the current round.
+    pub fn receive(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        peer: Peer,
+        message: &PeerMessage,
+        payload: Bytes,
+        out: &mut Vec<Effect>,
+    ) -> Result<(), TroubleKind> {
+        let Some(attempt) = &mut self.attempt else { return Ok(()) };
+        if !attempt.receive(now, peer.incarnation, message, payload, out) {
+            self.reject(view, peer, (view.round.epoch, view.round.step), out);
+        } else if attempt.has_overflowed() {
+            return Err(TroubleKind::Overflow);
+        }
+        Ok(())
+    }
+
+    /// Records that a gradient frame was dropped because its sender has been fenced. A frame from
+    /// a host that still takes part has merely crossed the abort, and is not worth recording.
+    pub fn reject(
+        &mut self,
+        view: &ClusterView,
+        peer: Peer,
+        (generation, step): (Epoch, Step),
+        out: &mut Vec<Effect>,
+    ) {
+        let is_survivor = view.participants().any(|participant| participant == peer);
+        let gradient = (peer.incarnation, generation, step);
+        if !is_survivor && self.last_rejected.replace(gradient) != Some(gradient) {
+            let why = "its gradient is from an epoch that has ended";
+            view.record(Record::Rejected { from: peer.incarnation, step, why }, out);
+        }
+    }
+
+    pub fn on_heard(
+        &mut self,
+        now: Now,
+        from: Incarnation,
+        timeout: Duration,
+        out: &mut Vec<Effect>,
+    ) {
+        self.attempt.iter_mut().for_each(|attempt| attempt.on_heard(now, from, timeout, out));
+    }
+
+    pub fn on_connection_lost(&mut self, peer: Incarnation) {
+        self.attempt.iter_mut().for_each(|attempt| attempt.on_connection_lost(peer));
+    }
+
+    pub fn on_process_paused(&mut self) {
+        self.attempt.iter_mut().for_each(Attempt::on_process_paused);
+    }
+
+    /// Resends what may have been lost, and names the peers that the exchange cannot reach.
+    pub fn check_links(
+        &mut self,
+        now: Now,
+        timeout: Duration,
+        out: &mut Vec<Effect>,
+    ) -> Option<TroubleKind> {
+        self.attempt.as_mut()?.check_links(now, timeout, out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{DIGEST, SLOT, commit, layout, ms, peer, round, view};
+
+    /// Begins the view's round, and computes if the step needs that. Returns whether it did.
+    fn work(step: &mut CurrentStep, view: &ClusterView) -> bool {
+        step.begin_round(view, Some(&layout()));
+        step.update_gradients(ms(0), view);
+        let computes = step.compute_task(ms(0), view).is_some();
+        if computes {
+            step.on_computed(SLOT.group, Bytes::from_static(&[0; 4]), None, None);
+        }
+        step.send_gradients(ms(0), view, &mut Vec::new()).unwrap();
+        computes
+    }
+
+    #[test]
+    fn a_survivor_redoes_the_exchange_but_not_the_pass() {
+        let (mut step, mut view) = (CurrentStep::default(), view(&[0, 1], 5));
+        assert!(work(&mut step, &view));
+        assert_eq!(step.stage(), Some(Stage::Reducing));
+        step.abort_round(&mut Vec::new());
+
+        view.round = spareline_protocol::Round { epoch: Epoch(2), ..round(&[0], 5) };
+        assert!(!work(&mut step, &view));
+        assert_eq!(step.stage(), Some(Stage::Reduced));
+    }
+
+    #[test]
+    fn a_staged_sum_is_released_only_by_the_commit_of_its_own_round() {
+        let (mut step, commit) = (CurrentStep::default(), commit(&[0], 5));
+        work(&mut step, &view(&[0], 5));
+        assert!(step.take_committed(&commit).is_none());
+        step.cast_vote(SLOT, DIGEST, 0.0).unwrap();
+        assert!(step.take_committed(&StepRecord { epoch: Epoch(2), ..commit.clone() }).is_none());
+        assert!(step.take_committed(&commit).is_some());
+    }
+
+    #[test]
+    fn only_a_fenced_sender_is_recorded_and_only_once() {
+        let (mut step, view, mut out) = (CurrentStep::default(), view(&[0, 1], 5), Vec::new());
+        for sender in [1, 2, 2] {
+            step.reject(&view, peer(sender), (Epoch(0), Step(5)), &mut out);
+        }
+        assert!(matches!(
+            out[..],
+            [Effect::Record(_, Record::Rejected { from: Incarnation(2), .. })]
+        ));
+    }
+}

@@ -1,0 +1,276 @@
+//! What the leader has told this host. Every other component reads it, and none changes it.
+
+use std::{sync::LazyLock, time::Duration};
+
+use spareline_protocol::{
+    Epoch, GroupId, GroupSet, Lane, Mark, Peer, Rank, RestoreId, Round, RunId, RunSpec, Seat, Slot,
+    StateId, Step, Timeouts,
+};
+
+use super::{
+    blocks::Blocks,
+    io::{Effect, Record},
+    task::{Crew, Layout},
+};
+
+/// The time between heartbeats until the leader has sent the run's own.
+const FIRST_HEARTBEAT: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+enum Membership {
+    /// No leader has welcomed this process yet. Its data folder may remember an earlier run.
+    Pending {
+        remembered: Option<RunId>,
+    },
+    Joined {
+        run: RunId,
+        spec: Box<RunSpec>,
+    },
+}
+
+/// The host's place in the run.
+#[derive(Debug)]
+pub enum Role {
+    Spare,
+    /// The host keeps up with the run in order to take over a slot from its present holder.
+    Replacement(Crew),
+    /// The host holds a slot, and may work in it from the generation `since` onwards.
+    Member {
+        group: Crew,
+        since: Epoch,
+    },
+}
+
+/// Identifies a forward and backward pass. It names no generation, because a gradient stays valid
+/// when a round is aborted, as long as the step and the hosts of the group stay the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PassId {
+    pub restore: RestoreId,
+    pub step: Step,
+    pub group_version: u64,
+}
+
+/// The peers to ask for sums and state, in tiers of falling preference.
+pub type RecoverySources = [Vec<Peer>];
+
+#[derive(Debug)]
+pub struct ClusterView {
+    me: Peer,
+    membership: Membership,
+    role: Role,
+    lane: Lane,
+    /// Hosts outside the lane that may still have its state or its last sum. Either they have
+    /// just left the lane, or the leader has named them.
+    pub outside_sources: Vec<Peer>,
+    /// The latest log entry that the host has acted on.
+    pub log_id: Mark,
+    pub round: Round,
+}
+
+impl ClusterView {
+    pub fn new(me: Peer, remembered: Option<(RunId, Mark)>) -> Self {
+        let (remembered, log_id) = remembered.unzip();
+        Self {
+            me,
+            membership: Membership::Pending { remembered },
+            role: Role::Spare,
+            lane: Lane::default(),
+            outside_sources: Vec::new(),
+            log_id: log_id.unwrap_or_default(),
+            round: Round::default(),
+        }
+    }
+
+    /// Only the first welcome joins a run. Later ones come from new leaders of the same run.
+    pub fn join(&mut self, run: RunId, spec: Box<RunSpec>, out: &mut Vec<Effect>) {
+        if let Membership::Pending { .. } = self.membership {
+            self.membership = Membership::Joined { run, spec: spec.clone() };
+            out.push(Effect::Joined(run, spec));
+        }
+    }
+
+    pub fn assign(&mut self, assignment: Option<Seat>) {
+        self.role = assignment.map_or(Role::Spare, |it| {
+            let group = Crew { slot: it.slot, version: it.crew_version, peers: it.crew };
+            match it.since {
+                Some(since) => Role::Member { group, since },
+                None => Role::Replacement(group),
+            }
+        });
+    }
+
+    pub fn set_lane(&mut self, lane: Lane) {
+        let former = std::mem::replace(&mut self.lane, lane);
+        let has_left =
+            |peer: &Peer| former.rank == self.lane.rank && !self.lane.peers.contains(&Some(*peer));
+        self.outside_sources = former.peers.iter().flatten().copied().filter(has_left).collect();
+    }
+
+    pub fn run(&self) -> Option<RunId> {
+        match self.membership {
+            Membership::Pending { remembered } => remembered,
+            Membership::Joined { run, .. } => Some(run),
+        }
+    }
+
+    /// The run's configuration, which the host has from its first welcome onwards.
+    pub fn spec(&self) -> Option<&RunSpec> {
+        match &self.membership {
+            Membership::Pending { .. } => None,
+            Membership::Joined { spec, .. } => Some(spec),
+        }
+    }
+
+    pub fn heartbeat(&self) -> Duration {
+        self.spec().map_or(FIRST_HEARTBEAT, RunSpec::heartbeat)
+    }
+
+    pub fn timeouts(&self) -> &Timeouts {
+        static BEFORE_WELCOME: LazyLock<Timeouts> = LazyLock::new(Timeouts::default);
+        self.spec().map_or_else(|| &*BEFORE_WELCOME, |spec| &spec.timeouts)
+    }
+
+    pub fn role(&self) -> &Role {
+        &self.role
+    }
+
+    pub fn is_spare(&self) -> bool {
+        matches!(self.role, Role::Spare)
+    }
+
+    /// The group that the host belongs to, or will belong to as a replacement.
+    pub fn group(&self) -> Option<&Crew> {
+        match &self.role {
+            Role::Spare => None,
+            Role::Replacement(group) | Role::Member { group, .. } => Some(group),
+        }
+    }
+
+    /// The hosts of the group that this host is a member of. A replacement is a member of none.
+    pub fn group_peers(&self) -> &[Peer] {
+        if let Role::Member { group, .. } = &self.role { &group.peers } else { &[] }
+    }
+
+    pub fn group_version(&self) -> Option<u64> {
+        self.group().map(|group| group.version)
+    }
+
+    pub fn slot(&self) -> Option<Slot> {
+        self.group().map(|group| group.slot)
+    }
+
+    /// The host's slot, if the host takes part in the current round.
+    pub fn active_slot(&self) -> Option<Slot> {
+        let Role::Member { group, since } = &self.role else { return None };
+        let takes_part = *since <= self.round.epoch && self.round.roster.contains(group.slot.group);
+        takes_part.then_some(group.slot)
+    }
+
+    pub fn is_participant(&self) -> bool {
+        self.active_slot().is_some()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.round.roster.is_empty()
+    }
+
+    /// Whether one group trains alone, so that no gradient crosses the network.
+    pub fn has_one_participant(&self) -> bool {
+        self.round.roster.len() == 1
+    }
+
+    pub fn last_committed(&self) -> Step {
+        self.round.step.previous()
+    }
+
+    /// The pass that the current round needs from the host's group.
+    pub fn pass_id(&self) -> Option<PassId> {
+        let Round { restore, step, .. } = self.round;
+        Some(PassId { restore, step, group_version: self.group_version()? })
+    }
+
+    pub fn state_id(&self, rank: Rank, step: Step) -> StateId {
+        StateId { restore: self.round.restore, rank, step }
+    }
+
+    pub fn lane(&self) -> &Lane {
+        &self.lane
+    }
+
+    /// The host that has this host's rank in another group.
+    pub fn lane_peer(&self, group: GroupId) -> Option<Peer> {
+        *self.lane.peers.get(group.index())?
+    }
+
+    /// The hosts of this lane that take part in the current round.
+    pub fn participants(&self) -> impl Iterator<Item = Peer> {
+        self.round.roster.iter().filter_map(|group| self.lane_peer(group))
+    }
+
+    /// The hosts of this lane that were fenced when the current round took over from `former`.
+    /// A pause fences nobody.
+    pub fn fenced_since(&self, former: &GroupSet) -> Vec<Peer> {
+        if self.is_paused() {
+            return Vec::new();
+        }
+        let fenced = former.without(&self.round.roster);
+        fenced.iter().filter_map(|group| self.lane_peer(group)).collect()
+    }
+
+    /// The participants come first, because they are sure to be current. Then come the rest of
+    /// the lane, and last the hosts outside it.
+    pub fn recovery_sources(&self) -> [Vec<Peer>; 3] {
+        let is_other = |peer: &Peer| *peer != self.me;
+        let groups = (0..self.lane.peers.len() as u32).map(GroupId);
+        let standbys = groups.filter(|&group| !self.round.roster.contains(group));
+        [
+            self.participants().filter(is_other).collect(),
+            standbys.filter_map(|group| self.lane_peer(group)).filter(is_other).collect(),
+            self.outside_sources.iter().copied().filter(is_other).collect(),
+        ]
+    }
+
+    /// How this many participants cut the gradient of a rank into blocks.
+    pub fn blocks(&self, layout: &Layout, rank: Rank, participants: usize) -> Option<Blocks> {
+        let spec = self.spec()?;
+        let blocks = Blocks::new(layout, participants, spec.link_mbit);
+        Some(blocks.staggered(rank, spec.hosts_per_group))
+    }
+
+    /// Writes a line of the host's history, stamped with the latest log entry.
+    pub fn record(&self, record: Record, out: &mut Vec<Effect>) {
+        out.push(Effect::Record(self.log_id, record));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{assignment, groups, lane, peer, view};
+
+    #[test]
+    fn a_host_takes_part_only_from_the_generation_of_its_assignment() {
+        let mut view = view(&[0, 1], 5);
+        let mut takes_part = |since| {
+            view.assign(Some(Seat { since, ..assignment() }));
+            view.is_participant()
+        };
+        assert!(takes_part(Some(Epoch(1))));
+        assert!(!takes_part(Some(Epoch(2))));
+        assert!(!takes_part(None));
+    }
+
+    #[test]
+    fn participants_are_asked_before_standbys_and_former_members_of_the_lane() {
+        let mut view = view(&[2], 5);
+        view.set_lane(lane(&[0, 1, 2, 3]));
+        view.set_lane(lane(&[0, 1, 2, 4]));
+        assert_eq!(view.recovery_sources(), [vec![peer(2)], vec![peer(1), peer(4)], vec![peer(3)]]);
+    }
+
+    #[test]
+    fn a_pause_fences_nobody() {
+        assert_eq!(view(&[0, 1], 5).fenced_since(&groups(&[0, 1, 2])), [peer(2)]);
+        assert_eq!(view(&[], 5).fenced_since(&groups(&[0, 1, 2])), []);
+    }
+}

@@ -1,0 +1,161 @@
+//! The trainer's handle on its host.
+
+use std::{
+    sync::{Arc, mpsc},
+    thread::JoinHandle,
+    time::Duration,
+};
+
+use spareline_host_core::{Crew, Done, Event};
+use spareline_node::Hooks;
+use spareline_protocol::{Ending, Model, Peer, Refusal};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+use crate::{
+    allocator,
+    desk::{Cancel, Desk, Next},
+    error::{crashed, no_resources},
+    options::Options,
+    progress::Progress,
+    runtime::{Contact, Local, Runtime, Setup},
+    snapshotter::Snapshotter,
+};
+
+/// Together with the threads of the trainer, the network and the snapshots, a host has at most six.
+const DISK_THREADS_MAX: usize = 3;
+
+/// A running host. Dropping it closes its connections, which its peers take for its death.
+pub struct Host {
+    desk: Arc<Desk>,
+    progress: Progress,
+    local: UnboundedSender<Local>,
+    contact: Contact,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Host {
+    /// Takes the folder and the port, and starts looking for the leader in the background.
+    pub fn start(
+        options: Options,
+        model: Model,
+        snapshotter: Arc<dyn Snapshotter>,
+    ) -> Result<Self, Refusal> {
+        options.validate()?;
+        allocator::keep_freed_blocks(options.one_heap);
+        spareline_node::raise_open_files_limit();
+        let desk = Arc::new(Desk::default());
+        let progress = Progress::default();
+        let (local, local_inbox) = unbounded_channel();
+        let setup = Setup {
+            options,
+            model,
+            snapshotter,
+            desk: desk.clone(),
+            progress: progress.clone(),
+            local: local.clone(),
+            local_inbox,
+        };
+        let (started, outcome) = mpsc::sync_channel(1);
+        let thread = std::thread::Builder::new()
+            .name("spareline-net".into())
+            .spawn(move || network_thread(setup, &started))
+            .map_err(no_resources)?;
+        let contact = outcome.recv().map_err(|_| crashed())??;
+        Ok(Self { desk, progress, local, contact, thread: Some(thread) })
+    }
+
+    /// Waits for the next task, for `timeout` at most.
+    pub fn next_task(&self, timeout: Duration) -> Next {
+        self.desk.next(timeout)
+    }
+
+    /// Answers the task that [`Self::next_task`] gave last.
+    pub fn finish(&self, done: Done) {
+        // Only an update takes the shortcut. The other answers lead to messages, for which the
+        // network thread has to wake anyway.
+        let answered = match done {
+            Done::Applied { .. } => self.contact.shortcut.answer(done),
+            _ => Err(done),
+        };
+        answered.unwrap_or_else(|done| self.tell(Local::Event(Event::Done(done))));
+    }
+
+    pub fn cancel_token(&self) -> Cancel {
+        Cancel(self.desk.clone())
+    }
+
+    /// The handle through which the trainer reports its collectives and the script's phases.
+    pub fn progress(&self) -> Progress {
+        self.progress.clone()
+    }
+
+    /// Asks the leader to replace this host. Tasks go on until it has, and then end with [`Ending::Relieved`].
+    pub fn leave(&self) {
+        self.tell(Local::Event(Event::Leave));
+    }
+
+    /// Why the host has ended, if it has.
+    pub fn ending(&self) -> Option<Ending> {
+        self.desk.ending()
+    }
+
+    /// The group that the host is in, or will be in once it has taken over from another host.
+    /// It is never older than the task in hand.
+    pub fn group(&self) -> Option<Crew> {
+        self.desk.group()
+    }
+
+    /// How others reach this host.
+    pub fn peer(&self) -> Peer {
+        self.contact.peer
+    }
+
+    /// A drill's hooks, for the faults that only a trainer can inject.
+    pub fn hooks(&self) -> &Hooks {
+        &self.contact.hooks
+    }
+
+    fn tell(&self, local: Local) {
+        // If the network thread is gone, it has left an ending on the desk.
+        let _ = self.local.send(local);
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.tell(Local::Shutdown);
+        if let Some(thread) = self.thread.take() {
+            // A panic has been reported already, as the host's ending.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<Contact, Refusal>>) {
+    /// Ends the host when this thread stops for any reason, so that the trainer does not wait forever.
+    struct EndOnDrop(Arc<Desk>);
+    impl Drop for EndOnDrop {
+        fn drop(&mut self) {
+            self.0.end(Ending::Failed(crashed()));
+        }
+    }
+    let _end_on_drop = EndOnDrop(setup.desk.clone());
+
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(DISK_THREADS_MAX).thread_name("spareline-disk");
+    let executor = match builder.build() {
+        Ok(executor) => executor,
+        Err(error) => return drop(started.send(Err(no_resources(error)))),
+    };
+    executor.block_on(async {
+        match Runtime::start(setup).await {
+            Ok(runtime) => {
+                drop(started.send(Ok(runtime.contact())));
+                runtime.run().await;
+            }
+            Err(refusal) => drop(started.send(Err(refusal))),
+        }
+    });
+    // A write to a stuck disk must not keep the process from ending.
+    executor.shutdown_background();
+}

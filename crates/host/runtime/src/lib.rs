@@ -1,0 +1,38 @@
+//! The library that makes a trainer a host of a run.
+//!
+//! [`Host::start`] runs the protocol on a thread of its own, so heartbeats, gradients and resyncs
+//! go on while the trainer computes. The trainer's thread takes [`Task`]s and answers them:
+//!
+//! ```no_run
+//! # use std::time::Duration;
+//! # use spareline_host::{Done, Host, Next, Task};
+//! # fn train(host: Host, mut perform: impl FnMut(Task) -> Done) {
+//! let ending = loop {
+//!     match host.next_task(Duration::from_secs(1)) {
+//!         Next::Task(task) => host.finish(perform(task)),
+//!         Next::Idle => {}
+//!         Next::End(ending) => break ending,
+//!     }
+//! };
+//! # }
+//! ```
+//!
+//! All decisions are made by [`spareline_host_core::Host`]. This crate only carries them out.
+
+mod allocator;
+mod desk;
+mod error;
+mod finite;
+mod handle;
+mod options;
+mod progress;
+mod runtime;
+mod snapshotter;
+
+pub use desk::{Cancel, Next};
+pub use finite::all_finite;
+pub use handle::Host;
+pub use options::Options;
+pub use progress::Progress;
+pub use snapshotter::Snapshotter;
+pub use spareline_host_core::{Crew, Done, Layout, ScriptPhase, Snapshot, StepRole, Sum, Task};

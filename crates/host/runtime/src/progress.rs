@@ -1,0 +1,151 @@
+//! Lets a trainer say what it is doing within a task, for the leader's failure detector.
+//!
+//! Each call only updates a counter. The network thread reads the counters when it sends a
+//! heartbeat, so the leader hears from a trainer that is blocked too.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use spareline_host_core::{ScriptPhase, TaskProgress};
+
+/// A handle that any thread of the trainer may use at any time.
+///
+/// When a group is stuck, the leader compares its ranks by these counts and replaces the one that
+/// the others are waiting for. A trainer without collectives need not call anything.
+#[derive(Clone, Default)]
+pub struct Progress(Arc<Mutex<Counters>>);
+
+impl Progress {
+    /// Call this once for each collective, send or receive, when it is issued.
+    pub fn count_collective(&self) {
+        let counters = &mut *self.0.lock();
+        counters.collectives = counters.collectives.saturating_add(1);
+    }
+
+    /// Call this before blocking on a collective. Waits may nest, and may overlap across threads.
+    pub fn begin_wait(&self) {
+        self.0.lock().begin_wait(Instant::now());
+    }
+
+    /// Call this once for each [`Self::begin_wait`], also if the collective has failed.
+    pub fn end_wait(&self) {
+        self.0.lock().end_wait(Instant::now());
+    }
+
+    /// Says that the script is busy with work of its own, or with `None` that it no longer is.
+    /// That time does not count against the task in flight.
+    pub fn set_script_phase(&self, phase: Option<ScriptPhase>) {
+        self.0.lock().set_script_phase(Instant::now(), phase);
+    }
+
+    pub(crate) fn on_task_issued(&self) {
+        self.0.lock().reset(Instant::now());
+    }
+
+    pub(crate) fn sample(&self) -> TaskProgress {
+        self.0.lock().sample(Instant::now())
+    }
+}
+
+#[derive(Default)]
+struct Counters {
+    collectives: u32,
+    /// The number of waits in progress.
+    waits: u32,
+    blocked: Stopwatch,
+    /// The script's phase, and when it began. It can outlast a task.
+    script: Option<(ScriptPhase, Instant)>,
+    user_code: Stopwatch,
+    load_batch: Stopwatch,
+}
+
+impl Counters {
+    fn begin_wait(&mut self, now: Instant) {
+        self.waits = self.waits.saturating_add(1);
+        self.blocked.set_running(now, true);
+    }
+
+    fn end_wait(&mut self, now: Instant) {
+        self.waits = self.waits.saturating_sub(1);
+        self.blocked.set_running(now, self.waits > 0);
+    }
+
+    fn set_script_phase(&mut self, now: Instant, phase: Option<ScriptPhase>) {
+        self.script = phase.map(|phase| (phase, now));
+        self.user_code.set_running(now, phase == Some(ScriptPhase::UserCode));
+        self.load_batch.set_running(now, phase == Some(ScriptPhase::LoadBatch));
+    }
+
+    fn reset(&mut self, now: Instant) {
+        self.collectives = 0;
+        for stopwatch in [&mut self.blocked, &mut self.user_code, &mut self.load_batch] {
+            stopwatch.reset(now);
+        }
+    }
+
+    fn sample(&self, now: Instant) -> TaskProgress {
+        TaskProgress {
+            collectives: self.collectives,
+            blocked: self.blocked.read(now),
+            is_blocked: self.waits > 0,
+            script: self.script.map(|(phase, since)| (phase, now - since)),
+            user_code: self.user_code.read(now),
+            load_batch: self.load_batch.read(now),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Stopwatch {
+    total: Duration,
+    running_since: Option<Instant>,
+}
+
+impl Stopwatch {
+    fn read(&self, now: Instant) -> Duration {
+        self.total + self.running_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    fn set_running(&mut self, now: Instant, is_running: bool) {
+        *self = Self { total: self.read(now), running_since: is_running.then_some(now) };
+    }
+
+    /// A stopwatch that is running keeps running, from zero.
+    fn reset(&mut self, now: Instant) {
+        *self = Self { total: Duration::ZERO, running_since: self.running_since.and(Some(now)) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
+
+    #[test]
+    fn overlapping_waits_count_once() {
+        let (mut counters, start) = (Counters::default(), Instant::now());
+        counters.begin_wait(start + ms(10));
+        counters.begin_wait(start + ms(20));
+        counters.end_wait(start + ms(30));
+        assert!(counters.sample(start + ms(35)).is_blocked);
+        counters.end_wait(start + ms(40));
+        let sample = counters.sample(start + ms(99));
+        assert_eq!((sample.is_blocked, sample.blocked), (false, ms(30)));
+    }
+
+    #[test]
+    fn a_task_is_excused_only_for_the_script_time_since_it_was_issued() {
+        let (mut counters, start) = (Counters::default(), Instant::now());
+        counters.set_script_phase(start, Some(ScriptPhase::UserCode));
+        counters.reset(start + ms(100));
+        let sample = counters.sample(start + ms(130));
+        assert_eq!(sample.script, Some((ScriptPhase::UserCode, ms(130))));
+        assert_eq!(sample.script_time(), ms(30));
+    }
+}

@@ -1,0 +1,76 @@
+//! What the parts of the runtime share, and the messages that they send to the network thread.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use spareline_host_core::{Event, Route};
+use spareline_net::{Network, Outbox};
+use spareline_node::Hooks;
+use spareline_protocol::{Down, Incarnation, Inspected, Peer, Refusal, RunId, Share};
+use spareline_store::Keeper;
+use tokio::sync::{mpsc, oneshot};
+
+#[derive(Clone)]
+pub(super) struct Context {
+    pub network: Network,
+    pub hooks: Hooks,
+    pub peer: Peer,
+    /// These two are set when the host joins the run.
+    pub run: Arc<OnceLock<RunId>>,
+    pub keeper: Arc<OnceLock<Keeper>>,
+    pub inputs: mpsc::Sender<Input>,
+}
+
+impl Context {
+    pub async fn send(&self, input: Input) {
+        // This fails only while the runtime shuts down, which ends the sending task too.
+        let _ = self.inputs.send(input).await;
+    }
+}
+
+/// A message from a task that serves a connection. The queue of these is bounded.
+pub(super) enum Input {
+    Event(Event),
+    /// `serial` tells the route's current dialler from one that was stopped with news on the way.
+    Route {
+        route: Route,
+        serial: u64,
+        news: RouteNews,
+    },
+    /// `serial` tells the loss of the current link from that of an earlier one to the same peer.
+    LinkLost {
+        key: LinkKey,
+        serial: u64,
+    },
+    Inspect(Inspection),
+}
+
+/// What has happened to a connection towards the leader.
+pub(super) enum RouteNews {
+    Opened { name: String, outbox: Outbox },
+    Down(Down),
+    Closed,
+    Incompatible(Refusal),
+}
+
+/// Names one of the two outgoing connections to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct LinkKey {
+    pub incarnation: Incarnation,
+    pub bulk: bool,
+}
+
+/// An operator's request for a chunk of the state. Dropping it answers that there is none.
+pub(super) struct Inspection {
+    pub chunk: Share,
+    pub reply: oneshot::Sender<(Inspected, Bytes)>,
+}
+
+/// A message from another thread of this process. Each one either answers a request of the runtime
+/// or is the last, so their queue needs no bound.
+pub(crate) enum Local {
+    Event(Event),
+    /// A snapshot that was taken for an operator has been handed over.
+    Inspected,
+    Shutdown,
+}

@@ -1,0 +1,249 @@
+//! Feeds the host's state machine, and carries out what that decides.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, Weak},
+    time::Duration,
+};
+
+use spareline_host_core::{Done, Effect, Event, Host as Machine, Record, Task};
+use spareline_net::{Connection, Frame};
+use spareline_node::{Folder, History, Moment};
+use spareline_protocol::{Ending, Mark, Now, PeerMessage, RunId, RunSpec};
+use spareline_store::{Keeper, KeeperEvent, keeper};
+use tokio::{runtime::Handle, sync::mpsc::UnboundedSender, time::Instant};
+
+use super::{
+    context::{Context, Input, Local},
+    inbound::Inbound,
+    log_id_file::LogIdFile,
+    peers::Peers,
+    records,
+    routes::Routes,
+    trainer::Trainer,
+};
+use crate::desk::Desk;
+
+pub(super) struct Driver {
+    pub machine: Machine,
+    pub started: Instant,
+    /// Events that arose while effects were carried out.
+    pub pending: VecDeque<Event>,
+    pub context: Context,
+    pub local: UnboundedSender<Local>,
+    pub routes: Routes,
+    pub peers: Peers,
+    pub inbound: Inbound,
+    pub trainer: Trainer,
+    pub desk: Arc<Desk>,
+    pub history: History,
+    pub log_id_file: LogIdFile,
+    pub folder: Folder,
+}
+
+impl Driver {
+    pub fn wake_at(&self) -> Instant {
+        const FAR_OFF: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+        self.started + self.machine.wake_at().min(FAR_OFF)
+    }
+
+    pub fn take(&mut self, input: Input) {
+        match input {
+            Input::Event(event) => self.handle(event),
+            Input::Route { route, serial, news } => {
+                match self.routes.on_news(route, serial, news) {
+                    Ok(Some(event)) => self.handle(event),
+                    Ok(None) => {}
+                    Err(refusal) => self.desk.end(Ending::Failed(refusal)),
+                }
+            }
+            Input::LinkLost { key, serial } => {
+                if self.peers.lose(key, serial) {
+                    self.handle(Event::PeerLost(key.incarnation));
+                }
+            }
+            Input::Inspect(inspection) => self.trainer.inspect(inspection),
+        }
+    }
+
+    pub fn handle(&mut self, event: Event) {
+        self.pending.push_back(event);
+        while let Some(event) = self.pending.pop_front() {
+            let now = self.started.elapsed();
+            // The state machine needs fresh counters for a heartbeat, and at the end of a task.
+            if (matches!(event, Event::Done(_)) || now >= self.machine.wake_at())
+                && let Some(progress) = self.trainer.sample_progress()
+            {
+                self.feed(now, Event::Progress(progress));
+            }
+            if self.observe(&event) {
+                self.feed(now, event);
+            }
+        }
+        self.peers.forget_encoded();
+    }
+
+    fn feed(&mut self, now: Now, event: Event) {
+        let effects = self.machine.handle(now, event);
+        self.desk.show_group(self.machine.group());
+        for effect in effects {
+            self.carry_out(effect);
+        }
+    }
+
+    pub fn admit(&mut self, connection: Connection) {
+        self.inbound.admit(connection, self.peers.movers());
+    }
+
+    pub fn serve_inspections(&mut self) {
+        self.trainer.serve_inspections(self.machine.holds().map(|(at, _)| at));
+    }
+}
+
+/// Carrying out the effects.
+impl Driver {
+    /// Notes what the runtime needs to know of an event. Returns false if the event is out of date.
+    fn observe(&mut self, event: &Event) -> bool {
+        match event {
+            Event::Done(done) => {
+                if let Done::Prepared(layout) = done {
+                    self.peers.fit(layout);
+                }
+                self.trainer.finished();
+            }
+            Event::FromPeer { peer, message: PeerMessage::State { .. }, .. } => {
+                self.context.hooks.reach_resync(peer.incarnation);
+            }
+            // A member's last messages may still be in the inbox after it has been closed.
+            Event::FromMember(member, _) => return self.inbound.has_member(*member),
+            Event::MemberClosed(member) => return self.inbound.close_member(*member),
+            _ => {}
+        }
+        true
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Dial { coordinators, captain } => self.routes.keep(coordinators, captain),
+            Effect::Coordinators(addresses) => self.pending.extend(self.routes.learn(addresses)),
+            Effect::Up(route, up) => self.pending.extend(self.routes.send(route, &up)),
+            Effect::ToMembers(members, down) => {
+                let frame = Frame::new(&down);
+                let lost = members.into_iter().filter(|&m| !self.inbound.send(m, frame.clone()));
+                self.pending.extend(lost.map(Event::MemberClosed));
+            }
+            Effect::CloseMember(member) => drop(self.inbound.close_member(member)),
+            Effect::Connect(peers) => peers.into_iter().for_each(|peer| self.peers.connect(peer)),
+            Effect::ToPeer { peer, message, payload } => {
+                if message.is_of_round() {
+                    self.context.hooks.reach(Moment::Exchange);
+                }
+                if !self.peers.send(peer, message, payload) {
+                    self.pending.push_back(Event::PeerLost(peer.incarnation));
+                }
+            }
+            Effect::Abandon => self.peers.abandon(),
+            Effect::Exchanging(exchanging) => self.context.network.set_exchanging(exchanging),
+            Effect::Task(task) => {
+                if matches!(task, Task::Exchange { .. }) {
+                    self.context.hooks.reach(Moment::Exchange);
+                }
+                self.trainer.assign(task);
+            }
+            Effect::Cancel => self.trainer.cancel(),
+            Effect::Snapshot(id, share) => self.trainer.snapshot(id, share),
+            Effect::Save(id, shard, leeway) => {
+                let draft = self.keeper().draft(shard, leeway);
+                self.trainer.save(id, shard.share, draft);
+            }
+            Effect::Fetch(source) => {
+                if self.machine.is_loading() {
+                    self.context.hooks.reach(Moment::Restore);
+                }
+                self.keeper().fetch(source);
+            }
+            Effect::Chore(chore) => self.keeper().chore(chore),
+            Effect::Joined(run, spec) => self.join(run, &spec),
+            Effect::Remember { mark, sync } => {
+                self.context.keeper.get().inspect(|keeper| keeper.note_log_index(mark.index));
+                self.log_id_file.remember(mark, sync);
+            }
+            Effect::Record(mark, record) => self.record(mark, &record),
+            // A drill ends its hosts itself, once it has read the state that the run halted with.
+            Effect::End(Ending::Failed(why)) if self.context.hooks.is_on() => {
+                tracing::error!(cause = why.cause, "this host has no more work");
+            }
+            Effect::End(ending) => self.desk.end(ending),
+        }
+    }
+
+    fn join(&mut self, run: RunId, spec: &RunSpec) {
+        if self.context.run.set(run).is_ok() {
+            tracing::info!(name = spec.name, %run, "joined the run");
+            self.context.network.set_link_mbit(spec.link_mbit);
+            self.peers.set_groups(spec.groups);
+            self.log_id_file.join(run);
+            self.start_keeper(run, spec);
+        }
+    }
+
+    fn start_keeper(&self, run: RunId, spec: &RunSpec) {
+        let config = keeper::Config {
+            run,
+            store: spec.store.clone(),
+            dir: self.folder.path().to_owned(),
+            network: self.context.network.clone(),
+            history: self.history.clone(),
+            hooks: self.context.hooks.clone(),
+        };
+        let local = self.local.clone();
+        let on_event = move |event| {
+            let _ = local.send(Local::Event(match event {
+                KeeperEvent::Fetched(id, bytes) => Event::Fetched(id, bytes),
+                KeeperEvent::Inventory(inventory) => Event::Inventory(inventory),
+            }));
+        };
+        self.context.keeper.get_or_init(|| Keeper::start(config, on_event));
+    }
+
+    fn keeper(&self) -> &Keeper {
+        self.context.keeper.get().expect("`Joined` comes before any other use of the folder")
+    }
+
+    fn record(&mut self, mark: Mark, record: &Record) {
+        if matches!(record, Record::Restored { .. }) {
+            self.context.hooks.reach(Moment::Restore);
+        }
+        records::write(&self.history, mark, record, |peer| self.inbound.name_of(peer));
+    }
+}
+
+/// Lets the trainer's thread drive the state machine for one event.
+///
+/// An update is usually followed only by a line in the history and by the next task. Going through
+/// the network thread would add two thread wake-ups, and the whole run would wait for them.
+pub(crate) struct Shortcut {
+    driver: Weak<Mutex<Driver>>,
+    executor: Handle,
+}
+
+impl Shortcut {
+    pub(super) fn new(driver: &Arc<Mutex<Driver>>) -> Self {
+        Self { driver: Arc::downgrade(driver), executor: Handle::current() }
+    }
+
+    /// Gives the answer back if the network thread is busy. This never waits for it.
+    pub fn answer(&self, done: Done) -> Result<(), Done> {
+        let driver = self.driver.upgrade();
+        let Some(Ok(mut driver)) = driver.as_deref().map(Mutex::try_lock) else { return Err(done) };
+        let _executor = self.executor.enter();
+        let alarm_at = driver.wake_at();
+        driver.handle(Event::Done(done));
+        driver.serve_inspections();
+        if driver.wake_at() < alarm_at {
+            // If the network thread is gone, it has left an ending on the desk.
+            let _ = driver.local.send(Local::Event(Event::Wake));
+        }
+        Ok(())
+    }
+}

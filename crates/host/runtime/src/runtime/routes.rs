@@ -1,0 +1,196 @@
+//! Connections towards the leader: one to each coordinator, or one to the relay.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spareline_host_core::{Event, Route};
+use spareline_net::{Connection, DialError, Frame, Introduction, Outbox, Purpose, Redial};
+use spareline_protocol::{Peer, Refusal, Up};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::context::{Context, Input, RouteNews};
+
+const OUTBOX_BYTES_MAX: usize = 4 << 20;
+
+pub(super) struct Routes {
+    context: Context,
+    /// A route is an index into this list, so an address that is removed leaves a gap.
+    coordinators: Vec<Option<String>>,
+    /// This many addresses came from the user. They are always kept, because the addresses that the
+    /// leader sends may not be reachable from this machine.
+    given: usize,
+    /// Routes that turned out to lead to a coordinator that another route reaches already.
+    aliases: BTreeSet<Route>,
+    wants_coordinators: bool,
+    relay: Option<Peer>,
+    diallers: BTreeMap<Route, Dialler>,
+    serials: u64,
+    ever_opened: bool,
+}
+
+struct Dialler {
+    serial: u64,
+    open: Option<(String, Outbox)>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Routes {
+    pub fn new(context: Context, coordinators: Vec<String>) -> Self {
+        Self {
+            context,
+            given: coordinators.len(),
+            coordinators: coordinators.into_iter().map(Some).collect(),
+            aliases: BTreeSet::new(),
+            wants_coordinators: false,
+            relay: None,
+            diallers: BTreeMap::new(),
+            serials: 0,
+            ever_opened: false,
+        }
+    }
+
+    pub fn keep(&mut self, coordinators: bool, relay: Option<Peer>) {
+        (self.wants_coordinators, self.relay) = (coordinators, relay);
+        self.reconcile();
+    }
+
+    /// Takes in the leader's list of coordinators. Returns the routes that this closes.
+    pub fn learn(&mut self, addresses: Vec<String>) -> Vec<Event> {
+        for known in &mut self.coordinators[self.given..] {
+            if known.take_if(|known| !addresses.contains(known)).is_some() {
+                self.aliases.clear();
+            }
+        }
+        for address in addresses.into_iter().map(Some) {
+            if !self.coordinators.contains(&address) {
+                self.coordinators.push(address);
+            }
+        }
+        self.reconcile().into_iter().map(Event::RouteClosed).collect()
+    }
+
+    /// A route that cannot take the message is closed, because its stream would otherwise have a gap.
+    pub fn send(&mut self, route: Route, up: &Up) -> Option<Event> {
+        let (_, outbox) = self.diallers.get(&route)?.open.as_ref()?;
+        outbox.send(Frame::new(up)).err()?;
+        self.diallers.remove(&route);
+        self.reconcile();
+        Some(Event::RouteClosed(route))
+    }
+
+    /// Returns an error if the coordinator is incompatible, so that the host can never join.
+    pub fn on_news(
+        &mut self,
+        route: Route,
+        serial: u64,
+        news: RouteNews,
+    ) -> Result<Option<Event>, Refusal> {
+        let is_alias = matches!(route, Route::Coordinator(_))
+            && matches!(&news, RouteNews::Opened { name, .. } if self.reaches(name));
+        let Some(dialler) = self.diallers.get_mut(&route).filter(|d| d.serial == serial) else {
+            return Ok(None);
+        };
+        Ok(match news {
+            RouteNews::Opened { .. } if is_alias => {
+                self.aliases.insert(route);
+                self.reconcile();
+                None
+            }
+            RouteNews::Opened { name, outbox } => {
+                tracing::debug!(name, ?route, "connected");
+                dialler.open = Some((name, outbox));
+                self.ever_opened = true;
+                Some(Event::RouteOpened(route))
+            }
+            RouteNews::Down(down) => dialler.open.is_some().then_some(Event::Down(route, down)),
+            RouteNews::Closed => dialler.open.take().map(|_| Event::RouteClosed(route)),
+            RouteNews::Incompatible(refusal) if !self.ever_opened => return Err(refusal),
+            RouteNews::Incompatible(_) => None,
+        })
+    }
+
+    pub async fn flushed(&self) {
+        for (_, outbox) in self.diallers.values().filter_map(|dialler| dialler.open.as_ref()) {
+            outbox.flushed().await;
+        }
+    }
+
+    /// The user and the leader may know one coordinator by different addresses.
+    fn reaches(&self, name: &str) -> bool {
+        let coordinators = self.diallers.iter().filter(|(r, _)| matches!(r, Route::Coordinator(_)));
+        coordinators.filter_map(|(_, dialler)| dialler.open.as_ref()).any(|open| open.0 == name)
+    }
+
+    fn wanted(&self) -> BTreeMap<Route, (String, Purpose)> {
+        let indices = self.coordinators.iter().enumerate().filter(|_| self.wants_coordinators);
+        let coordinators = indices.filter_map(|(index, address)| {
+            Some((Route::Coordinator(index), (address.clone()?, Purpose::Control)))
+        });
+        let relay = self.relay.zip(self.context.run.get()).map(|(relay, &run)| {
+            let call = Introduction { run, from: self.context.peer, to: relay.incarnation };
+            (Route::Captain(relay), (relay.address.to_string(), Purpose::Relay(call)))
+        });
+        coordinators.filter(|(route, _)| !self.aliases.contains(route)).chain(relay).collect()
+    }
+
+    /// Starts and stops diallers. Returns the routes that were open and no longer are.
+    fn reconcile(&mut self) -> Vec<Route> {
+        let wanted = self.wanted();
+        let stopped = self.diallers.extract_if(.., |route, _| !wanted.contains_key(route));
+        let closed = stopped.filter_map(|(route, dialler)| dialler.open.map(|_| route)).collect();
+        for (route, (address, purpose)) in wanted {
+            self.diallers.entry(route).or_insert_with(|| {
+                self.serials += 1;
+                let call = Call { context: self.context.clone(), route, serial: self.serials };
+                let task = AbortOnDropHandle::new(tokio::spawn(call.keep_open(address, purpose)));
+                Dialler { serial: self.serials, open: None, _task: task }
+            });
+        }
+        closed
+    }
+}
+
+/// The task behind a [`Dialler`].
+struct Call {
+    context: Context,
+    route: Route,
+    serial: u64,
+}
+
+impl Call {
+    async fn keep_open(self, address: String, purpose: Purpose) {
+        let mut redial = Redial::default();
+        let mut complained = false;
+        loop {
+            match self.context.network.dial(&address, purpose).await {
+                Ok(connection) => {
+                    let opened = tokio::time::Instant::now();
+                    self.carry(connection).await;
+                    complained &= !redial.note_open_for(opened.elapsed());
+                }
+                Err(error) => {
+                    if redial.is_lasting() && !std::mem::replace(&mut complained, true) {
+                        tracing::warn!(address, %error, "cannot connect, and will keep trying");
+                    }
+                    redial.note_failure(&error);
+                    if let DialError::Incompatible(refusal) = error {
+                        self.tell(RouteNews::Incompatible(refusal)).await;
+                    }
+                }
+            }
+            redial.pause().await;
+        }
+    }
+
+    async fn carry(&self, connection: Connection) {
+        let Connection { peer_name: name, mut reader, writer, .. } = connection;
+        self.tell(RouteNews::Opened { name, outbox: writer.spawn(OUTBOX_BYTES_MAX) }).await;
+        while let Ok(down) = reader.recv().await {
+            self.tell(RouteNews::Down(down)).await;
+        }
+        self.tell(RouteNews::Closed).await;
+    }
+
+    async fn tell(&self, news: RouteNews) {
+        self.context.send(Input::Route { route: self.route, serial: self.serial, news }).await;
+    }
+}

@@ -1,0 +1,170 @@
+//! The runtime's side of the trainer: its tasks, and snapshots of its state.
+//!
+//! A snapshot must not overlap with a task that changes the state. The state machine ensures that
+//! for its own snapshots. It does not know of the operators' inspections, so this module does.
+
+use std::{
+    collections::VecDeque,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, mpsc},
+};
+
+use anyhow::{bail, ensure};
+use spareline_host_core::{Event, Snapshot, SnapshotId, Task, TaskProgress};
+use spareline_protocol::{Ending, Inspected, Share, StateId};
+use spareline_store::{
+    keeper::Draft,
+    snapshot::{Label, Sink, in_memory},
+};
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::context::{Inspection, Local};
+use crate::{desk::Desk, error::no_resources, progress::Progress, snapshotter::Snapshotter};
+
+const INSPECTIONS_MAX: usize = 16;
+
+/// Work for the snapshot thread. It returns the message that says that it is done.
+type Order = Box<dyn FnOnce(&dyn Snapshotter) -> Local + Send>;
+
+pub(super) struct Trainer {
+    desk: Arc<Desk>,
+    progress: Progress,
+    last_sample: TaskProgress,
+    snapshotter: Arc<dyn Snapshotter>,
+    local: UnboundedSender<Local>,
+    /// Snapshots have a thread of their own, which starts with the first one. The next update waits
+    /// for them, so they must never queue behind a slow disk.
+    orders: Option<mpsc::Sender<Order>>,
+    is_changing: bool,
+    inspections: VecDeque<Inspection>,
+    is_inspected: bool,
+    /// A task that waits for an inspection, and whether it has been cancelled meanwhile.
+    deferred: Option<(Task, bool)>,
+}
+
+impl Trainer {
+    pub fn new(
+        desk: Arc<Desk>,
+        progress: Progress,
+        snapshotter: Arc<dyn Snapshotter>,
+        local: UnboundedSender<Local>,
+    ) -> Self {
+        Self {
+            desk,
+            progress,
+            last_sample: TaskProgress::default(),
+            snapshotter,
+            local,
+            orders: None,
+            is_changing: false,
+            inspections: VecDeque::new(),
+            is_inspected: false,
+            deferred: None,
+        }
+    }
+
+    pub fn assign(&mut self, task: Task) {
+        self.progress.on_task_issued();
+        self.is_changing = matches!(
+            task,
+            Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. }
+        );
+        if self.is_changing && self.is_inspected {
+            self.deferred = Some((task, false));
+        } else {
+            self.desk.assign(task, false);
+        }
+    }
+
+    /// Reads the trainer's counters. A trainer that reports nothing causes no events.
+    pub fn sample_progress(&mut self) -> Option<TaskProgress> {
+        let sample = self.progress.sample();
+        let former = std::mem::replace(&mut self.last_sample, sample);
+        [former, sample].iter().any(|it| *it != TaskProgress::default()).then_some(sample)
+    }
+
+    pub fn cancel(&mut self) {
+        match &mut self.deferred {
+            Some((_, cancelled)) => *cancelled = true,
+            None => self.desk.cancel(),
+        }
+    }
+
+    pub fn finished(&mut self) {
+        self.is_changing = false;
+    }
+
+    pub fn snapshot(&mut self, id: SnapshotId, chunk: Share) {
+        self.order(Box::new(move |state| Local::Event(Event::Snapshot(id, whole(state, chunk)))));
+    }
+
+    pub fn save(&mut self, id: SnapshotId, chunk: Share, mut draft: Draft) {
+        self.order(Box::new(move |state| {
+            let is_copied = copy(state, chunk, &mut draft).map(|label| draft.finish(label)).is_ok();
+            Local::Event(Event::Saved(id, is_copied))
+        }));
+    }
+
+    pub fn inspect(&mut self, inspection: Inspection) {
+        if self.inspections.len() < INSPECTIONS_MAX {
+            self.inspections.push_back(inspection);
+        }
+    }
+
+    pub fn inspected(&mut self) {
+        self.is_inspected = false;
+        if let Some((task, cancelled)) = self.deferred.take() {
+            self.desk.assign(task, cancelled);
+        }
+    }
+
+    /// `holds` names the verified state, if the host has one.
+    pub fn serve_inspections(&mut self, holds: Option<StateId>) {
+        while !self.is_changing
+            && !self.is_inspected
+            && let Some(Inspection { chunk, reply }) = self.inspections.pop_front()
+        {
+            let Some(StateId { rank, step, .. }) = holds else { continue };
+            self.is_inspected = true;
+            let answer = move |state: &dyn Snapshotter| {
+                if let Some(Snapshot { bytes, start, stop, digest }) = whole(state, chunk) {
+                    // The operator may have hung up.
+                    let _ = reply.send((Inspected { rank, step, start, stop, digest }, bytes));
+                }
+                Local::Inspected
+            };
+            self.order(Box::new(answer));
+        }
+    }
+
+    fn order(&mut self, order: Order) {
+        let orders = self.orders.get_or_insert_with(|| {
+            let (orders, queue) = mpsc::channel::<Order>();
+            let (snapshotter, local) = (self.snapshotter.clone(), self.local.clone());
+            let work = move || {
+                queue.into_iter().try_for_each(|order| local.send(order(&*snapshotter)).ok())
+            };
+            if let Err(error) =
+                std::thread::Builder::new().name("spareline-copy".into()).spawn(work)
+            {
+                self.desk.end(Ending::Failed(no_resources(error)));
+            }
+            orders
+        });
+        // This fails only if the thread never started, and the host has then ended.
+        let _ = orders.send(order);
+    }
+}
+
+fn whole(state: &dyn Snapshotter, chunk: Share) -> Option<Snapshot> {
+    in_memory(|sink| copy(state, chunk, sink)).ok()
+}
+
+fn copy(state: &dyn Snapshotter, chunk: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
+    // The chunk was named by a peer or an operator.
+    ensure!(chunk.index < chunk.of, "there is no such chunk");
+    // A panic is caught, because an unanswered order would hold up the next update forever.
+    let copied = catch_unwind(AssertUnwindSafe(|| state.snapshot(chunk, sink)));
+    let copied = copied.unwrap_or_else(|_| bail!("the trainer panicked"));
+    copied.inspect_err(|error| tracing::warn!(?chunk, "cannot copy the state: {error:#}"))
+}

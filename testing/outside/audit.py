@@ -1,0 +1,64 @@
+"""Audits Spareline from outside. See README.md."""
+
+import argparse
+import fnmatch
+import json
+import sys
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from pathlib import Path
+
+from cases import CASES
+from generate import random_case
+from judge import judge
+from workload import Model
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+def check_own_replay() -> None:
+    for known in json.loads((REPOSITORY / "testing/workload/tests/vectors.json").read_text()):
+        model = Model(known["seed"], known["parameters"])
+        for groups in known["steps"]:
+            model.step(groups)
+        assert model.digest(0, known["parameters"]) == known["digest_after_step"][-1]
+
+
+def seeds(text: str) -> range:
+    return range(*map(int, text.split("..")))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="patterns of the cases to run [default: all]")
+    parser.add_argument("--random", type=seeds, metavar="A..B", help="draw cases from these seeds")
+    parser.add_argument("--jobs", type=int, default=4, help="drills side by side [default: 4]")
+    parser.add_argument("--program", type=Path, default=REPOSITORY / "target/release/spareline")
+    parser.add_argument("--dir", type=Path, default=REPOSITORY / "runs/outside")
+    args = parser.parse_args()
+
+    check_own_replay()
+    patterns = args.names or ([] if args.random else ["*"])
+    cases = [case for case in CASES if any(fnmatch.fnmatch(case.name, p) for p in patterns)]
+    cases += [random_case(seed) for seed in args.random or []]
+    if not cases:
+        parser.error("no case has such a name")
+    cases.sort(key=lambda case: -case.limit_s)
+    root = args.dir.resolve()
+    root.mkdir(parents=True, exist_ok=True)
+
+    failed = 0
+    with ProcessPoolExecutor(args.jobs) as pool:
+        names = {
+            pool.submit(judge, case, args.program.resolve(), root): case.name for case in cases
+        }
+        for done in as_completed(names):
+            findings = [f"the audit failed: {e!r}"] if (e := done.exception()) else done.result()
+            failed += bool(findings)
+            verdict = f"{'FAIL' if findings else 'ok':4} {names[done]}"
+            print(verdict, *findings, sep="\n     ", flush=True)
+    print(f"{len(cases) - failed} of {len(cases)} drills had no finding; the others are in {root}")
+    return 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

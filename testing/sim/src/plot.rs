@@ -1,0 +1,362 @@
+//! The course of one seed: a start, some kind of trouble, the healing, and an ending.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use spareline_coordinator_core::{
+    coordinator::Event,
+    ledger::{Ledger, Tier},
+};
+use spareline_protocol::{Command, Ending, Step};
+
+use crate::{
+    nemesis::Nemesis,
+    record::{
+        Expect,
+        verdict::{Breach, Rule},
+    },
+    state::{
+        event::Local,
+        fault::{Disk, Fault},
+    },
+    time::{ms, secs},
+    world::World,
+};
+
+/// What the third promise allows.
+const STALL_MAX: Duration = secs(30);
+const UNTIL_HEALED: Duration = secs(1 << 20);
+/// Beside the steps that it takes. The longest wait in a recovery is the 15 s for an outage.
+const RECOVERY_MAX: Duration = secs(25);
+
+/// What a healed cluster must get to. A new checkpoint includes full strength.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Goal {
+    FullStrength,
+    NewCheckpoint,
+}
+
+impl World {
+    pub(crate) fn play(&mut self) -> Result<(), Breach> {
+        self.judge.restarts_exits = true;
+        let (spec, has_end) = (&self.shape.spec, self.shape.last_step.is_some());
+        let can_lose_group = spec.groups > spec.min_groups && !has_end;
+        // Hosts that are seated as they arrive may leave a domain without a spare of its own.
+        let has_spares =
+            self.shape.spares_per_domain > 0 && (spec.borrow_spares || self.shape.has_wishes);
+        match self.dice.within(1..=10) {
+            1..=3 if can_lose_group => self.play_single_faults()?,
+            4 if has_spares && !has_end => self.play_drains()?,
+            _ => self.play_storm()?,
+        }
+        if self.judge.log.was_over_budget() {
+            return self.end_over_budget();
+        }
+        // Full disks and hosts of other runs must not keep the run from returning to full strength.
+        self.heal_all_but(|fault| matches!(fault, Fault::Stray(..) | Fault::DiskFull(_)));
+        if !self.has_spares_for_strays() {
+            self.heal_all_but(|fault| matches!(fault, Fault::DiskFull(_)));
+        }
+        if !self.faults.is_empty() && !has_end {
+            self.recover(Goal::FullStrength)?;
+        }
+        self.heal();
+        self.recover(Goal::NewCheckpoint)?;
+        self.judge_bounds()?;
+        match self.dice.within(1..=8) {
+            _ if has_end => Ok(()),
+            1 => self.end_in_quiet(),
+            2 => self.end_with_stop(),
+            3 => self.end_with_old_disks(),
+            _ => Ok(()),
+        }
+    }
+
+    fn demand(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Breach> {
+        if !self.run_until(limit, is_done)? {
+            self.breach(Rule::Progress, format!("{what} did not come"));
+        }
+        self.verdict()
+    }
+
+    /// How long a healed cluster may take, even if it must replay its whole log with one group.
+    fn recovery_time(&self) -> Duration {
+        let steps = 60 + self.judge.committed().0 as u32 * self.shape.spec.groups;
+        RECOVERY_MAX + self.shape.step_time() * steps
+    }
+
+    /// Waits for a few new steps in a row that have every group.
+    fn demand_full_strength(&mut self) -> Result<(), Breach> {
+        self.judge.full_steps = 0;
+        self.demand("full strength", self.recovery_time(), |world| world.judge.full_steps >= 2)
+    }
+
+    /// Anything, at any time. Faults often come just after something has happened.
+    fn play_storm(&mut self) -> Result<(), Breach> {
+        let nemesis = Nemesis::draw(&mut self.dice, self.shape.step_time());
+        self.judge.expect = Expect::Anything;
+        if self.dice.chance(0.8) {
+            self.demand("the first step", self.recovery_time(), |w| w.judge.committed() > Step(0))?;
+        }
+        self.judge.may_exceed_budget = self.judge.log.has_begun() && self.dice.chance(0.08);
+        self.back_up();
+        let backup_chance = self.dice.pick(&[0.0, 0.2, 0.5]);
+        let gap_max = self.dice.pick(&[ms(100), ms(500), secs(2), secs(5)])
+            + self.shape.step_time() * self.dice.within(0..=2);
+        let strikes_max = self.dice.pick(&[4, 14, 14, 14, 60]);
+        for _ in 0..self.dice.within(1..=strikes_max) {
+            let (gap, lies_in_wait) = (self.dice.up_to(gap_max), self.dice.chance(0.5));
+            let moments = self.judge.moments + u64::from(self.dice.within(1..=4));
+            if self.run_until(gap, |world| lies_in_wait && world.judge.moments >= moments)? {
+                let delay = self.dice.between(Duration::from_micros(10), ms(300));
+                self.run_for(delay)?;
+            }
+            if self.dice.chance(backup_chance) {
+                self.back_up();
+            }
+            if self.dice.chance(0.1) {
+                self.command(Command::Save);
+            }
+            nemesis.strike(self);
+        }
+        let rest = self.dice.between(ms(100), secs(25));
+        self.run_until(rest, |world| world.faults.is_empty()).map(drop)
+    }
+
+    /// Groups fail one after another, and perhaps a coordinator, but never so many as to cost the
+    /// quorum. That must bring neither a restore nor a long stall.
+    fn play_single_faults(&mut self) -> Result<(), Breach> {
+        self.demand_full_strength()?;
+        self.judge.expect = Expect::NoRollback;
+        let count =
+            self.dice.within(1..=(self.shape.spec.groups - self.shape.spec.min_groups).min(3));
+        let coordinator_fails_with = self.dice.within(0..=count * 3);
+        for nth in 0..count {
+            let (delay, group) = (self.dice.up_to(self.shape.step_time()), self.any_slot().group);
+            self.run_for(delay)?;
+            let mut faults = self.fault_of_group(group);
+            if nth == coordinator_fails_with && self.coordinators.len() > 1 {
+                faults.push(self.fault_of_coordinator());
+            }
+            let lasting =
+                if self.dice.chance(0.7) { UNTIL_HEALED } else { self.dice.up_to(secs(3)) };
+            faults.into_iter().for_each(|fault| self.inflict_within_budget(fault, lasting));
+            let steps = if nth + 1 < count { self.dice.within(0..=4) } else { 6 };
+            (0..steps).try_for_each(|_| self.demand_step())?;
+        }
+        // A hang in building a model shows only by a second host doing better, and both may hang.
+        let hangs_twice = self.host_nodes().filter(|&node| self.is_hung(node, false)).count() > 1
+            && self.hosts.iter().any(|host| host.trainer.is_preparing());
+        if self.has_spares_for_faults() && !self.is_state_marooned() && !hangs_twice {
+            self.demand_full_strength()?;
+        }
+        Ok(())
+    }
+
+    fn demand_step(&mut self) -> Result<(), Breach> {
+        let (step, limit) = (self.judge.committed(), STALL_MAX + self.shape.step_time());
+        if !self.run_until(limit, |world| world.judge.committed() > step)? {
+            self.breach(Rule::OneGroup, "no step was committed for 30 s".into());
+        }
+        self.verdict()
+    }
+
+    /// Whether the hosts that no fault touches could fill every slot.
+    fn has_spares_for_faults(&self) -> bool {
+        let struck = self.faults.iter().flat_map(|(_, fault)| fault.targets());
+        let struck: BTreeSet<_> = struck.filter(|&node| self.is_host(node)).collect();
+        self.shape.spec.borrow_spares
+            && self.hosts.len() - struck.len() >= self.shape.spec.slot_count()
+    }
+
+    fn has_spares_for_strays(&self) -> bool {
+        let strays = self.host_nodes().filter(|&node| self.foreign_folder(node).is_some());
+        self.shape.spec.borrow_spares
+            && self.hosts.len() - strays.count() >= self.shape.spec.slot_count()
+    }
+
+    /// With one broken link between the last two groups, nothing tells which end is at fault. If
+    /// the wrong one is kept, it trains on alone, and nobody can copy its state.
+    fn is_state_marooned(&self) -> bool {
+        let roster = self.ledger().map(|ledger| ledger.roster().clone()).unwrap_or_default();
+        let workers: Vec<_> = roster.iter().flat_map(|group| self.crew_of(group)).collect();
+        roster.len() == 1
+            && self.has(|fault| {
+                matches!(fault, Fault::Cut { .. })
+                    && fault.targets().iter().any(|node| workers.contains(node))
+            })
+    }
+
+    /// Hosts are relieved by spares, which must cost nothing at all.
+    fn play_drains(&mut self) -> Result<(), Breach> {
+        self.demand_full_strength()?;
+        self.judge.expect = Expect::NoLoss;
+        for _ in 0..self.dice.within(1..=3) {
+            self.demand("every host", self.recovery_time(), Self::has_every_host)?;
+            let (delay, slot) = (self.dice.up_to(self.shape.step_time()), self.any_slot());
+            self.run_for(delay)?;
+            let Some(node) = self.holder(slot) else { continue };
+            let fault = self.dice.pick(&[Fault::Drain(node), Fault::Terminate(node)]);
+            self.inflict(fault, Duration::ZERO);
+            self.demand("a drained host's exit", self.recovery_time(), |w| !w.is_up(node))?;
+        }
+        Ok(())
+    }
+
+    fn has_every_host(&self) -> bool {
+        let Some(seating) = self.ledger().map(|ledger| ledger.seating()) else { return false };
+        self.host_nodes().all(|node| {
+            let life = self.process(node).life.map(spareline_protocol::Incarnation);
+            life.is_some_and(|life| seating.incarnated(life).is_some())
+        })
+    }
+
+    /// Demands the goal, with an operator's help where the run waits for one.
+    fn recover(&mut self, goal: Goal) -> Result<(), Breach> {
+        self.trace_event(|_| "HEALED".into());
+        let (deadline, healed_at) = (self.now + self.recovery_time(), self.judge.committed());
+        let tier = if self.shape.spec.store.is_some() { Tier::Store } else { Tier::Disks };
+        self.judge.full_steps = 0;
+        while self.now < deadline {
+            if let Some(ledger) = self.ledger() {
+                let is_over = self.shape.last_step.is_some_and(|last| last == ledger.committed());
+                // One host cannot make two copies, and the judge accepts no fewer.
+                let is_alone = self.hosts.len() == 1;
+                let is_saved = goal == Goal::FullStrength
+                    || is_alone
+                    || ledger.catalog().newest_in(tier) > Some(healed_at);
+                let is_strong = self.judge.full_steps >= 2;
+                if is_strong && is_saved && ledger.hold().is_none() && !is_over
+                    || is_over && matches!(ledger.ending(), Some(Ending::Stopped(_)))
+                {
+                    return Ok(());
+                } else if is_strong && self.shape.spec.checkpoint_every_steps.wrapping_sub(1) > 5 {
+                    self.command(Command::Save);
+                }
+            }
+            self.help_as_operator();
+            self.run_for(ms(250))?;
+        }
+        let what = if self.judge.full_steps >= 2 { "a new checkpoint" } else { "full strength" };
+        self.demand(&format!("after the healing, {what}"), Duration::ZERO, |_| false)
+    }
+
+    /// Gives the command that a halted or held run, or one with an emptied store, is waiting for.
+    fn help_as_operator(&mut self) {
+        let Some(ledger) = self.leader().and_then(|leader| self.ledger_of(leader)) else { return };
+        let has_failed = matches!(ledger.ending(), Some(Ending::Failed(_)));
+        if has_failed || ledger.hold().is_some_and(|hold| !hold.then_stop) {
+            self.command(Command::Resume);
+        } else if self.lists_only_deleted_checkpoints(ledger) {
+            self.command(Command::ForgetStore);
+        }
+    }
+
+    fn lists_only_deleted_checkpoints(&self, ledger: &Ledger) -> bool {
+        let mut listed = ledger.catalog().in_tier(Tier::Store).peekable();
+        // A log that has gone back may list only checkpoints that its lost entries had retired.
+        (!self.judge.store.deleted.is_empty() || self.judge.log.was_over_budget())
+            && listed.peek().is_some()
+            && listed.all(|checkpoint| !self.store.manifests.contains(&checkpoint.step))
+    }
+
+    /// Leaves the judge time to see that nobody is blamed any more.
+    fn end_in_quiet(&mut self) -> Result<(), Breach> {
+        self.run_for(self.settling_time() + secs(3))
+    }
+
+    fn end_with_stop(&mut self) -> Result<(), Breach> {
+        self.run_for(secs(1))?;
+        if self.judge.full_steps < 2 || self.leader().is_none() {
+            return Ok(());
+        }
+        (self.judge.expect, self.judge.restarts_exits) = (Expect::Anything, false);
+        let working = self.shape.spec.slots().filter_map(|slot| self.holder(slot));
+        let working: Vec<_> = working.map(|node| (node, self.process(node).life)).collect();
+        if self.dice.chance(0.5) {
+            self.inflict(Fault::Stop, Duration::ZERO);
+        } else {
+            self.host_nodes().for_each(|node| self.inflict(Fault::Terminate(node), Duration::ZERO));
+        }
+        let has_stopped = |world: &Self| {
+            working.iter().all(|&(node, life)| life.is_none() || world.process(node).life != life)
+        };
+        self.demand("a clean stop", self.recovery_time(), has_stopped)
+    }
+
+    /// The disks of most or all coordinators go back at once, and some hosts restart with them.
+    /// The backup may be one that was taken after a clean stop.
+    fn end_with_old_disks(&mut self) -> Result<(), Breach> {
+        self.judge.expect = Expect::Anything;
+        if self.dice.chance(0.3) {
+            self.inflict(Fault::Stop, Duration::ZERO);
+            let has_ended = |world: &Self| world.ledger().is_some_and(|it| it.ending().is_some());
+            self.run_until(self.recovery_time(), has_ended)?;
+            self.run_for(ms(200))?;
+        }
+        self.back_up();
+        let target = self.committed().0 + u64::from(self.dice.within(0..=6));
+        self.run_until(self.recovery_time(), |world| world.committed().0 >= target)?;
+        let delay = self.dice.up_to(self.shape.step_time());
+        self.run_for(delay)?;
+        let disks: &[Disk] = self.dice.pick(&[
+            &[Disk::Old],
+            &[Disk::Empty],
+            &[Disk::Old, Disk::Old, Disk::Empty, Disk::Damaged, Disk::Kept],
+        ]);
+        for node in self.coordinator_nodes() {
+            let (disk, lasting) = (self.dice.pick(disks), self.dice.between(ms(10), secs(4)));
+            self.inflict(Fault::Crash { node, disk, loses_power: false }, lasting);
+        }
+        let restart_chance = self.dice.pick(&[0.0, 0.5, 1.0]);
+        for node in self.host_nodes() {
+            if self.dice.chance(restart_chance) {
+                let (fault, lasting) = (self.crash(node), self.dice.between(ms(100), secs(6)));
+                self.inflict(fault, lasting);
+            }
+        }
+        if self.dice.chance(0.3) {
+            let lasting = self.dice.between(secs(1), secs(8));
+            self.inflict(Fault::StoreAbsent, lasting);
+        }
+        self.run_until(secs(8), |world| world.faults.is_empty())?;
+        self.end_over_budget()
+    }
+
+    /// After too many bad disks the run may stay paused. If any log is left, it must train on once
+    /// an operator has accepted the loss.
+    fn end_over_budget(&mut self) -> Result<(), Breach> {
+        self.heal();
+        self.run_for(secs(4) + self.shape.step_time() * 2)?;
+        let has_log = self.coordinator_nodes().any(|node| self.ledger_of(node).is_some());
+        if !has_log || self.shape.last_step.is_some() {
+            return Ok(());
+        }
+        let (deadline, target) =
+            (self.now + self.recovery_time(), self.judge.log.steps_committed + 2);
+        while self.judge.log.steps_committed < target && self.now < deadline {
+            self.accept_loss();
+            self.help_as_operator();
+            self.run_until(secs(3), |world| world.judge.log.steps_committed >= target)?;
+        }
+        let is_done = |world: &Self| world.judge.log.steps_committed >= target;
+        self.demand("after the loss was accepted, a step", Duration::ZERO, is_done)
+    }
+
+    /// Runs `accept-loss` against every coordinator that asks for it.
+    fn accept_loss(&mut self) {
+        for node in self.coordinator_nodes() {
+            let machine = self.coordinator_mut(node).machine.as_ref();
+            let gated = machine.and_then(|machine| machine.replica().gated());
+            if gated.is_some_and(|why| why.can_be_overridden()) {
+                self.trace_event(|world| format!("operator: accept-loss at {}", world.name(node)));
+                self.judge.log.is_loss_accepted = true;
+                self.after(Duration::ZERO, node, Local::Coordinator(Box::new(Event::AcceptLoss)));
+            }
+        }
+    }
+}

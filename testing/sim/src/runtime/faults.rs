@@ -1,0 +1,229 @@
+//! What can go wrong. Most faults act just by being in force: the rest of the world asks.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::coordinator;
+use spareline_host_core as host;
+use spareline_protocol::{Command, Mark, RunId};
+
+use crate::{
+    state::{
+        event::{Errand, Happening, KeeperWork, Local},
+        fault::Fault,
+        process::Node,
+    },
+    time::{ms, secs},
+    world::World,
+};
+
+impl World {
+    pub fn inflict(&mut self, fault: Fault, lasting: Duration) {
+        self.judge.counts.faults += 1;
+        let number = self.judge.counts.faults;
+        self.trace_event(|world| {
+            format!("FAULT {number}: {} for {lasting:?}", world.describe(&fault))
+        });
+        self.faults.push((number, fault.clone()));
+        self.agenda.add(self.now + lasting, Happening::Undo(number));
+        self.judge_fault(&fault);
+        match fault {
+            Fault::Crash { node, disk, loses_power } => {
+                self.kill(node, loses_power);
+                if self.is_host(node) {
+                    self.hosts[node.0].swap_disk(disk);
+                    self.note_lost_checkpoints();
+                } else {
+                    self.coordinator_mut(node).swap_disk(disk);
+                    self.judge_budget();
+                }
+            }
+            Fault::Pause(node) => self.review_pause(node),
+            Fault::Stray(node, _) => self.restart(node),
+            Fault::Cut { .. } => self.review_paths(),
+            Fault::Reset(node) => {
+                self.reset_connections(node);
+                if !self.is_host(node) {
+                    self.hang_up(node);
+                }
+            }
+            Fault::Clock { node, ahead, percent } if self.is_up(node) => {
+                self.set_clock(node, ahead, percent);
+            }
+            Fault::Flip(node) if !self.hosts[node.0].trainer.is_unchecked => {
+                let trainer = &mut self.hosts[node.0].trainer;
+                trainer.slice.flip(self.dice.any());
+                trainer.was_flipped = true;
+            }
+            Fault::Rot(node) => self.rot(node),
+            Fault::StoreRot if !self.store.shards.is_empty() => {
+                let shard = self.dice.pick(&Vec::from_iter(self.store.shards.iter().copied()));
+                self.store.shards.remove(&shard);
+                self.judge.store.durable.take_if(|step| *step == shard.id.step);
+            }
+            Fault::StoreEmptied => {
+                let record = &mut self.judge.store;
+                record.deleted.extend(std::mem::take(&mut self.store).manifests);
+                (record.manifests, record.durable) = Default::default();
+                self.note_lost_checkpoints();
+            }
+            Fault::Drain(node) => self.command(Command::Drain { host: self.name(node).into() }),
+            Fault::Terminate(node) => self.terminate(node),
+            Fault::Hold => self.command(Command::Hold { after: None }),
+            Fault::Stop => self.command(Command::Stop),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn undo(&mut self, number: u64) {
+        let Some(place) = self.faults.iter().position(|(other, _)| *other == number) else {
+            return;
+        };
+        let (_, fault) = self.faults.remove(place);
+        self.trace_event(|world| format!("UNDO {number}: {}", world.describe(&fault)));
+        self.judge_fault(&fault);
+        match fault {
+            Fault::Crash { node, .. } => self.start(node),
+            Fault::Pause(node) => self.review_pause(node),
+            Fault::Stray(node, _) => self.restart(node),
+            Fault::Cut { .. } => self.review_paths(),
+            Fault::Clock { node, .. } if self.is_up(node) => {
+                self.set_clock(node, Duration::ZERO, 100)
+            }
+            Fault::DiskFull(node) => self.keep_after(Duration::ZERO, node, KeeperWork::TakeStock),
+            Fault::Slow(node, _) if self.is_host(node) => self.speed_up(node),
+            Fault::Hold => self.command(Command::Resume),
+            _ => {}
+        }
+    }
+
+    /// Ends every fault.
+    pub fn heal(&mut self) {
+        self.heal_all_but(|_| false);
+    }
+
+    pub(crate) fn heal_all_but(&mut self, stays: impl Fn(&Fault) -> bool) {
+        while let Some(&(number, _)) = self.faults.iter().find(|(_, fault)| !stays(fault)) {
+            self.undo(number);
+        }
+    }
+
+    /// Takes the copies that a disk can be set back to.
+    pub fn back_up(&mut self) {
+        self.trace_event(|_| "every disk is backed up".into());
+        self.hosts.iter_mut().for_each(|host| host.back_up());
+        self.coordinators.iter_mut().for_each(|coordinator| coordinator.back_up());
+    }
+
+    fn restart(&mut self, node: Node) {
+        self.kill(node, false);
+        self.start(node);
+    }
+
+    fn rot(&mut self, node: Node) {
+        let keeper = &mut self.hosts[node.0].disk.keeper;
+        if !keeper.shards.is_empty() {
+            keeper.rotten.insert(self.dice.pick(&Vec::from_iter(keeper.shards.keys().copied())));
+            let found_after = self.dice.between(secs(1), secs(30));
+            self.keep_after(found_after, node, KeeperWork::Scrub);
+        }
+    }
+
+    fn terminate(&mut self, node: Node) {
+        if self.is_host(node) {
+            let leave = Errand::Event(Box::new(host::Event::Leave));
+            self.after(Duration::ZERO, node, Local::Host(leave));
+        } else {
+            let hand_over = Box::new(coordinator::Event::HandOver);
+            self.after(Duration::ZERO, node, Local::Coordinator(hand_over));
+            self.after(ms(200), node, Local::Exit);
+        }
+    }
+
+    pub(crate) fn review_pause(&mut self, node: Node) {
+        self.processes[node.0].is_paused = self.has(|fault| *fault == Fault::Pause(node));
+        self.catch_up(node);
+    }
+
+    pub(crate) fn has(&self, is_meant: impl Fn(&Fault) -> bool) -> bool {
+        self.faults.iter().any(|(_, fault)| is_meant(fault))
+    }
+
+    pub(crate) fn is_kept_down(&self, node: Node) -> bool {
+        self.has(|fault| matches!(fault, Fault::Crash { node: crashed, .. } if *crashed == node))
+    }
+
+    fn has_cut(&self, a: Node, b: Node, must_sever: bool) -> bool {
+        self.has(|fault| {
+            let Fault::Cut { from, to, is_one_way, severs } = fault else { return false };
+            let leads = |a, b| from.contains(&a) && to.contains(&b);
+            (*severs || !must_sever) && (leads(a, b) || !is_one_way && leads(b, a))
+        })
+    }
+
+    pub(crate) fn is_cut(&self, from: Node, to: Node) -> bool {
+        self.has_cut(from, to, false)
+    }
+
+    pub(crate) fn is_severed(&self, one: Node, other: Node) -> bool {
+        self.has_cut(one, other, true) || self.has_cut(other, one, true)
+    }
+
+    /// Whether a question would get there, and an answer come back.
+    pub(crate) fn can_talk(&self, from: Node, to: Node) -> bool {
+        !(self.is_cut(from, to) || self.is_cut(to, from) || self.process(to).is_paused)
+    }
+
+    pub(crate) fn lag(&self, from: Node, to: Node) -> Duration {
+        let lags = self.faults.iter().filter_map(|(_, fault)| match *fault {
+            Fault::Lag(node, lag) if node == from || node == to => Some(lag),
+            _ => None,
+        });
+        lags.max().unwrap_or_default()
+    }
+
+    pub(crate) fn slowdown(&self, node: Node) -> u32 {
+        let factors = self.faults.iter().filter_map(|(_, fault)| match *fault {
+            Fault::Slow(slow, factor) if slow == node => Some(factor),
+            _ => None,
+        });
+        factors.max().unwrap_or(1)
+    }
+
+    pub(crate) fn is_hung(&self, node: Node, is_computing: bool) -> bool {
+        self.has(|fault| {
+            matches!(*fault, Fault::Hang { node: hung, is_deaf } if hung == node && (is_deaf || is_computing))
+        })
+    }
+
+    pub(crate) fn is_raft_noisy(&self) -> bool {
+        self.has(|fault| *fault == Fault::RaftNoise)
+    }
+
+    pub(crate) fn gives_up(&mut self, node: Node) -> bool {
+        self.has(|fault| *fault == Fault::Flaky(node)) && self.dice.chance(0.5)
+    }
+
+    pub(crate) fn gives_nans(&self, node: Node) -> bool {
+        self.has(|fault| *fault == Fault::Nan(node))
+    }
+
+    pub(crate) fn is_disk_full(&self, node: Node) -> bool {
+        self.has(|fault| *fault == Fault::DiskFull(node))
+    }
+
+    /// What a stray host finds in its folder.
+    pub(crate) fn foreign_folder(&self, node: Node) -> Option<(RunId, Mark)> {
+        self.faults.iter().find_map(|(number, fault)| match *fault {
+            Fault::Stray(stray, mark) if stray == node => Some((RunId(*number), mark)),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn is_store_absent(&self) -> bool {
+        self.has(|fault| *fault == Fault::StoreAbsent)
+    }
+
+    pub(crate) fn is_store_down(&self) -> bool {
+        self.has(|fault| *fault == Fault::StoreDown)
+    }
+}

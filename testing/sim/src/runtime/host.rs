@@ -1,0 +1,223 @@
+//! What a host's runtime does, and its disk.
+
+use std::time::Duration;
+
+use spareline_host_core::{Config, Effect, Event, Host, MemberId, Route};
+use spareline_protocol::{Identity, Incarnation, Mark, Model, Now, Peer, Request, Up};
+
+use crate::{
+    record::verdict::Rule,
+    state::{
+        connection::{ConnectionId, Packet, Purpose, Side},
+        event::{Errand, Local},
+        process::Node,
+    },
+    time::ms,
+    world::World,
+};
+
+const REDIAL_PEER_AFTER: Duration = ms(50);
+
+impl World {
+    /// A host's port is its number.
+    pub(crate) fn node_of(peer: Peer) -> Node {
+        Node(peer.address.port().into())
+    }
+
+    fn peer_of(&self, node: Node) -> Peer {
+        let incarnation = Incarnation(self.process(node).life.unwrap_or_default());
+        Peer { incarnation, address: ([127, 0, 0, 1], node.0 as u16).into(), trainer_port: 0 }
+    }
+
+    pub(crate) fn is_running(&self, peer: Peer) -> bool {
+        self.process(Self::node_of(peer)).life == Some(peer.incarnation.0)
+    }
+
+    pub(crate) fn start_host(&mut self, node: Node) {
+        let (peer, foreign) = (self.peer_of(node), self.foreign_folder(node));
+        let host = &mut self.hosts[node.0];
+        host.is_stray = foreign.is_some();
+        let identity = Identity {
+            name: host.name.clone(),
+            domain: format!("d{}", host.domain),
+            run_name: None,
+            peer,
+            wish: host.wish,
+            last_step: self.shape.last_step,
+        };
+        let model = Model { parameters: self.shape.parameters, facts: Vec::new() };
+        host.machine = Some(Host::new(Config {
+            identity,
+            model,
+            remembered: foreign.or(host.disk.remembered),
+        }));
+        self.tell_host(node, Event::Wake);
+    }
+
+    /// Returns when it wants to be woken next.
+    pub(crate) fn wake_host(&mut self, node: Node) -> Option<Now> {
+        self.tell_host(node, Event::Wake);
+        self.hosts[node.0].machine.as_ref().map(Host::wake_at)
+    }
+
+    pub(crate) fn run_errand(&mut self, node: Node, errand: Errand) {
+        match errand {
+            Errand::Task(number) => self.go_on_with_task(node, number),
+            Errand::Snapshot(id, share) => {
+                let snapshot = self.take_snapshot(node, share);
+                self.tell_host(node, Event::Snapshot(id, snapshot));
+            }
+            Errand::Save(id, shard) => self.save(node, id, shard),
+            Errand::Keeper(work) => self.keep(node, *work),
+            Errand::Event(event) => self.tell_host(node, *event),
+        }
+    }
+
+    pub(crate) fn on_connected(&mut self, node: Node, id: ConnectionId) {
+        if let Purpose::Route(route) = self.connections[id.0].purpose {
+            self.tell_host(node, Event::RouteOpened(route));
+        }
+    }
+
+    pub(crate) fn host_receives(&mut self, node: Node, side: Side, packet: Packet) {
+        let (connection, member) = (&self.connections[side.id.0], MemberId(side.id.0 as u64));
+        let (purpose, was_established) = (connection.purpose, connection.is_established);
+        let event = match (packet, purpose) {
+            (Packet::Peer(peer, message, payload), _) => Event::FromPeer { peer, message, payload },
+            (Packet::Up(up), _) => Event::FromMember(member, up),
+            (Packet::Down(down), Purpose::Route(route)) => Event::Down(route, down),
+            (_, Purpose::Route(route)) if side.has_dialled => {
+                let (least, most) = if was_established { (10, 30) } else { (100, 700) };
+                let pause = self.dice.between(ms(least), ms(most));
+                let id = self.dial(node, purpose, pause);
+                self.hosts[node.0].dialled.insert(purpose, Some(id));
+                if !was_established {
+                    return;
+                }
+                Event::RouteClosed(route)
+            }
+            (_, Purpose::Route(_)) => Event::MemberClosed(member),
+            (_, Purpose::Lane { to, .. }) if side.has_dialled => {
+                self.hosts[node.0].dialled.insert(purpose, None);
+                Event::PeerLost(to.incarnation)
+            }
+            (_, Purpose::Lane { .. }) => return,
+        };
+        self.tell_host(node, event);
+    }
+
+    pub(crate) fn tell_host(&mut self, node: Node, event: Event) {
+        if !matches!(event, Event::Wake) {
+            self.trace_message(node, "<-", &event);
+        }
+        let now = self.reading(node);
+        let Some(machine) = &mut self.hosts[node.0].machine else { return };
+        let effects = machine.handle(now, event);
+        machine
+            .check_invariants()
+            .unwrap_or_else(|rule| panic!("a host must keep this rule: {rule}"));
+        let wake_at = machine.wake_at();
+        self.set_alarm(node, wake_at);
+        for effect in effects {
+            self.carry_out(node, effect);
+        }
+    }
+
+    fn carry_out(&mut self, node: Node, effect: Effect) {
+        match effect {
+            Effect::Dial { coordinators, captain } => self.keep_routes(node, coordinators, captain),
+            Effect::Up(route, up) => self.send_up(node, route, up),
+            Effect::ToMembers(members, down) => {
+                for MemberId(id) in members {
+                    self.send(ConnectionId(id as usize).listener(), Packet::Down(down.clone()));
+                }
+            }
+            Effect::CloseMember(MemberId(id)) => self.close(ConnectionId(id as usize).listener()),
+            Effect::Connect(peers) => {
+                for to in peers {
+                    self.link(node, Purpose::Lane { to, is_bulk: false });
+                }
+            }
+            Effect::ToPeer { peer, message, payload } => {
+                let id = self.link(node, Purpose::Lane { to: peer, is_bulk: message.is_bulk() });
+                self.send(id.dialler(), Packet::Peer(self.peer_of(node), message, payload));
+            }
+            Effect::Abandon => {
+                for id in Vec::from_iter(self.hosts[node.0].dialled.values().flatten().copied()) {
+                    self.abandon(id);
+                }
+            }
+            Effect::Task(task) => self.begin_task(node, task),
+            Effect::Cancel => self.cancel_task(node),
+            Effect::Snapshot(id, share) => self.begin_snapshot(node, Errand::Snapshot(id, share)),
+            Effect::Save(id, shard, _) => self.begin_snapshot(node, Errand::Save(id, shard)),
+            Effect::Fetch(source) => self.begin_fetch(node, source),
+            Effect::Chore(chore) => self.do_chore(node, chore),
+            Effect::Joined(..) if self.hosts[node.0].is_stray => {
+                self.breach(Rule::Fence, format!("{} is let in from another run", self.name(node)));
+            }
+            Effect::Joined(run, _) => {
+                let disk = &mut self.hosts[node.0].disk;
+                disk.synced = Some(*disk.remembered.get_or_insert((run, Mark::default())));
+                self.start_keeper(node);
+            }
+            Effect::Remember { mark, sync } => {
+                let disk = &mut self.hosts[node.0].disk;
+                // The sync runs in the background, and is taken to last until the next.
+                if sync {
+                    disk.synced = disk.remembered;
+                }
+                disk.remembered = disk.remembered.map(|(run, _)| (run, mark));
+            }
+            Effect::Record(mark, record) => self.judge_record(node, mark, &record),
+            Effect::End(ending) => {
+                self.judge_ending(node, &ending);
+                let delay = self.dice.between(ms(1), ms(300));
+                self.after(delay, node, Local::Exit);
+            }
+            Effect::Coordinators(_) | Effect::Exchanging(_) => {}
+        }
+    }
+
+    fn send_up(&mut self, node: Node, route: Route, up: Up) {
+        if let Up::Requests(requests) = &up {
+            let me = self.peer_of(node).incarnation;
+            for (from, request) in requests {
+                if let (true, Request::Vote(vote)) = (*from == me, request) {
+                    self.judge_vote(node, vote);
+                }
+            }
+        }
+        if let Some(&Some(id)) = self.hosts[node.0].dialled.get(&Purpose::Route(route))
+            && self.connections[id.0].is_established
+        {
+            self.send(id.dialler(), Packet::Up(up));
+        }
+    }
+
+    fn link(&mut self, node: Node, purpose: Purpose) -> ConnectionId {
+        let delay = match self.hosts[node.0].dialled.get(&purpose) {
+            Some(&Some(id)) => return id,
+            Some(None) => REDIAL_PEER_AFTER,
+            None => Duration::ZERO,
+        };
+        let id = self.dial(node, purpose, delay);
+        self.hosts[node.0].dialled.insert(purpose, Some(id));
+        id
+    }
+
+    fn keep_routes(&mut self, node: Node, coordinators: bool, captain: Option<Peer>) {
+        let direct = (0..self.coordinators.len()).filter(|_| coordinators).map(Route::Coordinator);
+        let wanted: Vec<_> =
+            direct.chain(captain.map(Route::Captain)).map(Purpose::Route).collect();
+        let unwanted = self.hosts[node.0].dialled.extract_if(.., |purpose, _| {
+            matches!(purpose, Purpose::Route(_)) && !wanted.contains(purpose)
+        });
+        for id in Vec::from_iter(unwanted.filter_map(|(_, id)| id)) {
+            self.close(id.dialler());
+        }
+        for purpose in wanted {
+            self.link(node, purpose);
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! A trainer that takes its time, and that may have to meet others in a collective.
+
+use std::time::Duration;
+
+use spareline_host_core::{Done, Event, Snapshot, Task, TaskProgress};
+use spareline_protocol::{Peer, Share};
+
+use crate::{
+    model::Slice,
+    record::verdict::Rule,
+    runtime::buffer::pack,
+    state::{
+        event::{Errand, Local},
+        process::Node,
+        trainer::Running,
+    },
+    time::ms,
+    world::World,
+};
+
+/// How often a task that cannot finish looks again.
+const POLL: Duration = ms(100);
+
+fn changes_state(task: &Task) -> bool {
+    matches!(task, Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. })
+}
+
+/// Whether two hosts' tasks are the same collective call.
+fn is_same_call(one: &Task, other: &Task) -> bool {
+    match (one, other) {
+        (Task::Warm(a), Task::Warm(b)) => (a.version, &a.peers) == (b.version, &b.peers),
+        (Task::Compute { step, part, crew }, Task::Compute { step: s, part: p, crew: c }) => {
+            (step, part, crew.version) == (s, p, c.version)
+        }
+        (Task::Exchange { round: a, .. }, Task::Exchange { round: b, .. }) => a == b,
+        _ => false,
+    }
+}
+
+impl World {
+    pub(super) fn begin_task(&mut self, node: Node, task: Task) {
+        self.trace_message(node, "->", &task);
+        self.judge_task(node, &task);
+        let shape = &self.shape;
+        let takes = match &task {
+            Task::Compute { .. } => {
+                shape.compute_time.mul_f64(1.0 + shape.jitter * self.dice.fraction())
+            }
+            Task::Warm(crew) if !crew.peers.is_empty() => {
+                shape.meeting_time + self.dice.up_to(shape.warm_time / 20)
+            }
+            Task::Prepare { .. } | Task::Warm(_) => self.dice.up_to(shape.warm_time),
+            Task::Exchange { .. } => self.dice.up_to(shape.latency * 2),
+            _ => self.dice.up_to(shape.compute_time / 25),
+        } * self.slowdown(node);
+        let trainer = &mut self.hosts[node.0].trainer;
+        let overlaps =
+            trainer.running.is_some() || changes_state(&task) && trainer.snapshots_open > 0;
+        let done_at = self.now + takes;
+        trainer.running = Some(Running { task, done_at, is_cancelled: false, blocked_since: None });
+        trainer.tasks_begun += 1;
+        if overlaps {
+            self.breach(
+                Rule::Trainer,
+                format!("{} gives a task to a busy trainer", self.name(node)),
+            );
+        }
+        self.look_again(takes, node);
+    }
+
+    fn look_again(&mut self, delay: Duration, node: Node) {
+        self.after(delay, node, Local::Host(Errand::Task(self.hosts[node.0].trainer.tasks_begun)));
+    }
+
+    pub(super) fn cancel_task(&mut self, node: Node) {
+        if let Some(running) = &mut self.hosts[node.0].trainer.running {
+            running.is_cancelled = true;
+            let delay = self.dice.up_to(ms(30));
+            self.look_again(delay, node);
+        }
+    }
+
+    /// A task that began slowly does not stay slow once the fault has ended.
+    pub(crate) fn speed_up(&mut self, node: Node) {
+        let takes = self.shape.compute_time;
+        if let Some(running) = &mut self.hosts[node.0].trainer.running
+            && running.done_at > self.now + takes
+        {
+            running.done_at = self.now + takes;
+            self.look_again(takes, node);
+        }
+    }
+
+    /// Those who must all be in this call before any of them can leave it.
+    fn company(&self, task: &Task) -> Vec<Peer> {
+        match task {
+            Task::Warm(crew) | Task::Compute { crew, .. } if self.shape.has_collectives => {
+                crew.peers.clone()
+            }
+            Task::Exchange { round, lane, .. } => {
+                round.roster.iter().filter_map(|group| lane[group.index()]).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn go_on_with_task(&mut self, node: Node, number: u64) {
+        let trainer = &self.hosts[node.0].trainer;
+        let Some(running) = trainer.running.as_ref().filter(|_| trainer.tasks_begun == number)
+        else {
+            return;
+        };
+        let is_computing = matches!(running.task, Task::Compute { .. });
+        if self.is_hung(node, is_computing && !running.is_cancelled) {
+            return self.look_again(POLL, node);
+        }
+        let company = self.company(&running.task);
+        let is_broken = company.iter().any(|&peer| !self.is_running(peer));
+        let is_linked =
+            |a: &Peer| company.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)));
+        let has_met = !is_broken
+            && company.iter().all(|&peer| self.is_in_call(peer, node))
+            && company.iter().all(is_linked);
+        if running.is_cancelled || is_broken && self.dice.chance(0.3) || self.gives_up(node) {
+            self.answer(node, Done::Failed);
+        } else if !has_met {
+            self.report_collective(node, true);
+            self.look_again(POLL, node);
+        } else if company.is_empty() {
+            let done = self.perform(node, &[]);
+            self.answer(node, done);
+        } else {
+            let nodes: Vec<_> = company.into_iter().map(Self::node_of).collect();
+            nodes.iter().for_each(|&node| self.report_collective(node, false));
+            let results: Vec<_> = nodes.iter().map(|&node| self.perform(node, &nodes)).collect();
+            nodes.into_iter().zip(results).for_each(|(node, done)| self.answer(node, done));
+        }
+    }
+
+    /// Tells the host about the one collective with which the simulated trainer ends a task.
+    fn report_collective(&mut self, node: Node, is_blocked: bool) {
+        let running = self.hosts[node.0].trainer.running.as_mut();
+        if let Some(running) = running.filter(|it| !matches!(it.task, Task::Exchange { .. })) {
+            let blocked = self.now - *running.blocked_since.get_or_insert(self.now);
+            let event = Event::Progress(TaskProgress {
+                collectives: 1,
+                blocked,
+                is_blocked,
+                ..TaskProgress::default()
+            });
+            self.after(Duration::ZERO, node, Local::Host(Errand::Event(Box::new(event))));
+        }
+    }
+
+    fn is_in_call(&self, peer: Peer, with: Node) -> bool {
+        let node = Self::node_of(peer);
+        let [theirs, ours] = [node, with].map(|node| self.hosts[node.0].trainer.running.as_ref());
+        theirs.zip(ours).is_some_and(|(theirs, ours)| {
+            is_same_call(&theirs.task, &ours.task)
+                && theirs.done_at <= self.now
+                && !theirs.is_cancelled
+                && !self.is_hung(node, matches!(theirs.task, Task::Compute { .. }))
+        })
+    }
+
+    fn answer(&mut self, node: Node, done: Done) {
+        self.hosts[node.0].trainer.running = None;
+        self.after(Duration::ZERO, node, Local::Host(Errand::Event(Box::new(Event::Done(done)))));
+    }
+
+    fn perform(&mut self, node: Node, company: &[Node]) -> Done {
+        let running = self.hosts[node.0].trainer.running.as_ref();
+        let Some(task) = running.map(|running| running.task.clone()) else { return Done::Failed };
+        let finite = !self.gives_nans(node);
+        let (shape, trainer) = (&self.shape, &mut self.hosts[node.0].trainer);
+        let slice = &mut trainer.slice;
+        match task {
+            Task::Prepare { slot, .. } => {
+                *slice = Slice::garbage(shape, slot.rank);
+                Done::Prepared(shape.layout(slot.rank))
+            }
+            Task::Seed => {
+                (*slice, trainer.is_unchecked) = (Slice::seeded(shape, slice.rank()), true);
+                Done::Changed
+            }
+            Task::Install(shares) => {
+                shares.iter().for_each(|share| slice.install(share));
+                Done::Changed
+            }
+            Task::Digest => {
+                trainer.is_unchecked = false;
+                Done::Digest(slice.digest())
+            }
+            Task::Warm(crew) => {
+                trainer.slot = Some(crew.slot);
+                let is_alone = crew.peers.is_empty();
+                Done::Warm { after: self.dice.up_to(shape.warm_time * u32::from(is_alone)) }
+            }
+            Task::Compute { part, .. } => {
+                let mut words = slice.gradient(part);
+                if !finite {
+                    words.fill(f32::NAN.to_bits());
+                }
+                let gradient = pack(&words, shape.ballast_bytes);
+                Done::Computed {
+                    gradient,
+                    finite,
+                    digest: slice.digest(),
+                    loss: None,
+                    stop_asked_in: None,
+                }
+            }
+            Task::Exchange { .. } => {
+                Done::Exchanged(pack(&self.exchanged(node, company), self.shape.ballast_bytes))
+            }
+            Task::Measure(sum) => Done::Measured(slice.norm_squared(&slice.unpack(&sum.blocks))),
+            Task::Apply { sum, norm_squared, .. } => {
+                let before = slice.digest();
+                slice.update(&slice.unpack(&sum.blocks), sum.count, norm_squared);
+                Done::Applied { before, after: slice.digest() }
+            }
+        }
+    }
+
+    fn exchanged(&self, node: Node, company: &[Node]) -> Vec<u32> {
+        let mut all = Vec::new();
+        for running in company.iter().flat_map(|node| &self.hosts[node.0].trainer.running) {
+            if let Task::Exchange { parts, .. } = &running.task {
+                all.extend(parts.iter().cloned());
+            }
+        }
+        all.sort_by_key(|(group, _)| *group);
+        let slice = &self.hosts[node.0].trainer.slice;
+        slice.add_up(all.into_iter().map(|(_, gradient)| slice.unpack(&[gradient])))
+    }
+
+    pub(super) fn begin_snapshot(&mut self, node: Node, errand: Errand) {
+        let trainer = &mut self.hosts[node.0].trainer;
+        trainer.snapshots_open += 1;
+        if trainer.running.as_ref().is_some_and(|running| changes_state(&running.task)) {
+            self.breach(Rule::Trainer, format!("{} copies a changing state", self.name(node)));
+        }
+        let delay = self.dice.up_to(self.shape.share_time.min(self.shape.compute_time / 2));
+        self.after(delay, node, Local::Host(errand));
+    }
+
+    pub(super) fn take_snapshot(&mut self, node: Node, share: Share) -> Option<Snapshot> {
+        let trainer = &mut self.hosts[node.0].trainer;
+        trainer.snapshots_open -= 1;
+        let snapshot = trainer.slice.snapshot(share);
+        (!self.gives_up(node)).then_some(snapshot)
+    }
+}

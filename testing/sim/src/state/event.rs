@@ -1,0 +1,59 @@
+//! The events that the world schedules.
+
+use spareline_coordinator_core::coordinator::{self};
+use spareline_host_core::{Event, SnapshotId};
+use spareline_protocol::{Shard, ShardId, Share, Source, Ticket};
+
+use crate::{
+    state::{
+        connection::{ConnectionId, Side},
+        process::Node,
+    },
+    time::Time,
+};
+
+pub enum Happening {
+    Local {
+        node: Node,
+        life: u64,
+        local: Local,
+    },
+    Start(Node),
+    /// The fault with this number ends.
+    Undo(u64),
+}
+
+/// What happens within one process, and so waits while that is paused.
+pub enum Local {
+    Alarm(Time),
+    Connect(ConnectionId),
+    Receive(Side),
+    /// The system gives up on a connection whose other end does not answer.
+    TimeOut(Side),
+    Coordinator(Box<coordinator::Event>),
+    Synced,
+    /// A coordinator's runtime looks at the store, for proof that its log is behind.
+    ReadStore,
+    /// A host's link has finished a flow's turn.
+    Transmitted,
+    Host(Errand),
+    Exit,
+}
+
+/// Work on one of a host's other threads that has come due.
+pub enum Errand {
+    /// The task with this number.
+    Task(u64),
+    Snapshot(SnapshotId, Share),
+    Save(SnapshotId, ShardId),
+    Keeper(Box<KeeperWork>),
+    Event(Box<Event>),
+}
+
+pub enum KeeperWork {
+    Store(Shard),
+    Fetch(Source),
+    Job(Ticket),
+    Scrub,
+    TakeStock,
+}

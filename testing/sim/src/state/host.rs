@@ -1,0 +1,88 @@
+//! A host's machine and its disk.
+
+use std::collections::BTreeMap;
+
+use spareline_coordinator_core::archive::ModelKeeper;
+use spareline_host_core::Host;
+use spareline_protocol::{Mark, RunId, Wish};
+
+use crate::{
+    shape::Shape,
+    state::{
+        connection::{ConnectionId, Purpose},
+        fault::Disk,
+        link::Link,
+        trainer::Trainer,
+    },
+};
+
+#[derive(Clone, Default)]
+pub struct HostDisk {
+    pub keeper: ModelKeeper,
+    pub remembered: Option<(RunId, Mark)>,
+    /// What a loss of power leaves of `remembered`.
+    pub synced: Option<(RunId, Mark)>,
+}
+
+impl HostDisk {
+    /// The latest log entry that the host remembers.
+    pub fn mark(&self) -> Option<Mark> {
+        self.remembered.map(|(_, mark)| mark)
+    }
+}
+
+#[derive(Default)]
+pub struct HostNode {
+    pub name: String,
+    pub domain: u32,
+    pub wish: Wish,
+    pub disk: HostDisk,
+    pub backup: HostDisk,
+
+    pub machine: Option<Host>,
+    /// The process was started with the folder of another run.
+    pub is_stray: bool,
+    pub trainer: Trainer,
+    pub link: Link,
+    /// What it has dialled. `None` for a peer that was lost, and that is dialled on demand.
+    pub dialled: BTreeMap<Purpose, Option<ConnectionId>>,
+    pub has_keeper: bool,
+}
+
+impl HostNode {
+    pub fn all(shape: &Shape) -> Vec<Self> {
+        let size = shape.spec.hosts_per_domain;
+        let mut slots = shape.spec.slots();
+        let places = (0..shape.domains())
+            .flat_map(|domain| (0..size + shape.spares_per_domain).map(move |nth| (domain, nth)));
+        let host = |(domain, nth)| {
+            let slot = if nth < size { slots.next() } else { None };
+            let wish =
+                if shape.has_wishes { slot.map_or(Wish::Spare, Wish::Slot) } else { Wish::Any };
+            Self { name: format!("d{domain}h{nth}"), domain, wish, ..Self::default() }
+        };
+        places.map(host).collect()
+    }
+
+    pub fn shut_down(&mut self, loses_power: bool) {
+        (self.machine, self.trainer, self.has_keeper) = (None, Trainer::default(), false);
+        self.dialled.clear();
+        self.link = Link::default();
+        if loses_power {
+            self.disk.remembered = self.disk.synced;
+        }
+    }
+
+    pub fn back_up(&mut self) {
+        self.backup = self.disk.clone();
+    }
+
+    pub fn swap_disk(&mut self, disk: Disk) {
+        match disk {
+            Disk::Kept => {}
+            Disk::Empty => self.disk = HostDisk::default(),
+            Disk::Old => self.disk = self.backup.clone(),
+            Disk::Damaged => self.disk.remembered = self.disk.synced,
+        }
+    }
+}

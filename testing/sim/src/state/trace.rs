@@ -1,0 +1,46 @@
+//! An account of a run, for people to read.
+
+use std::fmt::{self, Debug};
+
+use spareline_coordinator_core::ledger::Change;
+
+use crate::time::Time;
+
+/// Each level includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Detail {
+    Nothing,
+    /// What the log brings about.
+    Log,
+    /// How hosts come by their state and lose it, whom they reject, and who leads.
+    Story,
+    /// Faults, commands and starts.
+    Events,
+    /// All that any state machine is told.
+    Messages,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    pub at: Time,
+    pub detail: Detail,
+    pub text: String,
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:9.4}  {}", self.at.as_secs_f64(), self.text)
+    }
+}
+
+pub struct Trace {
+    pub detail: Detail,
+    pub lines: Vec<Line>,
+    pub changes: Vec<Change>,
+}
+
+impl Trace {
+    pub fn new(detail: Detail) -> Self {
+        Self { detail, lines: Vec::new(), changes: Vec::new() }
+    }
+}

@@ -1,0 +1,199 @@
+//! The simulated cluster, and the loop that runs it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use spareline_coordinator_core::{
+    archive::ModelStore,
+    coordinator::{self, Coordinator},
+    ledger::Ledger,
+};
+use spareline_protocol::{Command, Shard, Slot};
+
+use crate::{
+    agenda::Agenda,
+    dice::Dice,
+    model::mix,
+    record::{Judge, verdict::Breach},
+    shape::Shape,
+    state::{
+        connection::Connection,
+        coordinator::CoordinatorNode,
+        event::{Happening, Local},
+        fault::Fault,
+        host::HostNode,
+        process::{Node, Process},
+        trace::{Detail, Trace},
+    },
+    time::{Time, ms},
+};
+
+pub struct World {
+    pub(crate) shape: Shape,
+    pub(crate) dice: Dice,
+    /// Draws nothing but the errors of wall clocks, so that those can be varied alone.
+    pub(crate) wall_clock_dice: Dice,
+    pub(crate) now: Time,
+    pub(crate) agenda: Agenda<Happening>,
+    pub(crate) processes: Vec<Process>,
+    pub(crate) hosts: Vec<HostNode>,
+    pub(crate) coordinators: Vec<CoordinatorNode>,
+    pub(crate) connections: Vec<Connection>,
+    pub(crate) store: ModelStore,
+    /// The content of every shard that was ever written.
+    pub(crate) files: BTreeMap<Shard, Bytes>,
+    /// The faults in force, by number.
+    pub(crate) faults: Vec<(u64, Fault)>,
+    pub(crate) judge: Judge,
+    pub(crate) trace: Trace,
+}
+
+impl World {
+    /// A cluster whose nodes are about to start, in some order.
+    pub fn new(shape: Shape, seed: u64, detail: Detail) -> Self {
+        let hosts = HostNode::all(&shape);
+        let host_names = hosts.iter().map(|host| host.name.clone());
+        let names = host_names.chain((0..shape.coordinators).map(|index| format!("c{index}")));
+        let mut world = Self {
+            dice: Dice::new(seed),
+            wall_clock_dice: Dice::new(!seed),
+            now: Time::ZERO,
+            agenda: Agenda::new(),
+            processes: names.map(Process::named).collect(),
+            coordinators: (0..shape.coordinators).map(|_| CoordinatorNode::default()).collect(),
+            hosts,
+            connections: Vec::new(),
+            store: ModelStore::default(),
+            files: BTreeMap::new(),
+            faults: Vec::new(),
+            judge: Judge::new(&shape),
+            trace: Trace::new(detail),
+            shape,
+        };
+        let spread = world.dice.between(ms(10), ms(1500));
+        for node in world.nodes() {
+            world.agenda.add(world.dice.up_to(spread), Happening::Start(node));
+        }
+        world
+    }
+
+    /// Runs until `is_done`, and says whether that came within `limit`.
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Breach> {
+        let end = self.now + limit;
+        while !is_done(self) {
+            let Some((at, happening)) = self.agenda.next_by(end) else {
+                self.now = end;
+                return Ok(false);
+            };
+            self.now = at;
+            self.judge.counts.events += 1;
+            self.judge.counts.fingerprint =
+                mix(self.judge.counts.fingerprint ^ at.as_nanos() as u64);
+            match happening {
+                Happening::Local { node, life, local } => self.happen(node, life, local),
+                Happening::Start(node) => self.start(node),
+                Happening::Undo(number) => self.undo(number),
+            }
+            self.verdict()?;
+        }
+        Ok(true)
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Result<(), Breach> {
+        self.run_until(time, |_| false).map(drop)
+    }
+
+    fn happen(&mut self, node: Node, life: u64, local: Local) {
+        let process = &mut self.processes[node.0];
+        if process.life != Some(life) {
+            return;
+        }
+        if process.is_paused || process.is_syncing && !matches!(local, Local::Synced) {
+            return process.backlog.push(local);
+        }
+        match local {
+            Local::Alarm(set_for) => self.on_alarm(node, set_for),
+            Local::Connect(id) => self.connect(id),
+            Local::Receive(side) => self.receive(side),
+            Local::TimeOut(side) => self.time_out(side),
+            Local::Coordinator(event) => self.tell_coordinator(node, *event),
+            Local::Synced => self.on_synced(node),
+            Local::ReadStore => self.read_store(node),
+            Local::Transmitted => self.on_transmitted(node),
+            Local::Host(errand) => self.run_errand(node, errand),
+            Local::Exit => self.exit(node),
+        }
+    }
+
+    /// A process that ends by itself is started again, as a scheduler would.
+    pub(crate) fn exit(&mut self, node: Node) {
+        self.kill(node, false);
+        if self.judge.restarts_exits {
+            let delay = self.dice.between(ms(200), ms(3000));
+            self.agenda.add(self.now + delay, Happening::Start(node));
+        }
+    }
+
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.processes.len()).map(Node)
+    }
+
+    pub fn host_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.hosts.len()).map(Node)
+    }
+
+    pub fn coordinator_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (self.hosts.len()..self.processes.len()).map(Node)
+    }
+
+    pub(crate) fn is_host(&self, node: Node) -> bool {
+        node.0 < self.hosts.len()
+    }
+
+    pub fn name(&self, node: Node) -> &str {
+        &self.process(node).name
+    }
+
+    pub(crate) fn named(&self, name: &str) -> Option<Node> {
+        self.processes.iter().position(|process| process.name == name).map(Node)
+    }
+
+    fn running_coordinators(&self) -> impl Iterator<Item = (Node, &Coordinator)> {
+        let nodes = self.coordinator_nodes().zip(&self.coordinators);
+        nodes.filter_map(|(node, coordinator)| Some((node, coordinator.machine.as_ref()?)))
+    }
+
+    /// Of those that believe that they lead, the one that has got furthest.
+    pub fn leader(&self) -> Option<Node> {
+        let leading = self.running_coordinators().filter(|(_, machine)| machine.leader().is_some());
+        leading.max_by_key(|(_, machine)| machine.ledger().map(Ledger::mark)).map(|(node, _)| node)
+    }
+
+    /// The newest ledger in a running coordinator.
+    pub fn ledger(&self) -> Option<&Ledger> {
+        let ledgers = self.running_coordinators().filter_map(|(_, machine)| machine.ledger());
+        ledgers.max_by_key(|ledger| ledger.mark())
+    }
+
+    pub(crate) fn ledger_of(&self, node: Node) -> Option<&Ledger> {
+        self.coordinators[node.0 - self.hosts.len()].machine.as_ref()?.ledger()
+    }
+
+    pub fn holder(&self, slot: Slot) -> Option<Node> {
+        let seating = self.ledger()?.seating();
+        self.named(&seating.host(seating.holder(slot)?).name)
+    }
+
+    /// Gives the leader a command, if there is a leader.
+    pub fn command(&mut self, command: Command) {
+        if let Some(leader) = self.leader() {
+            self.trace_event(|_| format!("operator: {command:?}"));
+            let event = coordinator::Event::Command(coordinator::CommandId(0), command);
+            self.after(Duration::ZERO, leader, Local::Coordinator(Box::new(event)));
+        }
+    }
+}

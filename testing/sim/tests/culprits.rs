@@ -1,0 +1,164 @@
+//! In a group that computes in collectives, every rank stalls when one does. These tests check that
+//! the leader finds the rank at fault. The first six are stalls that random seeds once found.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::ledger::Change;
+use spareline_protocol::Step;
+use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+
+const LIMIT: Duration = Duration::from_secs(30);
+const FOR_GOOD: Duration = Duration::from_secs(3600);
+
+fn sharded(groups: u32, ranks: u32, compute_ms: u64) -> Shape {
+    let mut shape = Shape::plain(groups, ranks);
+    (shape.has_collectives, shape.compute_time) = (true, Duration::from_millis(compute_ms));
+    shape
+}
+
+fn at_step(shape: Shape, seed: u64, step: u64) -> World {
+    let mut world = World::new(shape, seed, Detail::Story);
+    assert_eq!(world.run_until(FOR_GOOD, |world| world.committed() >= Step(step)), Ok(true));
+    world.take_trace();
+    world.take_changes();
+    world
+}
+
+fn holder(world: &World, slot: &str) -> Node {
+    world.holder(slot.parse().unwrap()).unwrap()
+}
+
+fn cut(world: &mut World, node: Node, to: Vec<Node>, is_one_way: bool) {
+    world.inflict(Fault::Cut { from: vec![node], to, is_one_way, severs: false }, FOR_GOOD);
+}
+
+fn cut_from_all_hosts(world: &mut World, node: Node, is_one_way: bool) {
+    let others = world.host_nodes().filter(|&other| other != node).collect();
+    cut(world, node, others, is_one_way);
+}
+
+#[track_caller]
+fn assert_comes(world: &mut World, is_done: impl FnMut(&World) -> bool) {
+    let verdict = world.run_until(LIMIT, is_done);
+    let story: Vec<_> = world.take_trace().iter().map(ToString::to_string).collect();
+    assert_eq!(verdict, Ok(true), "{story:#?}");
+}
+
+#[track_caller]
+fn assert_commits(world: &mut World, steps: u64) {
+    let goal = Step(world.committed().0 + steps);
+    assert_comes(world, |world| world.committed() >= goal);
+}
+
+/// Requires the run to return to full strength, with `culprit` as the only host that lost its slot.
+#[track_caller]
+fn assert_only_replaced(world: &mut World, slot: &str, culprit: Node) {
+    assert_comes(world, |world| holder(world, slot) != culprit && is_whole(world));
+    assert_commits(world, 3);
+    let changes = world.take_changes();
+    let replaced = changes.iter().filter(|it| matches!(it, Change::Seated { slot: None, .. }));
+    assert_eq!(replaced.count(), 1, "{changes:#?}");
+}
+
+fn is_whole(world: &World) -> bool {
+    world.ledger().is_some_and(|it| it.roster().len() == it.spec().groups as usize)
+}
+
+/// At the quorum, the slow group and the unreachable one used to replace each other for ever.
+#[test]
+fn two_faulty_groups_do_not_take_turns_at_the_quorum() {
+    for seed in 0..5 {
+        let mut shape = sharded(4, 2, 170);
+        (shape.spec.min_groups, shape.spares_per_domain) = (3, 0);
+        let mut world = at_step(shape, seed, 2);
+        world.inflict(Fault::Slow(holder(&world, "g1r1"), 17), FOR_GOOD);
+        assert_comes(&mut world, |world| !is_whole(world));
+        let [node, first, second] = ["g2r1", "g0r1", "g3r1"].map(|slot| holder(&world, slot));
+        cut(&mut world, node, vec![first, second], true);
+        assert_commits(&mut world, 2);
+    }
+}
+
+/// The cut-off host receives the sum and votes, so only its healthy peer used to complain.
+#[test]
+fn of_the_last_two_groups_the_one_that_cannot_send_is_evicted() {
+    for delay_ms in (0..400).step_by(10) {
+        let mut shape = sharded(3, 2, 270);
+        (shape.spares_per_domain, shape.floats) = (0, 540);
+        let mut world = at_step(shape, 0, 2);
+        world.inflict(Fault::Pause(holder(&world, "g0r0")), FOR_GOOD);
+        assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+        let node = holder(&world, "g2r0");
+        cut_from_all_hosts(&mut world, node, true);
+        assert_commits(&mut world, 5);
+    }
+}
+
+#[test]
+fn the_rank_that_hangs_in_compute_is_the_first_to_be_replaced() {
+    for (slot, is_deaf) in
+        ["g1r0", "g1r1", "g1r2", "g1r3"].into_iter().zip([false, true, false, false])
+    {
+        let mut world = at_step(sharded(5, 4, 200), 0, 8);
+        let node = holder(&world, slot);
+        world.inflict(Fault::Hang { node, is_deaf }, FOR_GOOD);
+        assert_only_replaced(&mut world, slot, node);
+    }
+}
+
+#[test]
+fn the_rank_that_cannot_reach_its_group_is_the_first_to_be_replaced() {
+    for slot in ["g1r0", "g1r1", "g1r2"] {
+        let mut shape = sharded(4, 3, 100);
+        shape.meeting_time = Duration::from_secs(2);
+        let mut world = at_step(shape, 0, 8);
+        let node = holder(&world, slot);
+        cut_from_all_hosts(&mut world, node, false);
+        assert_only_replaced(&mut world, slot, node);
+    }
+}
+
+#[test]
+fn a_spare_that_still_hangs_is_not_given_another_slot() {
+    let mut world = at_step(sharded(4, 2, 100), 0, 2);
+    let [dead, cut_off] = ["g1r0", "g0r1"].map(|slot| holder(&world, slot));
+    world.inflict(Fault::Crash { node: dead, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+    assert_comes(&mut world, |world| holder(world, "g1r0") != dead);
+    assert_eq!(world.run_for(Duration::from_millis(3)), Ok(()));
+    world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true }, FOR_GOOD);
+    cut_from_all_hosts(&mut world, cut_off, false);
+    let other = holder(&world, "g1r1");
+    world.inflict(Fault::Crash { node: other, disk: Disk::Kept, loses_power: true }, FOR_GOOD);
+    assert_commits(&mut world, 2);
+    assert_comes(&mut world, is_whole);
+}
+
+/// The second host's report arrives when the first has paused the run, and used to be acted on only
+/// after the pause, however long that was.
+#[test]
+fn a_non_finite_gradient_does_not_outlast_a_pause() {
+    let mut shape = sharded(3, 2, 500);
+    (shape.spec.min_groups, shape.spares_per_domain) = (3, 0);
+    let mut world = at_step(shape, 0, 2);
+    let [first, second, absent] = ["g0r0", "g1r0", "g0r1"].map(|slot| holder(&world, slot));
+    world.inflict(Fault::Nan(first), Duration::from_secs(2));
+    world.inflict(Fault::Nan(second), Duration::from_secs(2));
+    world.inflict(Fault::Slow(second, 2), Duration::from_secs(2));
+    assert_comes(&mut world, |world| !is_whole(world));
+    world.inflict(Fault::Pause(absent), Duration::from_secs(10));
+    assert_eq!(world.run_for(Duration::from_secs(5)), Ok(()));
+    world.take_changes();
+    assert_commits(&mut world, 2);
+    let changes = world.take_changes();
+    assert!(!changes.iter().any(|it| matches!(it, Change::Fault { .. })), "{changes:#?}");
+}
+
+#[test]
+fn the_rank_that_is_slow_in_every_step_is_the_first_to_be_replaced() {
+    for slot in ["g2r0", "g2r1", "g2r2", "g2r3"] {
+        let mut world = at_step(sharded(4, 4, 200), 0, 2);
+        let node = holder(&world, slot);
+        world.inflict(Fault::Slow(node, 2), FOR_GOOD);
+        assert_only_replaced(&mut world, slot, node);
+    }
+}

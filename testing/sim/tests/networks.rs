@@ -1,0 +1,67 @@
+//! What a real network does and loopback does not. Each case was first seen on separate machines.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::ledger::Change;
+use spareline_protocol::Step;
+use spareline_sim::{Detail, Fault, Shape, World};
+
+const LIMIT: Duration = Duration::from_secs(60);
+
+/// Cuts every host off from the coordinators, and lets them back one by one, as TCP's backoff
+/// does. Returns what the log brought about.
+fn outage(seed: u64, lasting: Duration) -> Vec<Change> {
+    let mut shape = Shape::plain(8, 2);
+    shape.spec.min_groups = 5;
+    shape.compute_time = Duration::from_millis(300);
+    let slots: Vec<_> = shape.spec.slots().collect();
+    let mut world = World::new(shape, seed, Detail::Log);
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(15)), Ok(true));
+    assert_eq!(world.run_for(Duration::from_millis(37 * seed)), Ok(()));
+    world.take_changes();
+
+    for (slot, nth) in slots.into_iter().zip(0..) {
+        let (host, turn) = (world.holder(slot).unwrap(), (nth * 7 + seed as u32) % 16);
+        let from = world.coordinator_nodes().collect();
+        let cut = Fault::Cut { from, to: vec![host], is_one_way: false, severs: true };
+        world.inflict(cut, lasting + Duration::from_millis(130) * turn);
+    }
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(30)), Ok(true));
+    world.take_changes()
+}
+
+#[test]
+fn an_outage_blames_nobody_and_moves_nobody() {
+    for seed in 0..40 {
+        let log = outage(seed, Duration::from_secs(7));
+        let is_harm = |change: &Change| {
+            matches!(change, Change::Fault { .. } | Change::Seated { .. } | Change::Restore { .. })
+        };
+        assert!(!log.iter().any(is_harm), "seed {seed}: {log:#?}");
+    }
+}
+
+#[test]
+fn a_host_behind_a_slow_link_is_replaced() {
+    let mut shape = Shape::plain(8, 2);
+    shape.compute_time = Duration::from_millis(100);
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(15)), Ok(true));
+    let slot = "g5r1".parse().unwrap();
+    let slow = world.holder(slot).unwrap();
+    // Too little for a silence or a missed deadline, but it doubles the step.
+    world.inflict(Fault::Lag(slow, Duration::from_millis(120)), LIMIT);
+    assert_eq!(world.run_until(LIMIT / 4, |world| world.holder(slot) != Some(slow)), Ok(true));
+}
+
+#[test]
+fn a_host_that_is_busy_with_its_first_connections_is_not_evicted() {
+    let mut world = World::new(Shape::plain(8, 2), 0, Detail::Log);
+    let has_begun = |world: &World| world.ledger().is_some_and(|it| !it.roster().is_empty());
+    assert_eq!(world.run_until(LIMIT, has_begun), Ok(true));
+    let busy = world.holder("g0r0".parse().unwrap()).unwrap();
+    world.inflict(Fault::Pause(busy), Duration::from_secs(2));
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(3)), Ok(true));
+    let log = world.take_changes();
+    assert!(!log.iter().any(|change| matches!(change, Change::Fault { .. })), "{log:#?}");
+}
