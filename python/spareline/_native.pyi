@@ -107,7 +107,7 @@ class Task:
 
     class Exchange(Task):
         restore: int
-        epoch: int
+        generation: int
         peers: list[Peer]
         place: int
         workers: list[int]
@@ -136,8 +136,8 @@ class Done:
             summed_bytes: int,
             carried_bytes: int,
             state_bytes: int,
-            shares_max: int,
-            update_may_span_shares: bool,
+            chunks_max: int,
+            update_may_span_chunks: bool,
             own_exchange: bool,
             measures_sum: bool,
             built: tuple[int, int | None] | None,

@@ -89,7 +89,7 @@ def test_lane_threads_under_tls_and_a_link_cap(tmp_path, device: str):
         cluster.stop()
     check(cluster, groups=3, device=device)
 
-    # The threads share one cap. Each of three hosts sends two thirds of its part and of the sum.
+    # The threads chunk one cap. Each of three hosts sends two thirds of its part and of the sum.
     times = [commit["t"] for commit in cluster.events("committed", "c0")]
     least_s = 4 / 3 * gradient_bits / (link_mbit * 1e6)
     assert median(b - a for a, b in pairwise(times)) > least_s

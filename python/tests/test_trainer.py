@@ -58,25 +58,25 @@ class Host:
 
 
 @pytest.mark.parametrize("optimizer", OPTIMIZERS)
-def test_a_joiner_gathers_shares_of_different_steps(tmp_path, device, optimizer):
-    donor, joiner = Host(tmp_path, device, optimizer), Host(tmp_path, device, optimizer)
-    for step in range(100, 115):  # Stale state, some of which the donor does not have yet.
+def test_a_joiner_gathers_chunks_of_different_steps(tmp_path, device, optimizer):
+    source, joiner = Host(tmp_path, device, optimizer), Host(tmp_path, device, optimizer)
+    for step in range(100, 115):  # Stale state, some of which the source does not have yet.
         joiner.apply(step, joiner.compute(step))
     for step, index in enumerate(range(5), 1):
-        joiner.trainer.serve(Task.Install([donor.state.snapshot(index, 5).bytes]))
-        done = donor.compute(step)
+        joiner.trainer.serve(Task.Install([source.state.snapshot(index, 5).bytes]))
+        done = source.compute(step)
         joiner.apply(step, done, whole=False)
-        expected = donor.apply(step, done)
+        expected = source.apply(step, done)
     assert joiner.trainer.serve(Task.Digest()).digest == expected
-    assert joiner.apply(6, joiner.compute(6)) == donor.apply(6, donor.compute(6))
+    assert joiner.apply(6, joiner.compute(6)) == source.apply(6, source.compute(6))
 
 
-@pytest.mark.parametrize("shares", [1, 3, 50])
-def test_shares_cover_the_model_and_their_digests_add_up(tmp_path, device, shares):
+@pytest.mark.parametrize("chunks", [1, 3, 50])
+def test_chunks_cover_the_model_and_their_digests_add_up(tmp_path, device, chunks):
     host = Host(tmp_path, device)
     whole = host.apply(1, host.compute(1))
     assert host.compute(2).digest == whole, "a forward pass must leave the state as it is"
-    snapshots = [host.state.snapshot(index, shares) for index in range(shares)]
+    snapshots = [host.state.snapshot(index, chunks) for index in range(chunks)]
     assert sum(snapshot.digest for snapshot in snapshots) % digest.MODULUS == whole
     total = sum(parameter.numel() for parameter in host.model.parameters())
     assert [s.start for s in snapshots] + [total] == [0] + [s.stop for s in snapshots]
@@ -153,7 +153,7 @@ def test_optimizer_state_that_is_replaced_is_read_where_it_now_is(tmp_path, devi
 def test_an_average_of_the_weights_is_resynced_in_one_piece(tmp_path):
     average = AveragedModel(nn.Linear(2, 2))
     host = Host(tmp_path, state={"average": average}, on_step=lambda _: None)
-    assert host.trainer.serve(Task.Prepare(0, 1, 1, 0, None)).shares_max == 1
+    assert host.trainer.serve(Task.Prepare(0, 1, 1, 0, None)).chunks_max == 1
 
 
 def test_a_frozen_parameter_that_on_step_changes_is_in_the_digest(tmp_path):
@@ -164,13 +164,13 @@ def test_a_frozen_parameter_that_on_step_changes_is_in_the_digest(tmp_path):
 
 def test_parameters_keep_their_memory_format(tmp_path, device):
     models = [nn.Conv2d(3, 4, 2).to(device, memory_format=torch.channels_last) for _ in range(2)]
-    donor, joiner = (
+    source, joiner = (
         Trainer(Setup(m, [torch.optim.Adam(m.parameters())], {}), tmp_path) for m in models
     )
     models[0](torch.ones(1, 3, 4, 4, device=device)).sum().backward()
-    donor.serve(Task.Apply(1, Sum([donor.finish(Metrics()).gradient], 1), 0.0, True, True, True))
-    joiner.serve(Task.Install([donor.state.snapshot(0, 1).bytes]))
-    assert joiner.serve(Task.Digest()).digest == donor.state.digest().wait()
+    source.serve(Task.Apply(1, Sum([source.finish(Metrics()).gradient], 1), 0.0, True, True, True))
+    joiner.serve(Task.Install([source.state.snapshot(0, 1).bytes]))
+    assert joiner.serve(Task.Digest()).digest == source.state.digest().wait()
     assert torch.equal(models[0].weight, models[1].weight)
 
 

@@ -61,7 +61,7 @@ def large_case(seed: int) -> Case:
         hosts_per_group=4,
         hosts_per_domain=draw.choice([2, 4]),
         spares_per_domain=draw.choice([1, 2]),
-        captains=draw.random() < 0.25,
+        relays=draw.random() < 0.25,
         parameters=100_003,
         compute_ms=draw.choice([200, 500]),
         resync_mbit=draw.choice([0, 2]),

@@ -19,7 +19,7 @@ def odd_cluster(draw: random.Random, groups: int) -> dict:
         "spares_per_domain": draw.choice([0, 1, 1]),
         "borrow_spares": draw.random() < 0.75,
         "spare_warmup_s": draw.choice([0, 0, 0, 0.5, 2]),
-        "captains": draw.random() < 0.15,
+        "relays": draw.random() < 0.15,
         "tls": draw.random() < 0.1,
         "jitter": draw.choice([0, 0.05, 0.3]),
     }

@@ -28,13 +28,13 @@ pub enum Purpose {
     Raft,
     /// From an operator to a coordinator.
     Admin,
-    /// From a member of a crew to its captain: `Up` and `Down`.
+    /// From a member of a group to its relay: `Up` and `Down`.
     Relay(Introduction),
     /// Gradients and small requests, one way.
     Lane(Introduction),
     /// Shares of the state for a joiner, one way.
     Bulk(Introduction),
-    /// To a host's keeper.
+    /// To a host's shard store.
     Shards,
     /// From an operator, who reads a host's live state.
     Inspect,

@@ -193,10 +193,10 @@ mod tests {
     #[test]
     fn an_atomic_write_replaces_the_file_and_leaves_no_other() {
         let temp = tempfile::tempdir().unwrap();
-        let path = temp.path().join("mark");
+        let path = temp.path().join("log_id");
         write_atomically(&path, b"old").unwrap();
         write_atomically(&path, b"new").unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"new");
-        assert_eq!(file_names(temp.path()).unwrap(), ["mark"]);
+        assert_eq!(file_names(temp.path()).unwrap(), ["log_id"]);
     }
 }

@@ -1,28 +1,28 @@
 //! The control plane: what hosts and coordinators say to each other.
 //!
 //! A host keeps a connection to every coordinator and follows the one that leads in the highest
-//! term. In a large run it connects to its group's captain instead, which carries the same
-//! [`Up`] and [`Down`] messages for the whole crew.
+//! term. In a large run it connects to its group's relay instead, which carries the same
+//! [`Up`] and [`Down`] messages for the whole group.
 
 use std::{net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, BuiltModel, Digest, Duty, Epoch, GroupId, Incarnation, Inventory, Mark, Model, Rank,
-    Refusal, RestoreId, Round, RunId, RunSpec, Slot, Step, StepRecord,
+    Activity, BuiltModel, CheckpointCommand, Digest, Generation, GroupId, Incarnation, Inventory,
+    LogId, Model, Rank, Refusal, RestoreId, Round, RunId, RunSpec, Slot, Step, StepRecord,
 };
 
 /// Sent towards a coordinator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Up {
     /// The first message on a connection to a coordinator.
-    Testimony(Testimony),
+    LastSeen(LastSeen),
     /// The sender has heard from no leader for a while.
-    Adrift,
-    /// Requests to the leader, of one host or of a captain's crew.
+    Leaderless,
+    /// Requests to the leader, of one host or of a relay's group.
     Requests(Vec<(Incarnation, Request)>),
-    /// A captain's connection to this host has closed.
+    /// A relay's connection to this host has closed.
     Gone(Incarnation),
 }
 
@@ -36,7 +36,7 @@ pub enum Down {
     },
     /// Proof of life, with the longest silence that is normal in this cluster at present.
     Beat {
-        patience: Duration,
+        heartbeat_timeout: Duration,
     },
     To(Incarnation, Notice),
     All(Notice),
@@ -44,11 +44,11 @@ pub enum Down {
 
 /// What a host knows of the log. A log that lacks this entry is not led from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct LastSeen {
     pub name: String,
     pub run: Option<RunId>,
     /// The latest log entry that the host has acted on.
-    pub mark: Mark,
+    pub log_id: LogId,
 }
 
 /// From a host to the leader.
@@ -65,12 +65,12 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
     pub identity: Identity,
-    pub testimony: Testimony,
+    pub last_seen: LastSeen,
     /// Left out once this incarnation has been welcomed, as it can be large.
     pub model: Option<Model>,
     /// Counts the host's sessions, so that a late `Hello` cannot displace a newer one.
     pub session: u64,
-    /// Whether this comes through a captain.
+    /// Whether this comes through a relay.
     pub relayed: bool,
     /// The last step that the host has heard of.
     pub heard: (RestoreId, Step),
@@ -87,14 +87,14 @@ pub struct Identity {
     /// The name of the run that the host is meant for, if it was given one.
     pub run_name: Option<String>,
     pub peer: Peer,
-    pub wish: Wish,
+    pub placement_hint: PlacementHint,
     /// The run stops cleanly after this step.
     pub last_step: Option<Step>,
 }
 
 /// Where a host would like to start. After the first step, any host takes any slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Wish {
+pub enum PlacementHint {
     #[default]
     Any,
     Slot(Slot),
@@ -116,16 +116,16 @@ pub struct Report {
     /// The restore that `holding` and `computed` belong to.
     pub restore: RestoreId,
     pub holding: Option<Holding>,
-    /// The [`Seat::crew_version`] that the host is ready to compute with.
-    pub warm_for: Option<u64>,
+    /// The [`Assignment::group_version`] that the host is ready to compute with.
+    pub ready_for: Option<u64>,
     /// The step for which the host has its gradient.
     pub computed: Option<Step>,
     /// What the host is doing, for the failure detector.
     pub activity: Activity,
     /// How much of its slice a host without `holding` has gathered, in thousandths.
     pub gathered_permille: u16,
-    /// The donor of the latest piece of a resync.
-    pub donor: Option<Incarnation>,
+    /// The recovery source of the latest piece of a resync.
+    pub recovery_source: Option<Incarnation>,
     /// The peers that have not answered its pings, and for how long. A host pings only while it
     /// has been waiting for others for longer than usual.
     pub unanswered: Vec<(Incarnation, Duration)>,
@@ -150,12 +150,12 @@ pub struct Holding {
     pub reach: Step,
 }
 
-/// Why a host cannot go on. The leader's answer changes the epoch or the crew's version, so one
+/// Why a host cannot go on. The leader's answer changes the generation or the group's version, so one
 /// trouble is never counted twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trouble {
-    pub epoch: Epoch,
-    pub crew_version: u64,
+    pub generation: Generation,
+    pub group_version: u64,
     pub kind: TroubleKind,
 }
 
@@ -177,7 +177,7 @@ pub enum TroubleKind {
 /// The host holds the whole sum of this round, and will apply it if the step commits.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Vote {
-    pub epoch: Epoch,
+    pub generation: Generation,
     pub step: Step,
     /// The state that the host computed from.
     pub digest: Digest,
@@ -201,32 +201,32 @@ pub struct Vote {
 /// From the leader to a host. Notices arrive in order and say only what the log holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
-    /// Answers a [`Hello`]. The host's seat and the steps that it missed follow.
+    /// Answers a [`Hello`]. The host's slot and the steps that it missed follow.
     Welcome {
         session: u64,
         run: RunId,
         spec: Box<RunSpec>,
-        mark: Mark,
+        log_id: LogId,
     },
     Refused(Refusal),
     /// `None` makes the host a spare.
-    Seat(Option<Seat>),
+    Assignment(Option<Assignment>),
     Lane(Lane),
-    /// No seated host has this lane's state, but these do.
-    Lenders(Vec<Peer>),
+    /// No assigned host has this lane's state, but these do.
+    UnassignedSources(Vec<Peer>),
     /// Whom to reach the leader through. `None`: directly.
-    Captain(Option<Peer>),
+    Relay(Option<Peer>),
     /// The steps settled since the last such notice, and the round now in flight. They travel
     /// together, so that an abort cannot overtake the commit before it.
     Advance {
-        mark: Mark,
+        log_id: LogId,
         records: Vec<StepRecord>,
         round: Round,
     },
-    /// All of the crew of this version hold the state, so none will keep the others waiting
+    /// All of the group of this version hold the state, so none will keep the others waiting
     /// if they warm up together now.
-    Warm {
-        crew_version: u64,
+    Rendezvous {
+        group_version: u64,
     },
     /// The leader does not hear the host.
     Unheard,
@@ -235,21 +235,21 @@ pub enum Notice {
         step: Step,
         digest: Digest,
     },
-    Duty(Duty),
+    CheckpointCommand(CheckpointCommand),
     End(Ending),
 }
 
 /// A host's place in the run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Assignment {
     pub slot: Slot,
-    /// The first epoch in which the host may work in this slot. `None` for an *understudy*,
+    /// The first generation in which the host may work in this slot. `None` for an *replacement*,
     /// which keeps up with the run until it relieves the slot's holder.
-    pub since: Option<Epoch>,
+    pub since: Option<Generation>,
     /// The hosts of the group by rank, or nothing while one is missing.
-    pub crew: Vec<Peer>,
-    /// Changes whenever the crew does.
-    pub crew_version: u64,
+    pub members: Vec<Peer>,
+    /// Changes whenever the group does.
+    pub group_version: u64,
 }
 
 /// The hosts of one rank, by group.

@@ -1,4 +1,4 @@
-//! Identifiers. Each has a type of its own, so that a step cannot be passed for an epoch.
+//! Identifiers. Each has a type of its own, so that a step cannot be passed for a generation.
 
 use std::{fmt, str::FromStr};
 
@@ -32,8 +32,8 @@ identifier!(
     Step(u64), "{}"
 );
 identifier!(
-    /// A version of the roster. Gradients and votes count only in the epoch they were made for.
-    Epoch(u64), "{}"
+    /// A version of the participants. Gradients and votes count only in the generation they were made for.
+    Generation(u64), "{}"
 );
 identifier!(
     /// A data-parallel replica group, which holds the whole model.
@@ -140,7 +140,7 @@ impl FromStr for Slot {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Mark {
+pub struct LogId {
     pub term: u64,
     pub index: u64,
 }

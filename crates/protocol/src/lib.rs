@@ -3,7 +3,7 @@
 //! This crate decides nothing and does no I/O. `docs/ARCHITECTURE.md` explains the words.
 
 mod activity;
-mod archive;
+mod checkpointing;
 mod control;
 mod group_set;
 mod ids;
@@ -15,7 +15,7 @@ mod spec;
 mod timeouts;
 
 pub use activity::*;
-pub use archive::*;
+pub use checkpointing::*;
 pub use control::*;
 pub use group_set::*;
 pub use ids::*;

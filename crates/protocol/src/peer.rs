@@ -2,21 +2,21 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, GroupId, Rank, RestoreId, Share, Step};
+use crate::{Chunk, Digest, Generation, GroupId, Rank, RestoreId, Step};
 
 /// The header of a frame between hosts. Some kinds come with a payload of raw bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// With one block of one group's gradient, to the host that adds up that block.
     Part {
-        epoch: Epoch,
+        generation: Generation,
         step: Step,
         block: u32,
         group: GroupId,
     },
-    /// With one block of the sum, to the rest of the roster.
+    /// With one block of the sum, to the rest of the participants.
     Summed {
-        epoch: Epoch,
+        generation: Generation,
         step: Step,
         block: u32,
     },
@@ -38,21 +38,21 @@ pub enum PeerMessage {
     },
     /// To the host of a lone group: whether the sender needs time to catch up with its steps.
     Lagging(bool),
-    /// A joiner asks for a share of the state, as of `at` or any later step.
+    /// A joiner asks for a chunk of the state, as of `at` or any later step.
     WantState {
         at: StateId,
-        share: Share,
+        chunk: Chunk,
     },
     /// With one piece of that share, which for a small share is all of it. `digest` is that of the
-    /// donor's whole slice.
+    /// recovery source's whole slice.
     State {
         at: StateId,
-        share: Share,
-        piece: Share,
+        chunk: Chunk,
+        piece: Chunk,
         digest: Digest,
     },
     NoState {
-        share: Share,
+        chunk: Chunk,
     },
 }
 
@@ -64,7 +64,7 @@ pub struct StateId {
     pub step: Step,
 }
 
-/// What an operator who asks a host for a [`Share`] of its live state gets, with the snapshot.
+/// What an operator who asks a host for a [`Chunk`] of its live state gets, with the snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inspected {
     pub rank: Rank,

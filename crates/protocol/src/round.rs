@@ -2,18 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, GroupId, GroupSet, RestoreId, Step};
+use crate::{Digest, Generation, GroupId, GroupSet, RestoreId, Step};
 
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
     pub restore: RestoreId,
-    pub epoch: Epoch,
+    pub generation: Generation,
     /// The step to compute. The run's state is at the step before it.
     pub step: Step,
     /// The groups that do the work. Empty while the run is paused.
-    pub roster: GroupSet,
-    /// The groups whose batches make up the sum: the roster, or in a replay the logged groups.
+    pub participants: GroupSet,
+    /// The groups whose batches make up the sum: the participant set, or in a replay the logged groups.
     pub groups: GroupSet,
     /// For each of `groups`, how many earlier steps do not list it. These are smaller on the wire
     /// than the batch numbers that follow from them.
@@ -35,13 +35,14 @@ impl Round {
     /// Every part of the sum in ascending order, each with the group that computes it.
     ///
     /// A group computes its own part. In a replay, the parts of absent groups are dealt out to
-    /// the roster, first to those with none of their own.
+    /// the participant set, first to those with none of their own.
     pub fn parts(&self) -> impl Iterator<Item = (Part, GroupId)> + '_ {
-        let idle = self.roster.iter().filter(|&group| !self.groups.contains(group));
-        let mut stand_ins = idle.chain(self.roster.iter().cycle());
+        let idle = self.participants.iter().filter(|&group| !self.groups.contains(group));
+        let mut stand_ins = idle.chain(self.participants.iter().cycle());
         self.groups.iter().zip(&self.absences).filter_map(move |(group, absences)| {
             let part = Part { group, batch: self.step.previous().0.saturating_sub(*absences) };
-            let worker = if self.roster.contains(group) { group } else { stand_ins.next()? };
+            let worker =
+                if self.participants.contains(group) { group } else { stand_ins.next()? };
             Some((part, worker))
         })
     }
@@ -52,10 +53,10 @@ impl Round {
 pub struct StepRecord {
     pub restore: RestoreId,
     pub step: Step,
-    /// Only a sum staged in this epoch may be applied.
-    pub epoch: Epoch,
+    /// Only a sum staged in this generation may be applied.
+    pub generation: Generation,
     /// The groups that voted. They hold the sum.
-    pub roster: GroupSet,
+    pub participants: GroupSet,
     /// The groups whose batches are in the sum.
     pub groups: GroupSet,
     /// For each rank, the digest of the state *before* this step.
@@ -73,7 +74,7 @@ mod tests {
         let set = |groups: &[u32]| groups.iter().copied().map(GroupId).collect();
         let round = Round {
             step: Step(10),
-            roster: set(&[0, 4]),
+            participants: set(&[0, 4]),
             groups: set(&[0, 1, 2, 3]),
             absences: vec![0, 2, 0, 0],
             ..Round::default()

@@ -46,8 +46,8 @@ pub struct RunSpec {
     /// Whether a host that starts after a clean stop, and wants more steps, resumes the run. If
     /// not, only `spareline resume` or a restart of the coordinators does.
     pub new_hosts_resume: bool,
-    /// Whether hosts reach the leader through their group's captain. Unset: in large runs only.
-    pub captains: Option<bool>,
+    /// Whether hosts reach the leader through their group's relay. Unset: in large runs only.
+    pub relays: Option<bool>,
     /// How many coordinators' disks may be old, empty or damaged at once, without the loss of a
     /// commit. Unset: 1, or 0 with a single coordinator.
     pub bad_coordinator_disks: Option<u32>,
@@ -83,7 +83,7 @@ impl Default for RunSpec {
             store_mbit: 0,
             accept_divergence: false,
             new_hosts_resume: true,
-            captains: None,
+            relays: None,
             bad_coordinator_disks: None,
             origin: None,
             timeouts: Timeouts::default(),
@@ -93,7 +93,7 @@ impl Default for RunSpec {
 
 impl RunSpec {
     /// Up to this many slots, the leader talks to every host itself.
-    const SLOTS_WITHOUT_CAPTAINS_MAX: usize = 1024;
+    const SLOTS_WITHOUT_RELAYS_MAX: usize = 1024;
     const SLOTS_MAX: u64 = 1 << 20;
 
     /// Refuses a run that could never start.
@@ -147,7 +147,7 @@ impl RunSpec {
     }
 
     /// The slots of one group, by rank.
-    pub fn crew(&self, group: GroupId) -> impl Iterator<Item = Slot> + Clone + use<> {
+    pub fn members(&self, group: GroupId) -> impl Iterator<Item = Slot> + Clone + use<> {
         self.ranks().map(move |rank| Slot { group, rank })
     }
 
@@ -181,12 +181,12 @@ impl RunSpec {
 
     /// How often hosts and the leader give proof of life.
     pub fn heartbeat(&self) -> std::time::Duration {
-        let is_large = self.slot_count() > Self::SLOTS_WITHOUT_CAPTAINS_MAX;
+        let is_large = self.slot_count() > Self::SLOTS_WITHOUT_RELAYS_MAX;
         std::time::Duration::from_millis(if is_large { 250 } else { 100 })
     }
 
-    pub fn uses_captains(&self) -> bool {
+    pub fn uses_relays(&self) -> bool {
         self.hosts_per_group > 1
-            && self.captains.unwrap_or(self.slot_count() > Self::SLOTS_WITHOUT_CAPTAINS_MAX)
+            && self.relays.unwrap_or(self.slot_count() > Self::SLOTS_WITHOUT_RELAYS_MAX)
     }
 }

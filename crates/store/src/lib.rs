@@ -1,6 +1,6 @@
 //! Checkpoint shards, on a host's disk and in the object store.
 //!
-//! - The [`Keeper`] is part of every host. It does what the leader's archivist tells it.
+//! - The [`ShardStore`] is part of every host. It does what the leader's checkpoint manager tells it.
 //! - A [`Store`] is the durable tier: a shared folder or an S3 bucket.
 //! - A trainer writes a shard with [`snapshot`].
 //! - [`pieces`] reads a shard, and an [`Export`] joins shards into one plain file.
@@ -10,9 +10,9 @@
 
 mod durable;
 mod export;
-pub mod keeper;
 mod origin;
 mod piece;
+pub mod shard_store;
 pub mod snapshot;
 mod transfer;
 
@@ -22,9 +22,9 @@ use spareline_protocol::Shard;
 pub use crate::{
     durable::{Pace, RunIndex, Store, StoreError, StoredRun},
     export::{Contents, Export},
-    keeper::{Keeper, KeeperEvent},
     origin::read_origin,
     piece::{PIECES_KEY, Piece, pieces},
+    shard_store::{ShardStore, ShardStoreEvent},
     transfer::{check_remote, fetch_remote},
 };
 

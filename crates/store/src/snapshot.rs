@@ -1,4 +1,4 @@
-//! Writing a share of a trainer's state as a safetensors file, a block at a time.
+//! Writing a chunk of a trainer's state as a safetensors file, a block at a time.
 //!
 //! Whoever takes the file can so pass each block on, and need never hold all of it.
 

@@ -1,4 +1,4 @@
-//! Getting a shard from another host's keeper. One connection serves one shard.
+//! Getting a shard from another host's shard store. One connection serves one shard.
 
 use std::{io, net::SocketAddr, time::Duration};
 
@@ -15,7 +15,7 @@ const SILENCE_BRIEF: Duration = Duration::from_secs(2);
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(20);
 /// Frames are gathered up to this size, so that few of them cost a trip to another thread.
 const BATCH_BYTES: u64 = 2 << 20;
-/// The rate at which a keeper is at least expected to read a shard back.
+/// The rate at which a shard store is at least expected to read a shard back.
 const CHECK_BYTES_PER_S_MIN: u64 = 8 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,7 +44,7 @@ pub async fn fetch_remote(
     from_holders(holders, attempt).await
 }
 
-/// Tries each holder, and then those that were only slow once more, with more patience.
+/// Tries each holder, and then those that were only slow once more, with more timeout.
 pub(crate) async fn from_holders<T, F: Future<Output = io::Result<T>>>(
     holders: &[SocketAddr],
     attempt: impl Fn(SocketAddr, Duration) -> F,
@@ -66,7 +66,7 @@ pub(crate) async fn from_holders<T, F: Future<Output = io::Result<T>>>(
     Err(last_error)
 }
 
-/// Has a keeper read its copy back. Returns whether it has a sound one.
+/// Has a shard store read its copy back. Returns whether it has a sound one.
 pub async fn check_remote(
     network: &Network,
     shard: &Shard,

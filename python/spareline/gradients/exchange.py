@@ -25,7 +25,7 @@ class Exchange:
     """An all-to-all, a sum in ascending group order, and an all-gather.
 
     That moves as many bytes as an all-reduce, whose order of addition depends on the ring.
-    Each epoch has a process group of its own, so a fenced host has no way into a later sum.
+    Each generation has a process group of its own, so a fenced host has no way into a later sum.
     """
 
     def __init__(
@@ -64,10 +64,10 @@ class Exchange:
         self._communicator = None
 
     def _communicator_for(self, task: Task.Exchange) -> Communicator:
-        name = f"lane/{task.restore}/{task.epoch}"
+        name = f"lane/{task.restore}/{task.generation}"
         if self._communicator is None or self._communicator.name != name:
             if self._communicator is not None:
-                self._communicator.abort("its epoch has ended")
+                self._communicator.abort("its generation has ended")
             backends = Backends.named("nccl" if self._on_gpu else "gloo")
             gpu = self._device if self._on_gpu else None
             self._communicator = Communicator(

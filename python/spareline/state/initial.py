@@ -6,7 +6,7 @@ from pathlib import Path
 from spareline import _native
 from spareline.state.state import State
 
-_SHARE_BYTES = 1 << 28
+_CHUNK_BYTES = 1 << 28
 
 
 class InitialState:
@@ -15,8 +15,8 @@ class InitialState:
         folder.mkdir(parents=True, exist_ok=True)
         # The file has no name, so it disappears when the process ends, even after a crash.
         self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
-        shares = 1 + state.size_bytes() // _SHARE_BYTES
-        self._sizes = [self._file.write(state.snapshot(i, shares).bytes) for i in range(shares)]
+        chunks = 1 + state.size_bytes() // _CHUNK_BYTES
+        self._sizes = [self._file.write(state.snapshot(i, chunks).bytes) for i in range(chunks)]
 
     def install(self) -> None:
         self._file.seek(0)

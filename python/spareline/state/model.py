@@ -1,4 +1,4 @@
-"""A model's tensors under the names of its `state_dict`, and the facts that hosts must share."""
+"""A model's tensors under the names of its `state_dict`, and the facts that hosts must chunk."""
 
 from collections.abc import Iterator, Sequence
 

@@ -1,4 +1,4 @@
-"""One share of the state as a safetensors file."""
+"""One chunk of the state as a safetensors file."""
 
 import json
 from dataclasses import dataclass, field

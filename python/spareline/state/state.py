@@ -1,4 +1,4 @@
-"""Everything that a commit changes on this host, and how it is cut into shares."""
+"""Everything that a commit changes on this host, and how it is cut into chunks."""
 
 import logging
 from bisect import bisect_left
@@ -41,7 +41,7 @@ class _Unit(NamedTuple):
 
 
 class State:
-    """A share is a run of whole parameters with their optimizer state. Share 0 also has the rest.
+    """A chunk is a run of whole parameters with their optimizer state. Chunk 0 also has the rest.
 
     Snapshots are taken on another thread while the user's code runs. They read only what `refresh`
     noted after the last change, and never call into the user's objects.
@@ -94,7 +94,7 @@ class State:
         """Notes the state after a change."""
         self._units = {name: self._unit(name) for name in self.parameters}
         self._extras = self.extras.read()
-        self._tensors = self._share(0, len(self._units), with_rest=True).tensors
+        self._tensors = self._chunk(0, len(self._units), with_rest=True).tensors
         self._changing = {k: t for k, t in self._tensors.items() if k not in self.frozen}
         self._values_digest = self._setup_digest
         self._values_digest += sum(unit.values_digest for unit in self._units.values())
@@ -133,7 +133,7 @@ class State:
 
     def view(self, index: int, of: int) -> _native.View:
         first, last = self._cut(index, of), self._cut(index + 1, of)
-        content = self._share(first, last, with_rest=index == 0)
+        content = self._chunk(first, last, with_rest=index == 0)
         return shard.view(content, self._staging, self._starts[first], self._starts[last])
 
     def snapshot(self, index: int, of: int) -> _native.Snapshot:
@@ -178,13 +178,13 @@ class State:
         self.buffers.reset()
 
     def _cut(self, index: int, of: int) -> int:
-        """The first parameter of a share."""
+        """The first parameter of a chunk."""
         if index == of:
             return len(self.parameters)
         first, last = self._starts[0], self._starts[-1]
         return bisect_left(self._starts, first + (last - first) * index // of)
 
-    def _share(self, first: int, last: int, *, with_rest: bool) -> Content:
+    def _chunk(self, first: int, last: int, *, with_rest: bool) -> Content:
         content = Content()
         rest = [Content(self.buffers.committed), self._setup, *self._extras.values()]
         units = islice(self._units.values(), first, last)

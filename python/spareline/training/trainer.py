@@ -82,7 +82,7 @@ class Trainer:
         self._versions = self.state.versions()
         # A snapshot does not wait for the device, so it must come after the digest, which does.
         self._initial = InitialState(self.state, folder)
-        self._seat: Task.Prepare | None = None
+        self._assignment: Task.Prepare | None = None
         #: The step that led to the present state, if this host applied it to a whole slice.
         self.commit: Commit | None = None
         #: Whether this host's group was the lowest of those that computed that step.
@@ -147,14 +147,23 @@ class Trainer:
 
     def begin(self, task: Task.Compute) -> BatchId | None:
         """The batch to compute, or `None` if the group cannot."""
-        assert self._seat is not None
-        seat, sharding = self._seat, self.sharding
+        assert self._assignment is not None
+        assignment, sharding = self._assignment, self.sharding
         if sharding is None:
-            return BatchId(task.group, task.batch, seat.rank, seat.groups, seat.ranks, seat.seed)
+            return BatchId(
+                task.group,
+                task.batch,
+                assignment.rank,
+                assignment.groups,
+                assignment.ranks,
+                assignment.seed,
+            )
         if not sharding.agrees_on(task):
             return None
         (rank, ranks), stream = sharding.data, sharding.topology.rng_stream
-        return BatchId(task.group, task.batch, rank, seat.groups, ranks, seat.seed, stream)
+        return BatchId(
+            task.group, task.batch, rank, assignment.groups, ranks, assignment.seed, stream
+        )
 
     def clear(self) -> None:
         """Undoes what earlier passes left behind, an evaluation's included."""
@@ -258,26 +267,28 @@ class Trainer:
         self._update.close()
         self._initial.close()
 
-    def _prepare(self, seat: Task.Prepare) -> Done:
+    def _prepare(self, assignment: Task.Prepare) -> Done:
         group = self._setup.group
-        if group is None and seat.ranks > 1:
+        if group is None and assignment.ranks > 1:
             raise refusal(
-                f"the run has {seat.ranks} hosts in each group, but the model is not sharded",
+                f"the run has {assignment.ranks} hosts in each group, but the model is not sharded",
                 "call spareline.init_process_group() and shard it, or set hosts_per_group to 1",
             )
-        if group is not None and seat.rank != group.rank:
-            raise RestartRequired(f"it was built as rank {group.rank}, and is now rank {seat.rank}")
+        if group is not None and assignment.rank != group.rank:
+            raise RestartRequired(
+                f"it was built as rank {group.rank}, and is now rank {assignment.rank}"
+            )
         held = sum(local(parameter).numel() for parameter in self.state.parameters.values())
-        self._seat = seat
-        # A host that resyncs applies steps while it has only some shares of the state. An average
-        # of the weights in `state` depends on all of them, so such a state is sent as one share.
+        self._assignment = assignment
+        # A host that resyncs applies steps while it has only some chunks of the state. An average
+        # of the weights in `state` depends on all of them, so such a state is sent as one chunk.
         entangled = self._update.runs_user_code and self.state.extras_hold_tensors()
         return Done.Prepared(
             summed_bytes=self.gradients.layout.summed_bytes,
             carried_bytes=self.state.buffers.size_bytes,
             state_bytes=self.state.size_bytes(),
-            shares_max=1 if entangled else len(self.state.parameters),
-            update_may_span_shares=self._update.runs_user_code,
+            chunks_max=1 if entangled else len(self.state.parameters),
+            update_may_span_chunks=self._update.runs_user_code,
             own_exchange=self._setup.exchange != "spareline",
             measures_sum=self._measures(),
             built=None if group is None else (held, self.last_step),
@@ -287,7 +298,7 @@ class Trainer:
         self._digest, self.commit, self.is_main_group = None, None, False
 
     def _origin(self) -> Origin | None:
-        return None if self._seat is None else self._seat.origin
+        return None if self._assignment is None else self._assignment.origin
 
     def _measures(self) -> bool:
         return self.sharding is not None and self._setup.clip_norm is not None

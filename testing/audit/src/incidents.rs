@@ -65,7 +65,7 @@ pub struct Spread {
     pub worst: f64,
 }
 
-/// A group that left the roster.
+/// A group that left the participant set.
 #[derive(Clone, Debug, Serialize)]
 pub struct Eviction {
     pub at_s: f64,
@@ -107,7 +107,7 @@ fn struck_slots(record: &Record, fault: &Fault) -> BTreeSet<Slot> {
         return slots.iter().filter_map(|name| Slot::parse(name)).collect();
     }
     let histories = fault.nodes.iter().filter_map(|node| record.history(node));
-    let before = histories.map(|history| history.seated().take_while(|(at, _)| at.t <= fault.t));
+    let before = histories.map(|history| history.assigned().take_while(|(at, _)| at.t <= fault.t));
     before.filter_map(|events| events.last()?.1).collect()
 }
 

@@ -1,6 +1,6 @@
 //! A million commits, with a host dying every 430 steps: Kestrel's 40 faults a day, at 5 s a step.
 //!
-//! The hosts are a few puppets that compute in no time, so the log grows as fast as it can.
+//! The hosts are a few stub hosts that compute in no time, so the log grows as fast as it can.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -12,19 +12,19 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use spareline_coordinator::{admin::Client, status::Detail};
 use spareline_net::{Network, Security};
-use spareline_protocol::{Command, RunSpec, Step, Wish};
+use spareline_protocol::{Command, PlacementHint, RunSpec, Step};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     cluster::{COORDINATORS, Cluster, Site, files_under, until},
     figures::{latencies, median, row},
-    puppet::{self, Casting, SharedTally, Stage, StepTimes},
+    stub_host::{self, Casting, SharedTally, Stage, StepTimes},
     usage::{self, Usage},
 };
 
 const GROUPS: u32 = 3;
 const STEPS_PER_FAULT: u64 = 430;
-/// Machines take turns in repair. If the same few kept failing, they would be benched for it.
+/// Machines take turns in repair. If the same few kept failing, they would be quarantined for it.
 const MACHINES: u32 = 16;
 const WINDOWS: u64 = 20;
 const STALL_MAX: Duration = Duration::from_secs(60);
@@ -115,7 +115,7 @@ async fn restart_a_follower(cluster: &mut Cluster, is_emptied: bool) -> Result<f
     let took_s = began.elapsed().as_secs_f64();
 
     let (own, leaders) = (client.known_log().await?, cluster.client.log().await?);
-    let replay = |log| puppet::trainer::replay(log, step);
+    let replay = |log| stub_host::trainer::replay(log, step);
     ensure!(replay(&own) == replay(&leaders), "{name} has another log than the leader");
     Ok(took_s)
 }
@@ -144,9 +144,14 @@ impl Pool {
     fn repair(&mut self) -> Result<()> {
         let name = self.in_repair.pop_front().context("no machine is in repair")?;
         let (domain, listen) = (name.clone(), ([127, 0, 0, 1], 0).into());
-        let casting =
-            Casting { name: name.clone(), domain, wish: Wish::Any, listen, delay: Duration::ZERO };
-        self.alive.insert(name, puppet::start(casting, &self.stage)?);
+        let casting = Casting {
+            name: name.clone(),
+            domain,
+            placement_hint: PlacementHint::Any,
+            listen,
+            delay: Duration::ZERO,
+        };
+        self.alive.insert(name, stub_host::start(casting, &self.stage)?);
         Ok(())
     }
 
@@ -172,7 +177,7 @@ impl Pool {
         let group = (self.faults % u64::from(GROUPS)) as u32;
         let mut hosts = status.hosts.into_iter();
         let holder = hosts.find(|host| host.slot.is_some_and(|slot| slot.group.0 == group));
-        if let Some(holder) = holder.filter(|_| status.roster.len() == GROUPS as usize)
+        if let Some(holder) = holder.filter(|_| status.participants.len() == GROUPS as usize)
             && self.alive.remove(&holder.name).is_some()
         {
             self.in_repair.push_back(holder.name);

@@ -6,10 +6,10 @@ mod control_plane;
 mod figures;
 mod history;
 mod long_log;
-mod puppet;
 mod restore;
 mod resync;
 mod save;
+mod stub_host;
 mod usage;
 
 use std::path::PathBuf;
@@ -42,7 +42,7 @@ enum Benchmark {
     Restore(restore::Args),
     Save(save::Args),
     #[command(hide = true)]
-    Troupe(control_plane::troupe::Args),
+    StubPool(control_plane::stub_pool::Args),
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -57,7 +57,7 @@ async fn main() -> anyhow::Result<()> {
             Benchmark::Resync(args) => resync::run(&site, args).await,
             Benchmark::Restore(args) => restore::run(&site, args).await,
             Benchmark::Save(args) => save::run(&site, args).await,
-            Benchmark::Troupe(args) => control_plane::troupe::serve(args).await,
+            Benchmark::StubPool(args) => control_plane::stub_pool::serve(args).await,
         }
     };
     let mut terminate = signal(SignalKind::terminate())?;

@@ -63,7 +63,7 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     row("  past the page cache, 16 MiB at a time", timed(direct_s));
     row("the restore, from the hosts' start", timed(whole_s));
     row("  from its entry in the log", format!("{loading_s:.2} s"));
-    row("the restore, as a share of the faster", format!("{:.0}%", read_s / whole_s * 100.0));
+    row("the restore, as a chunk of the faster", format!("{:.0}%", read_s / whole_s * 100.0));
     Ok(())
 }
 

@@ -53,13 +53,13 @@ struct Rates {
 pub async fn run(site: &Site, args: Args) -> Result<()> {
     row("load before", usage::load());
     let bytes = args.slice_mb * 1_000_000;
-    // The cap is on what each host sends, and every survivor is a donor.
+    // The cap is on what each host sends, and every survivor is a recovery source.
     let cap = args.link_mbit.map(|mbit| mbit as f64 * 125_000.0 * f64::from(args.survivors));
     let link = match cap {
         Some(cap) => Rates { cold: cap, warm: cap },
         None => copy_plainly(bytes)?,
     };
-    row(args.link_mbit.map_or("a plain TCP copy", |_| "the donors' links"), link);
+    row(args.link_mbit.map_or("a plain TCP copy", |_| "the recovery sources' links"), link);
 
     let spec = RunSpec {
         groups: args.survivors + 1,
@@ -120,7 +120,8 @@ async fn join(cluster: &mut Cluster, name: &str, args: &Args) -> Result<(Rates, 
     let mut blank_t = reported_t();
     until("the first share", async || {
         let status = cluster.status().await.ok()?;
-        let has_begun = status.resyncs.iter().any(|it| it.host == name && it.donor.is_some());
+        let has_begun =
+            status.resyncs.iter().any(|it| it.host == name && it.recovery_source.is_some());
         let has_ended = cluster.history(name).iter().any(|line| line.event == "resynced");
         if !(has_begun || has_ended) {
             blank_t = reported_t();

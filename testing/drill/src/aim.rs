@@ -13,13 +13,13 @@ use crate::{
 
 /// Who does what in the run, as far as the drill knows.
 #[derive(Clone, Debug, Default)]
-pub struct Scene {
+pub struct ClusterView {
     pub leader: Option<NodeId>,
-    pub seats: BTreeMap<NodeId, Slot>,
-    /// The hosts of the groups in the roster.
+    pub assigned_slots: BTreeMap<NodeId, Slot>,
+    /// The hosts of the groups among the participants.
     pub training: BTreeSet<NodeId>,
     pub joiners: BTreeSet<NodeId>,
-    pub donors: BTreeSet<NodeId>,
+    pub recovery_sources: BTreeSet<NodeId>,
 }
 
 /// What a given fault would do to a machine.
@@ -36,7 +36,7 @@ pub enum Fitness {
 
 pub struct Aim<'a> {
     pub layout: &'a Layout,
-    pub scene: &'a Scene,
+    pub cluster_view: &'a ClusterView,
     pub fitness: &'a dyn Fn(NodeId) -> Fitness,
     pub seed: u64,
     /// The Zipf exponent of random choices; 0 makes them uniform.
@@ -73,17 +73,17 @@ impl Aim<'_> {
 
     /// `None` for a target that is drawn at random.
     fn named(&self, target: Target) -> Option<Vec<NodeId>> {
-        let seated = |wanted: &dyn Fn(Slot) -> bool| {
-            let seats = self.scene.seats.iter();
-            seats.filter(|&(_, &slot)| wanted(slot)).map(|(&node, _)| node).collect()
+        let assigned = |wanted: &dyn Fn(Slot) -> bool| {
+            let assigned_slots = self.cluster_view.assigned_slots.iter();
+            assigned_slots.filter(|&(_, &slot)| wanted(slot)).map(|(&node, _)| node).collect()
         };
         Some(match target {
-            Target::Slot(wanted) => seated(&|slot| slot == wanted),
-            Target::Group(group) => seated(&|slot| slot.group == group),
-            Target::Lane(rank) => seated(&|slot| slot.rank == rank),
+            Target::Slot(wanted) => assigned(&|slot| slot == wanted),
+            Target::Group(group) => assigned(&|slot| slot.group == group),
+            Target::Lane(rank) => assigned(&|slot| slot.rank == rank),
             Target::Domain(domain) => self.layout.domain(domain).collect(),
             Target::Coordinator(nth) => vec![NodeId(nth as usize)],
-            Target::Leader => self.scene.leader.into_iter().collect(),
+            Target::Leader => self.cluster_view.leader.into_iter().collect(),
             Target::AllHosts => self.layout.hosts().collect(),
             Target::AllCoordinators => self.layout.coordinators().collect(),
             Target::Everything => self.layout.nodes().collect(),
@@ -112,13 +112,16 @@ impl Aim<'_> {
         is_free: &dyn Fn(NodeId) -> bool,
         dice: &mut Dice,
     ) -> Option<NodeId> {
-        let scene = self.scene;
+        let cluster_view = self.cluster_view;
         let qualifies = |node: NodeId| match target {
-            Target::Follower => scene.leader.is_some_and(|leader| leader != node),
-            Target::AnyHost => scene.seats.contains_key(&node),
-            Target::AnySpare => !scene.seats.contains_key(&node) && !scene.joiners.contains(&node),
-            Target::Joiner => scene.joiners.contains(&node),
-            Target::ResyncSource => scene.donors.contains(&node),
+            Target::Follower => cluster_view.leader.is_some_and(|leader| leader != node),
+            Target::AnyHost => cluster_view.assigned_slots.contains_key(&node),
+            Target::AnySpare => {
+                !cluster_view.assigned_slots.contains_key(&node)
+                    && !cluster_view.joiners.contains(&node)
+            }
+            Target::Joiner => cluster_view.joiners.contains(&node),
+            Target::ResyncSource => cluster_view.recovery_sources.contains(&node),
             _ => true,
         };
         let pool =
@@ -149,18 +152,25 @@ mod tests {
     fn aim(targets: &str, seed: u64, skew: f64) -> Option<String> {
         let layout = Layout::new(&with(""));
         let node = |name| layout.named(name).unwrap();
-        let seat = |node| Some((node, layout.machine(node).first_slot?));
-        let mut seats: BTreeMap<_, _> = layout.hosts().filter_map(seat).collect();
-        let slot = seats.remove(&node("d0h0")).unwrap();
-        seats.insert(node("d0h2"), slot);
-        let (joiners, donors) = ([node("d0h2")].into(), [node("d2h0")].into());
-        let scene = Scene { leader: Some(node("c1")), seats, joiners, donors, ..Scene::default() };
+        let assignment = |node| Some((node, layout.machine(node).first_slot?));
+        let mut assigned_slots: BTreeMap<_, _> = layout.hosts().filter_map(assignment).collect();
+        let slot = assigned_slots.remove(&node("d0h0")).unwrap();
+        assigned_slots.insert(node("d0h2"), slot);
+        let (joiners, recovery_sources) = ([node("d0h2")].into(), [node("d2h0")].into());
+        let cluster_view = ClusterView {
+            leader: Some(node("c1")),
+            assigned_slots,
+            joiners,
+            recovery_sources,
+            ..ClusterView::default()
+        };
         let fitness = |it| match layout.name(it) {
             "d0h0" | "c2" => Fitness::Dead,
             _ => Fitness::Fit,
         };
         let targets: Vec<_> = targets.split(' ').map(|word| word.parse().unwrap()).collect();
-        let aim = Aim { layout: &layout, scene: &scene, fitness: &fitness, seed, skew };
+        let aim =
+            Aim { layout: &layout, cluster_view: &cluster_view, fitness: &fitness, seed, skew };
         let nodes = aim.at(&targets, &BTreeSet::new())?;
         Some(nodes.into_iter().map(|node| layout.name(node)).collect::<Vec<_>>().join(" "))
     }

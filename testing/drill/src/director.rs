@@ -11,7 +11,7 @@ use std::{
 use spareline_node::Moment;
 
 use crate::{
-    aim::{Aim, Scene},
+    aim::{Aim, ClusterView},
     disk::Backups,
     layout::NodeId,
     scenario::{Action, Fault, Target},
@@ -86,7 +86,7 @@ impl Director {
         &mut self,
         now: Duration,
         stage: &mut Stage,
-        scene: &Scene,
+        cluster_view: &ClusterView,
     ) -> anyhow::Result<()> {
         self.undo(stage, |strike| strike.until.is_some_and(|until| until <= now))?;
         self.back_up(now, stage)?;
@@ -94,12 +94,12 @@ impl Director {
             let fault = &pending.blow.fault;
             let Some(moment) = fault.moment() else {
                 let miss = if fault.is_storm() { Verdict::Skip } else { Verdict::Wait };
-                return aim(&pending.blow, stage, scene).map_or(miss, Verdict::Strike);
+                return aim(&pending.blow, stage, cluster_view).map_or(miss, Verdict::Strike);
             };
             if pending.blow.expires.is_some_and(|expires| expires < now) {
                 return Verdict::Skip;
             }
-            pending.watchers = watchers(&pending.blow, moment, stage, scene);
+            pending.watchers = watchers(&pending.blow, moment, stage, cluster_view);
             pending.has_aimed |= pending.watchers.is_empty();
             Verdict::Wait
         })
@@ -111,13 +111,13 @@ impl Director {
         now: Duration,
         (node, moment): (NodeId, Moment),
         stage: &mut Stage,
-        scene: &Scene,
+        cluster_view: &ClusterView,
     ) -> anyhow::Result<()> {
         self.visit_due(now, stage, |pending, stage| {
             let is_awaited =
                 pending.blow.fault.moment() == Some(moment) && pending.watchers.contains(&node);
             pending.has_aimed |= is_awaited;
-            let order = is_awaited.then(|| aim(&pending.blow, stage, scene)).flatten();
+            let order = is_awaited.then(|| aim(&pending.blow, stage, cluster_view)).flatten();
             order.map_or(Verdict::Wait, Verdict::Strike)
         })
     }
@@ -238,37 +238,48 @@ enum Verdict {
     Skip,
 }
 
-fn aim(blow: &Blow, stage: &Stage, scene: &Scene) -> Option<Order> {
+fn aim(blow: &Blow, stage: &Stage, cluster_view: &ClusterView) -> Option<Order> {
     let (fault, layout) = (&blow.fault, &*stage.layout);
     let fitness = |node| stage.fitness(node, fault.action);
     let skew = fault.skew.unwrap_or(0.0);
-    let aim = Aim { layout, scene, fitness: &fitness, seed: blow.seed, skew };
+    let aim = Aim { layout, cluster_view, fitness: &fitness, seed: blow.seed, skew };
     let nodes = aim.at(&fault.targets, &BTreeSet::new())?;
     let fitness = |node| stage.fitness(node, Action::StoreDown);
     let others = Aim { fitness: &fitness, skew: 0.0, ..aim }.at(&fault.from, &nodes)?;
     Some(Order {
-        slots: nodes.iter().filter_map(|node| scene.seats.get(node).copied()).collect(),
+        slots: nodes
+            .iter()
+            .filter_map(|node| cluster_view.assigned_slots.get(node).copied())
+            .collect(),
         from: (!fault.from.is_empty()).then(|| others.difference(&nodes).copied().collect()),
         nodes: nodes.into_iter().collect(),
     })
 }
 
 /// The nodes that should report the moment for this blow.
-fn watchers(blow: &Blow, moment: Moment, stage: &Stage, scene: &Scene) -> BTreeSet<NodeId> {
+fn watchers(
+    blow: &Blow,
+    moment: Moment,
+    stage: &Stage,
+    cluster_view: &ClusterView,
+) -> BTreeSet<NodeId> {
     let layout = &stage.layout;
-    // These two come in a rush of changes that the scene may not show yet, so they are always
+    // These two come in a rush of changes that the cluster view may not show yet, so they are always
     // watched. The others recur, and would hold up every step while the target is missing.
     if matches!(moment, Moment::Resync | Moment::Restore) {
         return layout.hosts().collect();
     }
-    let Some(order) = aim(blow, stage, scene) else { return BTreeSet::new() };
+    let Some(order) = aim(blow, stage, cluster_view) else { return BTreeSet::new() };
     match moment {
         Moment::Commit => layout.coordinators().collect(),
         Moment::Exchange => {
             // Caught with its own frames unsent, a paused target sends them stale on waking.
-            let own: BTreeSet<_> =
-                order.nodes.into_iter().filter(|node| scene.training.contains(node)).collect();
-            let stand_ins = scene.training.iter().copied().take(STAND_INS_MAX);
+            let own: BTreeSet<_> = order
+                .nodes
+                .into_iter()
+                .filter(|node| cluster_view.training.contains(node))
+                .collect();
+            let stand_ins = cluster_view.training.iter().copied().take(STAND_INS_MAX);
             if own.is_empty() { stand_ins.collect() } else { own }
         }
         _ => layout.hosts().collect(),

@@ -159,13 +159,13 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let record = Record::create(temp.path()).unwrap();
         let (data, seconds) = (record.data("h"), Duration::from_secs);
-        let (mark, shard) = (data.join("mark"), data.join("shards/1.safetensors"));
+        let (log_id, shard) = (data.join("log_id"), data.join("shards/1.safetensors"));
         fs::create_dir_all(data.join("shards")).unwrap();
         fs::write(&shard, [0; 64]).unwrap();
 
         let mut backups = Backups::default();
         for now in 0..10 {
-            fs::write(&mark, now.to_string()).unwrap();
+            fs::write(&log_id, now.to_string()).unwrap();
             backups.take(&record, ["h"].into_iter(), seconds(now), seconds(3)).unwrap();
         }
         assert_eq!(backups.0.len(), 4);
@@ -173,7 +173,7 @@ mod tests {
         assert_ne!(fs::read(&shard).unwrap(), [0; 64]);
 
         backups.as_of(&record, "h", seconds(7)).unwrap().put_in_place(&data).unwrap();
-        assert_eq!(fs::read_to_string(&mark).unwrap(), "7");
+        assert_eq!(fs::read_to_string(&log_id).unwrap(), "7");
         assert_eq!(fs::read(&shard).unwrap(), [0; 64]);
 
         Replacement::empty(&record).unwrap().put_in_place(&data).unwrap();

@@ -6,14 +6,14 @@ use anyhow::{Context, bail, ensure};
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use spareline_coordinator::admin::{self, Span};
 use spareline_net::{Network, Purpose};
-use spareline_protocol::{Inspected, Peer, Rank, Share, Step};
+use spareline_protocol::{Chunk, Inspected, Peer, Rank, Step};
 use tokio::time::timeout;
 
 use crate::record::Record;
 
-/// A host copies a share in order to send it, so small ones keep its memory as it was.
-const SHARE_PARAMETERS_MAX: u64 = 1 << 20;
-const SHARE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A host copies a chunk in order to send it, so small ones keep its memory as it was.
+const CHUNK_PARAMETERS_MAX: u64 = 1 << 20;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn write_steps(record: &Record, log: &[Span]) -> anyhow::Result<()> {
     let mut lines = Vec::new();
@@ -48,30 +48,30 @@ impl Parameters {
         let (count, ranks) = (self.bytes.len() as u64 / 4, self.is_gathered.len() as u64);
         let (start, stop) =
             (count * u64::from(rank.0) / ranks, count * u64::from(rank.0 + 1) / ranks);
-        let of = (stop - start).div_ceil(SHARE_PARAMETERS_MAX) as u32;
+        let of = (stop - start).div_ceil(CHUNK_PARAMETERS_MAX) as u32;
         let address = host.address.to_string();
         let mut connection =
-            timeout(SHARE_TIMEOUT, network.dial(&address, Purpose::Inspect)).await??;
+            timeout(CHUNK_TIMEOUT, network.dial(&address, Purpose::Inspect)).await??;
         let mut next = start;
         for index in 0..of {
-            connection.writer.send(&Share { index, of }).await?;
+            connection.writer.send(&Chunk { index, of }).await?;
             let answer = connection.reader.recv_with_payload::<Option<Inspected>>();
-            let (Some(share), file) = timeout(SHARE_TIMEOUT, answer).await?? else {
+            let (Some(chunk), file) = timeout(CHUNK_TIMEOUT, answer).await?? else {
                 bail!("it holds no whole slice");
             };
-            ensure!((share.rank, share.step) == (rank, self.step), "it is at step {}", share.step);
+            ensure!((chunk.rank, chunk.step) == (rank, self.step), "it is at step {}", chunk.step);
             let tensors = SafeTensors::deserialize(&file)?;
             let tensor = tensors.tensor("parameters")?;
-            let is_next = share.start == next && (next..=stop).contains(&share.stop);
-            let place = next as usize * 4..share.stop as usize * 4;
+            let is_next = chunk.start == next && (next..=stop).contains(&chunk.stop);
+            let place = next as usize * 4..chunk.stop as usize * 4;
             ensure!(
                 is_next && place.len() == tensor.data().len(),
-                "its shares do not fit together"
+                "its chunks do not fit together"
             );
             self.bytes[place].copy_from_slice(tensor.data());
-            next = share.stop;
+            next = chunk.stop;
         }
-        ensure!(next == stop, "its shares do not cover its slice");
+        ensure!(next == stop, "its chunks do not cover its slice");
         self.is_gathered[rank.index()] = true;
         Ok(())
     }

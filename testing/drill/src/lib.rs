@@ -2,7 +2,7 @@
 //!
 //! [`run`] takes a [`Scenario`] from launch to report. On the way, the `director` decides when
 //! each fault strikes and whom, and the `stage` makes it so: by signals through the `fleet`, by
-//! hooks through the `switchboard`, and on `disk`. The `lookout` and the `histories` tell both
+//! hooks through the `hook_server`, and on `disk`. The `status_poller` and the `histories` tell both
 //! what the run is doing. `docs/DRILLS.md` describes scenarios and records.
 
 mod aim;
@@ -12,17 +12,17 @@ mod fleet;
 mod forecast;
 mod harvest;
 mod histories;
+mod hook_server;
 mod launch;
 mod layout;
-mod lookout;
 mod progress;
 mod record;
 mod runner;
 mod scenario;
 mod schedule;
 mod stage;
+mod status_poller;
 mod strike;
-mod switchboard;
 mod usage;
 
 pub use runner::{Interrupted, run};

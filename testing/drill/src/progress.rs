@@ -143,7 +143,12 @@ impl Progress {
 
         let line = if is_at_work {
             let loss = status.loss.map(|loss| format!(", loss {loss:.5}")).unwrap_or_default();
-            format!("step {}, {} of {} groups{loss}", status.step, status.roster.len(), self.groups)
+            format!(
+                "step {}, {} of {} groups{loss}",
+                status.step,
+                status.participants.len(),
+                self.groups
+            )
         } else {
             status.summary.clone()
         };

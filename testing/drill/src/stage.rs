@@ -17,10 +17,10 @@ use crate::{
     aim::Fitness,
     disk::{self, Replacement},
     fleet::Fleet,
+    hook_server::HookServer,
     layout::{Layout, NodeId},
     record::Record,
     scenario::Action,
-    switchboard::Switchboard,
 };
 
 /// One fault as it bears on each of its nodes.
@@ -39,7 +39,7 @@ pub struct Stage {
     pub layout: Arc<Layout>,
     pub record: Record,
     pub fleet: Fleet,
-    pub switchboard: Switchboard,
+    pub hook_server: HookServer,
     nodes: Vec<Node>,
     armed: BTreeSet<(NodeId, Moment)>,
     armed_from_t: BTreeMap<Moment, f64>,
@@ -94,19 +94,14 @@ impl Node {
 }
 
 impl Stage {
-    pub fn new(
-        layout: Arc<Layout>,
-        record: Record,
-        fleet: Fleet,
-        switchboard: Switchboard,
-    ) -> Self {
+    pub fn new(layout: Arc<Layout>, record: Record, fleet: Fleet, hook_server: HookServer) -> Self {
         let nodes = layout.nodes().map(|_| Node::default()).collect();
         let (armed, time_up_t, to_start) = Default::default();
         Self {
             layout,
             record,
             fleet,
-            switchboard,
+            hook_server,
             nodes,
             armed,
             armed_from_t: BTreeMap::new(),
@@ -243,7 +238,7 @@ impl Stage {
         let own = self.armed.range((node, Moment::Exchange)..).take_while(|it| it.0 == node);
         let armed = own.map(|&(_, moment)| moment).collect();
         let (armed_from_t, time_up_t) = (self.armed_from_t.clone(), self.time_up_t);
-        self.switchboard.set(node, Switches { armed, armed_from_t, time_up_t, ..state.switches() });
+        self.hook_server.set(node, Switches { armed, armed_from_t, time_up_t, ..state.switches() });
         if self.fleet.is_alive(node) {
             self.fleet.set_stopped(node, state.greeted && state.has(Action::Pause));
         } else if state.should_run() && self.fleet.is_vacant(node) && !self.to_start.contains(&node)

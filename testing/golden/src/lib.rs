@@ -126,17 +126,17 @@ mod tests {
     fn only_a_new_version_may_change_the_encoding() {
         let temp = tempfile::tempdir().unwrap();
         let path = &temp.path().join("golden.txt");
-        golden!(1, epoch: u64, step: u64).judge(path, true).unwrap();
-        golden!(1, epoch: u64, renamed: u64).judge(path, false).unwrap();
+        golden!(1, generation: u64, step: u64).judge(path, true).unwrap();
+        golden!(1, generation: u64, renamed: u64).judge(path, false).unwrap();
 
-        let added = golden!(1, epoch: u64, step: u64, loss: f32);
-        let narrowed = golden!(1, epoch: u64, step: u32);
-        let swapped = golden!(1, step: u64, epoch: u64);
+        let added = golden!(1, generation: u64, step: u64, loss: f32);
+        let narrowed = golden!(1, generation: u64, step: u32);
+        let swapped = golden!(1, step: u64, generation: u64);
         for changed in [added, narrowed, swapped] {
             assert!(changed.judge(path, true).unwrap_err().contains("Raise VERSION to 2"));
         }
 
-        let raised = golden!(2, step: u64, epoch: u64);
+        let raised = golden!(2, step: u64, generation: u64);
         assert!(raised.judge(path, false).unwrap_err().contains("make golden"));
         raised.judge(path, true).unwrap();
         raised.judge(path, false).unwrap();

@@ -58,7 +58,7 @@ fn play(seed: u64, wall_clocks: u64, detail: Detail) -> (Result<Counts, Failure>
         Err(Breach { rule: Rule::Panic, at: world.now, what })
     });
     world.trace_status();
-    let counts = Counts { simulated: world.now, ..world.judge.counts.clone() };
+    let counts = Counts { simulated: world.now, ..world.checker.counts.clone() };
     (verdict.map(|()| counts).map_err(|breach| Failure { seed, breach }), world.take_trace())
 }
 

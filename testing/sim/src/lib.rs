@@ -14,7 +14,7 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `campaign`, `plot`, `nemesis` | What happens in a seed, and which faults it draws. |
-//! | `runtime`, `judge` | How the cluster behaves, and the checks of what it does. |
+//! | `runtime`, `checker` | How the cluster behaves, and the checks of what it does. |
 //! | `world` | The cluster and its event loop. |
 //! | `state`, `record` | The data of the cluster, and of the judge. |
 //! | `shape`, `model`, `agenda`, `dice`, `time` | Configuration, arithmetic, scheduling and randomness. |
@@ -23,8 +23,8 @@
 
 mod agenda;
 mod campaign;
+mod checker;
 mod dice;
-mod judge;
 mod model;
 mod nemesis;
 mod plot;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use spareline_host_core::Snapshot;
-use spareline_protocol::{Digest, Part, Rank, Share};
+use spareline_protocol::{Chunk, Digest, Part, Rank};
 
 use crate::shape::Shape;
 
@@ -16,7 +16,7 @@ use crate::shape::Shape;
 pub struct Slice {
     rank: Rank,
     words: Vec<u32>,
-    /// The words before the parameters. They belong to share 0.
+    /// The words before the parameters. They belong to chunk 0.
     head: usize,
 }
 
@@ -77,7 +77,7 @@ impl Slice {
         floats.fold(0.0, |total, float| total + float * float)
     }
 
-    /// Like Adam's, the update of every parameter depends on the count of steps in share 0.
+    /// Like Adam's, the update of every parameter depends on the count of steps in chunk 0.
     pub fn update(&mut self, sum: &[u32], count: u32, norm_squared: f64) {
         let (summed, carried) = sum.split_at(self.float_count());
         self.words[0] = self.words[0].wrapping_add(1);
@@ -104,7 +104,7 @@ impl Slice {
         range.map(|index| Digest(weight(index).wrapping_mul(self.words[index].into()))).sum()
     }
 
-    fn range(&self, Share { index, of }: Share) -> Range<usize> {
+    fn range(&self, Chunk { index, of }: Chunk) -> Range<usize> {
         let edge = |nth: u32| match nth {
             0 => 0,
             _ => self.head + self.float_count() * nth as usize / of as usize,
@@ -112,9 +112,9 @@ impl Slice {
         edge(index)..edge(index + 1)
     }
 
-    pub fn snapshot(&self, share: Share) -> Snapshot {
-        let range = self.range(share);
-        let words = [self.rank.0, share.index, share.of].into_iter();
+    pub fn snapshot(&self, chunk: Chunk) -> Snapshot {
+        let range = self.range(chunk);
+        let words = [self.rank.0, chunk.index, chunk.of].into_iter();
         let words = words.chain(self.words[range.clone()].iter().copied());
         Snapshot {
             bytes: words.flat_map(u32::to_le_bytes).collect(),
@@ -126,8 +126,8 @@ impl Slice {
 
     pub fn install(&mut self, mut bytes: &[u8]) {
         let [rank, index, of] = [(); 3].map(|()| bytes.get_u32_le());
-        assert_eq!(Rank(rank), self.rank, "a share is installed in a slice of its own rank");
-        let range = self.range(Share { index, of });
+        assert_eq!(Rank(rank), self.rank, "a chunk is installed in a slice of its own rank");
+        let range = self.range(Chunk { index, of });
         self.words[range].fill_with(|| bytes.get_u32_le());
     }
 }

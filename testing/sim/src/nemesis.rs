@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Command, GroupId, Mark, Rank, Slot};
+use spareline_protocol::{Command, GroupId, LogId, Rank, Slot};
 
 use crate::{
     dice::Dice,
@@ -112,7 +112,7 @@ impl World {
     fn any_host(&mut self) -> Node {
         let (slot, any) = (self.any_slot(), Node(self.dice.index(self.hosts.len())));
         match self.dice.within(1..=4) {
-            1 => self.judge.last_mentioned.unwrap_or(any),
+            1 => self.checker.last_mentioned.unwrap_or(any),
             2 => any,
             _ => self.holder(slot).unwrap_or(any),
         }
@@ -123,8 +123,8 @@ impl World {
         self.shape.spec.lane(rank).filter_map(|slot| self.holder(slot)).collect()
     }
 
-    pub(crate) fn crew_of(&self, group: GroupId) -> Vec<Node> {
-        self.shape.spec.crew(group).filter_map(|slot| self.holder(slot)).collect()
+    pub(crate) fn members_of(&self, group: GroupId) -> Vec<Node> {
+        self.shape.spec.members(group).filter_map(|slot| self.holder(slot)).collect()
     }
 
     fn any_hosts(&mut self) -> Vec<Node> {
@@ -133,7 +133,7 @@ impl World {
         match self.dice.within(1..=8) {
             1..=2 => vec![one],
             3..=4 => self.host_nodes().filter(|node| self.hosts[node.0].domain == domain).collect(),
-            5 => self.crew_of(group),
+            5 => self.members_of(group),
             6 => self.any_lane(),
             7 => self.host_nodes().filter(|_| self.dice.chance(0.4)).collect(),
             _ => self.host_nodes().collect(),
@@ -163,7 +163,7 @@ impl World {
         if let Fault::Crash { node, disk, .. } = &mut fault
             && !self.is_host(*node)
             && self.bad_disks().filter(|bad| bad != node).count() >= self.shape.bad_disks_max()
-            && !self.judge.may_exceed_budget
+            && !self.checker.may_exceed_budget
         {
             *disk = Disk::Kept;
         }
@@ -220,7 +220,7 @@ impl World {
 
     pub(crate) fn stray(&mut self, node: Node) -> Fault {
         let term = self.dice.any() >> self.dice.pick(&[4, 32, 44, 60]);
-        Fault::Stray(node, Mark { term: term + 1, index: self.dice.within(1..=40).into() })
+        Fault::Stray(node, LogId { term: term + 1, index: self.dice.within(1..=40).into() })
     }
 
     /// Some hosts go down, and machines of another run turn up under a few of their names.
@@ -236,7 +236,7 @@ impl World {
     }
 
     /// Splits the domains and the coordinators into two sides, for long enough that the side with
-    /// the majority seats its spares and trains on. Then one coordinator changes sides, and takes
+    /// the majority assigns its spares and trains on. Then one coordinator changes sides, and takes
     /// the majority with it.
     fn shift_partition(&mut self) -> Vec<Fault> {
         let domains = Vec::from_iter((0..self.shape.domains()).filter(|_| self.dice.chance(0.5)));
@@ -252,7 +252,7 @@ impl World {
             Fault::Cut { from, to, is_one_way: false, severs }
         };
         self.inflict(partition(self, side.clone()), secs(60));
-        let first = self.judge.counts.faults;
+        let first = self.checker.counts.faults;
         let steps = self.dice.within(1..=5);
         self.wait_for_steps(steps);
         let defector = self.dice.pick(&majority);
@@ -340,17 +340,17 @@ impl World {
 
     /// Something that befalls this group alone.
     pub(crate) fn fault_of_group(&mut self, group: GroupId) -> Vec<Fault> {
-        let crew = self.crew_of(group);
-        if crew.is_empty() {
+        let members = self.members_of(group);
+        if members.is_empty() {
             return Vec::new();
         }
-        let node = self.dice.pick(&crew);
+        let node = self.dice.pick(&members);
         vec![match self.dice.within(1..=14) {
-            1 => return crew.into_iter().map(|node| self.crash(node)).collect(),
+            1 => return members.into_iter().map(|node| self.crash(node)).collect(),
             2 => self.crash(node),
             3 => Fault::Pause(node),
             4 => self.isolate(vec![node]),
-            5 => self.isolate(crew),
+            5 => self.isolate(members),
             6 => Fault::Hang { node, is_deaf: self.dice.chance(0.5) },
             7 => Fault::Slow(node, self.dice.within(2..=20)),
             8 => Fault::Flip(node),

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_coordinator_core::{
     coordinator::Event,
-    ledger::{Ledger, Tier},
+    run_state::{RunState, Tier},
 };
 use spareline_protocol::{Command, Ending, Step};
 
@@ -37,18 +37,18 @@ enum Goal {
 
 impl World {
     pub(crate) fn play(&mut self) -> Result<(), Breach> {
-        self.judge.restarts_exits = true;
+        self.checker.restarts_exits = true;
         let (spec, has_end) = (&self.shape.spec, self.shape.last_step.is_some());
         let can_lose_group = spec.groups > spec.min_groups && !has_end;
-        // Hosts that are seated as they arrive may leave a domain without a spare of its own.
-        let has_spares =
-            self.shape.spares_per_domain > 0 && (spec.borrow_spares || self.shape.has_wishes);
+        // Hosts that are assigned as they arrive may leave a domain without a spare of its own.
+        let has_spares = self.shape.spares_per_domain > 0
+            && (spec.borrow_spares || self.shape.has_placement_hints);
         match self.dice.within(1..=10) {
             1..=3 if can_lose_group => self.play_single_faults()?,
             4 if has_spares && !has_end => self.play_drains()?,
             _ => self.play_storm()?,
         }
-        if self.judge.log.was_over_budget() {
+        if self.checker.log.was_over_budget() {
             return self.end_over_budget();
         }
         // Full disks and hosts of other runs must not keep the run from returning to full strength.
@@ -61,7 +61,7 @@ impl World {
         }
         self.heal();
         self.recover(Goal::NewCheckpoint)?;
-        self.judge_bounds()?;
+        self.check_bounds()?;
         match self.dice.within(1..=8) {
             _ if has_end => Ok(()),
             1 => self.end_in_quiet(),
@@ -85,24 +85,26 @@ impl World {
 
     /// How long a healed cluster may take, even if it must replay its whole log with one group.
     fn recovery_time(&self) -> Duration {
-        let steps = 60 + self.judge.committed().0 as u32 * self.shape.spec.groups;
+        let steps = 60 + self.checker.committed().0 as u32 * self.shape.spec.groups;
         RECOVERY_MAX + self.shape.step_time() * steps
     }
 
     /// Waits for a few new steps in a row that have every group.
     fn demand_full_strength(&mut self) -> Result<(), Breach> {
-        self.judge.full_steps = 0;
-        self.demand("full strength", self.recovery_time(), |world| world.judge.full_steps >= 2)
+        self.checker.full_steps = 0;
+        self.demand("full strength", self.recovery_time(), |world| world.checker.full_steps >= 2)
     }
 
     /// Anything, at any time. Faults often come just after something has happened.
     fn play_storm(&mut self) -> Result<(), Breach> {
         let nemesis = Nemesis::draw(&mut self.dice, self.shape.step_time());
-        self.judge.expect = Expect::Anything;
+        self.checker.expect = Expect::Anything;
         if self.dice.chance(0.8) {
-            self.demand("the first step", self.recovery_time(), |w| w.judge.committed() > Step(0))?;
+            self.demand("the first step", self.recovery_time(), |w| {
+                w.checker.committed() > Step(0)
+            })?;
         }
-        self.judge.may_exceed_budget = self.judge.log.has_begun() && self.dice.chance(0.08);
+        self.checker.may_exceed_budget = self.checker.log.has_begun() && self.dice.chance(0.08);
         self.back_up();
         let backup_chance = self.dice.pick(&[0.0, 0.2, 0.5]);
         let gap_max = self.dice.pick(&[ms(100), ms(500), secs(2), secs(5)])
@@ -110,8 +112,8 @@ impl World {
         let strikes_max = self.dice.pick(&[4, 14, 14, 14, 60]);
         for _ in 0..self.dice.within(1..=strikes_max) {
             let (gap, lies_in_wait) = (self.dice.up_to(gap_max), self.dice.chance(0.5));
-            let moments = self.judge.moments + u64::from(self.dice.within(1..=4));
-            if self.run_until(gap, |world| lies_in_wait && world.judge.moments >= moments)? {
+            let moments = self.checker.moments + u64::from(self.dice.within(1..=4));
+            if self.run_until(gap, |world| lies_in_wait && world.checker.moments >= moments)? {
                 let delay = self.dice.between(Duration::from_micros(10), ms(300));
                 self.run_for(delay)?;
             }
@@ -131,7 +133,7 @@ impl World {
     /// quorum. That must bring neither a restore nor a long stall.
     fn play_single_faults(&mut self) -> Result<(), Breach> {
         self.demand_full_strength()?;
-        self.judge.expect = Expect::NoRollback;
+        self.checker.expect = Expect::NoRollback;
         let count =
             self.dice.within(1..=(self.shape.spec.groups - self.shape.spec.min_groups).min(3));
         let coordinator_fails_with = self.dice.within(0..=count * 3);
@@ -158,8 +160,8 @@ impl World {
     }
 
     fn demand_step(&mut self) -> Result<(), Breach> {
-        let (step, limit) = (self.judge.committed(), STALL_MAX + self.shape.step_time());
-        if !self.run_until(limit, |world| world.judge.committed() > step)? {
+        let (step, limit) = (self.checker.committed(), STALL_MAX + self.shape.step_time());
+        if !self.run_until(limit, |world| world.checker.committed() > step)? {
             self.breach(Rule::OneGroup, "no step was committed for 30 s".into());
         }
         self.verdict()
@@ -182,9 +184,11 @@ impl World {
     /// With one broken link between the last two groups, nothing tells which end is at fault. If
     /// the wrong one is kept, it trains on alone, and nobody can copy its state.
     fn is_state_marooned(&self) -> bool {
-        let roster = self.ledger().map(|ledger| ledger.roster().clone()).unwrap_or_default();
-        let workers: Vec<_> = roster.iter().flat_map(|group| self.crew_of(group)).collect();
-        roster.len() == 1
+        let participants =
+            self.run_state().map(|run_state| run_state.participants().clone()).unwrap_or_default();
+        let workers: Vec<_> =
+            participants.iter().flat_map(|group| self.members_of(group)).collect();
+        participants.len() == 1
             && self.has(|fault| {
                 matches!(fault, Fault::Cut { .. })
                     && fault.targets().iter().any(|node| workers.contains(node))
@@ -194,7 +198,7 @@ impl World {
     /// Hosts are relieved by spares, which must cost nothing at all.
     fn play_drains(&mut self) -> Result<(), Breach> {
         self.demand_full_strength()?;
-        self.judge.expect = Expect::NoLoss;
+        self.checker.expect = Expect::NoLoss;
         for _ in 0..self.dice.within(1..=3) {
             self.demand("every host", self.recovery_time(), Self::has_every_host)?;
             let (delay, slot) = (self.dice.up_to(self.shape.step_time()), self.any_slot());
@@ -208,30 +212,33 @@ impl World {
     }
 
     fn has_every_host(&self) -> bool {
-        let Some(seating) = self.ledger().map(|ledger| ledger.seating()) else { return false };
+        let Some(assignments) = self.run_state().map(|run_state| run_state.assignments()) else {
+            return false;
+        };
         self.host_nodes().all(|node| {
             let life = self.process(node).life.map(spareline_protocol::Incarnation);
-            life.is_some_and(|life| seating.incarnated(life).is_some())
+            life.is_some_and(|life| assignments.incarnated(life).is_some())
         })
     }
 
     /// Demands the goal, with an operator's help where the run waits for one.
     fn recover(&mut self, goal: Goal) -> Result<(), Breach> {
         self.trace_event(|_| "HEALED".into());
-        let (deadline, healed_at) = (self.now + self.recovery_time(), self.judge.committed());
+        let (deadline, healed_at) = (self.now + self.recovery_time(), self.checker.committed());
         let tier = if self.shape.spec.store.is_some() { Tier::Store } else { Tier::Disks };
-        self.judge.full_steps = 0;
+        self.checker.full_steps = 0;
         while self.now < deadline {
-            if let Some(ledger) = self.ledger() {
-                let is_over = self.shape.last_step.is_some_and(|last| last == ledger.committed());
+            if let Some(run_state) = self.run_state() {
+                let is_over =
+                    self.shape.last_step.is_some_and(|last| last == run_state.committed());
                 // One host cannot make two copies, and the judge accepts no fewer.
                 let is_alone = self.hosts.len() == 1;
                 let is_saved = goal == Goal::FullStrength
                     || is_alone
-                    || ledger.catalog().newest_in(tier) > Some(healed_at);
-                let is_strong = self.judge.full_steps >= 2;
-                if is_strong && is_saved && ledger.hold().is_none() && !is_over
-                    || is_over && matches!(ledger.ending(), Some(Ending::Stopped(_)))
+                    || run_state.catalog().newest_in(tier) > Some(healed_at);
+                let is_strong = self.checker.full_steps >= 2;
+                if is_strong && is_saved && run_state.hold().is_none() && !is_over
+                    || is_over && matches!(run_state.ending(), Some(Ending::Stopped(_)))
                 {
                     return Ok(());
                 } else if is_strong && self.shape.spec.checkpoint_every_steps.wrapping_sub(1) > 5 {
@@ -241,25 +248,27 @@ impl World {
             self.help_as_operator();
             self.run_for(ms(250))?;
         }
-        let what = if self.judge.full_steps >= 2 { "a new checkpoint" } else { "full strength" };
+        let what = if self.checker.full_steps >= 2 { "a new checkpoint" } else { "full strength" };
         self.demand(&format!("after the healing, {what}"), Duration::ZERO, |_| false)
     }
 
     /// Gives the command that a halted or held run, or one with an emptied store, is waiting for.
     fn help_as_operator(&mut self) {
-        let Some(ledger) = self.leader().and_then(|leader| self.ledger_of(leader)) else { return };
-        let has_failed = matches!(ledger.ending(), Some(Ending::Failed(_)));
-        if has_failed || ledger.hold().is_some_and(|hold| !hold.then_stop) {
+        let Some(run_state) = self.leader().and_then(|leader| self.run_state_of(leader)) else {
+            return;
+        };
+        let has_failed = matches!(run_state.ending(), Some(Ending::Failed(_)));
+        if has_failed || run_state.hold().is_some_and(|hold| !hold.then_stop) {
             self.command(Command::Resume);
-        } else if self.lists_only_deleted_checkpoints(ledger) {
+        } else if self.lists_only_deleted_checkpoints(run_state) {
             self.command(Command::ForgetStore);
         }
     }
 
-    fn lists_only_deleted_checkpoints(&self, ledger: &Ledger) -> bool {
-        let mut listed = ledger.catalog().in_tier(Tier::Store).peekable();
+    fn lists_only_deleted_checkpoints(&self, run_state: &RunState) -> bool {
+        let mut listed = run_state.catalog().in_tier(Tier::Store).peekable();
         // A log that has gone back may list only checkpoints that its lost entries had retired.
-        (!self.judge.store.deleted.is_empty() || self.judge.log.was_over_budget())
+        (!self.checker.store.deleted.is_empty() || self.checker.log.was_over_budget())
             && listed.peek().is_some()
             && listed.all(|checkpoint| !self.store.manifests.contains(&checkpoint.step))
     }
@@ -271,10 +280,10 @@ impl World {
 
     fn end_with_stop(&mut self) -> Result<(), Breach> {
         self.run_for(secs(1))?;
-        if self.judge.full_steps < 2 || self.leader().is_none() {
+        if self.checker.full_steps < 2 || self.leader().is_none() {
             return Ok(());
         }
-        (self.judge.expect, self.judge.restarts_exits) = (Expect::Anything, false);
+        (self.checker.expect, self.checker.restarts_exits) = (Expect::Anything, false);
         let working = self.shape.spec.slots().filter_map(|slot| self.holder(slot));
         let working: Vec<_> = working.map(|node| (node, self.process(node).life)).collect();
         if self.dice.chance(0.5) {
@@ -291,10 +300,11 @@ impl World {
     /// The disks of most or all coordinators go back at once, and some hosts restart with them.
     /// The backup may be one that was taken after a clean stop.
     fn end_with_old_disks(&mut self) -> Result<(), Breach> {
-        self.judge.expect = Expect::Anything;
+        self.checker.expect = Expect::Anything;
         if self.dice.chance(0.3) {
             self.inflict(Fault::Stop, Duration::ZERO);
-            let has_ended = |world: &Self| world.ledger().is_some_and(|it| it.ending().is_some());
+            let has_ended =
+                |world: &Self| world.run_state().is_some_and(|it| it.ending().is_some());
             self.run_until(self.recovery_time(), has_ended)?;
             self.run_for(ms(200))?;
         }
@@ -332,18 +342,18 @@ impl World {
     fn end_over_budget(&mut self) -> Result<(), Breach> {
         self.heal();
         self.run_for(secs(4) + self.shape.step_time() * 2)?;
-        let has_log = self.coordinator_nodes().any(|node| self.ledger_of(node).is_some());
+        let has_log = self.coordinator_nodes().any(|node| self.run_state_of(node).is_some());
         if !has_log || self.shape.last_step.is_some() {
             return Ok(());
         }
         let (deadline, target) =
-            (self.now + self.recovery_time(), self.judge.log.steps_committed + 2);
-        while self.judge.log.steps_committed < target && self.now < deadline {
+            (self.now + self.recovery_time(), self.checker.log.steps_committed + 2);
+        while self.checker.log.steps_committed < target && self.now < deadline {
             self.accept_loss();
             self.help_as_operator();
-            self.run_until(secs(3), |world| world.judge.log.steps_committed >= target)?;
+            self.run_until(secs(3), |world| world.checker.log.steps_committed >= target)?;
         }
-        let is_done = |world: &Self| world.judge.log.steps_committed >= target;
+        let is_done = |world: &Self| world.checker.log.steps_committed >= target;
         self.demand("after the loss was accepted, a step", Duration::ZERO, is_done)
     }
 
@@ -354,7 +364,7 @@ impl World {
             let gated = machine.and_then(|machine| machine.replica().gated());
             if gated.is_some_and(|why| why.can_be_overridden()) {
                 self.trace_event(|world| format!("operator: accept-loss at {}", world.name(node)));
-                self.judge.log.is_loss_accepted = true;
+                self.checker.log.is_loss_accepted = true;
                 self.after(Duration::ZERO, node, Local::Coordinator(Box::new(Event::AcceptLoss)));
             }
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_host_core::Layout;
-use spareline_protocol::{Rank, RunId, RunSpec, Share, Step};
+use spareline_protocol::{Chunk, Rank, RunId, RunSpec, Step};
 
 use crate::{
     dice::Dice,
@@ -19,7 +19,7 @@ pub struct Shape {
     pub coordinators: usize,
     pub spares_per_domain: u32,
     /// Whether each host is started with the slot that it is to have.
-    pub has_wishes: bool,
+    pub has_placement_hints: bool,
     pub last_step: Option<Step>,
     pub snapshot_every_entries: u64,
 
@@ -31,11 +31,11 @@ pub struct Shape {
     pub link_bytes_per_s: Option<u64>,
     /// The longest that a sound disk takes for a coordinator's write.
     pub sync_time: Duration,
-    /// The longest that it takes to copy, move or write one share.
-    pub share_time: Duration,
+    /// The longest that it takes to copy, move or write one chunk.
+    pub chunk_time: Duration,
     /// The longest that a trainer takes to prepare or to warm up.
     pub warm_time: Duration,
-    /// The least that it takes a crew to warm up together, as in forming a process group.
+    /// The least that it takes a group to warm up together, as in forming a process group.
     pub meeting_time: Duration,
 
     /// How many floats the model really has. With fewer than ranks, some slices are empty.
@@ -45,10 +45,10 @@ pub struct Shape {
     pub ballast_bytes: usize,
     /// What the hosts claim, which decides into how many shares a checkpoint is cut.
     pub parameters: u64,
-    pub shares_max: u32,
+    pub chunks_max: u32,
     pub own_exchange: bool,
     pub measures_sum: bool,
-    /// A crew computes and warms up in collectives, each of which waits for all of it.
+    /// A group computes and warms up in collectives, each of which waits for all of it.
     pub has_collectives: bool,
 }
 
@@ -65,7 +65,7 @@ impl Shape {
             },
             coordinators: 3,
             spares_per_domain: 1,
-            has_wishes: true,
+            has_placement_hints: true,
             last_step: None,
             snapshot_every_entries: 1000,
             compute_time: secs(1),
@@ -73,14 +73,14 @@ impl Shape {
             latency: ms(1),
             link_bytes_per_s: None,
             sync_time: ms(1),
-            share_time: ms(1),
+            chunk_time: ms(1),
             warm_time: ms(1),
             meeting_time: Duration::ZERO,
             floats: 16,
             carried_words: 0,
             ballast_bytes: 0,
             parameters: 16,
-            shares_max: 2,
+            chunks_max: 2,
             own_exchange: false,
             measures_sum: false,
             has_collectives: false,
@@ -102,14 +102,14 @@ impl Shape {
             coordinators: dice.pick(&[1, 3, 3, 3, 3, 5, 5]),
             link_bytes_per_s: None,
             spares_per_domain: dice.pick(&[0, 1, 1, if spec.slot_count() > 8 { 0 } else { 2 }]),
-            has_wishes: dice.chance(0.5),
+            has_placement_hints: dice.chance(0.5),
             last_step: dice.chance(0.06).then(|| Step(dice.within(1..=40).into())),
             snapshot_every_entries: dice.pick(&[3, 20, 200]),
             compute_time,
             jitter: dice.pick(&[0.0, 0.05, 0.15]),
             latency: dice.between(Duration::from_micros(100), ms(25)),
             sync_time: dice.between(Duration::from_micros(100), ms(15)),
-            share_time: dice.between(ms(1), ms(200)),
+            chunk_time: dice.between(ms(1), ms(200)),
             warm_time: dice.between(ms(1), ms(1500)),
             floats: dice.pick(&[1, 7, 24, 24, 140 * ranks, 270 * ranks]),
             carried_words: dice.pick(&[0, 0, 1, 3]),
@@ -119,7 +119,7 @@ impl Shape {
                 0
             },
             parameters: dice.pick(&[1000, 50_000 * ranks as u64, 1 << 30]),
-            shares_max: dice.pick(&[1, 2, 5, 24]),
+            chunks_max: dice.pick(&[1, 2, 5, 24]),
             own_exchange: dice.chance(0.15),
             measures_sum: dice.chance(0.25),
             has_collectives: dice.chance(0.35),
@@ -152,9 +152,9 @@ impl Shape {
         self.layout(Rank(0)).gradient_bytes() as u64 * u64::from(self.spec.groups)
     }
 
-    /// The size that a share counts for on a link. The model's real shares are tiny.
-    pub(crate) fn share_bytes(&self, share: Share) -> u64 {
-        self.layout(Rank(0)).state_bytes / u64::from(share.of)
+    /// The size that a chunk counts for on a link. The model's real chunks are tiny.
+    pub(crate) fn chunk_bytes(&self, chunk: Chunk) -> u64 {
+        self.layout(Rank(0)).state_bytes / u64::from(chunk.of)
     }
 
     /// How many of the coordinators' disks may be bad at a time without the loss of a commit.
@@ -188,10 +188,10 @@ impl Shape {
             state_bytes: match self.link_bytes_per_s {
                 // The parameters, and the two moments of Adam.
                 Some(_) => self.ballast_bytes as u64 * 3,
-                None => u64::from(self.shares_max) << 20,
+                None => u64::from(self.chunks_max) << 20,
             },
-            shares_max: self.shares_max,
-            update_may_span_shares: false,
+            chunks_max: self.chunks_max,
+            update_may_span_chunks: false,
             own_exchange: self.own_exchange,
             measures_sum: self.measures_sum,
             ..Layout::default()
@@ -215,7 +215,7 @@ fn draw_spec(dice: &mut Dice, slots_max: u32) -> RunSpec {
         link_mbit: dice.pick(&[0, 1]),
         resync_mbit: dice.pick(&[0, 0, 100]),
         store_mbit: dice.pick(&[0, 10]),
-        captains: Some(dice.chance(0.4)),
+        relays: Some(dice.chance(0.4)),
         ..RunSpec::default()
     }
 }

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use spareline_coordinator_core::{
-    archive::ModelStore,
+    checkpointing::ModelStore,
     coordinator::{self, Coordinator},
-    ledger::Ledger,
+    run_state::RunState,
 };
 use spareline_protocol::{Command, Shard, Slot};
 
@@ -14,7 +14,7 @@ use crate::{
     agenda::Agenda,
     dice::Dice,
     model::mix,
-    record::{Judge, verdict::Breach},
+    record::{Checker, verdict::Breach},
     shape::Shape,
     state::{
         connection::Connection,
@@ -44,7 +44,7 @@ pub struct World {
     pub(crate) files: BTreeMap<Shard, Bytes>,
     /// The faults in force, by number.
     pub(crate) faults: Vec<(u64, Fault)>,
-    pub(crate) judge: Judge,
+    pub(crate) checker: Checker,
     pub(crate) trace: Trace,
 }
 
@@ -66,7 +66,7 @@ impl World {
             store: ModelStore::default(),
             files: BTreeMap::new(),
             faults: Vec::new(),
-            judge: Judge::new(&shape),
+            checker: Checker::new(&shape),
             trace: Trace::new(detail),
             shape,
         };
@@ -90,9 +90,9 @@ impl World {
                 return Ok(false);
             };
             self.now = at;
-            self.judge.counts.events += 1;
-            self.judge.counts.fingerprint =
-                mix(self.judge.counts.fingerprint ^ at.as_nanos() as u64);
+            self.checker.counts.events += 1;
+            self.checker.counts.fingerprint =
+                mix(self.checker.counts.fingerprint ^ at.as_nanos() as u64);
             match happening {
                 Happening::Local { node, life, local } => self.happen(node, life, local),
                 Happening::Start(node) => self.start(node),
@@ -132,7 +132,7 @@ impl World {
     /// A process that ends by itself is started again, as a scheduler would.
     pub(crate) fn exit(&mut self, node: Node) {
         self.kill(node, false);
-        if self.judge.restarts_exits {
+        if self.checker.restarts_exits {
             let delay = self.dice.between(ms(200), ms(3000));
             self.agenda.add(self.now + delay, Happening::Start(node));
         }
@@ -170,22 +170,24 @@ impl World {
     /// Of those that believe that they lead, the one that has got furthest.
     pub fn leader(&self) -> Option<Node> {
         let leading = self.running_coordinators().filter(|(_, machine)| machine.leader().is_some());
-        leading.max_by_key(|(_, machine)| machine.ledger().map(Ledger::mark)).map(|(node, _)| node)
+        leading
+            .max_by_key(|(_, machine)| machine.run_state().map(RunState::log_id))
+            .map(|(node, _)| node)
     }
 
-    /// The newest ledger in a running coordinator.
-    pub fn ledger(&self) -> Option<&Ledger> {
-        let ledgers = self.running_coordinators().filter_map(|(_, machine)| machine.ledger());
-        ledgers.max_by_key(|ledger| ledger.mark())
+    /// The newest run state in a running coordinator.
+    pub fn run_state(&self) -> Option<&RunState> {
+        let run_states = self.running_coordinators().filter_map(|(_, machine)| machine.run_state());
+        run_states.max_by_key(|run_state| run_state.log_id())
     }
 
-    pub(crate) fn ledger_of(&self, node: Node) -> Option<&Ledger> {
-        self.coordinators[node.0 - self.hosts.len()].machine.as_ref()?.ledger()
+    pub(crate) fn run_state_of(&self, node: Node) -> Option<&RunState> {
+        self.coordinators[node.0 - self.hosts.len()].machine.as_ref()?.run_state()
     }
 
     pub fn holder(&self, slot: Slot) -> Option<Node> {
-        let seating = self.ledger()?.seating();
-        self.named(&seating.host(seating.holder(slot)?).name)
+        let assignments = self.run_state()?.assignments();
+        self.named(&assignments.host(assignments.holder(slot)?).name)
     }
 
     /// Gives the leader a command, if there is a leader.

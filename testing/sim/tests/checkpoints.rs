@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::ledger::Tier;
+use spareline_coordinator_core::run_state::Tier;
 use spareline_protocol::{Command, Step};
 use spareline_sim::{Detail, Disk, Fault, Shape, World};
 
@@ -21,7 +21,7 @@ fn a_holder_that_comes_back_in_the_rank_of_the_other_copy_is_relieved_of_it() {
         train(&mut world, 2);
         world.command(Command::Save);
         train(&mut world, 3);
-        assert!(world.ledger().unwrap().catalog().newest_in(Tier::Disks).is_some());
+        assert!(world.run_state().unwrap().catalog().newest_in(Tier::Disks).is_some());
         // Each host of g0 restarts with its disk, and is then the spare that replaces the next.
         let slots = ["g0r0", "g0r1"].map(|slot| slot.parse().unwrap());
         let first = world.holder(slots[0]);

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::ledger::{Cause, Change};
+use spareline_coordinator_core::run_state::{Cause, Change};
 use spareline_protocol::Step;
 use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 
@@ -58,7 +58,7 @@ fn story(world: &mut World) -> Vec<String> {
 fn of_two_groups_the_one_that_hears_is_kept() {
     for (seed, deaf) in (0..20).zip([["g0r0", "g0r1"], ["g1r0", "g1r1"]].into_iter().cycle()) {
         let mut shape = Shape::plain(2, 2);
-        (shape.spec.min_groups, shape.spec.captains, shape.coordinators) = (1, Some(true), 1);
+        (shape.spec.min_groups, shape.spec.relays, shape.coordinators) = (1, Some(true), 1);
         (shape.compute_time, shape.floats) = (Duration::from_millis(500), 1);
         let mut world = at_step(shape, seed, 2);
         assert_eq!(world.run_for(Duration::from_millis(25 * seed)), Ok(()));
@@ -71,27 +71,27 @@ fn of_two_groups_the_one_that_hears_is_kept() {
 }
 
 #[test]
-fn a_spare_that_cannot_be_seated_lends_the_last_copy() {
+fn a_spare_that_cannot_be_assigned_lends_the_last_copy() {
     let mut shape = Shape::plain(3, 4);
     (shape.spec.min_groups, shape.spec.hosts_per_domain) = (3, 2);
     (shape.spec.borrow_spares, shape.spares_per_domain) = (false, 0);
     let mut world = at_step(shape, 0, 2);
-    let [first, second, third, lender] =
+    let [first, second, third, unassigned_source] =
         ["g2r3", "g1r2", "g0r3", "g1r3"].map(|slot| holder(&world, slot));
     assert_eq!(world.run_for(Duration::from_millis(300)), Ok(()));
-    // Repacking moves a whole block to g1, which leaves that group's r3 without a seat.
+    // Repacking moves a whole block to g1, which leaves that group's r3 without a slot.
     kill(&mut world, first, Duration::from_secs(3));
     kill(&mut world, second, Duration::from_secs(3));
-    let is_unseated = |world: &World| holder(world, "g1r3") != lender;
-    assert_eq!(world.run_until(LIMIT, is_unseated), Ok(true));
-    let seated = [third, holder(&world, "g0r3"), holder(&world, "g1r3")];
-    seated.into_iter().for_each(|node| kill(&mut world, node, Duration::from_secs(3)));
+    let is_unassigned = |world: &World| holder(world, "g1r3") != unassigned_source;
+    assert_eq!(world.run_until(LIMIT, is_unassigned), Ok(true));
+    let assigned = [third, holder(&world, "g0r3"), holder(&world, "g1r3")];
+    assigned.into_iter().for_each(|node| kill(&mut world, node, Duration::from_secs(3)));
     assert_reaches(&mut world, 5, LIMIT);
     assert_never(&mut world, is_restore);
 }
 
 #[test]
-fn a_crew_that_must_begin_a_replayed_step_again_gets_the_time_again() {
+fn a_group_that_must_begin_a_replayed_step_again_gets_the_time_again() {
     let step = Duration::from_secs(10);
     for seed in 0..10 {
         let mut shape = Shape::plain(2, 1);
@@ -123,14 +123,15 @@ fn a_long_first_step_is_not_taken_for_a_hang_when_the_run_stops_after_it() {
 fn a_shard_that_rots_before_the_leader_has_looked_holds_up_no_later_save() {
     let mut shape = Shape::plain(3, 1);
     (shape.coordinators, shape.spec.checkpoint_every_steps) = (1, 1);
-    (shape.share_time, shape.parameters) = (Duration::from_millis(100), 1 << 30);
+    (shape.chunk_time, shape.parameters) = (Duration::from_millis(100), 1 << 30);
     let mut world = at_step(shape, 0, 1);
     world.inflict(Fault::Pause(world.leader().unwrap()), LIMIT);
     assert_eq!(world.run_for(Duration::from_secs(1)), Ok(()));
     for slot in ["g0r0", "g1r0", "g2r0"] {
         world.inflict(Fault::Rot(holder(&world, slot)), Duration::ZERO);
     }
-    let is_saved = |world: &World| world.ledger().is_some_and(|it| it.catalog().iter().count() > 0);
+    let is_saved =
+        |world: &World| world.run_state().is_some_and(|it| it.catalog().iter().count() > 0);
     assert_eq!(world.run_until(LIMIT + Duration::from_secs(10), is_saved), Ok(true));
 }
 
@@ -160,7 +161,7 @@ fn a_hang_between_gradient_and_vote_is_found_in_time_however_long_steps_are() {
 }
 
 #[test]
-fn a_crew_that_takes_many_steps_to_meet_comes_back() {
+fn a_group_that_takes_many_steps_to_meet_comes_back() {
     let mut shape = Shape::plain(3, 4);
     (shape.has_collectives, shape.meeting_time) = (true, Duration::from_secs(20));
     shape.ballast_bytes = 3_200_000;
@@ -168,7 +169,7 @@ fn a_crew_that_takes_many_steps_to_meet_comes_back() {
     let dead = holder(&world, "g1r2");
     kill(&mut world, dead, FOR_GOOD);
     assert_reaches(&mut world, 4, LIMIT);
-    let is_back = |world: &World| world.ledger().is_some_and(|it| it.roster().len() == 3);
+    let is_back = |world: &World| world.run_state().is_some_and(|it| it.participants().len() == 3);
     assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
 }
 
@@ -181,15 +182,15 @@ fn a_spare_that_hangs_in_building_a_slow_model_is_outrun_by_another() {
     kill(&mut world, dead, FOR_GOOD);
     assert_eq!(world.run_until(LIMIT, |world| holder(world, "g1r0") != dead), Ok(true));
     world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true }, FOR_GOOD);
-    let is_back = |world: &World| world.ledger().is_some_and(|it| it.roster().len() == 3);
+    let is_back = |world: &World| world.run_state().is_some_and(|it| it.participants().len() == 3);
     assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
 }
 
 #[test]
-fn a_donor_is_not_late_by_the_time_that_its_copies_take() {
+fn a_recovery_source_is_not_late_by_the_time_that_its_copies_take() {
     let mut shape = Shape::plain(8, 1);
-    (shape.compute_time, shape.share_time) = (Duration::from_millis(400), Duration::from_secs(1));
-    shape.shares_max = 24;
+    (shape.compute_time, shape.chunk_time) = (Duration::from_millis(400), Duration::from_secs(1));
+    shape.chunks_max = 24;
     for seed in 0..10 {
         let mut world = at_step(shape.clone(), seed, 12);
         world.inflict(Fault::Drain(holder(&world, "g3r0")), Duration::ZERO);
@@ -199,18 +200,19 @@ fn a_donor_is_not_late_by_the_time_that_its_copies_take() {
 }
 
 #[test]
-fn a_joiner_that_cannot_reach_one_donor_keeps_up_with_short_steps() {
+fn a_joiner_that_cannot_reach_one_recovery_source_keeps_up_with_short_steps() {
     for seed in 0..10 {
         let mut shape = Shape::plain(3, 1);
         (shape.compute_time, shape.ballast_bytes) = (Duration::from_millis(130), 3_200_000);
-        (shape.shares_max, shape.share_time) = (5, Duration::from_millis(190));
+        (shape.chunks_max, shape.chunk_time) = (5, Duration::from_millis(190));
         let mut world = at_step(shape, seed, 3);
-        let [donor, dead] = ["g1r0", "g2r0"].map(|slot| holder(&world, slot));
+        let [recovery_source, dead] = ["g1r0", "g2r0"].map(|slot| holder(&world, slot));
         kill(&mut world, dead, FOR_GOOD);
         assert_eq!(world.run_until(LIMIT, |world| holder(world, "g2r0") != dead), Ok(true));
-        let (from, to) = (vec![holder(&world, "g2r0")], vec![donor]);
+        let (from, to) = (vec![holder(&world, "g2r0")], vec![recovery_source]);
         world.inflict(Fault::Cut { from, to, is_one_way: true, severs: false }, FOR_GOOD);
-        let is_back = |world: &World| world.ledger().is_some_and(|it| it.roster().len() == 3);
+        let is_back =
+            |world: &World| world.run_state().is_some_and(|it| it.participants().len() == 3);
         assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
     }
 }
@@ -241,7 +243,7 @@ fn a_commit_that_no_host_heard_and_an_old_disk_forgot_is_waited_for() {
         assert_eq!(world.run_for(Duration::from_secs(29)), Ok(()));
         assert_eq!(world.leader(), None);
         assert_reaches(&mut world, 6, LIMIT * 2);
-        let groups = world.ledger().and_then(|ledger| ledger.steps().groups(Step(4)));
+        let groups = world.run_state().and_then(|run_state| run_state.steps().groups(Step(4)));
         assert_eq!(groups.map(|groups| groups.len()), Some(3), "{:#?}", story(&mut world));
     }
 }
@@ -257,10 +259,10 @@ fn a_host_that_hangs_in_the_first_step_of_a_replay_is_relieved_at_quorum() {
             kill(&mut world, node, Duration::from_secs(1));
         }
         let replays = |world: &World| {
-            world.ledger().is_some_and(|it| it.is_loading() && it.roster().len() == 3)
+            world.run_state().is_some_and(|it| it.is_loading() && it.participants().len() == 3)
         };
         assert_eq!(world.run_until(LIMIT, replays), Ok(true));
-        assert!(world.ledger().is_some_and(|ledger| ledger.position() > Step(0)));
+        assert!(world.run_state().is_some_and(|run_state| run_state.position() > Step(0)));
         world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true }, FOR_GOOD);
         assert_reaches(&mut world, 9, LIMIT);
     }
@@ -286,7 +288,7 @@ fn a_host_that_hangs_with_the_state_of_a_paused_run_is_replaced() {
 #[test]
 fn a_lone_group_that_hangs_in_its_update_is_given_up() {
     let mut shape = Shape::plain(2, 1);
-    (shape.spec.min_groups, shape.spares_per_domain, shape.share_time) = (1, 2, LIMIT / 100);
+    (shape.spec.min_groups, shape.spares_per_domain, shape.chunk_time) = (1, 2, LIMIT / 100);
     let mut world = at_step(shape, 0, 3);
     let [first, last] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
     assert_eq!(world.run_for(Duration::from_millis(950)), Ok(()));
@@ -297,7 +299,7 @@ fn a_lone_group_that_hangs_in_its_update_is_given_up() {
 }
 
 #[test]
-fn a_host_that_waited_long_for_its_crew_is_not_taken_to_hang_in_its_update() {
+fn a_host_that_waited_long_for_its_group_is_not_taken_to_hang_in_its_update() {
     let mut shape = Shape::plain(1, 2);
     (shape.compute_time, shape.spares_per_domain) = (Duration::from_millis(300), 0);
     for seed in 0..20 {
@@ -380,7 +382,7 @@ fn a_leader_that_stops_hearing_the_hosts_does_not_resume_with_the_group_it_heard
         assert_eq!(world.run_for(Duration::from_secs(5)), Ok(()));
         assert_never(
             &mut world,
-            |change| matches!(change, Change::Roster { entered, .. } if !entered.is_empty()),
+            |change| matches!(change, Change::Participants { entered, .. } if !entered.is_empty()),
         );
     }
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::ledger::Change;
+use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::Step;
 use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 
@@ -56,12 +56,12 @@ fn assert_only_replaced(world: &mut World, slot: &str, culprit: Node) {
     assert_comes(world, |world| holder(world, slot) != culprit && is_whole(world));
     assert_commits(world, 3);
     let changes = world.take_changes();
-    let replaced = changes.iter().filter(|it| matches!(it, Change::Seated { slot: None, .. }));
+    let replaced = changes.iter().filter(|it| matches!(it, Change::Assigned { slot: None, .. }));
     assert_eq!(replaced.count(), 1, "{changes:#?}");
 }
 
 fn is_whole(world: &World) -> bool {
-    world.ledger().is_some_and(|it| it.roster().len() == it.spec().groups as usize)
+    world.run_state().is_some_and(|it| it.participants().len() == it.spec().groups as usize)
 }
 
 /// At the quorum, the slow group and the unreachable one used to replace each other for ever.

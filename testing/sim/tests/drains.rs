@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::ledger::Change;
+use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{Command, Step};
 use spareline_sim::{Detail, Shape, World};
 
@@ -17,7 +17,7 @@ fn the_hosts_of_a_lane_do_not_all_leave_on_each_others_word() {
         let host = world.name(world.holder(slot.parse().unwrap()).unwrap()).into();
         world.command(Command::Drain { host });
     }
-    // Out of the roster, either may go. The other then has the last copy.
+    // Out of the participants, either may go. The other then has the last copy.
     world.command(Command::Hold { after: Some(Step(8)) });
     assert_eq!(world.run_for(Duration::from_secs(10)), Ok(()));
     let log = world.take_changes();

@@ -20,7 +20,7 @@ fn settled() -> (World, Node) {
 fn commit_within(world: &mut World, limit_ms: u64) -> usize {
     let limit = Duration::from_millis(limit_ms);
     assert_eq!(world.run_until(limit, |world| world.committed() == Step(11)), Ok(true));
-    world.ledger().unwrap().steps().groups(Step(11)).unwrap().len()
+    world.run_state().unwrap().steps().groups(Step(11)).unwrap().len()
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::ledger::Change;
+use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::Step;
 use spareline_sim::{Detail, Fault, Shape, World};
 
@@ -35,7 +35,10 @@ fn an_outage_blames_nobody_and_moves_nobody() {
     for seed in 0..40 {
         let log = outage(seed, Duration::from_secs(7));
         let is_harm = |change: &Change| {
-            matches!(change, Change::Fault { .. } | Change::Seated { .. } | Change::Restore { .. })
+            matches!(
+                change,
+                Change::Fault { .. } | Change::Assigned { .. } | Change::Restore { .. }
+            )
         };
         assert!(!log.iter().any(is_harm), "seed {seed}: {log:#?}");
     }
@@ -57,7 +60,8 @@ fn a_host_behind_a_slow_link_is_replaced() {
 #[test]
 fn a_host_that_is_busy_with_its_first_connections_is_not_evicted() {
     let mut world = World::new(Shape::plain(8, 2), 0, Detail::Log);
-    let has_begun = |world: &World| world.ledger().is_some_and(|it| !it.roster().is_empty());
+    let has_begun =
+        |world: &World| world.run_state().is_some_and(|it| !it.participants().is_empty());
     assert_eq!(world.run_until(LIMIT, has_begun), Ok(true));
     let busy = world.holder("g0r0".parse().unwrap()).unwrap();
     world.inflict(Fault::Pause(busy), Duration::from_secs(2));

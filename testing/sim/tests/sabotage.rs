@@ -9,7 +9,7 @@ const SEEDS_MAX: u32 = 5000;
 
 fn assert_caught(safeguard: Safeguard, rule: Rule) {
     let run = |seed: u32| match safeguard {
-        Safeguard::EpochCheck => {
+        Safeguard::GenerationCheck => {
             without_generation_check(|| simulate(u64::from(seed), Detail::Nothing))
         }
         _ => simulate(u64::from(seed), Detail::Nothing),
@@ -22,8 +22,8 @@ fn assert_caught(safeguard: Safeguard, rule: Rule) {
 }
 
 #[test]
-fn without_the_epoch_check_a_stale_round_is_counted() {
-    assert_caught(Safeguard::EpochCheck, Rule::Fence);
+fn without_the_generation_check_a_stale_round_is_counted() {
+    assert_caught(Safeguard::GenerationCheck, Rule::Fence);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use safetensors::{Dtype, tensor::TensorView};
 use serde_json::{Value, json};
 use spareline_host::Snapshot;
-use spareline_protocol::{Origin, Refusal, Shard, Share};
+use spareline_protocol::{Chunk, Origin, Refusal, Shard};
 use spareline_store::{
     PIECES_KEY, pieces, read_origin,
     snapshot::{Label, Sink, in_memory, write_tensors},
@@ -21,15 +21,15 @@ use crate::{
 const TENSOR_NAMES: [&str; 3] = ["parameters", "optimizer.m", "optimizer.v"];
 
 impl Slice {
-    /// Copies a share into memory.
-    pub fn snapshot(&self, share: Share) -> anyhow::Result<Snapshot> {
-        in_memory(|sink| self.write(share, sink))
+    /// Copies a chunk into memory.
+    pub fn snapshot(&self, chunk: Chunk) -> anyhow::Result<Snapshot> {
+        in_memory(|sink| self.write(chunk, sink))
     }
 
-    /// Copies a share. It is empty if the slice has fewer parameters than there are shares.
-    pub(crate) fn write(&self, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
-        ensure!(share.index < share.of, "there is no share {} of {}", share.index, share.of);
-        let range = piece(self.len() as u64, share.index, share.of);
+    /// Copies a chunk. It is empty if the slice has fewer parameters than there are shares.
+    pub(crate) fn write(&self, chunk: Chunk, sink: &mut dyn Sink) -> anyhow::Result<Label> {
+        ensure!(chunk.index < chunk.of, "there is no share {} of {}", chunk.index, chunk.of);
+        let range = piece(self.len() as u64, chunk.index, chunk.of);
         let (start, stop) = (self.start + range.start, self.start + range.end);
         let range = range.start as usize..range.end as usize;
         let mut views = Vec::new();

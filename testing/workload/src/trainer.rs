@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::RwLock;
 use spareline_host::{Cancel, Done, Host, Layout, Next, Options, Snapshotter, Task};
 use spareline_node::Hooks;
-use spareline_protocol::{Ending, Model, Part, Refusal, RunSpec, Share, Slot, Step};
+use spareline_protocol::{Chunk, Ending, Model, Part, Refusal, RunSpec, Slot, Step};
 use spareline_store::snapshot::{Label, Sink};
 
 use crate::{Slice, kernels::mix};
@@ -51,8 +51,8 @@ struct State {
 }
 
 impl Snapshotter for State {
-    fn snapshot(&self, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
-        self.slice.read().write(share, sink)
+    fn snapshot(&self, chunk: Chunk, sink: &mut dyn Sink) -> anyhow::Result<Label> {
+        self.slice.read().write(chunk, sink)
     }
 }
 
@@ -63,7 +63,7 @@ struct Trainer {
     cancel: Cancel,
     spec: RunSpec,
     /// The slot that the host last had, and since when.
-    seated: Option<(Slot, Instant)>,
+    assigned: Option<(Slot, Instant)>,
     /// The gradients that were handed out. Once the host lets go of one, its memory is used again.
     lent: Vec<Bytes>,
     /// How long the real work of the last part took.
@@ -79,7 +79,7 @@ impl Trainer {
             hooks,
             cancel,
             spec,
-            seated: None,
+            assigned: None,
             lent: Vec::new(),
             arithmetic: None,
         }
@@ -92,11 +92,11 @@ impl Trainer {
             Task::Seed => self.seed()?,
             Task::Install(snapshots) => self.install(&snapshots),
             Task::Digest => Done::Digest(self.state.slice.read().digest()),
-            Task::Warm(crew) => {
-                let waited = self.take_seat(crew.slot).elapsed();
-                Done::Warm { after: self.workload.warmup.saturating_sub(waited) }
+            Task::Rendezvous(members) => {
+                let waited = self.take_assignment(members.slot).elapsed();
+                Done::Rendezvous { after: self.workload.warmup.saturating_sub(waited) }
             }
-            Task::Compute { step, part, crew } => self.compute(step, part, crew.slot),
+            Task::Compute { step, part, members } => self.compute(step, part, members.slot),
             Task::Apply { sum, .. } => {
                 let (before, after) = self.state.slice.write().apply(&sum);
                 Done::Applied { before, after }
@@ -110,7 +110,7 @@ impl Trainer {
     }
 
     fn prepare(&mut self, slot: Slot, spec: RunSpec) -> Result<Layout, Refusal> {
-        self.take_seat(slot);
+        self.take_assignment(slot);
         self.lent.clear();
         let mut slice = self.state.slice.write();
         // The old slice goes first, so that there are never two.
@@ -120,15 +120,15 @@ impl Trainer {
         Ok(Layout {
             summed_bytes: slice.gradient_bytes(),
             state_bytes: 3 * slice.gradient_bytes() as u64,
-            shares_max: u32::try_from(slice.len()).unwrap_or(u32::MAX).max(1),
+            chunks_max: u32::try_from(slice.len()).unwrap_or(u32::MAX).max(1),
             ..Layout::default()
         })
     }
 
     /// Returns since when the host has had this slot.
-    fn take_seat(&mut self, slot: Slot) -> Instant {
-        self.seated.take_if(|(had, _)| *had != slot);
-        self.seated.get_or_insert_with(|| (slot, Instant::now())).1
+    fn take_assignment(&mut self, slot: Slot) -> Instant {
+        self.assigned.take_if(|(had, _)| *had != slot);
+        self.assigned.get_or_insert_with(|| (slot, Instant::now())).1
     }
 
     fn seed(&self) -> anyhow::Result<Done> {
@@ -212,7 +212,7 @@ impl Trainer {
 
 #[cfg(test)]
 mod tests {
-    use spareline_host::Crew;
+    use spareline_host::GroupMembers;
     use spareline_protocol::{GroupId, Rank};
 
     use super::*;
@@ -241,18 +241,18 @@ mod tests {
     #[test]
     fn warming_up_starts_over_only_in_a_new_slot() {
         let mut trainer = prepared(Workload::default());
-        let since = trainer.take_seat(slot(0));
-        assert_eq!(trainer.take_seat(slot(0)), since);
-        assert_ne!(trainer.take_seat(slot(1)), since);
+        let since = trainer.take_assignment(slot(0));
+        assert_eq!(trainer.take_assignment(slot(0)), since);
+        assert_ne!(trainer.take_assignment(slot(1)), since);
     }
 
     #[test]
     fn a_gradient_is_overwritten_only_once_the_host_has_let_go_of_it() {
         let mut trainer = prepared(Workload { parameters: 100, ..Workload::default() });
         let mut compute = || {
-            let crew = Crew { slot: slot(0), version: 1, peers: Vec::new() };
+            let members = GroupMembers { slot: slot(0), version: 1, peers: Vec::new() };
             let part = Part { group: GroupId(0), batch: 0 };
-            match trainer.perform(Task::Compute { step: Step(1), part, crew }).unwrap() {
+            match trainer.perform(Task::Compute { step: Step(1), part, members }).unwrap() {
                 Done::Computed { gradient, .. } => gradient,
                 other => panic!("{other:?}"),
             }

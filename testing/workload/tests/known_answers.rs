@@ -6,7 +6,7 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use serde::Deserialize;
 use spareline_host::Sum;
-use spareline_protocol::{Digest, GroupId, Part, Rank, Share};
+use spareline_protocol::{Chunk, Digest, GroupId, Part, Rank};
 use spareline_workload::Slice;
 
 #[derive(Deserialize)]
@@ -74,13 +74,13 @@ fn every_number_of_ranks_gives_the_known_answers() {
 
 #[test]
 fn a_snapshot_of_another_model_is_refused() {
-    let snapshot = seeded(1, 10, 1)[0].snapshot(Share { index: 0, of: 1 }).unwrap();
+    let snapshot = seeded(1, 10, 1)[0].snapshot(Chunk { index: 0, of: 1 }).unwrap();
     assert!(seeded(1, 11, 1)[0].install(&snapshot.bytes).is_err());
 }
 
 proptest! {
     #[test]
-    fn shares_rebuild_the_model_on_any_number_of_ranks(
+    fn chunks_rebuild_the_model_on_any_number_of_ranks(
         parameters in prop_oneof![0..10u64, 0..9000u64],
         old_ranks in 1..5u32,
         new_ranks in 1..5u32,
@@ -90,14 +90,14 @@ proptest! {
         let mut next_start = 0;
         for slice in &mut old {
             step(slice, &[Part { group: GroupId(0), batch: 0 }]);
-            let shares = (0..of).map(|index| slice.snapshot(Share { index, of }).unwrap());
-            let shares: Vec<_> = shares.collect();
-            prop_assert_eq!(shares.iter().map(|share| share.digest).sum::<Digest>(), slice.digest());
-            for share in shares {
-                prop_assert_eq!(share.start, next_start);
-                next_start = share.stop;
-                let taken = new.iter_mut().map(|slice| slice.install(&share.bytes).unwrap());
-                prop_assert_eq!(taken.sum::<u64>(), share.stop - share.start);
+            let chunks = (0..of).map(|index| slice.snapshot(Chunk { index, of }).unwrap());
+            let chunks: Vec<_> = chunks.collect();
+            prop_assert_eq!(chunks.iter().map(|chunk| chunk.digest).sum::<Digest>(), slice.digest());
+            for chunk in chunks {
+                prop_assert_eq!(chunk.start, next_start);
+                next_start = chunk.stop;
+                let taken = new.iter_mut().map(|slice| slice.install(&chunk.bytes).unwrap());
+                prop_assert_eq!(taken.sum::<u64>(), chunk.stop - chunk.start);
             }
         }
         prop_assert_eq!((next_start, digest(&new)), (parameters, digest(&old)));
@@ -114,7 +114,7 @@ proptest! {
     #[test]
     fn a_damaged_snapshot_never_panics(at: prop::sample::Index, byte: u8, cut in 0..3usize) {
         let mut slices = seeded(3, 40, 2);
-        let mut bytes = slices[1].snapshot(Share { index: 1, of: 3 }).unwrap().bytes.to_vec();
+        let mut bytes = slices[1].snapshot(Chunk { index: 1, of: 3 }).unwrap().bytes.to_vec();
         let at = at.index(bytes.len());
         bytes[at] = byte;
         let _ = slices[1].install(&bytes[..bytes.len() - cut]);

@@ -4,7 +4,7 @@ use std::{
 };
 
 use spareline_host::Options;
-use spareline_protocol::{Ending, Refusal, Slot, Step, Wish};
+use spareline_protocol::{Ending, PlacementHint, Refusal, Slot, Step};
 use spareline_workload::Workload;
 
 use crate::{
@@ -79,7 +79,10 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         name,
         dir,
         run_name: file.run.map(|run| run.name),
-        wish: args.slot.map_or(if args.spare { Wish::Spare } else { Wish::Any }, Wish::Slot),
+        placement_hint: args.slot.map_or(
+            if args.spare { PlacementHint::Spare } else { PlacementHint::Any },
+            PlacementHint::Slot,
+        ),
         last_step: args.steps.map(Step),
         listen: args.listen,
         advertise: args.advertise,

@@ -130,11 +130,15 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 8
     let census =
         census.map(|(condition, count)| format!("{count} {condition}")).collect::<Vec<_>>();
     let resyncs = status.resyncs.iter().map(|resync| {
-        let from = resync.donor.as_ref().map(|donor| format!(" from {donor}")).unwrap_or_default();
+        let from = resync
+            .recovery_source
+            .as_ref()
+            .map(|recovery_source| format!(" from {recovery_source}"))
+            .unwrap_or_default();
         format!("{} on {}: {:.0}%{from}", resync.slot, resync.host, 100.0 * resync.progress)
     });
     let is_listed = |host: &&HostStatus| {
-        all_hosts || matches!(host.condition, Condition::Down | Condition::Benched)
+        all_hosts || matches!(host.condition, Condition::Down | Condition::Quarantined)
     };
     let hosts = status.hosts.iter().filter(is_listed).map(|host| {
         let slot = host.slot.map(|slot| format!(", {slot}")).unwrap_or_default();
@@ -151,10 +155,10 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 8
         (
             "groups",
             vec![format!(
-                "{} of {} in epoch {}; pauses below {}",
-                status.roster.len(),
+                "{} of {} in generation {}; pauses below {}",
+                status.participants.len(),
                 status.groups,
-                status.epoch,
+                status.generation,
                 status.min_groups
             )],
         ),
@@ -182,7 +186,7 @@ fn describe_tier(name: &str, tier: Tier) -> String {
 #[cfg(test)]
 mod tests {
     use spareline_coordinator::status::{Census, CoordinatorStatus, Eviction, Resync, Standing};
-    use spareline_protocol::{Epoch, GroupId, Step};
+    use spareline_protocol::{Generation, GroupId, Step};
 
     use super::*;
 
@@ -202,10 +206,10 @@ mod tests {
             state: State::Reduced,
             summary: "2 of 3 groups train on, without g2".into(),
             step: Step(120),
-            epoch: Epoch(2),
+            generation: Generation(2),
             groups: 3,
             min_groups: 2,
-            roster: vec![GroupId(0), GroupId(1)],
+            participants: vec![GroupId(0), GroupId(1)],
             step_s: Some(0.2),
             coordinators: vec![CoordinatorStatus { name, address, standing: Standing::Leader }],
             census: Census {
@@ -236,7 +240,7 @@ mod tests {
                 host: "h6".into(),
                 slot,
                 progress: 0.4,
-                donor: Some("h1".into()),
+                recovery_source: Some("h1".into()),
             }],
             ..Status::default()
         };
@@ -246,7 +250,7 @@ mod tests {
 
         run          gpt
         step         120, 0.200 s a step
-        groups       2 of 3 in epoch 2; pauses below 2
+        groups       2 of 3 in generation 2; pauses below 2
         coordinators c0 leader (10.0.0.1:7400)
         checkpoints  disks: step 100, 20 behind
         evictions    after step 118, g2r1 on h5: no heartbeat for 0.8 s, limit 0.7 s

@@ -8,7 +8,7 @@ use std::{
 };
 
 /// Only a bound on a test that fails.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// To be run in `dir`, with nothing from the environment of whoever runs the tests.
 pub fn spareline(dir: &Path, line: &str) -> Command {
@@ -27,7 +27,7 @@ pub fn output(dir: &Path, line: &str, code: i32) -> String {
 }
 
 pub fn eventually<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         if let Some(outcome) = poll() {
             return outcome;

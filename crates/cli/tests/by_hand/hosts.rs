@@ -11,13 +11,13 @@ use rustix::process::Signal;
 use spareline_coordinator::status::Status;
 use spareline_net::{DialError, Introduction, Network, Purpose, Role, Security};
 use spareline_protocol::{
-    Digest, Epoch, GroupId, Incarnation, Inspected, Peer, PeerMessage, Rank, RestoreId, RunId,
-    Share, StateId, Step,
+    Chunk, Digest, Generation, GroupId, Incarnation, Inspected, Peer, PeerMessage, Rank, RestoreId,
+    RunId, StateId, Step,
 };
 
 use crate::cluster::Cluster;
 
-const WHOLE: Share = Share { index: 0, of: 1 };
+const WHOLE: Chunk = Chunk { index: 0, of: 1 };
 
 /// The address of h0, and what a peer would say in calling it.
 fn call_to_h0(status: &Status) -> (String, Introduction) {
@@ -63,10 +63,10 @@ fn a_folder_in_use_or_from_another_run_is_refused_and_unharmed() {
     let (ours, mut theirs) = (Cluster::training(), Cluster::training());
     assert!(ours.refusal("host --name h9 --dir h0").contains("in use"));
     theirs.kill(&["h0"]);
-    let mark = fs::read(theirs.path("h0/mark")).unwrap();
+    let log_id = fs::read(theirs.path("h0/mark")).unwrap();
     let line = format!("host --name h9 --dir {}", theirs.path("h0").display());
     assert!(ours.refusal(&line).contains("folder is from run"));
-    assert_eq!(fs::read(theirs.path("h0/mark")).unwrap(), mark);
+    assert_eq!(fs::read(theirs.path("h0/mark")).unwrap(), log_id);
 }
 
 #[test]
@@ -103,7 +103,7 @@ async fn nothing_that_reaches_a_host_s_port_changes_the_run() {
         assert!(matches!(stranger.dial(&address, purpose).await, Err(DialError::Refused(_))));
     }
     let mut lane = stranger.dial(&address, Purpose::Lane(call)).await.unwrap();
-    for (message, payload) in forgeries(status.epoch, status.step) {
+    for (message, payload) in forgeries(status.generation, status.step) {
         lane.writer.send_with_payload(&message, payload).await.unwrap();
     }
     for purpose in [Purpose::Bulk(call), Purpose::Relay(call), Purpose::Shards, Purpose::Inspect] {
@@ -112,8 +112,8 @@ async fn nothing_that_reaches_a_host_s_port_changes_the_run() {
         assert!(connection.reader.recv::<()>().await.is_err(), "{purpose:?} stays open");
     }
     let mut inspector = stranger.dial(&address, Purpose::Inspect).await.unwrap();
-    for (share, exists) in [(Share { index: 0, of: 0 }, false), (WHOLE, true)] {
-        inspector.writer.send(&share).await.unwrap();
+    for (chunk, exists) in [(Chunk { index: 0, of: 0 }, false), (WHOLE, true)] {
+        inspector.writer.send(&chunk).await.unwrap();
         assert_eq!(inspector.reader.recv::<Option<Inspected>>().await.unwrap().is_some(), exists);
     }
 
@@ -126,20 +126,20 @@ async fn nothing_that_reaches_a_host_s_port_changes_the_run() {
 const FORGED_STEPS: u64 = 100;
 
 /// Well-formed frames of the right size for the coming steps, and some with absurd numbers.
-fn forgeries(epoch: Epoch, from: Step) -> Vec<(PeerMessage, Bytes)> {
+fn forgeries(generation: Generation, from: Step) -> Vec<(PeerMessage, Bytes)> {
     let steps = (from.0..from.0 + FORGED_STEPS).chain([0, u64::MAX]).map(Step);
     let messages = steps.flat_map(|step| {
         let at = StateId { restore: RestoreId(0), rank: Rank(0), step };
-        let share = Share { index: u32::MAX - 1, of: u32::MAX };
+        let chunk = Chunk { index: u32::MAX - 1, of: u32::MAX };
         [0, u32::MAX].into_iter().flat_map(move |block| {
             [
-                PeerMessage::Part { epoch, step, block, group: GroupId(block) },
-                PeerMessage::Summed { epoch, step, block },
+                PeerMessage::Part { generation, step, block, group: GroupId(block) },
+                PeerMessage::Summed { generation, step, block },
                 PeerMessage::Sum { at, block },
                 PeerMessage::WantSum { at, blocks: vec![block; 3] },
-                PeerMessage::WantState { at, share },
-                PeerMessage::State { at, share: WHOLE, piece: WHOLE, digest: Digest(0) },
-                PeerMessage::State { at, share: WHOLE, piece: share, digest: Digest(0) },
+                PeerMessage::WantState { at, chunk },
+                PeerMessage::State { at, chunk: WHOLE, piece: WHOLE, digest: Digest(0) },
+                PeerMessage::State { at, chunk: WHOLE, piece: chunk, digest: Digest(0) },
             ]
         })
     });

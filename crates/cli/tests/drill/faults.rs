@@ -114,7 +114,7 @@ fn a_group_that_returns_over_a_slow_link_gets_the_time_to_fetch_the_last_sum() {
 }
 
 #[test]
-fn a_resync_outlives_its_donor_and_its_joiner() {
+fn a_resync_outlives_its_recovery_source_and_its_joiner() {
     let drill = Drill::new(
         "cluster = { spares_per_domain = 2, resync_mbit = 40 }
          model = { parameters = 600_000 }
@@ -130,7 +130,7 @@ fn a_resync_outlives_its_donor_and_its_joiner() {
     .passes();
     let strikes = drill.strikes();
     let source = strikes.iter().find(|strike| strike["target"] == "resync-source").unwrap();
-    assert_ne!(source["slots"], json!(["g0r0"]), "the donor is struck, not the joiner");
+    assert_ne!(source["slots"], json!(["g0r0"]), "the recovery source is struck, not the joiner");
 }
 
 #[test]
@@ -161,9 +161,9 @@ fn a_lost_lane_and_then_every_disk_are_made_good() {
 }
 
 #[test]
-fn storms_rage_over_tls_and_captains() {
+fn storms_rage_over_tls_and_relays() {
     let drill = Drill::new(
-        "cluster = { groups = 5, tls = true, captains = true }
+        "cluster = { groups = 5, tls = true, relays = true }
          run = { seconds = 10 }
          storm = [
              { to_s = 8, mean_gap_s = 1, do = 'kill', target = 'any-host', for_s = 0.5, skew = 1.2 },

@@ -12,8 +12,8 @@ use spareline_protocol::Now;
 pub const TICK: Duration = Duration::from_millis(25);
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(50);
 
-const PATIENCE_MIN: Duration = Duration::from_millis(300);
-const PATIENCE_PER_STALL: u32 = 3;
+const TIMEOUT_MIN: Duration = Duration::from_millis(300);
+const TIMEOUT_PER_STALL: u32 = 3;
 /// No gap between two calls counts for more.
 const STRIDE_MAX: Duration = Duration::from_millis(100);
 /// One long stall is a pause. It takes several, each doubling the estimate, to show a slow disk.
@@ -51,6 +51,6 @@ impl Clock {
 }
 
 /// How long to wait for a replica that stalls this long.
-pub(crate) fn patience(stall: Duration) -> Duration {
-    PATIENCE_MIN.max(stall.min(STALL_MAX) * PATIENCE_PER_STALL)
+pub(crate) fn timeout(stall: Duration) -> Duration {
+    TIMEOUT_MIN.max(stall.min(STALL_MAX) * TIMEOUT_PER_STALL)
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 const TERMS_PER_BLOCK: u64 = 2_000_000_000;
 
 /// Where in a block its terms may begin. The gate draws this at random, so that replicas whose disks
-/// all went back do not use their lost terms again. A mark therefore identifies the whole log up to
+/// all went back do not use their lost terms again. A log ID therefore identifies the whole log up to
 /// it, as a hash would.
 pub(crate) const TERM_OFFSETS: Range<u64> = 0..TERMS_PER_BLOCK / 2;
 

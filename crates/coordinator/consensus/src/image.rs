@@ -1,7 +1,7 @@
 //! What a replica keeps on disk, and the changes to it.
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Mark, RunId};
+use spareline_protocol::{LogId, RunId};
 
 use crate::ReplicaId;
 
@@ -28,23 +28,23 @@ pub struct Provenance {
     /// An operator has given up the commits of earlier terms that the log does not hold.
     pub waived_before: u64,
     /// A commit that no log in reach holds. It is kept so that a restart does not end the pause.
-    pub missing: Option<Mark>,
+    pub missing: Option<LogId>,
 }
 
 /// One entry of the log. Raft's own have no data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    pub mark: Mark,
+    pub log_id: LogId,
     pub data: Vec<u8>,
 }
 
-/// The state machine as of `mark`. The default stands for none.
+/// The state machine as of `log_id`. The default stands for none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
-    pub mark: Mark,
+    pub log_id: LogId,
     pub data: Vec<u8>,
-    /// The last entry of each recent term before `mark`, to tell later which log this came from.
-    pub term_ends: Vec<Mark>,
+    /// The last entry of each recent term before `log_id`, to tell later which log this came from.
+    pub term_ends: Vec<LogId>,
 }
 
 /// Everything on a replica's disk. The default is an empty disk.
@@ -85,34 +85,34 @@ impl Image {
     pub fn apply(&mut self, write: &Write) {
         self.state = write.state;
         if let Some(snapshot) = &write.snapshot {
-            self.entries.retain(|entry| entry.mark.index > snapshot.mark.index);
+            self.entries.retain(|entry| entry.log_id.index > snapshot.log_id.index);
             self.snapshot = snapshot.clone();
         }
         if let Some(from) = write.truncate_from {
-            self.entries.truncate(self.entries.partition_point(|entry| entry.mark.index < from));
+            self.entries.truncate(self.entries.partition_point(|entry| entry.log_id.index < from));
         }
         self.entries.extend_from_slice(&write.entries);
     }
 
-    pub fn last(&self) -> Mark {
-        self.entries.last().map_or(self.snapshot.mark, |entry| entry.mark)
+    pub fn last(&self) -> LogId {
+        self.entries.last().map_or(self.snapshot.log_id, |entry| entry.log_id)
     }
 
     /// Whether a replica could have written this. One that is handed anything else sets it aside.
     pub fn is_well_formed(&self) -> bool {
-        let marks = self.entries.iter().map(|entry| entry.mark);
-        is_log(self.snapshot.mark, marks, self.state.term)
-            && (self.snapshot.mark.index..=self.last().index).contains(&self.state.commit)
+        let log_ids = self.entries.iter().map(|entry| entry.log_id);
+        is_log(self.snapshot.log_id, log_ids, self.state.term)
+            && (self.snapshot.log_id.index..=self.last().index).contains(&self.state.commit)
     }
 }
 
-/// Whether `marks` can follow `before` in the log of a replica that has reached `term`.
-pub(crate) fn is_log(before: Mark, mut marks: impl Iterator<Item = Mark>, term: u64) -> bool {
-    let follow = |last: Mark, next: Mark| {
+/// Whether `log_ids` can follow `before` in the log of a replica that has reached `term`.
+pub(crate) fn is_log(before: LogId, mut log_ids: impl Iterator<Item = LogId>, term: u64) -> bool {
+    let follow = |last: LogId, next: LogId| {
         (next.index == last.index + 1 && next.term >= last.term.max(1)).then_some(next)
     };
     term < COUNTER_MAX
         && before.index < COUNTER_MAX
         && (before.index == 0) == (before.term == 0)
-        && marks.try_fold(before, follow).is_some_and(|last| last.term <= term)
+        && log_ids.try_fold(before, follow).is_some_and(|last| last.term <= term)
 }

@@ -3,7 +3,7 @@
 use std::{fmt, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Mark, RunId};
+use spareline_protocol::{LogId, RunId};
 
 use crate::{Message, Write};
 
@@ -70,7 +70,7 @@ impl Config {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
     pub run: RunId,
-    pub mark: Mark,
+    pub log_id: LogId,
     /// Who says so, for operators: "host h3" or "the store".
     pub source: String,
 }
@@ -84,9 +84,9 @@ pub enum Output {
     Send { to: ReplicaId, message: Message },
     /// The next entry to apply. Indices have gaps, where Raft wrote an entry of its own. After a
     /// start, the entries since the snapshot come again.
-    Committed { mark: Mark, data: Vec<u8> },
+    Committed { log_id: LogId, data: Vec<u8> },
     /// Replace the state machine with this one.
-    Snapshot { mark: Mark, data: Vec<u8> },
+    Snapshot { log_id: LogId, data: Vec<u8> },
     /// Empty the state machine: it holds entries that an operator chose to go on without.
     Reset,
     /// This replica may propose. Every entry of an earlier term has been handed out.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Mark, RunId};
+use spareline_protocol::{LogId, RunId};
 
 use crate::{
     Entry, Evidence, Image, Snapshot,
@@ -65,10 +65,10 @@ pub(crate) struct Report {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Rpc {
-    Append { before: Mark, entries: Vec<Entry>, commit: u64 },
+    Append { before: LogId, entries: Vec<Entry>, commit: u64 },
     Install(Snapshot),
     Appended { index: u64 },
-    Rejected { index: u64, hint: Mark },
+    Rejected { index: u64, hint: LogId },
     Heartbeat { commit: u64 },
     Alive,
     Canvass { pre_vote: bool, log: Outline },
@@ -93,10 +93,10 @@ impl Rpc {
     fn is_well_formed(&self, term: u64) -> bool {
         match self {
             Self::Append { before, entries, .. } => {
-                is_log(*before, entries.iter().map(|entry| entry.mark), term)
+                is_log(*before, entries.iter().map(|entry| entry.log_id), term)
             }
-            Self::Install(Snapshot { mark, .. }) => {
-                mark.index > 0 && is_log(*mark, std::iter::empty(), term)
+            Self::Install(Snapshot { log_id, .. }) => {
+                log_id.index > 0 && is_log(*log_id, std::iter::empty(), term)
             }
             Self::Rejected { hint, .. } => hint.index < COUNTER_MAX,
             _ => true,
@@ -104,26 +104,26 @@ impl Rpc {
     }
 
     /// The entries that the sender, a leader, claims to have.
-    pub fn marks(&self) -> impl Iterator<Item = Mark> {
+    pub fn log_ids(&self) -> impl Iterator<Item = LogId> {
         let (first, entries) = match self {
             Self::Append { before, entries, .. } => (Some(*before), entries.as_slice()),
-            Self::Install(snapshot) => (Some(snapshot.mark), [].as_slice()),
+            Self::Install(snapshot) => (Some(snapshot.log_id), [].as_slice()),
             _ => (None, [].as_slice()),
         };
-        first.into_iter().chain(entries.iter().map(|entry| entry.mark))
+        first.into_iter().chain(entries.iter().map(|entry| entry.log_id))
     }
 
     pub fn from_raft(message: &eraftpb::Message, image: &Image) -> Self {
         let &eraftpb::Message { index, log_term, commit, reject, reject_hint, .. } = message;
         match message.msg_type {
             MessageType::MsgAppend => Self::Append {
-                before: Mark { term: log_term, index },
+                before: LogId { term: log_term, index },
                 entries: message.entries.iter().map(Entry::from_raft).collect(),
                 commit,
             },
             MessageType::MsgSnapshot => Self::Install(Snapshot::from_raft(message.get_snapshot())),
             MessageType::MsgAppendResponse if reject => {
-                Self::Rejected { index, hint: Mark { term: log_term, index: reject_hint } }
+                Self::Rejected { index, hint: LogId { term: log_term, index: reject_hint } }
             }
             MessageType::MsgAppendResponse => Self::Appended { index },
             MessageType::MsgHeartbeat => Self::Heartbeat { commit },

@@ -1,7 +1,7 @@
 //! A log without its data: enough to tell whether it holds a given entry.
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::Mark;
+use spareline_protocol::LogId;
 
 use crate::{Image, Snapshot};
 
@@ -12,38 +12,38 @@ const TERMS_MAX: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Outline {
     /// The last entry of each term. What came before the first of them is forgotten.
-    ends: Vec<Mark>,
+    ends: Vec<LogId>,
 }
 
 impl Outline {
     pub fn of(image: &Image) -> Self {
         let Self { mut ends } = Self::of_snapshot(&image.snapshot);
-        for mark in image.entries.iter().map(|entry| entry.mark) {
-            ends.pop_if(|end| end.term == mark.term);
-            ends.push(mark);
+        for log_id in image.entries.iter().map(|entry| entry.log_id) {
+            ends.pop_if(|end| end.term == log_id.term);
+            ends.push(log_id);
         }
         Self { ends }
     }
 
     pub fn of_snapshot(snapshot: &Snapshot) -> Self {
-        Self { ends: snapshot.term_ends.iter().copied().chain([snapshot.mark]).collect() }
+        Self { ends: snapshot.term_ends.iter().copied().chain([snapshot.log_id]).collect() }
     }
 
-    /// What a snapshot at `mark` should remember.
-    pub fn ends_before(&self, mark: Mark) -> Vec<Mark> {
-        let count = self.ends.partition_point(|end| end.term < mark.term);
+    /// What a snapshot at `log_id` should remember.
+    pub fn ends_before(&self, log_id: LogId) -> Vec<LogId> {
+        let count = self.ends.partition_point(|end| end.term < log_id.term);
         self.ends[count.saturating_sub(TERMS_MAX)..count].to_vec()
     }
 
-    pub fn last(&self) -> Mark {
+    pub fn last(&self) -> LogId {
         self.ends.last().copied().unwrap_or_default()
     }
 
     /// Where terms are forgotten, any entry that could be there is taken to be.
-    pub fn holds(&self, mark: Mark) -> bool {
-        match self.ends.iter().position(|end| end.index >= mark.index) {
-            Some(0) => mark.term <= self.ends[0].term,
-            Some(position) => mark.term == self.ends[position].term,
+    pub fn holds(&self, log_id: LogId) -> bool {
+        match self.ends.iter().position(|end| end.index >= log_id.index) {
+            Some(0) => log_id.term <= self.ends[0].term,
+            Some(position) => log_id.term == self.ends[position].term,
             None => false,
         }
     }
@@ -55,12 +55,14 @@ mod tests {
 
     #[test]
     fn holds_only_the_marks_of_its_own_branch() {
-        let mark = |term, index| Mark { term, index };
-        let log = Outline { ends: vec![mark(2, 12), mark(5, 20)] };
-        for held in [mark(0, 0), mark(1, 4), mark(2, 10), mark(2, 12), mark(5, 13), mark(5, 20)] {
+        let log_id = |term, index| LogId { term, index };
+        let log = Outline { ends: vec![log_id(2, 12), log_id(5, 20)] };
+        for held in
+            [log_id(0, 0), log_id(1, 4), log_id(2, 10), log_id(2, 12), log_id(5, 13), log_id(5, 20)]
+        {
             assert!(log.holds(held), "{held:?}");
         }
-        for other in [mark(5, 21), mark(6, 15), mark(3, 4), mark(2, 13), mark(4, 50)] {
+        for other in [log_id(5, 21), log_id(6, 15), log_id(3, 4), log_id(2, 13), log_id(4, 50)] {
             assert!(!log.holds(other), "{other:?}");
         }
     }

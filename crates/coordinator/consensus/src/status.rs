@@ -1,7 +1,7 @@
 //! A replica as an operator sees it.
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::Mark;
+use spareline_protocol::LogId;
 
 use crate::ReplicaId;
 
@@ -11,9 +11,9 @@ pub struct Status {
     pub role: Role,
     pub leader: Option<ReplicaId>,
     pub term: u64,
-    pub commit: Mark,
-    pub last: Mark,
-    pub snapshot: Mark,
+    pub commit: LogId,
+    pub last: LogId,
+    pub snapshot: LogId,
     pub peers: Vec<PeerStatus>,
     /// Present exactly when the role is [`Role::Gated`].
     pub gated: Option<Gated>,
@@ -58,9 +58,9 @@ pub enum Gated {
          it, and ends at entry {} of term {}",
         .committed.index, .committed.term, .best.index, .best.term
     )]
-    EntriesMissing { committed: Mark, shown_by: String, best: Mark },
+    EntriesMissing { committed: LogId, shown_by: String, best: LogId },
     #[error("it is catching up to entry {}", .to.index)]
-    CatchingUp { to: Mark },
+    CatchingUp { to: LogId },
     #[error("the leader's log contradicts entries that were committed here")]
     Forked,
     #[error("another process has taken this coordinator's place")]

@@ -1,7 +1,7 @@
 //! The `raft` crate's view of an [`Image`].
 
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
-use spareline_protocol::Mark;
+use spareline_protocol::LogId;
 
 use crate::{Entry, Image, ReplicaId, Snapshot};
 
@@ -14,7 +14,7 @@ pub(crate) struct ImageStorage {
 impl ImageStorage {
     /// The entries from index `low` up to, but without, `high`.
     fn slice(&self, low: u64, high: u64) -> Result<&[Entry], StorageError> {
-        let first = self.image.snapshot.mark.index + 1;
+        let first = self.image.snapshot.log_id.index + 1;
         let start = low.checked_sub(first).ok_or(StorageError::Compacted)?;
         let range = start as usize..high.saturating_sub(first) as usize;
         self.image.entries.get(range).ok_or(StorageError::Unavailable)
@@ -43,21 +43,21 @@ impl raft::Storage for ImageStorage {
         let bytes_max = max_size.into().unwrap_or(u64::MAX);
         let mut bytes = 0;
         let fitting = self.slice(low, high)?.iter().enumerate().take_while(|(position, entry)| {
-            bytes += (size_of::<Mark>() + entry.data.len()) as u64;
+            bytes += (size_of::<LogId>() + entry.data.len()) as u64;
             *position == 0 || bytes <= bytes_max
         });
         Ok(fitting.map(|(_, entry)| entry.clone().into_raft()).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        if index == self.image.snapshot.mark.index {
-            return Ok(self.image.snapshot.mark.term);
+        if index == self.image.snapshot.log_id.index {
+            return Ok(self.image.snapshot.log_id.term);
         }
-        Ok(self.slice(index, index + 1)?[0].mark.term)
+        Ok(self.slice(index, index + 1)?[0].log_id.term)
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.image.snapshot.mark.index + 1)
+        Ok(self.image.snapshot.log_id.index + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
@@ -76,11 +76,11 @@ fn voters(replicas: u32) -> eraftpb::ConfState {
 
 impl Entry {
     pub(crate) fn from_raft(entry: &eraftpb::Entry) -> Self {
-        Self { mark: Mark { term: entry.term, index: entry.index }, data: entry.data.to_vec() }
+        Self { log_id: LogId { term: entry.term, index: entry.index }, data: entry.data.to_vec() }
     }
 
     pub(crate) fn into_raft(self) -> eraftpb::Entry {
-        let Mark { term, index } = self.mark;
+        let LogId { term, index } = self.log_id;
         eraftpb::Entry { term, index, data: self.data.into(), ..Default::default() }
     }
 }
@@ -95,8 +95,8 @@ impl Snapshot {
         let data = postcard::to_stdvec(self).expect("a snapshot is plain data");
         let mut snapshot = eraftpb::Snapshot { data: data.into(), ..Default::default() };
         let metadata = snapshot.mut_metadata();
-        metadata.term = self.mark.term;
-        metadata.index = self.mark.index;
+        metadata.term = self.log_id.term;
+        metadata.index = self.log_id.index;
         metadata.set_conf_state(voters(replicas));
         snapshot
     }

@@ -3,10 +3,10 @@
 //! Time arrives as an argument and actions leave as values, so the real runtime, the simulator
 //! and the planner all drive the same code.
 
-pub mod archive;
+pub mod checkpointing;
 pub mod coordinator;
 pub mod leader;
-pub mod ledger;
 pub mod placement;
+pub mod run_state;
 #[cfg(feature = "sabotage")]
 pub mod sabotage;

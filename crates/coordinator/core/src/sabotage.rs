@@ -4,14 +4,14 @@
 
 use std::cell::Cell;
 
-use spareline_protocol::{Down, Epoch, Mark, Notice};
+use spareline_protocol::{Down, Generation, LogId, Notice};
 
-use crate::ledger::{Entry, Ledger};
+use crate::run_state::{Entry, RunState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Safeguard {
-    /// Gradients and votes count only in the epoch that they were made for.
-    EpochCheck,
+    /// Gradients and votes count only in the generation that they were made for.
+    GenerationCheck,
     /// Hosts hear of a step only once the log has it.
     WaitForCommit,
     /// A checkpoint is complete only with each shard on two hosts.
@@ -38,18 +38,18 @@ impl Safeguard {
     }
 }
 
-/// The epoch that a vote is taken to be from.
-pub(crate) fn epoch_of(claimed: Epoch, current: Epoch) -> Epoch {
-    if Safeguard::EpochCheck.is_removed() { claimed.max(current) } else { claimed }
+/// The generation that a vote is taken to be from.
+pub(crate) fn generation_of(claimed: Generation, current: Generation) -> Generation {
+    if Safeguard::GenerationCheck.is_removed() { claimed.max(current) } else { claimed }
 }
 
 /// The news of a commit that has only been proposed.
-pub(crate) fn early_news(ledger: &Ledger, entry: &Entry) -> Option<Down> {
+pub(crate) fn early_news(run_state: &RunState, entry: &Entry) -> Option<Down> {
     if !Safeguard::WaitForCommit.is_removed() || !matches!(entry, Entry::Commit { .. }) {
         return None;
     }
-    let (mut hoped, mark) = (ledger.clone(), ledger.mark());
-    hoped.apply(Mark { index: mark.index + 1, ..mark }, entry.clone());
-    let records = hoped.records_since((ledger.restore(), ledger.position()));
-    Some(Down::All(Notice::Advance { mark, records, round: hoped.round() }))
+    let (mut hoped, log_id) = (run_state.clone(), run_state.log_id());
+    hoped.apply(LogId { index: log_id.index + 1, ..log_id }, entry.clone());
+    let records = hoped.records_since((run_state.restore(), run_state.position()));
+    Some(Down::All(Notice::Advance { log_id, records, round: hoped.round() }))
 }

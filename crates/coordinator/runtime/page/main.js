@@ -34,7 +34,7 @@ function drawState(status) {
   byId("coordinators").replaceChildren(...status.coordinators.map(coordinator));
   byId("source").textContent =
     `As ${status.coordinator} saw it at ${clock(Date.now() / 1000)} · ` +
-    `epoch ${status.epoch} · term ${status.term} · log index ${count(status.index)}`;
+    `generation ${status.generation} · term ${status.term} · log index ${count(status.index)}`;
 }
 
 const tile = (label, figure, note, tone = "") =>
@@ -56,14 +56,14 @@ function tierTile(label, tier, { checkpoints, step_s }) {
 }
 
 function drawTiles(status, timeline) {
-  const { census, roster, groups, step_s } = status;
+  const { census, participants, groups, step_s } = status;
   const goodput = timeline.goodput === null ? "–" : `${(100 * timeline.goodput).toFixed(1)}%`;
   const loss = status.loss === null ? "" : ` · loss ${status.loss.toPrecision(4)}`;
-  const short = roster.length < groups && ["reduced", "paused"].includes(status.state);
+  const short = participants.length < groups && ["reduced", "paused"].includes(status.state);
   const vacant = census.vacant_slots && status.state !== "stopped" ? ` · ${counted(census.vacant_slots, "slot")} vacant` : "";
   byId("tiles").replaceChildren(
     tile("Committed step", count(status.step), step_s ? `${duration(step_s)} a step${loss}` : ""),
-    tile("Groups training", `${roster.length} of ${groups}`, `pauses below ${status.min_groups}`, short ? status.state : ""),
+    tile("Groups training", `${participants.length} of ${groups}`, `pauses below ${status.min_groups}`, short ? status.state : ""),
     tile("Goodput, at its own pace", goodput, `${duration(timeline.lost_s)} lost in ${duration(timeline.watched_s)}`),
     tile("Spares ready", count(census.spare), `${counted(census.down, "host")} down${vacant}`, vacant && "warn"),
     tierTile("Checkpoint age, disks", status.checkpoints.disks, status),
@@ -72,7 +72,7 @@ function drawTiles(status, timeline) {
 }
 
 function drawResyncs({ resyncs }) {
-  const item = ({ host, slot, donor, progress }) =>
+  const item = ({ host, slot, recovery_source, progress }) =>
     html(
       "li",
       {},
@@ -80,7 +80,7 @@ function drawResyncs({ resyncs }) {
         "div",
         { class: "row" },
         html("strong", {}, slotName(slot)),
-        html("span", { class: "grow faint" }, donor ? `${host}, from ${donor}` : host),
+        html("span", { class: "grow faint" }, recovery_source ? `${host}, from ${recovery_source}` : host),
         `${Math.floor(100 * progress)}%`,
       ),
       html("progress", { value: progress }),

@@ -3,7 +3,7 @@
 import { byId, count, html, slotName } from "./dom.js";
 
 const CHIPS_MAX = 24;
-const CONDITIONS = ["training", "following", "resyncing", "loading", "spare", "benched", "down", "left"];
+const CONDITIONS = ["training", "following", "resyncing", "loading", "spare", "quarantined", "down", "left"];
 
 const describe = (host) => `${host.name} in ${host.domain}: ${host.condition}${host.fault ? `, as ${host.fault}` : ""}`;
 
@@ -23,8 +23,8 @@ function homeOf(hosts) {
   return [...domains].sort((a, b) => b[1].length - a[1].length)[0]?.[0];
 }
 
-function domain(slots, seated, absent) {
-  const hosts = slots.map((slot) => seated.get(slotName(slot)));
+function domain(slots, assigned, absent) {
+  const hosts = slots.map((slot) => assigned.get(slotName(slot)));
   const home = homeOf(hosts);
   const cells = hosts.map((host, n) =>
     html("i", {
@@ -36,17 +36,17 @@ function domain(slots, seated, absent) {
   return html("div", { class: "domain" }, html("div", { class: "cells" }, ...cells), label);
 }
 
-function group(id, status, seated) {
+function group(id, status, assigned) {
   const slots = Array.from({ length: status.hosts_per_group }, (_, rank) => ({ group: id, rank }));
   const blocks = Map.groupBy(slots, (slot) => Math.floor(slot.rank / status.hosts_per_domain));
   // An empty slot is no alarm before a run begins or after it ends.
   const absent = ["starting", "stopped"].includes(status.state) ? "left" : "down";
-  const out = status.roster.length > 0 && !status.roster.includes(id);
+  const out = status.participants.length > 0 && !status.participants.includes(id);
   return html(
     "div",
     { class: out ? "group out" : "group" },
     html("p", {}, html("span", {}, `g${id}`), out && html("span", {}, "out")),
-    html("div", { class: "domains" }, ...[...blocks.values()].map((block) => domain(block, seated, absent))),
+    html("div", { class: "domains" }, ...[...blocks.values()].map((block) => domain(block, assigned, absent))),
   );
 }
 
@@ -70,20 +70,20 @@ let drawn;
 
 export function drawMap(status) {
   // Redrawing thousands of cells each second would also dismiss the tooltip being read.
-  const picture = JSON.stringify([status.state, status.roster, status.hosts.map((h) => [h.name, h.slot, h.condition])]);
+  const picture = JSON.stringify([status.state, status.participants, status.hosts.map((h) => [h.name, h.slot, h.condition])]);
   if (picture === drawn) return;
   drawn = picture;
 
   const { dense, cell, group: groupWidth } = scale(status);
-  const seated = new Map(status.hosts.filter((h) => h.slot).map((h) => [slotName(h.slot), h]));
+  const assigned = new Map(status.hosts.filter((h) => h.slot).map((h) => [slotName(h.slot), h]));
   const groups = byId("groups");
   groups.classList.toggle("dense", dense);
   groups.style.setProperty("--cell", `${cell}px`);
   groups.style.setProperty("--group", `${groupWidth}px`);
-  groups.replaceChildren(...Array.from({ length: status.groups }, (_, id) => group(id, status, seated)));
+  groups.replaceChildren(...Array.from({ length: status.groups }, (_, id) => group(id, status, assigned)));
 
-  const unseated = status.hosts.filter((host) => !host.slot);
-  byId("pool-title").textContent = unseated.length ? "Hosts without a slot, by domain" : "";
-  byId("pool").replaceChildren(...pool(unseated));
+  const unassigned = status.hosts.filter((host) => !host.slot);
+  byId("pool-title").textContent = unassigned.length ? "Hosts without a slot, by domain" : "";
+  byId("pool").replaceChildren(...pool(unassigned));
   byId("census").replaceChildren(...legend(status));
 }

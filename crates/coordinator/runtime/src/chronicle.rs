@@ -1,9 +1,9 @@
-//! Tells of the ledger's changes: in the history, in the log for people, and on the timeline.
+//! Tells of the run state's changes: in the history, in the log for people, and on the timeline.
 
 use serde_json::json;
-use spareline_coordinator_core::ledger::{CatalogChange, Change, Ledger, Placed};
+use spareline_coordinator_core::run_state::{CatalogChange, Change, Placed, RunState};
 use spareline_node::{Event, History, ShardCopies};
-use spareline_protocol::{Ending, HostId, Mark, Step};
+use spareline_protocol::{Ending, HostId, LogId, Step};
 use tracing::{debug, error, info, warn};
 
 use crate::timeline::Timeline;
@@ -26,14 +26,14 @@ impl Chronicle {
         (self.timeline, self.known_index) = (Timeline::default(), known_index);
     }
 
-    pub fn record(&mut self, ledger: &Ledger, mark: Mark, unix_ms: u64, change: &Change) {
+    pub fn record(&mut self, run_state: &RunState, log_id: LogId, unix_ms: u64, change: &Change) {
         if self.history.is_kept() {
-            write_history(&self.history, ledger, mark.index, change);
+            write_history(&self.history, run_state, log_id.index, change);
         }
-        if mark.index > self.known_index {
-            log(ledger, change);
+        if log_id.index > self.known_index {
+            log(run_state, change);
         }
-        self.timeline.observe(ledger, mark.term, unix_ms as f64 / 1000.0, change);
+        self.timeline.observe(run_state, log_id.term, unix_ms as f64 / 1000.0, change);
     }
 
     /// Logs when the store begins to fail, and when it works again.
@@ -47,21 +47,21 @@ impl Chronicle {
         }
     }
 
-    pub fn reject(&self, mark: Mark, from: &str, step: Step, why: &str) {
-        self.history.record(mark.index, Event::Rejected { from, step, why });
+    pub fn reject(&self, log_id: LogId, from: &str, step: Step, why: &str) {
+        self.history.record(log_id.index, Event::Rejected { from, step, why });
         debug!(host = from, step = step.0, why, "refused a vote");
     }
 }
 
-fn name(ledger: &Ledger, host: HostId) -> &str {
-    &ledger.seating().host(host).name
+fn name(run_state: &RunState, host: HostId) -> &str {
+    &run_state.assignments().host(host).name
 }
 
-fn write_history(history: &History, ledger: &Ledger, index: u64, change: &Change) {
+fn write_history(history: &History, run_state: &RunState, index: u64, change: &Change) {
     let copies = |Placed { shard, holders }: &Placed| ShardCopies {
         start: shard.start,
         stop: shard.stop,
-        nodes: holders.iter().map(|&holder| name(ledger, holder).to_owned()).collect(),
+        nodes: holders.iter().map(|&holder| name(run_state, holder).to_owned()).collect(),
     };
     let event = match change {
         Change::Committed { step, groups, .. } => Event::Committed { step: *step, groups },
@@ -71,7 +71,7 @@ fn write_history(history: &History, ledger: &Ledger, index: u64, change: &Change
         Change::Catalog(CatalogChange::Durable { step }) => Event::Durable { step: *step },
         Change::Restore { id, step } => Event::Restore { id: *id, step: *step },
         Change::Fault { fault, fenced: Some(group), .. } => {
-            let (host, why) = (name(ledger, fault.host), fault.reason());
+            let (host, why) = (name(run_state, fault.host), fault.reason());
             return history.note(
                 index,
                 "fenced",
@@ -84,18 +84,18 @@ fn write_history(history: &History, ledger: &Ledger, index: u64, change: &Change
     history.record(index, event);
 }
 
-fn log(ledger: &Ledger, change: &Change) {
-    let name = |host: &HostId| name(ledger, *host);
+fn log(run_state: &RunState, change: &Change) {
+    let name = |host: &HostId| name(run_state, *host);
     // A large run's first hosts would fill screens.
-    let has_begun = ledger.committed() > Step(0);
+    let has_begun = run_state.committed() > Step(0);
     match change {
-        Change::Began => info!(run = ledger.spec().name, id = %ledger.run(), "the run began"),
+        Change::Began => info!(run = run_state.spec().name, id = %run_state.run(), "the run began"),
         Change::Joined(host) if has_begun => info!(host = name(host), "a host joined"),
-        Change::Seated { host, slot: Some(slot) } if has_begun => {
+        Change::Assigned { host, slot: Some(slot) } if has_begun => {
             info!(host = name(host), %slot, "a host took a slot");
         }
-        Change::Joined(_) | Change::Seated { .. } => debug!(?change),
-        Change::Understudy { host, slot } => {
+        Change::Joined(_) | Change::Assigned { .. } => debug!(?change),
+        Change::Replacement { host, slot } => {
             info!(host = name(host), %slot, "a spare prepares to take over")
         }
         Change::Dismissed(host) => info!(host = name(host), "a drained host left"),
@@ -106,11 +106,17 @@ fn log(ledger: &Ledger, change: &Change) {
         Change::Outage { groups } => {
             warn!(?groups, "too many groups fell silent at once, so no host is blamed");
         }
-        Change::Roster { epoch, roster, .. } if roster.is_empty() => {
-            info!(epoch = epoch.0, "training paused")
+        Change::Participants { generation, participants, .. } if participants.is_empty() => {
+            info!(generation = generation.0, "training paused")
         }
-        Change::Roster { epoch, roster, left, entered } => {
-            info!(epoch = epoch.0, groups = roster.len(), ?left, ?entered, "a new epoch began");
+        Change::Participants { generation, participants, left, entered } => {
+            info!(
+                generation = generation.0,
+                groups = participants.len(),
+                ?left,
+                ?entered,
+                "a new generation began"
+            );
         }
         Change::Committed { step, groups, loss } => {
             debug!(step = step.0, groups = groups.len(), loss, "committed")
@@ -129,7 +135,7 @@ fn log(ledger: &Ledger, change: &Change) {
         Change::Ended(Ending::Failed(why)) => {
             error!(cause = why.cause, hint = why.hint, "the run halted")
         }
-        Change::Ended(_) => info!(step = ledger.committed().0, "the run stopped"),
+        Change::Ended(_) => info!(step = run_state.committed().0, "the run stopped"),
         Change::Resumed => info!("the run resumed"),
     }
 }

@@ -12,7 +12,7 @@ use spareline_consensus::{Image, Write};
 use spareline_node::{Hooks, write_atomically};
 use spareline_protocol::{Refusal, RunId, RunSpec};
 
-/// Goes up with every change to what the log holds, be it here, in an entry or in the ledger.
+/// Goes up with every change to what the log holds, be it here, in an entry or in the run state.
 const FORMAT_VERSION: u32 = 7;
 
 const FILE: &str = "log.redb";
@@ -109,13 +109,13 @@ impl Disk {
         let mut entries = transaction.open_table(ENTRIES)?;
         if let Some(snapshot) = &write.snapshot {
             transaction.open_table(SNAPSHOT)?.insert((), &*encode(snapshot))?;
-            entries.retain_in(..=snapshot.mark.index, |_, _| false)?;
+            entries.retain_in(..=snapshot.log_id.index, |_, _| false)?;
         }
         if let Some(from) = write.truncate_from {
             entries.retain_in(from.., |_, _| false)?;
         }
         for entry in &write.entries {
-            entries.insert(entry.mark.index, &*encode(entry))?;
+            entries.insert(entry.log_id.index, &*encode(entry))?;
         }
         drop(entries);
         commit(&self.database, transaction)
@@ -261,17 +261,17 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
 #[cfg(test)]
 mod tests {
     use spareline_consensus::{Entry, HardState, Snapshot};
-    use spareline_protocol::Mark;
+    use spareline_protocol::LogId;
 
     use super::*;
 
     /// Appends, truncates and compacts. Returns the disk, still open, and what it holds.
     fn fill(folder: &Path) -> (Disk, Image) {
         let entry =
-            |term, index| Entry { mark: Mark { term, index }, data: vec![index as u8; 900] };
+            |term, index| Entry { log_id: LogId { term, index }, data: vec![index as u8; 900] };
         let state = |term, commit| HardState { term, commit, ..HardState::default() };
         let snapshot = Snapshot {
-            mark: Mark { term: 1, index: 4 },
+            log_id: LogId { term: 1, index: 4 },
             data: vec![7; 9000],
             ..Snapshot::default()
         };

@@ -1,4 +1,4 @@
-//! The control connections of hosts and captains.
+//! The control connections of hosts and relays.
 
 use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
@@ -21,7 +21,7 @@ const FLUSH_MAX: Duration = Duration::from_millis(50);
 const DESCRIPTORS_KEPT: u64 = 1536;
 
 /// Keeps hosts from taking every descriptor. A large run starts with more hosts at the door than a
-/// process may have sockets, and those that move behind their captains make room for the rest.
+/// process may have sockets, and those that move behind their relays make room for the rest.
 #[derive(Clone)]
 pub struct Doorkeeper {
     /// Each open link holds a clone.
@@ -50,7 +50,7 @@ impl Doorkeeper {
 
 /// The threads that write to the links. Every step waits for its commit to reach the last of them.
 pub fn start_writers(spec: &RunSpec) -> Movers {
-    let links = if spec.uses_captains() { spec.groups as usize } else { spec.slot_count() };
+    let links = if spec.uses_relays() { spec.groups as usize } else { spec.slot_count() };
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let threads = (links / LINKS_PER_WRITER).min(cores).min(WRITERS_MAX);
     Movers::start(if threads > 1 { threads } else { 0 })
@@ -65,14 +65,14 @@ pub async fn serve(
     _ticket: Doorkeeper,
 ) {
     let Connection { mut reader, writer, .. } = connection;
-    let Ok(testimony @ Up::Testimony(_)) = reader.recv().await else { return };
+    let Ok(last_seen @ Up::LastSeen(_)) = reader.recv().await else { return };
     let (_hang_up, hung_up) = oneshot::channel();
     let (outbox, backlog) = Outbox::new(OUTBOX_BYTES_MAX);
     writers.spawn(backlog.write_to(writer));
     let link = Link { outbox, _hang_up };
     let reading = async {
         inbox.send(Input::LinkOpened(id, link)).await?;
-        inbox.send(Input::Up(id, testimony)).await?;
+        inbox.send(Input::Up(id, last_seen)).await?;
         while let Ok(up) = reader.recv().await {
             inbox.send(Input::Up(id, up)).await?;
         }

@@ -1,19 +1,20 @@
-//! A ledger and its timeline, driven by hand, for tests.
+//! A run state and its timeline, driven by hand, for tests.
 
 use std::time::Duration;
 
 use spareline_coordinator_core::{
-    ledger::{Cause, Entry, Fault, Ledger, Lineup, Tally},
     placement::Move,
+    run_state::{Cause, Entry, Fault, Membership, RunState, VoteResult},
 };
 use spareline_protocol::{
-    GroupId, GroupSet, HostId, Identity, Incarnation, Mark, Peer, RunId, RunSpec, Slot, Wish,
+    GroupId, GroupSet, HostId, Identity, Incarnation, LogId, Peer, PlacementHint, RunId, RunSpec,
+    Slot,
 };
 
 use crate::timeline::{Story, Timeline};
 
 pub struct Rig {
-    pub ledger: Ledger,
+    pub run_state: RunState,
     pub timeline: Timeline,
     pub term: u64,
     pub t: f64,
@@ -23,8 +24,8 @@ pub struct Rig {
 impl Rig {
     /// A run with one spare in each domain, just before its first step.
     pub fn new(spec: RunSpec, step_s: f64) -> Self {
-        let ledger = Ledger::new(RunId(1), spec.clone(), Mark { term: 1, index: 1 });
-        let mut rig = Self { ledger, timeline: Timeline::default(), term: 1, t: 1.8e9, step_s };
+        let run_state = RunState::new(RunId(1), spec.clone(), LogId { term: 1, index: 1 });
+        let mut rig = Self { run_state, timeline: Timeline::default(), term: 1, t: 1.8e9, step_s };
         let slots = spec.slot_count() as u32;
         let domain = |n: u32| n.checked_sub(slots).unwrap_or(n / spec.hosts_per_domain);
         let hosts = (0..slots + slots / spec.hosts_per_domain).map(|n| Identity {
@@ -36,40 +37,47 @@ impl Rig {
                 address: ([10, 0, 0, 1], 7000).into(),
                 trainer_port: 0,
             },
-            wish: Wish::Any,
+            placement_hint: PlacementHint::Any,
             last_step: None,
         });
         rig.apply(Entry::Join { hosts: hosts.collect(), model: None });
-        let slots = spec.group_ids().flat_map(|group| spec.crew(group));
+        let slots = spec.group_ids().flat_map(|group| spec.members(group));
         let moves = slots.zip(0..).map(|(slot, n)| Move { host: HostId(n), slot }).collect();
-        rig.reshape(Lineup { roster: spec.group_ids().collect(), moves, ..Lineup::default() });
+        rig.reconfigure(Membership {
+            participants: spec.group_ids().collect(),
+            moves,
+            ..Membership::default()
+        });
         rig
     }
 
     pub fn apply(&mut self, entry: Entry) {
-        let mark = Mark { term: self.term, index: self.ledger.mark().index + 1 };
-        for change in self.ledger.apply(mark, entry) {
-            self.timeline.observe(&self.ledger, self.term, self.t, &change);
+        let log_id = LogId { term: self.term, index: self.run_state.log_id().index + 1 };
+        for change in self.run_state.apply(log_id, entry) {
+            self.timeline.observe(&self.run_state, self.term, self.t, &change);
         }
     }
 
-    fn reshape(&mut self, lineup: Lineup) {
-        self.apply(Entry::Reshape { epoch: self.ledger.epoch(), lineup });
+    fn reconfigure(&mut self, membership: Membership) {
+        self.apply(Entry::Reconfigure { generation: self.run_state.generation(), membership });
     }
 
     pub fn steps(&mut self, count: u32) {
         for _ in 0..count {
             self.t += self.step_s;
-            let tally = Tally {
-                epoch: self.ledger.epoch(),
-                step: self.ledger.position().next(),
+            let vote_result = VoteResult {
+                generation: self.run_state.generation(),
+                step: self.run_state.position().next(),
                 digests: Vec::new(),
                 norm_squared: 0.0,
                 loss: Some(2.5),
                 step_time: Duration::ZERO,
             };
-            let lineup = Lineup { roster: self.ledger.roster().clone(), ..Lineup::default() };
-            self.apply(Entry::Commit { tally, lineup });
+            let membership = Membership {
+                participants: self.run_state.participants().clone(),
+                ..Membership::default()
+            };
+            self.apply(Entry::Commit { vote_result, membership });
         }
     }
 
@@ -77,27 +85,31 @@ impl Rig {
     pub fn fail(&mut self, slot: &str, cause: Cause, after_s: f64) {
         self.t += after_s;
         let slot: Slot = slot.parse().unwrap();
-        let faults = vec![Fault::new(self.ledger.seating().holder(slot).unwrap(), cause)];
-        let mut roster = self.ledger.roster().clone();
-        roster.remove(slot.group);
-        self.reshape(Lineup { roster, faults, ..Lineup::default() });
+        let faults = vec![Fault::new(self.run_state.assignments().holder(slot).unwrap(), cause)];
+        let mut participants = self.run_state.participants().clone();
+        participants.remove(slot.group);
+        self.reconfigure(Membership { participants, faults, ..Membership::default() });
     }
 
     /// Pauses the run without blaming anyone.
     pub fn outage(&mut self) {
-        self.reshape(Lineup::default());
+        self.reconfigure(Membership::default());
     }
 
-    pub fn seat_spare(&mut self, slot: &str, domain: u32) {
-        let host = HostId(self.ledger.spec().slot_count() as u32 + domain);
+    pub fn assign_spare(&mut self, slot: &str, domain: u32) {
+        let host = HostId(self.run_state.spec().slot_count() as u32 + domain);
         let moves = vec![Move { host, slot: slot.parse().unwrap() }];
-        self.reshape(Lineup { roster: self.ledger.roster().clone(), moves, ..Lineup::default() });
+        self.reconfigure(Membership {
+            participants: self.run_state.participants().clone(),
+            moves,
+            ..Membership::default()
+        });
     }
 
     pub fn admit(&mut self, groups: &[u32]) {
-        let mut roster: GroupSet = self.ledger.roster().clone();
-        roster.extend(groups.iter().copied().map(GroupId));
-        self.reshape(Lineup { roster, ..Lineup::default() });
+        let mut participants: GroupSet = self.run_state.participants().clone();
+        participants.extend(groups.iter().copied().map(GroupId));
+        self.reconfigure(Membership { participants, ..Membership::default() });
     }
 
     pub fn story(&self) -> Story {

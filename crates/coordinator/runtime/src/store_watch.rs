@@ -83,7 +83,7 @@ impl Watcher {
         loop {
             match self.read().await {
                 Ok(runs) => drop(inbox.send(Input::Stored(runs)).await),
-                // The archivist warns of a store that fails. Here it only means no evidence.
+                // The checkpoint manager warns of a store that fails. Here it only means no evidence.
                 Err(refusal) => tracing::debug!(why = refusal.cause, "cannot read the store"),
             }
             drop(has_read.take());
@@ -179,7 +179,7 @@ pub fn already_stored(spec: &RunSpec, run: &StoredRun) -> Refusal {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Mark, Origin, RunId, Step};
+    use spareline_protocol::{LogId, Origin, RunId, Step};
 
     use super::*;
 
@@ -190,7 +190,7 @@ mod tests {
             name: name.into(),
             origin: origin.map(RunId),
             step: Step(5),
-            marks: [Mark::default()].into(),
+            log_ids: [LogId::default()].into(),
         };
         let runs = [stored(1, "gpt", None), stored(2, "gpt", Some(1)), stored(3, "other", Some(2))];
         let in_the_way = |origin: Option<u64>| {

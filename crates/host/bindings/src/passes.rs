@@ -134,7 +134,7 @@ pub fn copy_into(mut target: &mut [u8], blocks: &[Bytes], mut start: usize) -> O
 }
 
 /// The squared norm of the first `length` averaged floats. It does not depend on where the blocks
-/// are cut, which changes with the roster, and so a replay clips by the same factor.
+/// are cut, which changes with the participant set, and so a replay clips by the same factor.
 pub fn norm_squared(blocks: &[Bytes], length: usize, count: u32) -> f64 {
     let square = |sum: f32| f64::from(sum / count as f32).powi(2);
     let (mut totals, mut start) = ([0.0; LANES], 0);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Chore, Digest, Down, Ending, Identity, Incarnation, Inventory, Mark, Model, Peer, PeerMessage,
-    RunId, RunSpec, ShardId, Share, Slot, Source, Step, Up,
+    Chunk, Digest, Down, Ending, Identity, Incarnation, Inventory, LogId, Model, Peer, PeerMessage,
+    RunId, RunSpec, ShardId, Slot, Source, Step, StorageTask, Up,
 };
 
 use super::task::{Done, Snapshot, Task, TaskProgress};
@@ -16,7 +16,7 @@ pub struct Config {
     pub identity: Identity,
     pub model: Model,
     /// The run and the latest log ID that are stored in the host's data folder.
-    pub remembered: Option<(RunId, Mark)>,
+    pub remembered: Option<(RunId, LogId)>,
 }
 
 /// A connection towards the leader.
@@ -25,7 +25,7 @@ pub enum Route {
     /// A direct connection, by the coordinator's index in the host's list.
     Coordinator(usize),
     /// A connection through the host that relays for this one.
-    Captain(Peer),
+    Relay(Peer),
 }
 
 /// A connection from a host that this one relays for. The runtime numbers these connections.
@@ -79,7 +79,7 @@ pub enum Effect {
     /// From now on keep exactly these routes open, dialling again when one closes.
     Dial {
         coordinators: bool,
-        captain: Option<Peer>,
+        relay: Option<Peer>,
     },
     /// The leader's list of coordinator addresses, which may be newer than the host's own.
     Coordinators(Vec<String>),
@@ -104,22 +104,22 @@ pub enum Effect {
     /// Tell the trainer to give up its task. It must still answer the task.
     Cancel,
     /// Copy a chunk of the state into memory, on another thread.
-    Snapshot(SnapshotId, Share),
+    Snapshot(SnapshotId, Chunk),
     /// Copy a chunk of the state on another thread, and write it to disk as this shard.
-    Save(SnapshotId, ShardId, Leeway),
+    Save(SnapshotId, ShardId, SaveBudget),
     /// Read this shard from the host's own disk, or from one of its holders.
     Fetch(Source),
     /// Pass this order of the leader on to the host's shard store.
-    Chore(Chore),
+    StorageTask(StorageTask),
     /// The host has joined this run. This comes before any other effect that uses the data folder.
     Joined(RunId, Box<RunSpec>),
     /// Write this log ID to disk. One host of each group also syncs it, in the background.
     Remember {
-        mark: Mark,
+        log_id: LogId,
         sync: bool,
     },
     /// Append a line to the host's history, with the latest log ID.
-    Record(Mark, Record),
+    Record(LogId, Record),
     /// The host has no more work, and its process should exit.
     End(Ending),
 }
@@ -133,7 +133,7 @@ impl Effect {
 
 /// The memory and the time that a save may use without slowing training down.
 #[derive(Clone, Copy, Debug)]
-pub struct Leeway {
+pub struct SaveBudget {
     /// This much of the snapshot may wait in memory for the disk.
     pub room_bytes: usize,
     /// For this long the snapshot waits when that memory is full. After that it takes more.

@@ -7,7 +7,7 @@
 use spareline_protocol::{Now, Slot};
 
 use super::{
-    task::{Crew, Task},
+    task::{GroupMembers, Task},
     trainer::{Job, Order},
     view::{ClusterView, Role},
 };
@@ -56,10 +56,10 @@ impl Rendezvous {
 
     pub fn next_task(&mut self, view: &ClusterView, has_state: bool) -> Option<Order> {
         let group = view.group()?;
-        let Crew { slot, version, .. } = *group;
+        let GroupMembers { slot, version, .. } = *group;
         if self.warmed_up_for() != Some(slot) {
-            let alone = Crew { slot, version, peers: Vec::new() };
-            return Some((Job::WarmUp(slot), Task::Warm(alone)));
+            let alone = GroupMembers { slot, version, peers: Vec::new() };
+            return Some((Job::WarmUp(slot), Task::Rendezvous(alone)));
         }
         // A replacement has no group to meet yet, so the warm-up pass makes it ready. Taking over
         // the slot changes the group's version, and it then has its rendezvous like any member.
@@ -68,7 +68,7 @@ impl Rendezvous {
             return None;
         }
         let is_due = has_state && self.called == Some(version) && self.joined() != Some(version);
-        is_due.then(|| (Job::Rendezvous(version), Task::Warm(group.clone())))
+        is_due.then(|| (Job::Rendezvous(version), Task::Rendezvous(group.clone())))
     }
 
     fn warmed_up_for(&self) -> Option<Slot> {
@@ -88,7 +88,7 @@ impl Rendezvous {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::Seat;
+    use spareline_protocol::Assignment;
 
     use super::*;
     use crate::testing::{SLOT, assignment, ms, view};
@@ -113,12 +113,12 @@ mod tests {
     #[test]
     fn a_replacement_is_ready_alone_and_meets_its_group_after_the_handover() {
         let (mut rendezvous, mut view) = (Rendezvous::default(), view(&[0, 1], 5));
-        view.assign(Some(Seat { since: None, ..assignment() }));
+        view.assign(Some(Assignment { since: None, ..assignment() }));
         rendezvous.on_warmed_up(SLOT, ms(0));
         assert_eq!(job(&mut rendezvous, &view, true), None);
         assert_eq!(rendezvous.ready_for(ms(0)), Some(1));
 
-        view.assign(Some(Seat { crew_version: 2, ..assignment() }));
+        view.assign(Some(Assignment { group_version: 2, ..assignment() }));
         rendezvous.on_called(2);
         assert_eq!(job(&mut rendezvous, &view, true), Some(Job::Rendezvous(2)));
     }

@@ -32,7 +32,7 @@ impl Reporter {
 
     pub fn raise(&mut self, view: &ClusterView, kind: TroubleKind) {
         let group_version = view.group_version().unwrap_or_default();
-        self.trouble = Some(Trouble { epoch: view.round.epoch, crew_version: group_version, kind });
+        self.trouble = Some(Trouble { generation: view.round.generation, group_version, kind });
     }
 
     /// Replaces what was last found about the links to the other participants.
@@ -43,7 +43,7 @@ impl Reporter {
 
     /// The leader responds to a host's own trouble with a new version of its group.
     pub fn on_assigned(&mut self, view: &ClusterView) {
-        self.trouble.take_if(|trouble| Some(trouble.crew_version) != view.group_version());
+        self.trouble.take_if(|trouble| Some(trouble.group_version) != view.group_version());
     }
 
     /// The leader responds to trouble in an exchange with a new round.
@@ -70,8 +70,8 @@ impl Reporter {
     /// Returns the report if it is to be sent now.
     pub fn submit(&mut self, report: Report, is_heartbeat: bool) -> Option<Report> {
         let last = &self.last_sent;
-        let is_news = (report.holding, report.warm_for, &report.trouble)
-            != (last.holding, last.warm_for, &last.trouble);
+        let is_news = (report.holding, report.ready_for, &report.trouble)
+            != (last.holding, last.ready_for, &last.trouble);
         (is_heartbeat || is_news).then(|| {
             self.last_sent = report.clone();
             report
@@ -85,7 +85,7 @@ fn is_about_links(trouble: &Trouble) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::Seat;
+    use spareline_protocol::Assignment;
 
     use super::*;
     use crate::testing::{assignment, view};
@@ -102,7 +102,7 @@ mod tests {
         reporter.on_heartbeat(&view);
         reporter.on_assigned(&view);
         assert!(reporter.is_blocked());
-        view.assign(Some(Seat { crew_version: 2, ..assignment() }));
+        view.assign(Some(Assignment { group_version: 2, ..assignment() }));
         reporter.on_assigned(&view);
         assert!(!reporter.has_trouble());
     }
@@ -110,7 +110,7 @@ mod tests {
     #[test]
     fn between_heartbeats_only_news_is_sent() {
         let mut reporter = Reporter::default();
-        let ready = Report { warm_for: Some(1), ..Report::default() };
+        let ready = Report { ready_for: Some(1), ..Report::default() };
         let sent = [false, false, true].map(|it| reporter.submit(ready.clone(), it).is_some());
         assert_eq!(sent, [true, false, true]);
     }

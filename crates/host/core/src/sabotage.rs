@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 
-use spareline_protocol::Epoch;
+use spareline_protocol::Generation;
 
 thread_local! {
     static ACCEPTS_OLD_GRADIENTS: Cell<bool> = const { Cell::new(false) };
@@ -20,6 +20,6 @@ pub fn without_generation_check<T>(test: impl FnOnce() -> T) -> T {
 }
 
 /// The generation that a frame is taken to be from.
-pub(super) fn generation_of(claimed: Epoch, current: Epoch) -> Epoch {
+pub(super) fn generation_of(claimed: Generation, current: Generation) -> Generation {
     if ACCEPTS_OLD_GRADIENTS.get() { claimed.max(current) } else { claimed }
 }

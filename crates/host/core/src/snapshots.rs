@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use spareline_protocol::{Digest, Incarnation, Peer, PeerMessage, ShardId, Share, StateId, Step};
+use spareline_protocol::{Chunk, Digest, Incarnation, Peer, PeerMessage, ShardId, StateId, Step};
 
 use super::{
-    io::{Effect, Leeway, SnapshotId},
+    io::{Effect, SaveBudget, SnapshotId},
     replica::pieces,
     task::Snapshot,
 };
@@ -19,14 +19,14 @@ const FOR_PEERS_MAX: usize = 4;
 
 #[derive(Debug)]
 enum Purpose {
-    Resync { peer: Peer, at: StateId, chunk: Share, digest: Digest },
+    Resync { peer: Peer, at: StateId, chunk: Chunk, digest: Digest },
     Checkpoint(ShardId),
 }
 
 #[derive(Debug, Default)]
 pub struct Snapshots {
     /// Requests from peers, each for a chunk of this state or a later one.
-    requests: VecDeque<(Peer, StateId, Share)>,
+    requests: VecDeque<(Peer, StateId, Chunk)>,
     /// Shards that the leader wants saved once the state reaches their step.
     saves: Vec<ShardId>,
     in_progress: BTreeMap<SnapshotId, Purpose>,
@@ -34,7 +34,7 @@ pub struct Snapshots {
     /// The last step that the host could not save. It tells the leader, which then stops waiting.
     failed_save: Option<Step>,
     /// The chunks copied since the state was last verified, each with the peer that asked, if any.
-    copied: BTreeSet<(Option<Incarnation>, Share)>,
+    copied: BTreeSet<(Option<Incarnation>, Chunk)>,
     suspects_corruption: bool,
 }
 
@@ -58,7 +58,7 @@ impl Snapshots {
         self.suspects_corruption = false;
     }
 
-    pub fn on_request(&mut self, peer: Peer, at: StateId, chunk: Share, out: &mut Vec<Effect>) {
+    pub fn on_request(&mut self, peer: Peer, at: StateId, chunk: Chunk, out: &mut Vec<Effect>) {
         if self.requests.len() < QUEUED_MAX && chunk.index < chunk.of {
             self.requests.push_back((peer, at, chunk));
         } else {
@@ -80,10 +80,10 @@ impl Snapshots {
     }
 
     /// Starts the saves of the state `at`. A save of an earlier step has been missed, and fails.
-    pub fn start_saves(&mut self, at: StateId, budget: Leeway, out: &mut Vec<Effect>) {
+    pub fn start_saves(&mut self, at: StateId, budget: SaveBudget, out: &mut Vec<Effect>) {
         for shard in self.saves.extract_if(.., |shard| shard.step <= at.step).collect::<Vec<_>>() {
             if (shard.step, shard.rank) == (at.step, at.rank) {
-                let id = self.start(shard.share, Purpose::Checkpoint(shard));
+                let id = self.start(shard.chunk, Purpose::Checkpoint(shard));
                 out.push(Effect::Save(id, shard, budget));
             } else {
                 self.failed_save = Some(shard.step);
@@ -106,7 +106,7 @@ impl Snapshots {
         }
     }
 
-    fn start(&mut self, chunk: Share, purpose: Purpose) -> SnapshotId {
+    fn start(&mut self, chunk: Chunk, purpose: Purpose) -> SnapshotId {
         let requester = match purpose {
             Purpose::Resync { peer, .. } => Some(peer.incarnation),
             Purpose::Checkpoint(_) => None,
@@ -139,7 +139,7 @@ impl Snapshots {
             Some(Snapshot { bytes, .. }) => {
                 let size = state_bytes.div_ceil(chunk.of.into());
                 for (piece, payload) in pieces::split(bytes, size, link_mbit) {
-                    let message = PeerMessage::State { at, share: chunk, piece, digest };
+                    let message = PeerMessage::State { at, chunk, piece, digest };
                     out.push(Effect::ToPeer { peer, message, payload });
                 }
             }
@@ -148,8 +148,8 @@ impl Snapshots {
     }
 }
 
-fn refuse(peer: Peer, chunk: Share, out: &mut Vec<Effect>) {
-    out.push(Effect::message(peer, PeerMessage::NoState { share: chunk }));
+fn refuse(peer: Peer, chunk: Chunk, out: &mut Vec<Effect>) {
+    out.push(Effect::message(peer, PeerMessage::NoState { chunk }));
 }
 
 #[cfg(test)]
@@ -157,7 +157,7 @@ mod tests {
     use super::*;
     use crate::testing::{DIGEST, at, ms, peer, shard};
 
-    const CHUNK: Share = Share { index: 0, of: 4 };
+    const CHUNK: Chunk = Chunk { index: 0, of: 4 };
 
     #[test]
     fn a_request_waits_for_its_step_and_a_repeated_one_casts_doubt_on_the_state() {
@@ -177,7 +177,7 @@ mod tests {
     fn a_save_of_a_step_that_has_passed_is_reported_as_failed() {
         let (mut snapshots, mut out) = (Snapshots::default(), Vec::new());
         snapshots.on_save_requested(shard(4, &[]).shard.id);
-        snapshots.start_saves(at(5), Leeway { room_bytes: 0, time: ms(0) }, &mut out);
+        snapshots.start_saves(at(5), SaveBudget { room_bytes: 0, time: ms(0) }, &mut out);
         assert_eq!((snapshots.failed_save(), out.len()), (Some(Step(4)), 0));
     }
 }

@@ -21,11 +21,11 @@ pub enum Task {
     /// Compute the checksum of the state. Gives `Digest`.
     Digest,
     /// Form the process group with these hosts, or run a warm-up pass alone if there are none, so
-    /// that no step has to wait for that. Gives `Warm` or `Failed`.
-    Warm(Crew),
+    /// that no step has to wait for that. Gives `Rendezvous` or `Failed`.
+    Rendezvous(GroupMembers),
     /// Run the forward and backward pass on one batch, without changing the state. Gives
     /// `Computed` or `Failed`.
-    Compute { step: Step, part: Part, crew: Crew },
+    Compute { step: Step, part: Part, members: GroupMembers },
     /// Only with [`Layout::own_exchange`]: all-reduce the gradients with the other participants,
     /// adding in ascending order of group. Gives `Exchanged`, `Overflowed` or `Failed`.
     Exchange { round: Round, lane: Vec<Option<Peer>>, parts: Vec<(GroupId, Bytes)> },
@@ -57,7 +57,7 @@ pub enum Done {
     Changed,
     Digest(Digest),
     /// The trainer can compute once `after` has passed.
-    Warm {
+    Rendezvous {
         after: Duration,
     },
     Computed {
@@ -122,7 +122,7 @@ pub enum ScriptPhase {
 
 /// The hosts of a group, by rank, and this host's place among them.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Crew {
+pub struct GroupMembers {
     pub slot: Slot,
     /// All hosts of the group have the same version. It is never reused, so it can name their
     /// rendezvous.
@@ -142,11 +142,11 @@ pub struct Layout {
     /// The approximate size of the state. It decides into how many chunks a resync is cut.
     pub state_bytes: u64,
     /// The most chunks that the state can usefully be cut into.
-    pub shares_max: u32,
+    pub chunks_max: u32,
     /// The update runs user code, which may compute one chunk from another. A host that applies
     /// steps to some of the chunks may then fail its digest check each time, so after a failed
     /// resync it asks for the state in one piece.
-    pub update_may_span_shares: bool,
+    pub update_may_span_chunks: bool,
     /// The trainer moves gradients between groups itself, as over NCCL.
     pub own_exchange: bool,
     /// The update needs the norm of the gradient across all ranks.

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Digest, Epoch, GroupId, GroupSet, Incarnation, Lane, Now, Peer, PeerMessage, Rank, RestoreId,
-    Round, RunId, RunSpec, Seat, Shard, ShardId, Share, Slot, Source, StateId, Step, StepRecord,
-    Vote,
+    Assignment, Chunk, Digest, Generation, GroupId, GroupSet, Incarnation, Lane, Now, Peer,
+    PeerMessage, Rank, RestoreId, Round, RunId, RunSpec, Shard, ShardId, Slot, Source, StateId,
+    Step, StepRecord, Vote,
 };
 
 use super::{io::Effect, task::Layout, view::ClusterView};
@@ -39,13 +39,13 @@ pub fn lane(peers: &[u64]) -> Lane {
     Lane { peers: peers.iter().map(|&nth| Some(peer(nth))).collect(), ..Lane::default() }
 }
 
-pub fn assignment() -> Seat {
-    Seat { slot: SLOT, since: Some(Epoch(0)), crew: vec![peer(0)], crew_version: 1 }
+pub fn assignment() -> Assignment {
+    Assignment { slot: SLOT, since: Some(Generation(0)), members: vec![peer(0)], group_version: 1 }
 }
 
 /// A gradient of one float, and a state of four chunks.
 pub fn layout() -> Layout {
-    Layout { summed_bytes: 4, state_bytes: 4 << 20, shares_max: 4, ..Layout::default() }
+    Layout { summed_bytes: 4, state_bytes: 4 << 20, chunks_max: 4, ..Layout::default() }
 }
 
 pub fn spec() -> RunSpec {
@@ -55,9 +55,9 @@ pub fn spec() -> RunSpec {
 /// A round of generation 1.
 pub fn round(participants: &[u32], step: u64) -> Round {
     Round {
-        epoch: Epoch(1),
+        generation: Generation(1),
         step: Step(step),
-        roster: groups(participants),
+        participants: groups(participants),
         groups: groups(participants),
         absences: vec![0; participants.len()],
         ..Round::default()
@@ -69,8 +69,8 @@ pub fn commit(participants: &[u32], step: u64) -> StepRecord {
     StepRecord {
         restore: RestoreId(0),
         step: Step(step),
-        epoch: Epoch(1),
-        roster: groups(participants),
+        generation: Generation(1),
+        participants: groups(participants),
         groups: groups(participants),
         digests: vec![DIGEST],
         norm_squared: 0.0,
@@ -79,7 +79,7 @@ pub fn commit(participants: &[u32], step: u64) -> StepRecord {
 
 pub fn vote(generation: u64, step: u64) -> Vote {
     Vote {
-        epoch: Epoch(generation),
+        generation: Generation(generation),
         step: Step(step),
         digest: DIGEST,
         norm_squared: 0.0,
@@ -94,7 +94,7 @@ pub fn vote(generation: u64, step: u64) -> Vote {
 
 /// The only shard of a checkpoint, whose state has [`DIGEST`].
 pub fn shard(step: u64, holders: &[u64]) -> Source {
-    let id = ShardId { step: Step(step), rank: SLOT.rank, share: Share { index: 0, of: 1 } };
+    let id = ShardId { step: Step(step), rank: SLOT.rank, chunk: Chunk { index: 0, of: 1 } };
     let shard = Shard { id, start: 0, stop: 1, size_bytes: 1, digest: DIGEST, checksum: [0; 32] };
     Source { shard, holders: holders.iter().copied().map(peer).collect() }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Epoch, GroupId, Now, Rank, Slot, Step};
+use spareline_protocol::{Generation, GroupId, Now, Rank, Slot, Step};
 
 use super::{
     io::Effect,
@@ -22,8 +22,8 @@ pub enum Job {
     Rendezvous(u64),
     /// Computing the gradient of this group's batch.
     Compute(PassId, GroupId),
-    Exchange(Epoch, Step),
-    Measure(Epoch, Step),
+    Exchange(Generation, Step),
+    Measure(Generation, Step),
     Apply(Step),
 }
 

@@ -3,14 +3,14 @@
 use std::{sync::LazyLock, time::Duration};
 
 use spareline_protocol::{
-    Epoch, GroupId, GroupSet, Lane, Mark, Peer, Rank, RestoreId, Round, RunId, RunSpec, Seat, Slot,
-    StateId, Step, Timeouts,
+    Assignment, Generation, GroupId, GroupSet, Lane, LogId, Peer, Rank, RestoreId, Round, RunId,
+    RunSpec, Slot, StateId, Step, Timeouts,
 };
 
 use super::{
     blocks::Blocks,
     io::{Effect, Record},
-    task::{Crew, Layout},
+    task::{GroupMembers, Layout},
 };
 
 /// The time between heartbeats until the leader has sent the run's own.
@@ -33,11 +33,11 @@ enum Membership {
 pub enum Role {
     Spare,
     /// The host keeps up with the run in order to take over a slot from its present holder.
-    Replacement(Crew),
+    Replacement(GroupMembers),
     /// The host holds a slot, and may work in it from the generation `since` onwards.
     Member {
-        group: Crew,
-        since: Epoch,
+        group: GroupMembers,
+        since: Generation,
     },
 }
 
@@ -63,12 +63,12 @@ pub struct ClusterView {
     /// just left the lane, or the leader has named them.
     pub outside_sources: Vec<Peer>,
     /// The latest log entry that the host has acted on.
-    pub log_id: Mark,
+    pub log_id: LogId,
     pub round: Round,
 }
 
 impl ClusterView {
-    pub fn new(me: Peer, remembered: Option<(RunId, Mark)>) -> Self {
+    pub fn new(me: Peer, remembered: Option<(RunId, LogId)>) -> Self {
         let (remembered, log_id) = remembered.unzip();
         Self {
             me,
@@ -89,9 +89,10 @@ impl ClusterView {
         }
     }
 
-    pub fn assign(&mut self, assignment: Option<Seat>) {
+    pub fn assign(&mut self, assignment: Option<Assignment>) {
         self.role = assignment.map_or(Role::Spare, |it| {
-            let group = Crew { slot: it.slot, version: it.crew_version, peers: it.crew };
+            let group =
+                GroupMembers { slot: it.slot, version: it.group_version, peers: it.members };
             match it.since {
                 Some(since) => Role::Member { group, since },
                 None => Role::Replacement(group),
@@ -139,7 +140,7 @@ impl ClusterView {
     }
 
     /// The group that the host belongs to, or will belong to as a replacement.
-    pub fn group(&self) -> Option<&Crew> {
+    pub fn group(&self) -> Option<&GroupMembers> {
         match &self.role {
             Role::Spare => None,
             Role::Replacement(group) | Role::Member { group, .. } => Some(group),
@@ -162,7 +163,8 @@ impl ClusterView {
     /// The host's slot, if the host takes part in the current round.
     pub fn active_slot(&self) -> Option<Slot> {
         let Role::Member { group, since } = &self.role else { return None };
-        let takes_part = *since <= self.round.epoch && self.round.roster.contains(group.slot.group);
+        let takes_part =
+            *since <= self.round.generation && self.round.participants.contains(group.slot.group);
         takes_part.then_some(group.slot)
     }
 
@@ -171,12 +173,12 @@ impl ClusterView {
     }
 
     pub fn is_paused(&self) -> bool {
-        self.round.roster.is_empty()
+        self.round.participants.is_empty()
     }
 
     /// Whether one group trains alone, so that no gradient crosses the network.
     pub fn has_one_participant(&self) -> bool {
-        self.round.roster.len() == 1
+        self.round.participants.len() == 1
     }
 
     pub fn last_committed(&self) -> Step {
@@ -204,7 +206,7 @@ impl ClusterView {
 
     /// The hosts of this lane that take part in the current round.
     pub fn participants(&self) -> impl Iterator<Item = Peer> {
-        self.round.roster.iter().filter_map(|group| self.lane_peer(group))
+        self.round.participants.iter().filter_map(|group| self.lane_peer(group))
     }
 
     /// The hosts of this lane that were fenced when the current round took over from `former`.
@@ -213,7 +215,7 @@ impl ClusterView {
         if self.is_paused() {
             return Vec::new();
         }
-        let fenced = former.without(&self.round.roster);
+        let fenced = former.without(&self.round.participants);
         fenced.iter().filter_map(|group| self.lane_peer(group)).collect()
     }
 
@@ -222,7 +224,7 @@ impl ClusterView {
     pub fn recovery_sources(&self) -> [Vec<Peer>; 3] {
         let is_other = |peer: &Peer| *peer != self.me;
         let groups = (0..self.lane.peers.len() as u32).map(GroupId);
-        let standbys = groups.filter(|&group| !self.round.roster.contains(group));
+        let standbys = groups.filter(|&group| !self.round.participants.contains(group));
         [
             self.participants().filter(is_other).collect(),
             standbys.filter_map(|group| self.lane_peer(group)).filter(is_other).collect(),
@@ -252,11 +254,11 @@ mod tests {
     fn a_host_takes_part_only_from_the_generation_of_its_assignment() {
         let mut view = view(&[0, 1], 5);
         let mut takes_part = |since| {
-            view.assign(Some(Seat { since, ..assignment() }));
+            view.assign(Some(Assignment { since, ..assignment() }));
             view.is_participant()
         };
-        assert!(takes_part(Some(Epoch(1))));
-        assert!(!takes_part(Some(Epoch(2))));
+        assert!(takes_part(Some(Generation(1))));
+        assert!(!takes_part(Some(Generation(2))));
         assert!(!takes_part(None));
     }
 

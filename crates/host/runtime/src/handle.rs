@@ -6,19 +6,19 @@ use std::{
     time::Duration,
 };
 
-use spareline_host_core::{Crew, Done, Event};
+use spareline_host_core::{Done, Event, GroupMembers};
 use spareline_node::Hooks;
 use spareline_protocol::{Ending, Model, Peer, Refusal};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::{
     allocator,
-    desk::{Cancel, Desk, Next},
     error::{crashed, no_resources},
     options::Options,
     progress::Progress,
     runtime::{Contact, Local, Runtime, Setup},
     snapshotter::Snapshotter,
+    task_queue::{Cancel, Next, TaskQueue},
 };
 
 /// Together with the threads of the trainer, the network and the snapshots, a host has at most six.
@@ -26,7 +26,7 @@ const DISK_THREADS_MAX: usize = 3;
 
 /// A running host. Dropping it closes its connections, which its peers take for its death.
 pub struct Host {
-    desk: Arc<Desk>,
+    task_queue: Arc<TaskQueue>,
     progress: Progress,
     local: UnboundedSender<Local>,
     contact: Contact,
@@ -43,14 +43,14 @@ impl Host {
         options.validate()?;
         allocator::keep_freed_blocks(options.one_heap);
         spareline_node::raise_open_files_limit();
-        let desk = Arc::new(Desk::default());
+        let task_queue = Arc::new(TaskQueue::default());
         let progress = Progress::default();
         let (local, local_inbox) = unbounded_channel();
         let setup = Setup {
             options,
             model,
             snapshotter,
-            desk: desk.clone(),
+            task_queue: task_queue.clone(),
             progress: progress.clone(),
             local: local.clone(),
             local_inbox,
@@ -61,12 +61,12 @@ impl Host {
             .spawn(move || network_thread(setup, &started))
             .map_err(no_resources)?;
         let contact = outcome.recv().map_err(|_| crashed())??;
-        Ok(Self { desk, progress, local, contact, thread: Some(thread) })
+        Ok(Self { task_queue, progress, local, contact, thread: Some(thread) })
     }
 
     /// Waits for the next task, for `timeout` at most.
     pub fn next_task(&self, timeout: Duration) -> Next {
-        self.desk.next(timeout)
+        self.task_queue.next(timeout)
     }
 
     /// Answers the task that [`Self::next_task`] gave last.
@@ -81,7 +81,7 @@ impl Host {
     }
 
     pub fn cancel_token(&self) -> Cancel {
-        Cancel(self.desk.clone())
+        Cancel(self.task_queue.clone())
     }
 
     /// The handle through which the trainer reports its collectives and the script's phases.
@@ -96,13 +96,13 @@ impl Host {
 
     /// Why the host has ended, if it has.
     pub fn ending(&self) -> Option<Ending> {
-        self.desk.ending()
+        self.task_queue.ending()
     }
 
     /// The group that the host is in, or will be in once it has taken over from another host.
     /// It is never older than the task in hand.
-    pub fn group(&self) -> Option<Crew> {
-        self.desk.group()
+    pub fn group(&self) -> Option<GroupMembers> {
+        self.task_queue.group()
     }
 
     /// How others reach this host.
@@ -116,7 +116,7 @@ impl Host {
     }
 
     fn tell(&self, local: Local) {
-        // If the network thread is gone, it has left an ending on the desk.
+        // If the network thread is gone, it has left an ending on the task queue.
         let _ = self.local.send(local);
     }
 }
@@ -133,13 +133,13 @@ impl Drop for Host {
 
 fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<Contact, Refusal>>) {
     /// Ends the host when this thread stops for any reason, so that the trainer does not wait forever.
-    struct EndOnDrop(Arc<Desk>);
+    struct EndOnDrop(Arc<TaskQueue>);
     impl Drop for EndOnDrop {
         fn drop(&mut self) {
             self.0.end(Ending::Failed(crashed()));
         }
     }
-    let _end_on_drop = EndOnDrop(setup.desk.clone());
+    let _end_on_drop = EndOnDrop(setup.task_queue.clone());
 
     let mut builder = tokio::runtime::Builder::new_current_thread();
     builder.enable_all().max_blocking_threads(DISK_THREADS_MAX).thread_name("spareline-disk");

@@ -20,7 +20,6 @@
 //! All decisions are made by [`spareline_host_core::Host`]. This crate only carries them out.
 
 mod allocator;
-mod desk;
 mod error;
 mod finite;
 mod handle;
@@ -28,11 +27,14 @@ mod options;
 mod progress;
 mod runtime;
 mod snapshotter;
+mod task_queue;
 
-pub use desk::{Cancel, Next};
 pub use finite::all_finite;
 pub use handle::Host;
 pub use options::Options;
 pub use progress::Progress;
 pub use snapshotter::Snapshotter;
-pub use spareline_host_core::{Crew, Done, Layout, ScriptPhase, Snapshot, StepRole, Sum, Task};
+pub use spareline_host_core::{
+    Done, GroupMembers, Layout, ScriptPhase, Snapshot, StepRole, Sum, Task,
+};
+pub use task_queue::{Cancel, Next};

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use spareline_protocol::{Refusal, Step, Wish, is_valid_name};
+use spareline_protocol::{PlacementHint, Refusal, Step, is_valid_name};
 
 /// A scheduler may publish the coordinators' names only after it has started the hosts.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,7 +24,7 @@ pub struct Options {
     pub dir: PathBuf,
     /// If set, a run of another name refuses this host.
     pub run_name: Option<String>,
-    pub wish: Wish,
+    pub placement_hint: PlacementHint,
     /// The run stops cleanly after this step.
     pub last_step: Option<Step>,
     /// By default, a free port at the advertised address.

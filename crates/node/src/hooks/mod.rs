@@ -142,12 +142,12 @@ impl Hooks {
         self.hold_still(moment, None);
     }
 
-    /// [`Self::reach`] for [`Moment::Resync`], with the donor of the share that has just come.
-    pub fn reach_resync(&self, donor: Incarnation) {
-        self.hold_still(Moment::Resync, Some(donor));
+    /// [`Self::reach`] for [`Moment::Resync`], with the recovery source of the chunk that has just come.
+    pub fn reach_resync(&self, recovery_source: Incarnation) {
+        self.hold_still(Moment::Resync, Some(recovery_source));
     }
 
-    fn hold_still(&self, moment: Moment, donor: Option<Incarnation>) {
+    fn hold_still(&self, moment: Moment, recovery_source: Option<Incarnation>) {
         if !self.is_armed(moment) {
             return;
         }
@@ -157,7 +157,7 @@ impl Hooks {
             stream.write_all(&encode(&Call::Reached {
                 name: self.0.name.clone(),
                 moment,
-                donor,
+                recovery_source,
             }))?;
             let mut answer = String::new();
             io::BufReader::new(stream).read_line(&mut answer)?;

@@ -18,7 +18,7 @@ pub const OBSERVER: &str = "drill";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {
     Hello { name: String, peer: Option<Peer> },
-    Reached { name: String, moment: Moment, donor: Option<Incarnation> },
+    Reached { name: String, moment: Moment, recovery_source: Option<Incarnation> },
 }
 
 /// A delicate point in the protocol, at which a drill may want to strike.
@@ -29,9 +29,9 @@ pub enum Moment {
     Exchange,
     /// The leader has a step in the log, and has told only some hosts.
     Commit,
-    /// A host has stored its share of a new checkpoint, and not yet said so.
+    /// A host has stored its chunk of a new checkpoint, and not yet said so.
     Checkpoint,
-    /// A joiner has received a share of the state, and not yet taken it in.
+    /// A joiner has received a chunk of the state, and not yet taken it in.
     Resync,
     /// A host is loading its slice after a fall back to a checkpoint.
     Restore,

@@ -3,13 +3,13 @@
 use rand::RngExt;
 use rand::rngs::StdRng;
 use spareline_coordinator_core::placement::{Floor, Health, Move, Occupant, Spare};
-use spareline_protocol::{DomainId, GroupId, HostId, Rank, RunSpec, Slot, Wish};
+use spareline_protocol::{DomainId, GroupId, HostId, PlacementHint, Rank, RunSpec, Slot};
 
 use crate::{Cluster, Policy, Target};
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Machine {
-    pub seat: Option<Slot>,
+    pub assignment: Option<Slot>,
     /// How many faults it is suffering from.
     pub faults: u32,
     /// The rank whose state it has, or will have at `ready_s`.
@@ -32,7 +32,7 @@ impl<'a> Fleet<'a> {
         let mut fleet = Self {
             floor: Floor {
                 spec,
-                seats: vec![None; spec.slot_count()],
+                assigned_slots: vec![None; spec.slot_count()],
                 spares: Vec::new(),
                 training: spec.group_ids().collect(),
                 gathering: false,
@@ -47,7 +47,7 @@ impl<'a> Fleet<'a> {
             let active = host.0 % fleet.machines_per_domain < spec.hosts_per_domain;
             match active.then(|| slots.next()).flatten() {
                 Some(slot) => {
-                    fleet.seat(host, slot);
+                    fleet.assignment(host, slot);
                     fleet.machines[host.index()].holds = Some(slot.rank);
                 }
                 None => fleet.pool(host),
@@ -59,27 +59,28 @@ impl<'a> Fleet<'a> {
     /// The hosts that a fault strikes. A target that does not exist has none.
     pub fn resolve(&self, target: Target, dice: &mut StdRng) -> Vec<HostId> {
         let spec = self.floor.spec;
-        let host = |slot| self.floor.seats[spec.slot_index(slot)].map(|seated| seated.host);
-        let seated = |slots: &mut dyn Iterator<Item = Slot>| -> Vec<HostId> {
+        let host =
+            |slot| self.floor.assigned_slots[spec.slot_index(slot)].map(|assigned| assigned.host);
+        let assigned = |slots: &mut dyn Iterator<Item = Slot>| -> Vec<HostId> {
             slots.filter(|&slot| spec.has_slot(slot)).filter_map(host).collect()
         };
         match target {
             Target::Machine(host) => {
                 self.machines.get(host.index()).map(|_| host).into_iter().collect()
             }
-            Target::Slot(slot) => seated(&mut std::iter::once(slot)),
-            Target::Group(group) => seated(&mut spec.crew(group)),
-            Target::Lane(rank) => seated(&mut spec.lane(rank)),
+            Target::Slot(slot) => assigned(&mut std::iter::once(slot)),
+            Target::Group(group) => assigned(&mut spec.members(group)),
+            Target::Lane(rank) => assigned(&mut spec.lane(rank)),
             Target::Domain(domain) => self.hosts().filter(|&h| self.domain(h) == domain).collect(),
             Target::AnySlot => {
                 // As in a drill, only a working host can fail. Give up if there are hardly any.
                 let draws = (0..64).map(|_| dice.random_range(0..spec.slot_count()));
-                let drawn = draws.filter_map(|slot| Some(self.floor.seats[slot]?.host));
+                let drawn = draws.filter_map(|slot| Some(self.floor.assigned_slots[slot]?.host));
                 drawn.filter(|host| self.machines[host.index()].faults == 0).take(1).collect()
             }
             Target::Joiner => {
                 let ready_s = |host: &HostId| self.machines[host.index()].ready_s;
-                let last = seated(&mut spec.slots()).into_iter();
+                let last = assigned(&mut spec.slots()).into_iter();
                 last.max_by(|a, b| ready_s(a).total_cmp(&ready_s(b))).into_iter().collect()
             }
             Target::AnySpare if !self.floor.spares.is_empty() => {
@@ -98,7 +99,7 @@ impl<'a> Fleet<'a> {
     pub fn strike(&mut self, host: HostId) -> Option<Slot> {
         let machine = &mut self.machines[host.index()];
         machine.faults += 1;
-        let slot = machine.seat.filter(|_| machine.faults == 1);
+        let slot = machine.assignment.filter(|_| machine.faults == 1);
         self.unpool(host);
         slot.inspect(|_| self.set_health(host, Health::Doubtful))
     }
@@ -114,42 +115,43 @@ impl<'a> Fleet<'a> {
     pub fn repair(&mut self, host: HostId) -> Option<Slot> {
         let machine = &mut self.machines[host.index()];
         machine.faults -= 1;
-        let Machine { seat, faults: 0, .. } = *machine else { return None };
-        match seat {
+        let Machine { assignment, faults: 0, .. } = *machine else { return None };
+        match assignment {
             Some(_) => self.set_health(host, self.working),
             None => self.pool(host),
         }
-        seat
+        assignment
     }
 
     /// Makes a move, and returns the slot that falls vacant by it.
     pub fn apply(&mut self, Move { host, slot }: Move) -> Option<Slot> {
         let spec = self.floor.spec;
-        let vacated = self.machines[host.index()].seat;
+        let vacated = self.machines[host.index()].assignment;
         match vacated {
-            Some(vacated) => self.floor.seats[spec.slot_index(vacated)] = None,
+            Some(vacated) => self.floor.assigned_slots[spec.slot_index(vacated)] = None,
             None => self.unpool(host),
         }
-        if let Some(former) = self.floor.seats[spec.slot_index(slot)] {
+        if let Some(former) = self.floor.assigned_slots[spec.slot_index(slot)] {
             let machine = &mut self.machines[former.host.index()];
-            (machine.seat, machine.holds) = (None, None);
+            (machine.assignment, machine.holds) = (None, None);
             if machine.faults == 0 {
                 self.pool(former.host);
             }
         }
-        self.seat(host, slot);
+        self.assignment(host, slot);
         vacated
     }
 
     /// Whether a group has a slot that placement would like to fill.
     pub fn is_broken(&self, group: GroupId) -> bool {
-        let mut seats = self.floor.spec.crew(group).map(|slot| self.occupant(slot));
-        seats.any(|seat| seat.is_none_or(|seated| seated.health == Health::Failed))
+        let mut assigned_slots = self.floor.spec.members(group).map(|slot| self.occupant(slot));
+        assigned_slots
+            .any(|assignment| assignment.is_none_or(|assigned| assigned.health == Health::Failed))
     }
 
     /// When the last host of a group has its state, if all its hosts work.
     pub fn ready_s(&self, group: GroupId) -> Option<f64> {
-        self.floor.spec.crew(group).try_fold(0.0, |latest: f64, slot| {
+        self.floor.spec.members(group).try_fold(0.0, |latest: f64, slot| {
             let machine = self.machines[self.occupant(slot)?.host.index()];
             (machine.faults == 0).then_some(latest.max(machine.ready_s))
         })
@@ -159,7 +161,7 @@ impl<'a> Fleet<'a> {
     pub fn lacks_a_slice(&self, now_s: f64) -> bool {
         let spec = self.floor.spec;
         let has_state = |slot: Slot| {
-            let machine = self.occupant(slot).map(|seated| self.machines[seated.host.index()]);
+            let machine = self.occupant(slot).map(|assigned| self.machines[assigned.host.index()]);
             machine.is_some_and(|host| host.holds == Some(slot.rank) && host.ready_s <= now_s)
         };
         spec.ranks().any(|rank| !spec.lane(rank).any(has_state))
@@ -174,25 +176,31 @@ impl<'a> Fleet<'a> {
     }
 
     fn occupant(&self, slot: Slot) -> Option<Occupant> {
-        self.floor.seats[self.floor.spec.slot_index(slot)]
+        self.floor.assigned_slots[self.floor.spec.slot_index(slot)]
     }
 
-    fn seat(&mut self, host: HostId, slot: Slot) {
-        self.machines[host.index()].seat = Some(slot);
+    fn assignment(&mut self, host: HostId, slot: Slot) {
+        self.machines[host.index()].assignment = Some(slot);
         self.set_health(host, self.working);
     }
 
     fn set_health(&mut self, host: HostId, health: Health) {
-        if let Some(slot) = self.machines[host.index()].seat {
+        if let Some(slot) = self.machines[host.index()].assignment {
             let occupant = Occupant { host, domain: self.domain(host), health };
-            self.floor.seats[self.floor.spec.slot_index(slot)] = Some(occupant);
+            self.floor.assigned_slots[self.floor.spec.slot_index(slot)] = Some(occupant);
         }
     }
 
     fn pool(&mut self, host: HostId) {
         let at = self.floor.spares.partition_point(|spare| spare.host < host);
         let domain = self.domain(host);
-        let spare = Spare { host, domain, wish: Wish::Any, holds: None, strikes: 0 };
+        let spare = Spare {
+            host,
+            domain,
+            placement_hint: PlacementHint::Any,
+            holds: None,
+            failure_count: 0,
+        };
         self.floor.spares.insert(at, spare);
     }
 

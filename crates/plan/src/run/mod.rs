@@ -53,11 +53,11 @@ struct Run<'a> {
     agenda: BTreeMap<(u64, u64), Event<'a>>,
     scheduled: u64,
     broken: GroupSet,
-    /// The groups that are whole but not yet in the roster, and when they will be.
+    /// The groups that are whole but not yet among the participants, and when they will be.
     rejoining: BTreeMap<GroupId, f64>,
     /// Until when all groups stand still, for each reason.
     stalls: BTreeMap<Loss, f64>,
-    /// Until when each slow host that is left in the roster stretches the step, and by how much.
+    /// Until when each slow host that is left among the participants stretches the step, and by how much.
     drags: Vec<(f64, f64)>,
     restore_due: bool,
     record: Record,
@@ -148,8 +148,9 @@ impl<'a> Run<'a> {
             }
             Event::Notice(hosts) => {
                 hosts.iter().for_each(|&host| self.fleet.condemn(host));
-                let seats = hosts.iter().filter_map(|host| self.fleet.machines[host.index()].seat);
-                self.place(seats.map(|slot| slot.group).collect());
+                let assigned_slots =
+                    hosts.iter().filter_map(|host| self.fleet.machines[host.index()].assignment);
+                self.place(assigned_slots.map(|slot| slot.group).collect());
             }
             Event::RepairHosts(hosts) => self.repair_hosts(hosts),
             Event::RepairCoordinators(repaired, kind) => self.repair_coordinators(&repaired, kind),
@@ -205,7 +206,7 @@ impl<'a> Run<'a> {
 
     fn resync(&mut self, host: HostId) {
         let machine = &mut self.fleet.machines[host.index()];
-        machine.holds = machine.seat.map(|slot| slot.rank);
+        machine.holds = machine.assignment.map(|slot| slot.rank);
         machine.ready_s = self.now_s + self.plan.resync_s();
     }
 

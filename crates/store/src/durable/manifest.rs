@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Digest, GroupId, Manifest, Mark, Origin, Rank, RunId, Shard, ShardId, Share, Step,
+    Chunk, Digest, GroupId, LogId, Manifest, Origin, Rank, RunId, Shard, ShardId, Step,
 };
 
 const FORMAT: u32 = 2;
@@ -18,7 +18,7 @@ struct Document {
     run: String,
     run_name: String,
     origin: Option<Origin>,
-    log_entry: Mark,
+    log_entry: LogId,
     step: Step,
     saved_in_term: u64,
     seed: u64,
@@ -33,7 +33,7 @@ struct Document {
 struct Entry {
     file: String,
     rank: Rank,
-    share: Share,
+    chunk: Chunk,
     start: u64,
     stop: u64,
     size_bytes: u64,
@@ -49,7 +49,7 @@ struct Span {
 
 /// The checksum is part of it, so that an object of this name never changes.
 pub fn object_name(shard: &Shard) -> String {
-    let ShardId { rank, share: Share { index, of }, .. } = shard.id;
+    let ShardId { rank, chunk: Chunk { index, of }, .. } = shard.id;
     let checksum = blake3::Hash::from_bytes(shard.checksum).to_hex();
     format!("{rank}.{index}-of-{of}.{}.safetensors", &checksum[..16])
 }
@@ -58,7 +58,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
     let entry = |shard: &Shard| Entry {
         file: object_name(shard),
         rank: shard.id.rank,
-        share: shard.id.share,
+        chunk: shard.id.chunk,
         start: shard.start,
         stop: shard.stop,
         size_bytes: shard.size_bytes,
@@ -73,7 +73,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         run: manifest.run.to_string(),
         run_name: manifest.run_name.clone(),
         origin: manifest.origin.clone(),
-        log_entry: manifest.mark,
+        log_entry: manifest.log_id,
         step: manifest.step,
         saved_in_term: manifest.saved_in_term,
         seed: manifest.seed,
@@ -121,7 +121,7 @@ pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
         run: RunId(hex(&document.run).ok_or("its run id is malformed")?),
         run_name: document.run_name,
         origin: document.origin,
-        mark: document.log_entry,
+        log_id: document.log_entry,
         step,
         saved_in_term: document.saved_in_term,
         seed: document.seed,
@@ -134,18 +134,18 @@ pub fn decode(bytes: &[u8]) -> Result<Manifest, String> {
 }
 
 fn decode_shard(step: Step, entry: &Entry) -> Option<Shard> {
-    let Entry { rank, share, start, stop, size_bytes, .. } = *entry;
+    let Entry { rank, chunk, start, stop, size_bytes, .. } = *entry;
     let digest = Digest(hex(&entry.digest)?);
     let checksum = blake3::Hash::from_hex(&entry.blake3).ok()?.into();
-    Some(Shard { id: ShardId { step, rank, share }, start, stop, size_bytes, digest, checksum })
+    Some(Shard { id: ShardId { step, rank, chunk }, start, stop, size_bytes, digest, checksum })
 }
 
-/// Whether every share of every rank is there once, in order.
+/// Whether every chunk of every rank is there once, in order.
 fn is_whole(shards: &[Shard], ranks: u32) -> bool {
     let lanes: Vec<_> = shards.chunk_by(|a, b| a.id.rank == b.id.rank).collect();
     let is_lane = |(rank, lane): (u32, &&[Shard])| {
         let of = lane.len() as u32;
-        (0..).zip(*lane).all(|(index, s)| (s.id.rank.0, s.id.share) == (rank, Share { index, of }))
+        (0..).zip(*lane).all(|(index, s)| (s.id.rank.0, s.id.chunk) == (rank, Chunk { index, of }))
     };
     ranks > 0 && lanes.len() == ranks as usize && (0..).zip(&lanes).all(is_lane)
 }
@@ -162,7 +162,7 @@ mod tests {
 
     fn sample() -> Manifest {
         let shard = |rank, index| Shard {
-            id: ShardId { step: Step(9), rank: Rank(rank), share: Share { index, of: 2 } },
+            id: ShardId { step: Step(9), rank: Rank(rank), chunk: Chunk { index, of: 2 } },
             start: 10,
             stop: 20,
             size_bytes: 300,
@@ -173,7 +173,7 @@ mod tests {
             run: RunId(u64::MAX),
             run_name: "kestrel".into(),
             origin: Some(Origin { store: "s3://old".into(), run: RunId(1), step: Step(2) }),
-            mark: Mark { term: 2, index: 31 },
+            log_id: LogId { term: 2, index: 31 },
             step: Step(9),
             saved_in_term: 3,
             seed: 7,

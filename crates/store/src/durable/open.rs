@@ -69,7 +69,7 @@ impl Store {
 }
 
 fn s3_builder(bucket: &str, settings: &[(&str, &str)]) -> object_store::Result<AmazonS3Builder> {
-    // The archivist retries too, on another host and with the newest checkpoint.
+    // The checkpoint manager retries too, on another host and with the newest checkpoint.
     let retry = RetryConfig {
         max_retries: 3,
         retry_timeout: Duration::from_secs(10),

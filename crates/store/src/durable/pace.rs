@@ -31,7 +31,7 @@ impl Pace {
     /// Waits until this range of the transfer may go: until the bytes before it are paid for.
     ///
     /// Paying first would leave the store idle while all transfers wait, and then hit it with all
-    /// of them at once. The archivist opens few enough that their first parts are a small burst.
+    /// of them at once. The checkpoint manager opens few enough that their first parts are a small burst.
     pub(super) async fn admit(&self, range: &std::ops::Range<u64>) {
         if let Some(link) = &self.link {
             link.admit_bulk((range.end - range.start) as usize).await;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{Mark, RunId, Step};
+use spareline_protocol::{LogId, RunId, Step};
 
 use super::{Store, StoreError};
 
@@ -17,7 +17,7 @@ pub struct StoredRun {
     pub step: Step,
     /// The log entries that its manifests show to be committed. The latest does not imply the
     /// others: a log that lost its end and went on has written later entries than those it lost.
-    pub marks: BTreeSet<Mark>,
+    pub log_ids: BTreeSet<LogId>,
 }
 
 /// The manifests that have been read so far, so that each is downloaded only once.
@@ -42,8 +42,8 @@ impl RunIndex {
             match store.manifest(id, step).await {
                 Ok(manifest) => {
                     let origin = manifest.origin.map(|origin| origin.run);
-                    let (name, marks) = (manifest.run_name, [manifest.mark].into());
-                    self.0.insert((id, step), StoredRun { id, name, origin, step, marks });
+                    let (name, log_ids) = (manifest.run_name, [manifest.log_id].into());
+                    self.0.insert((id, step), StoredRun { id, name, origin, step, log_ids });
                 }
                 Err(error @ StoreError::Unavailable(_)) => return Err(error),
                 Err(error) => damage = Some(error),
@@ -51,11 +51,11 @@ impl RunIndex {
         }
         // After an accepted loss, the highest step need not be the latest in the log.
         let manifests = self.0.values().filter(|run| run.id == id);
-        let latest = manifests.clone().max_by_key(|run| &run.marks);
-        let marks = manifests.flat_map(|run| run.marks.iter().copied()).collect();
+        let latest = manifests.clone().max_by_key(|run| &run.log_ids);
+        let log_ids = manifests.flat_map(|run| run.log_ids.iter().copied()).collect();
         match (latest, damage) {
             (None, Some(error)) => Err(error),
-            (latest, _) => Ok(latest.map(|latest| StoredRun { marks, ..latest.clone() })),
+            (latest, _) => Ok(latest.map(|latest| StoredRun { log_ids, ..latest.clone() })),
         }
     }
 }

@@ -9,13 +9,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_protocol::{Manifest, Mark, Origin, Step};
+use spareline_protocol::{LogId, Manifest, Origin, Step};
 use spareline_store::{Pace, RunIndex, Store, StoreError, read_origin};
 use tempfile::tempdir;
 
 use crate::{RUN, manifest, shard};
 
-/// What the archivist relies on, of either kind of store.
+/// What the checkpoint manager relies on, of either kind of store.
 async fn exercise(store: &Store) {
     let pace = Pace::unlimited();
     // Step 3 goes in parts. Steps 2 and 5 get no manifest.
@@ -164,16 +164,16 @@ fn ranges_of(bytes: Bytes) -> impl Fn(Range<u64>) -> Ready<Result<Bytes, StoreEr
 }
 
 #[tokio::test]
-async fn a_later_manifest_does_not_hide_the_mark_of_a_lost_one() {
+async fn a_later_manifest_does_not_hide_the_log_id_of_a_lost_one() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path().to_str().unwrap()).unwrap();
     // The log went back from the first mark, and went on in a new term while the store was absent.
-    let marks = [Mark { term: 1, index: 90 }, Mark { term: 2, index: 40 }];
-    for (step, mark) in [50, 20].into_iter().zip(marks) {
+    let log_ids = [LogId { term: 1, index: 90 }, LogId { term: 2, index: 40 }];
+    for (step, log_id) in [50, 20].into_iter().zip(log_ids) {
         let (shard, snapshot) = shard(step, 1000);
         store.upload(RUN, &shard, ranges_of(snapshot.bytes), &Pace::unlimited()).await.unwrap();
-        store.publish(&Manifest { mark, ..manifest(shard) }, &[]).await.unwrap();
+        store.publish(&Manifest { log_id, ..manifest(shard) }, &[]).await.unwrap();
     }
     let run = RunIndex::default().read(&store, RUN).await.unwrap().unwrap();
-    assert_eq!((run.step, run.marks), (Step(20), marks.into()));
+    assert_eq!((run.step, run.log_ids), (Step(20), log_ids.into()));
 }

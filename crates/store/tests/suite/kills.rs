@@ -1,4 +1,4 @@
-//! A keeper that is killed at any point of a save or a clean-up comes back with only sound shards.
+//! A shard store that is killed at any point of a save or a clean-up comes back with only sound shards.
 
 use std::{
     env, fs,
@@ -8,10 +8,10 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{Chore, Inventory};
+use spareline_protocol::{Inventory, StorageTask};
 use tempfile::tempdir;
 
-use crate::{keeper::Host, shard};
+use crate::{shard, shard_store::Host};
 
 const DIR_VARIABLE: &str = "SPARELINE_TEST_VICTIM_DIR";
 const SHARD_BYTES: usize = 300_000;
@@ -87,6 +87,7 @@ async fn victim() {
     for step in 1.. {
         let (shard, _) = host.save(step, SHARD_BYTES).await;
         println!("has {step}");
-        host.keeper.chore(Chore::Remove(before.replace(shard.id).into_iter().collect()));
+        host.shard_store
+            .storage_task(StorageTask::Remove(before.replace(shard.id).into_iter().collect()));
     }
 }

@@ -1,13 +1,13 @@
-//! The keeper and the store, against real files, real sockets and a real S3 server.
+//! The shard store and the store, against real files, real sockets and a real S3 server.
 
 mod durable;
 mod export;
-mod keeper;
 mod kills;
+mod shard_store;
 
 use bytes::Bytes;
 use spareline_host_core::Snapshot;
-use spareline_protocol::{Digest, Manifest, Mark, Rank, RunId, Shard, ShardId, Share, Step};
+use spareline_protocol::{Chunk, Digest, LogId, Manifest, Rank, RunId, Shard, ShardId, Step};
 
 const RUN: RunId = RunId(0xabc);
 
@@ -15,7 +15,7 @@ const RUN: RunId = RunId(0xabc);
 fn shard(step: u64, size_bytes: usize) -> (Shard, Snapshot) {
     let mut bytes = vec![0; size_bytes];
     blake3::Hasher::new().update(&step.to_le_bytes()).finalize_xof().fill(&mut bytes);
-    let id = ShardId { step: Step(step), rank: Rank(0), share: Share { index: 0, of: 1 } };
+    let id = ShardId { step: Step(step), rank: Rank(0), chunk: Chunk { index: 0, of: 1 } };
     let (start, stop, digest, checksum) = (0, 100, Digest(step), blake3::hash(&bytes).into());
     (
         Shard { id, start, stop, size_bytes: size_bytes as u64, digest, checksum },
@@ -28,7 +28,7 @@ fn manifest(shard: Shard) -> Manifest {
         run: RUN,
         run_name: "test".into(),
         origin: None,
-        mark: Mark { term: 1, index: shard.id.step.0 + 5 },
+        log_id: LogId { term: 1, index: shard.id.step.0 + 5 },
         step: shard.id.step,
         saved_in_term: 1,
         seed: 7,

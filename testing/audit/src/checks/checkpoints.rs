@@ -121,7 +121,7 @@ impl<'a> Copies<'a> {
     fn new(record: &'a Record) -> Copies<'a> {
         let mut copies: HashMap<_, Vec<_>> = HashMap::new();
         for history in &record.histories {
-            for (event, slot) in history.seated() {
+            for (event, slot) in history.assigned() {
                 if let Kind::Stored { step, start, stop } = event.kind {
                     let stored = Stored { index: event.index, rank: slot.map(|slot| slot.rank) };
                     copies

@@ -35,13 +35,13 @@ pub fn one_group(evidence @ &Evidence { record, log, timeline, .. }: &Evidence) 
 fn must_ride_out(evidence: &Evidence, faults: &[Fault], gap: usize) -> bool {
     let Evidence { run, record, timeline, incidents, .. } = evidence;
     let (from_t, to_t) = timeline.span(gap);
-    let roster = &timeline.commits[gap].groups;
+    let participants = &timeline.commits[gap].groups;
     let open = incidents.iter().zip(faults).filter(|(incident, fault)| {
         let healed = incident.full_strength_s.is_some_and(|after_s| fault.t + after_s < from_t);
         incident.onset.contains(&gap) || (fault.overlaps(from_t, to_t) && !healed)
     });
     let struck = open.flat_map(|(incident, _)| &incident.groups);
-    let struck = struck.filter(|group| roster.contains(group)).collect::<BTreeSet<_>>().len();
+    let struck = struck.filter(|group| participants.contains(group)).collect::<BTreeSet<_>>().len();
 
     // A coordinator that has only just returned may not be allowed to vote yet.
     let recent = |fault: &&Fault| fault.hides() && fault.overlaps(from_t - STALL_MAX_S, to_t);
@@ -49,7 +49,7 @@ fn must_ride_out(evidence: &Evidence, faults: &[Fault], gap: usize) -> bool {
     let down =
         coordinators.iter().filter(|name| faults.iter().filter(recent).any(|f| f.struck(name)));
     struck <= 1
-        && roster.len() - struck >= run.min_groups as usize
+        && participants.len() - struck >= run.min_groups as usize
         && 2 * down.count() < coordinators.len()
 }
 

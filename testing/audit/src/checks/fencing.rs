@@ -85,7 +85,7 @@ pub fn contributions(&Evidence { run, record, log, .. }: &Evidence) -> Check {
             let replay = restore.filter(|restore| step <= restore.head).map(|restore| &restore.id);
             let listed = log.commits.get(&step).is_some_and(|commit| commit.lists(slot.group));
             if !contributed {
-                // An understudy follows a slot for which another host contributes.
+                // A replacement follows a slot for which another host contributes.
                 let rivals = claims.get(&(slot, step.saturating_sub(1))).map_or(0, Vec::len) > 1;
                 check.require(!listed || replay.is_some() || rivals || run.partial, || {
                     format!("step {step} lists {slot}, but {name}, its only host, added nothing")

@@ -103,7 +103,7 @@ impl Record {
 
 impl History {
     /// Each event with the slot whose state the host holds after it.
-    pub fn seated(&self) -> impl Iterator<Item = (&Event, Option<Slot>)> {
+    pub fn assigned(&self) -> impl Iterator<Item = (&Event, Option<Slot>)> {
         self.events.iter().scan(None, |slot, event| {
             if let Some(holding) = event.kind.holding() {
                 *slot = Some(holding.slot);

@@ -111,7 +111,7 @@ fn a_lost_history_must_be_declared() {
 }
 
 #[test]
-fn an_understudy_may_follow_a_slot_that_another_host_works() {
+fn a_replacement_may_follow_a_slot_that_another_host_works() {
     let mut story = Story::new();
     story.hold("h31", (0, 1), (1016.1, 110), json!({"event": "resynced", "step": 11, "bytes": 9}));
     let applied = json!({"event": "applied", "step": 12, "contributed": false});

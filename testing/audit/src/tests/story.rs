@@ -42,7 +42,7 @@ fn commit_t(step: u64) -> f64 {
 }
 
 /// Who holds each slot after `step`.
-fn seats(step: u64) -> impl Iterator<Item = (String, (u32, u32))> {
+fn assigned_slots(step: u64) -> impl Iterator<Item = (String, (u32, u32))> {
     let slots = (0..4).flat_map(|group| [(group, 0), (group, 1)]);
     slots.filter_map(move |slot| match (slot, step) {
         ((3, 1), 6 | 7) => None,
@@ -54,7 +54,7 @@ fn seats(step: u64) -> impl Iterator<Item = (String, (u32, u32))> {
 impl Story {
     pub fn new() -> Story {
         let mut story = Story::blank();
-        for (host, slot) in seats(0) {
+        for (host, slot) in assigned_slots(0) {
             story.hold(&host, slot, (1000.0, 1), json!({"event": "restored", "step": 0}));
         }
         for step in 1..=LAST_STEP {
@@ -76,7 +76,8 @@ impl Story {
 
     fn blank() -> Story {
         let log: Vec<_> = (1..=LAST_STEP).map(groups).collect();
-        let hosts = seats(0).map(|(name, (group, _))| (name, group)).chain([("spare".into(), 3)]);
+        let hosts =
+            assigned_slots(0).map(|(name, (group, _))| (name, group)).chain([("spare".into(), 3)]);
         let hosts = hosts
             .map(|(name, at)| json!({"name": name, "role": "host", "domain": format!("d{at}")}));
         let coordinators = COORDINATORS.map(|name| json!({"name": name, "role": "coordinator"}));
@@ -104,7 +105,7 @@ impl Story {
         let (at, groups) = ((commit_t(step), step * 10), groups(step));
         self.steps.push(json!({"step": step, "groups": groups}));
         self.coordinators(at, json!({"event": "committed", "step": step, "groups": groups}));
-        for (host, slot) in seats(step) {
+        for (host, slot) in assigned_slots(step) {
             let contributed = groups.contains(&slot.0);
             self.hold(
                 &host,
@@ -136,11 +137,11 @@ impl Story {
     }
 
     fn kill_all(&mut self) {
-        let nodes: Vec<_> = seats(9).map(|(host, _)| host).collect();
+        let nodes: Vec<_> = assigned_slots(9).map(|(host, _)| host).collect();
         self.faults.push(json!({"t": 1009.5, "do": "kill", "nodes": nodes, "disk": "kept"}));
         self.faults.push(json!({"t": 1011.0, "do": "kill", "nodes": nodes, "undo": true}));
         self.coordinators((1012.0, 92), json!({"event": "restore", "id": 1, "step": 4}));
-        for (host, slot) in seats(9) {
+        for (host, slot) in assigned_slots(9) {
             self.hold(&host, slot, (1012.5, 92), json!({"event": "restored", "step": 4}));
             for step in 5..=9 {
                 // g3 stands in for another group in the steps that do not list it.

@@ -1,9 +1,9 @@
 //! The control plane at up to ten times Kestrel's size: launch, steady steps, the death of a
-//! captain and the death of the leader.
+//! relay and the death of the leader.
 
 mod plot;
 mod steady;
-pub mod troupe;
+pub mod stub_pool;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -12,11 +12,11 @@ use spareline_node::unix_seconds;
 use spareline_protocol::{RunSpec, Step};
 use tokio::time::sleep;
 
-use self::troupe::Troupe;
+use self::stub_pool::StubPool;
 use crate::{
     cluster::{COORDINATORS, Cluster, Site, until},
     figures::{quantile, row},
-    puppet::{StepTimes, Tally, trainer::JITTER},
+    stub_host::{StepTimes, Tally, trainer::JITTER},
     usage::{self, Usage},
 };
 
@@ -27,7 +27,7 @@ const HOSTS_PER_GROUP_WITH_SPARES: u32 = HOSTS_PER_GROUP + HOSTS_PER_GROUP / HOS
 const HOSTS_PER_PROCESS_MAX: u32 = 2_500;
 const SWEEP_GROUPS: [u32; 6] = [2, 6, 16, 48, 160, 480];
 
-/// Time commits, a captain's death and a failover, with many hosts and no gradients
+/// Time commits, a relay's death and a failover, with many hosts and no gradients
 #[derive(clap::Args)]
 pub struct Args {
     /// Of 64 hosts and 8 spares each. Kestrel has 48
@@ -48,7 +48,7 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     let Some(path) = &args.sweep else {
         let mut rig = Rig::launch(site, args.groups, args.compute_ms).await?;
         let steady = rig.time_steps(args.steps).await?;
-        rig.kill_a_captain().await?;
+        rig.kill_a_relay().await?;
         rig.kill_the_leader().await?;
         rig.check().await?;
         row("last vote to last host told, p99", format_ms(quantile(&steady.latencies_s, 0.99)));
@@ -67,9 +67,9 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
 }
 
 struct Rig {
-    /// The last holds only the captain of group 0, and the one before it the rest of that crew.
-    /// They show what a crew sees that does not share its threads, and the captain can die alone.
-    troupes: Vec<Troupe>,
+    /// The last holds only the relay of group 0, and the one before it the rest of that group.
+    /// They show what a group sees that does not share its threads, and the relay can die alone.
+    stub_pools: Vec<StubPool>,
     cluster: Cluster,
     groups: u32,
     hosts: u32,
@@ -88,7 +88,7 @@ impl Rig {
             hosts_per_domain: HOSTS_PER_DOMAIN,
             min_groups: groups * 3 / 4,
             checkpoint_every_steps: 0,
-            captains: Some(true),
+            relays: Some(true),
             ..RunSpec::default()
         };
         let (launched_t, hosts) = (unix_seconds(), groups * HOSTS_PER_GROUP_WITH_SPARES);
@@ -98,14 +98,15 @@ impl Rig {
         let each = hosts.div_ceil((cores * 7 / 8).max(1)).min(HOSTS_PER_PROCESS_MAX);
         let firsts = (HOSTS_PER_GROUP..hosts).step_by(each as usize);
         let ranges = firsts.map(|first| first..hosts.min(first + each));
-        let troupes = ranges.chain([1..HOSTS_PER_GROUP, 0..1]);
-        let troupes = troupes.map(|range| Troupe::start(range, compute_ms, &cluster.addresses));
-        let troupes = troupes.collect::<Result<Vec<_>>>()?;
-        row("hosts", format!("{hosts} in {groups} groups and {} processes", troupes.len()));
+        let stub_pools = ranges.chain([1..HOSTS_PER_GROUP, 0..1]);
+        let stub_pools =
+            stub_pools.map(|range| StubPool::start(range, compute_ms, &cluster.addresses));
+        let stub_pools = stub_pools.collect::<Result<Vec<_>>>()?;
+        row("hosts", format!("{hosts} in {groups} groups and {} processes", stub_pools.len()));
 
         let compute = Duration::from_millis(compute_ms);
         let step = Step(0);
-        let mut rig = Self { troupes, cluster, groups, hosts, compute, step, killed_hosts: 0 };
+        let mut rig = Self { stub_pools, cluster, groups, hosts, compute, step, killed_hosts: 0 };
         let (first, size) = rig.next_commit().await?;
         let took_s = first.told_t - launched_t;
         row("launch to first commit", format!("{took_s:.1} s, with {size} groups"));
@@ -115,8 +116,8 @@ impl Rig {
 
     fn tally(&mut self) -> Result<Tally> {
         let mut tally = Tally::default();
-        for troupe in &mut self.troupes {
-            tally.add(troupe.tally()?);
+        for stub_pool in &mut self.stub_pools {
+            tally.add(stub_pool.tally()?);
         }
         Ok(tally)
     }
@@ -145,18 +146,18 @@ impl Rig {
         Ok(tally)
     }
 
-    async fn kill_a_captain(&mut self) -> Result<()> {
-        let captain = self.troupes.pop();
+    async fn kill_a_relay(&mut self) -> Result<()> {
+        let relay = self.stub_pools.pop();
         let before = self.await_votes().await?;
         let killed_t = unix_seconds();
-        drop(captain);
+        drop(relay);
         (self.hosts, self.killed_hosts) = (self.hosts - 1, self.killed_hosts + 1);
         let (times, _) = self.next_commit().await?;
         let mut steps_without = 1;
         while self.next_commit().await?.1 < self.groups {
             steps_without += 1;
         }
-        row("a captain's death to the next commit", format_ms(times.told_t - killed_t));
+        row("a relay's death to the next commit", format_ms(times.told_t - killed_t));
         row("  steps without its group", steps_without);
         row("  new connections", self.tally()?.connections - before.connections);
         Ok(())

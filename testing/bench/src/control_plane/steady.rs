@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use spareline_node::unix_seconds;
 
-use super::{Rig, Troupe};
+use super::{Rig, StubPool};
 use crate::{
     figures::{latencies, row},
     history,
@@ -21,18 +21,18 @@ pub(super) struct Steady {
 /// The way of one commit, in seconds after the last vote.
 struct Way {
     logged_s: f64,
-    captains_told_s: f64,
+    relays_told_s: f64,
     hosts_told_s: f64,
-    /// In the crew that does not share its threads with a thousand other hosts.
-    lone_captain_told_s: f64,
-    lone_crew_told_s: f64,
+    /// In the group that does not share its threads with a thousand other hosts.
+    lone_relay_told_s: f64,
+    lone_group_told_s: f64,
 }
 
 impl Rig {
     pub(super) async fn time_steps(&mut self, steps: u64) -> Result<Steady> {
         let name = self.cluster.status().await?.coordinator;
         let leader = self.cluster.pid(&name);
-        let pids: Vec<_> = self.troupes.iter().map(Troupe::pid).collect();
+        let pids: Vec<_> = self.stub_pools.iter().map(StubPool::pid).collect();
         let hosts_cpu_s = || pids.iter().map(|&pid| Ok(Usage::of(pid)?.cpu_s)).sum::<Result<f64>>();
         let (began_t, leader_before, hosts_before_s) =
             (unix_seconds(), Usage::of(leader)?, hosts_cpu_s()?);
@@ -57,13 +57,15 @@ impl Rig {
         ensure!(times.told >= self.hosts, "only {} heard of step {step}", times.told);
         let commits = history::times(&self.cluster.history(leader), "committed");
         let logged_t = commits.get(&step.0).context("the leader has lost the step")?;
-        let [.., crew, captain] = &mut self.troupes[..] else { unreachable!("both are started") };
+        let [.., members, relay] = &mut self.stub_pools[..] else {
+            unreachable!("both are started")
+        };
         Ok(Way {
             logged_s: logged_t - times.voted_t,
-            captains_told_s: times.captains_told_t - times.voted_t,
+            relays_told_s: times.relays_told_t - times.voted_t,
             hosts_told_s: times.latency_s(),
-            lone_captain_told_s: captain.tally()?.steps[&step].told_t - times.voted_t,
-            lone_crew_told_s: crew.tally()?.steps[&step].told_t - times.voted_t,
+            lone_relay_told_s: relay.tally()?.steps[&step].told_t - times.voted_t,
+            lone_group_told_s: members.tally()?.steps[&step].told_t - times.voted_t,
         })
     }
 }
@@ -73,17 +75,17 @@ fn describe(mut ways: Vec<Way>) {
         row(label, latencies(&ways.iter().map(of).collect::<Vec<_>>()));
     };
     stage("last vote to the commit", |way| way.logged_s);
-    stage("  to the last captain told", |way| way.captains_told_s);
+    stage("  to the last relay told", |way| way.relays_told_s);
     stage("  to the last host told", |way| way.hosts_told_s);
-    stage("  to a crew with threads of its own", |way| way.lone_crew_told_s);
-    stage("    of that, after its captain heard", |way| {
-        way.lone_crew_told_s - way.lone_captain_told_s
+    stage("  to a group with threads of its own", |way| way.lone_group_told_s);
+    stage("    of that, after its relay heard", |way| {
+        way.lone_group_told_s - way.lone_relay_told_s
     });
     ways.sort_by(|a, b| b.hosts_told_s.total_cmp(&a.hosts_told_s));
     for (way, label) in ways.iter().zip(["the worst step", "  the second", "  the third"]) {
-        let [logged, captains, hosts] =
-            [way.logged_s, way.captains_told_s, way.hosts_told_s].map(|seconds| seconds * 1e3);
-        let stages = format!("commit {logged:.0} ms, captains {captains:.0} ms, all {hosts:.0} ms");
+        let [logged, relays, hosts] =
+            [way.logged_s, way.relays_told_s, way.hosts_told_s].map(|seconds| seconds * 1e3);
+        let stages = format!("commit {logged:.0} ms, relays {relays:.0} ms, all {hosts:.0} ms");
         row(label, stages);
     }
 }

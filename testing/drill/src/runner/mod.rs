@@ -25,19 +25,19 @@ use tokio::{
 };
 
 use crate::{
-    aim::{Fitness, Scene},
+    aim::{ClusterView, Fitness},
     director::Director,
     fleet::Fleet,
     histories::Histories,
+    hook_server::{HookServer, Incoming, Reached},
     launch::{self, Launcher},
     layout::{Layout, NodeId},
-    lookout::Lookout,
     progress::{Progress, Tone},
     record::Record,
     scenario::{Action, Scenario},
     schedule,
     stage::Stage,
-    switchboard::{Incoming, Reached, Switchboard},
+    status_poller::StatusPoller,
     usage::{self, Sample},
 };
 
@@ -90,7 +90,7 @@ struct Drill {
     scenario: Rc<Scenario>,
     stage: Stage,
     director: Director,
-    lookout: Lookout,
+    status_poller: StatusPoller,
     histories: Histories,
     progress: Progress,
     network: Network,
@@ -115,10 +115,10 @@ struct Drill {
 impl Drill {
     fn new(scenario: Rc<Scenario>, record: Record, program: &Path) -> anyhow::Result<Self> {
         let layout = Arc::new(Layout::new(&scenario));
-        let switchboard = Switchboard::listen(&record.path("scratch"), Arc::clone(&layout))
+        let hook_server = HookServer::listen(&record.path("scratch"), Arc::clone(&layout))
             .context("cannot listen for the nodes' hooks")?;
         let launcher =
-            Launcher::prepare(program, Rc::clone(&scenario), record.clone(), switchboard.path())?;
+            Launcher::prepare(program, Rc::clone(&scenario), record.clone(), hook_server.path())?;
         let security =
             Security::from_flags(launcher.credentials().as_deref(), Role::Operator, false)?;
         let network = Network::new(OBSERVER, security);
@@ -128,7 +128,7 @@ impl Drill {
         let histories = followed.map(|node| record.history(layout.name(node)));
         Ok(Self {
             director: Director::new(schedule::blows(&scenario)),
-            lookout: Lookout::start(client, Arc::clone(&layout)),
+            status_poller: StatusPoller::start(client, Arc::clone(&layout)),
             histories: Histories::new(histories),
             progress: Progress::new(scenario.cluster.groups),
             network,
@@ -147,7 +147,7 @@ impl Drill {
                 Arc::clone(&layout),
                 record,
                 Fleet::new(launcher, layout),
-                switchboard,
+                hook_server,
             ),
             scenario,
         })
@@ -169,7 +169,7 @@ impl Drill {
             biased;
             () = sleep_until(wake.into()) => self.tick().await?,
             _ = self.child_ended.recv() => self.reap()?,
-            incoming = self.stage.switchboard.next() => match incoming {
+            incoming = self.stage.hook_server.next() => match incoming {
                 Incoming::Hello(node, peer) => self.stage.on_hello(node, peer),
                 Incoming::Reached(reached) => self.on_reached(reached).await?,
             },
@@ -188,18 +188,18 @@ impl Drill {
         self.arm_ahead().await;
         if let Some(now) = self.now() {
             if self.director.comes_due(self.directed, now) {
-                self.lookout.refresh().await;
+                self.status_poller.refresh().await;
                 self.reap()?;
             }
-            let scene = self.scene();
-            self.director.advance(now, &mut self.stage, &scene)?;
+            let cluster_view = self.cluster_view();
+            self.director.advance(now, &mut self.stage, &cluster_view)?;
             self.directed = Some(now);
         }
         let gap = usage::gap(self.stage.layout.nodes().len());
         if self.began.is_some() && self.sampled.elapsed() > gap && self.sampling.is_empty() {
             self.sample();
         }
-        self.progress.show(&self.lookout.view().status, self.share_done());
+        self.progress.show(&self.status_poller.view().status, self.share_done());
         self.next_tick = Instant::now() + TICK;
         Ok(())
     }
@@ -233,16 +233,16 @@ impl Drill {
         }
     }
 
-    /// What the lookout saw, less what the drill knows to be out of date.
-    fn scene(&self) -> Scene {
-        let mut scene = self.lookout.view().scene.clone();
+    /// What the status poller saw, less what the drill knows to be out of date.
+    fn cluster_view(&self) -> ClusterView {
+        let mut cluster_view = self.status_poller.view().cluster_view.clone();
         let is_running = |&node: &NodeId| self.stage.fitness(node, Action::Pause) == Fitness::Fit;
-        scene.leader = scene.leader.filter(is_running);
-        scene
+        cluster_view.leader = cluster_view.leader.filter(is_running);
+        cluster_view
     }
 
     async fn on_reached(&mut self, reached: Reached) -> anyhow::Result<()> {
-        let Reached { node, moment, donor, .. } = reached;
+        let Reached { node, moment, recovery_source, .. } = reached;
         if self.now().is_some_and(|now| self.director.comes_due(self.directed, now)) {
             // The node has noticed before the drill that a fault is due.
             self.tick().await?;
@@ -255,20 +255,22 @@ impl Drill {
             return Ok(());
         }
         if matches!(moment, Moment::Resync | Moment::Restore) {
-            self.lookout.refresh().await;
+            self.status_poller.refresh().await;
         }
-        let mut scene = self.scene();
+        let mut cluster_view = self.cluster_view();
         match moment {
-            Moment::Commit => scene.leader = Some(node),
+            Moment::Commit => cluster_view.leader = Some(node),
             Moment::Resync => {
-                scene.joiners = [node].into();
-                scene.donors =
-                    donor.and_then(|it| self.stage.with_incarnation(it)).into_iter().collect();
+                cluster_view.joiners = [node].into();
+                cluster_view.recovery_sources = recovery_source
+                    .and_then(|it| self.stage.with_incarnation(it))
+                    .into_iter()
+                    .collect();
             }
             _ => {}
         }
         let now = self.now().unwrap_or_default();
-        self.director.on_moment(now, (node, moment), &mut self.stage, &scene)?;
+        self.director.on_moment(now, (node, moment), &mut self.stage, &cluster_view)?;
         // Let other nodes' new switches go out before this one is released.
         task::yield_now().await;
         drop(reached);
@@ -281,7 +283,7 @@ impl Drill {
             self.stirred = Instant::now();
             if strike.line.action == Action::Drain && !strike.line.undo {
                 for host in strike.line.nodes {
-                    self.drains.spawn(self.lookout.insist(Command::Drain { host }));
+                    self.drains.spawn(self.status_poller.insist(Command::Drain { host }));
                 }
             }
         }

@@ -32,7 +32,7 @@ impl Drill {
                 self.note("faults were undone after the end, in order to read the outcome".into());
                 self.director.undo(&mut self.stage, |_| true)?;
             }
-            self.gather_for(self.patience(), last, &mut crop).await?;
+            self.gather_for(self.timeout(), last, &mut crop).await?;
         }
         let record = self.stage.record.clone();
         crop.log.map(|log| harvest::write_steps(&record, &log)).transpose()?;
@@ -47,7 +47,7 @@ impl Drill {
 
     /// Whether the scenario has itself destroyed every copy of the log. The run must then stay paused.
     fn has_erased_the_log(&self) -> bool {
-        self.lookout.view().status.has_no_log
+        self.status_poller.view().status.has_no_log
             && self.stage.layout.coordinators().all(|node| self.stage.was_emptied(node))
     }
 
@@ -72,20 +72,20 @@ impl Drill {
 
     async fn gather(&mut self, last: Step, crop: &mut Crop) -> anyhow::Result<()> {
         // Until the hold is logged, a leader could commit a step behind the drill's back.
-        if self.lookout.view().status.current && !self.is_hold_settled() {
+        if self.status_poller.view().status.current && !self.is_hold_settled() {
             bail!("the leader has not logged the hold");
         }
-        let log = self.lookout.client().known_log().await?;
+        let log = self.status_poller.client().known_log().await?;
         let step = log.last().map_or(Step(0), |span| span.last);
         self.read_histories();
         let is_short = step < last.max(self.histories.step());
         // A leader's short log is a breach, for the checker to see. Another's is merely stale.
-        crop.log = Some(log).filter(|_| !is_short || self.lookout.view().status.current);
+        crop.log = Some(log).filter(|_| !is_short || self.status_poller.view().status.current);
         if is_short {
             bail!("the coordinators that answer know the log only up to step {step}");
         }
 
-        self.lookout.refresh().await;
+        self.status_poller.refresh().await;
         let (count, ranks) =
             (self.scenario.model.parameters, self.scenario.cluster.hosts_per_group);
         crop.parameters.take_if(|parameters| parameters.step != step);
@@ -109,12 +109,12 @@ impl Drill {
     /// No vote has checked a bit that flipped after the last one, so hosts with faults come late.
     /// Hosts without a slot come last: a run that halts lets go of every slot.
     fn holders(&self, rank: Rank) -> Vec<Peer> {
-        let seats = self.scene().seats;
-        let roster = self.histories.latest.as_ref().map_or(&[][..], |commit| &commit.groups);
+        let assigned_slots = self.cluster_view().assigned_slots;
+        let participants = self.histories.latest.as_ref().map_or(&[][..], |commit| &commit.groups);
         let rate = |node| {
             let (faults, peer) = self.stage.witness(node)?;
-            let slot = seats.get(&node);
-            let is_out = slot.is_none_or(|slot| !roster.contains(&slot.group));
+            let slot = assigned_slots.get(&node);
+            let is_out = slot.is_none_or(|slot| !participants.contains(&slot.group));
             let order = (slot.is_none(), faults, is_out);
             slot.is_none_or(|slot| slot.rank == rank).then_some((order, peer))
         };

@@ -13,8 +13,8 @@ use crate::progress::Tone;
 /// A run whose time is up waits this long for one more commit.
 const LAST_COMMIT_WAIT: Duration = Duration::from_secs(30);
 /// How long nodes get to start, restore or answer, when nothing is meant to be in their way.
-const PATIENCE: Duration = Duration::from_secs(60);
-const PATIENCE_PER_HOST: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_secs(60);
+const TIMEOUT_PER_HOST: Duration = Duration::from_millis(50);
 
 impl Drill {
     pub(super) async fn perform(&mut self) -> anyhow::Result<()> {
@@ -28,7 +28,7 @@ impl Drill {
         self.description.skipped_draws = self.director.skipped_draws;
         self.progress.say(Tone::Plain, format!("the run ends at step {}", self.histories.step()));
 
-        let status = self.lookout.view().status.clone();
+        let status = self.status_poller.view().status.clone();
         if !matches!(status.state, State::Training | State::Reduced | State::Held) {
             let hint = status.hint.map(|hint| format!("; {hint}")).unwrap_or_default();
             self.note(format!("at the end: {}{hint}", status.summary));
@@ -48,10 +48,10 @@ impl Drill {
         }
     }
 
-    pub(super) fn patience(&self) -> Duration {
+    pub(super) fn timeout(&self) -> Duration {
         let (cluster, step) = (&self.scenario.cluster, self.description.ideal_step_s());
         let own_s = cluster.spare_warmup_s + 10.0 * step.unwrap_or_default();
-        PATIENCE + PATIENCE_PER_HOST * cluster.hosts() as u32 + Duration::from_secs_f64(own_s)
+        TIMEOUT + TIMEOUT_PER_HOST * cluster.hosts() as u32 + Duration::from_secs_f64(own_s)
     }
 
     /// Turns the event loop until `is_done` or the deadline, and says whether it was the former.
@@ -71,7 +71,7 @@ impl Drill {
 
     fn ask_to_hold(&mut self, after: Step) {
         self.hold = tokio::task::JoinSet::new();
-        self.hold.spawn(self.lookout.insist(Command::Hold { after: Some(after) }));
+        self.hold.spawn(self.status_poller.insist(Command::Hold { after: Some(after) }));
     }
 
     /// Whether the leader has answered the hold. It refuses one only if the run is over anyway.
@@ -82,7 +82,7 @@ impl Drill {
 
     /// Begins the run. This happens once: coordinators that later come back empty must wait.
     async fn initialize(&mut self) -> anyhow::Result<()> {
-        let (client, init) = (self.lookout.client().clone(), Init::within(self.patience()));
+        let (client, init) = (self.status_poller.client().clone(), Init::within(self.timeout()));
         let mut beginning = tokio::task::JoinSet::new();
         beginning.spawn(async move { client.init(init).await });
         loop {
@@ -104,7 +104,7 @@ impl Drill {
             format!("{name}: starting {coordinators} coordinators, {shape} and {spares} spares"),
         );
         self.description.launched_t = Some(unix_seconds());
-        let deadline = Instant::now() + self.patience();
+        let deadline = Instant::now() + self.timeout();
 
         self.stage.launch(layout.coordinators());
         self.initialize().await?;
@@ -117,8 +117,8 @@ impl Drill {
         if !self.turn_until(deadline, |drill| drill.began.is_some()).await? {
             bail!(
                 "no step was committed in {} s: {}\n\nhint: the nodes' logs are in {}",
-                self.patience().as_secs(),
-                self.lookout.view().status.summary,
+                self.timeout().as_secs(),
+                self.status_poller.view().status.summary,
                 self.stage.record.path("logs").display(),
             );
         }
@@ -151,14 +151,14 @@ impl Drill {
         let mut restore = None;
         while self.histories.step() < last {
             self.turn().await?;
-            let now_restoring = self.lookout.view().status.restore;
+            let now_restoring = self.status_poller.view().status.restore;
             let has_more = self.now().is_some_and(|now| self.director.next_after(now).is_some());
             if std::mem::replace(&mut restore, now_restoring) != now_restoring || has_more {
                 self.stirred = Instant::now();
             }
-            if self.stirred.elapsed() > self.patience() {
+            if self.stirred.elapsed() > self.timeout() {
                 let (step, why) =
-                    (self.histories.step(), self.lookout.view().status.summary.clone());
+                    (self.histories.step(), self.status_poller.view().status.summary.clone());
                 self.fail(format!("the run got to step {step} of {last}, and no further: {why}"));
                 self.description.ended_t = Some(unix_seconds());
                 self.ask_to_hold(step);

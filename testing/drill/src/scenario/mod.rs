@@ -62,7 +62,7 @@ pub struct Cluster {
     /// Whether the run makes credentials and uses them on every connection.
     #[serde(default)]
     pub tls: bool,
-    pub captains: Option<bool>,
+    pub relays: Option<bool>,
     /// The durable tier. Unset: a folder in the record.
     pub store: Option<String>,
 }
@@ -162,7 +162,7 @@ impl Scenario {
             link_mbit: cluster.link_mbit,
             resync_mbit: cluster.resync_mbit,
             store_mbit: cluster.store_mbit,
-            captains: cluster.captains,
+            relays: cluster.relays,
             ..default
         }
     }

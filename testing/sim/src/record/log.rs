@@ -2,18 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::Mark;
+use spareline_protocol::LogId;
 
 use crate::{record::branches::Branches, time::Time};
 
 #[derive(Default)]
 pub struct LogRecord {
     pub branches: Branches,
-    pub began: Option<Mark>,
+    pub began: Option<LogId>,
     /// The last committed entry of each branch. There is one, unless entries have been lost.
-    pub tips: Vec<Mark>,
+    pub tips: Vec<LogId>,
     /// The first committed entry of each branch but the original one.
-    pub forks: Vec<Mark>,
+    pub forks: Vec<LogId>,
     /// On all branches together.
     pub steps_committed: u64,
     /// An operator has run `accept-loss`, which overrides any proof.
@@ -21,9 +21,9 @@ pub struct LogRecord {
     /// The highest index that had been written while too many disks were bad.
     pub exposed_up_to: Option<u64>,
     /// By coordinator process, the committed entries that it was shown, and when it first was.
-    pub proofs: BTreeMap<u64, BTreeMap<Mark, Time>>,
+    pub proofs: BTreeMap<u64, BTreeMap<LogId, Time>>,
     /// Which coordinator process proposed each entry, and when.
-    pub proposals: BTreeMap<Mark, (u64, Time)>,
+    pub proposals: BTreeMap<LogId, (u64, Time)>,
 }
 
 impl LogRecord {
@@ -37,12 +37,12 @@ impl LogRecord {
         !self.forks.is_empty()
     }
 
-    /// Whether the judge's replay covers the log that ends at `mark`. The replay follows the run
+    /// Whether the judge's replay covers the log that ends at `log_id`. The replay follows the run
     /// onto its first new branch, but not onto a second.
-    pub fn is_replayed(&self, mark: Mark) -> bool {
+    pub fn is_replayed(&self, log_id: LogId) -> bool {
         match self.forks[..] {
             [] => true,
-            [first] => self.branches.holds(mark, first),
+            [first] => self.branches.holds(log_id, first),
             _ => false,
         }
     }

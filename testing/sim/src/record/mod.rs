@@ -1,4 +1,4 @@
-//! What the judge remembers of a run. The checks that use it are in `judge`.
+//! What the judge remembers of a run. The checks that use it are in `checker`.
 
 pub mod branches;
 pub mod log;
@@ -7,7 +7,7 @@ pub mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{Digest, Epoch, Mark, RestoreId, Shard, Slot, Step};
+use spareline_protocol::{Digest, Generation, LogId, RestoreId, Shard, Slot, Step};
 
 use crate::{
     record::{
@@ -30,7 +30,7 @@ pub enum Expect {
 }
 
 #[derive(Default)]
-pub struct Judge {
+pub struct Checker {
     pub expect: Expect,
     pub counts: Counts,
     pub breach: Option<Breach>,
@@ -38,12 +38,12 @@ pub struct Judge {
     pub store: StoreRecord,
     pub replay: Replay,
     /// The latest entry that any coordinator has applied, and the life of the first that did.
-    pub latest: (Mark, Option<u64>),
+    pub latest: (LogId, Option<u64>),
     /// The step that the hosts' state is at.
     pub position: Step,
     pub restore: RestoreId,
-    pub settled_by: Mark,
-    pub votes: BTreeMap<(Epoch, Step, Slot), Digest>,
+    pub settled_by: LogId,
+    pub votes: BTreeMap<(Generation, Step, Slot), Digest>,
     pub checkpoints: BTreeMap<Step, Vec<Shard>>,
     /// Checkpoints that a crash has at some time left without any copy of a shard.
     pub lost_checkpoints: BTreeSet<Step>,
@@ -70,7 +70,7 @@ pub struct Judge {
     pub may_exceed_budget: bool,
 }
 
-impl Judge {
+impl Checker {
     pub fn new(shape: &Shape) -> Self {
         Self { replay: Replay::new(shape), ..Self::default() }
     }
@@ -83,7 +83,7 @@ impl Judge {
 #[derive(Default)]
 pub struct StoreRecord {
     /// For each manifest in the store, the log entry that it was made from.
-    pub manifests: BTreeMap<Step, Mark>,
+    pub manifests: BTreeMap<Step, LogId>,
     /// The newest checkpoint that the log has called durable, unless a fault has damaged it since.
     pub durable: Option<Step>,
     /// The manifests that a fault has deleted.

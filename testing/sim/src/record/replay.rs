@@ -1,6 +1,6 @@
 //! The judge's own replay of the committed steps.
 
-use spareline_protocol::{Digest, GroupSet, Mark, Part, Rank, Step};
+use spareline_protocol::{Digest, GroupSet, LogId, Part, Rank, Step};
 
 use crate::{model::Slice, shape::Shape};
 
@@ -8,7 +8,7 @@ use crate::{model::Slice, shape::Shape};
 #[derive(Default)]
 pub struct Replay {
     /// From step 1.
-    log: Vec<(Mark, GroupSet)>,
+    log: Vec<(LogId, GroupSet)>,
     /// From step 0, then by rank.
     states: Vec<Vec<Slice>>,
     digests: Vec<Vec<Digest>>,
@@ -35,7 +35,7 @@ impl Replay {
         self.digests.get(step.0 as usize).map(|digests| digests[rank.index()])
     }
 
-    pub fn entry(&self, step: Step) -> Option<&(Mark, GroupSet)> {
+    pub fn entry(&self, step: Step) -> Option<&(LogId, GroupSet)> {
         self.log.get((step.0 as usize).checked_sub(1)?)
     }
 
@@ -44,7 +44,7 @@ impl Replay {
         self.states.push(state);
     }
 
-    pub fn push(&mut self, mark: Mark, groups: &GroupSet, measures_sum: bool) {
+    pub fn push(&mut self, log_id: LogId, groups: &GroupSet, measures_sum: bool) {
         let mut state = self.states[self.log.len()].clone();
         let parts = groups.iter().map(|group| Part { group, batch: self.batches[group.index()] });
         let sum_of = |slice: &Slice| slice.add_up(parts.clone().map(|part| slice.gradient(part)));
@@ -55,13 +55,13 @@ impl Replay {
             slice.update(sum, groups.len() as u32, norm_squared);
         }
         groups.iter().for_each(|group| self.batches[group.index()] += 1);
-        self.log.push((mark, groups.clone()));
+        self.log.push((log_id, groups.clone()));
         self.note(state);
     }
 
     /// Takes back the steps that were committed after this entry, and returns their number.
-    pub fn rewind_to(&mut self, entry: Mark) -> usize {
-        let kept = self.log.partition_point(|(mark, _)| *mark <= entry);
+    pub fn rewind_to(&mut self, entry: LogId) -> usize {
+        let kept = self.log.partition_point(|(log_id, _)| *log_id <= entry);
         let lost = self.log.split_off(kept);
         for group in lost.iter().flat_map(|(_, groups)| groups.iter()) {
             self.batches[group.index()] -= 1;

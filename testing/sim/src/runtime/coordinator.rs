@@ -6,7 +6,7 @@ use spareline_consensus::{self as consensus, Evidence, Replica, ReplicaId};
 use spareline_coordinator_core::coordinator::{
     Config, Coordinator, Effect, Event, LinkId, ReplicaMessage,
 };
-use spareline_protocol::{Mark, Now, Up};
+use spareline_protocol::{LogId, Now, Up};
 
 use crate::{
     shape::RUN,
@@ -64,10 +64,10 @@ impl World {
             return;
         }
         let is_readable = !self.is_store_down() && !self.is_store_absent();
-        let marks = self.judge.store.manifests.values().copied().filter(|_| is_readable);
-        for mark in Vec::from_iter(marks) {
-            self.judge_proof(node, mark);
-            let evidence = Evidence { run: RUN, mark, source: "the store".into() };
+        let log_ids = self.checker.store.manifests.values().copied().filter(|_| is_readable);
+        for log_id in Vec::from_iter(log_ids) {
+            self.check_proof(node, log_id);
+            let evidence = Evidence { run: RUN, log_id, source: "the store".into() };
             self.tell_coordinator(node, Event::Evidence(evidence));
         }
         self.after(READ_STORE_EVERY, node, Local::ReadStore);
@@ -77,7 +77,7 @@ impl World {
     pub(crate) fn wake_coordinator(&mut self, node: Node) -> Option<Now> {
         self.tell_coordinator(node, Event::Wake);
         // The operator repeats `spareline init` until the log has begun, and never afterwards.
-        if self.coordinators.iter().all(|coordinator| coordinator.persisted == Mark::default()) {
+        if self.coordinators.iter().all(|coordinator| coordinator.persisted == LogId::default()) {
             self.tell_coordinator(node, Event::Init(RUN));
         }
         let coordinator = self.coordinator_mut(node);
@@ -90,11 +90,11 @@ impl World {
 
     pub(crate) fn coordinator_receives(&mut self, node: Node, id: ConnectionId, packet: Packet) {
         if let Packet::Up(up) = &packet {
-            self.judge_testimonies(node, up);
+            self.check_last_seen_entries(node, up);
         }
         let (links, link) = (&mut self.coordinator_mut(node).links, LinkId(id.0 as u64));
         let event = if let Packet::Up(up) = packet {
-            if matches!(up, Up::Testimony(_)) {
+            if matches!(up, Up::LastSeen(_)) {
                 links.insert(id);
             }
             Event::Up(link, up)
@@ -114,20 +114,20 @@ impl World {
         let Some(machine) = &mut coordinator.machine else { return };
         let was_leading = machine.leader().is_some();
         let effects = machine.handle(now, event);
-        if let Some((leader, ledger)) = machine.leader().zip(machine.ledger()) {
+        if let Some((leader, run_state)) = machine.leader().zip(machine.run_state()) {
             leader
-                .check_invariants(ledger)
+                .check_invariants(run_state)
                 .unwrap_or_else(|rule| panic!("a leader must keep this rule: {rule}"));
         }
         let (wake_at, is_leading) = (machine.wake_at(), machine.leader().is_some());
         for effect in &effects {
             if let (Effect::Persist(write), true) = (effect, is_leading) {
-                self.judge_proposals(node, write);
+                self.check_proposals(node, write);
             }
         }
         self.coordinator_mut(node).effects.extend(effects);
         if is_leading && !was_leading {
-            self.judge_election(node);
+            self.check_election(node);
         }
         self.set_alarm(node, wake_at);
         self.carry_out_effects(node);
@@ -138,7 +138,7 @@ impl World {
         if let Some(Effect::Persist(write)) = coordinator.effects.pop_front() {
             let before = coordinator.disk.last();
             coordinator.write(write.clone());
-            self.judge_write(node, before, &write);
+            self.check_write(node, before, &write);
         }
         self.processes[node.0].is_syncing = false;
         self.carry_out_effects(node);
@@ -165,7 +165,7 @@ impl World {
                         self.send(id.listener(), Packet::Down(down.clone()));
                     }
                 }
-                Effect::Changed { mark, change, .. } => self.judge_change(node, mark, &change),
+                Effect::Changed { log_id, change, .. } => self.check_change(node, log_id, &change),
                 Effect::Rejected { from, step, why, .. } => self.trace_story(|world| {
                     let from = world.host_name(node, from);
                     format!("the leader rejects the vote of {from} for step {step}: {why}")

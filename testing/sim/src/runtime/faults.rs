@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use spareline_coordinator_core::coordinator;
 use spareline_host_core as host;
-use spareline_protocol::{Command, Mark, RunId};
+use spareline_protocol::{Command, LogId, RunId};
 
 use crate::{
     state::{
-        event::{Errand, Happening, KeeperWork, Local},
+        event::{Errand, Happening, Local, ShardStoreWork},
         fault::Fault,
         process::Node,
     },
@@ -18,14 +18,14 @@ use crate::{
 
 impl World {
     pub fn inflict(&mut self, fault: Fault, lasting: Duration) {
-        self.judge.counts.faults += 1;
-        let number = self.judge.counts.faults;
+        self.checker.counts.faults += 1;
+        let number = self.checker.counts.faults;
         self.trace_event(|world| {
             format!("FAULT {number}: {} for {lasting:?}", world.describe(&fault))
         });
         self.faults.push((number, fault.clone()));
         self.agenda.add(self.now + lasting, Happening::Undo(number));
-        self.judge_fault(&fault);
+        self.check_fault(&fault);
         match fault {
             Fault::Crash { node, disk, loses_power } => {
                 self.kill(node, loses_power);
@@ -34,7 +34,7 @@ impl World {
                     self.note_lost_checkpoints();
                 } else {
                     self.coordinator_mut(node).swap_disk(disk);
-                    self.judge_budget();
+                    self.check_budget();
                 }
             }
             Fault::Pause(node) => self.review_pause(node),
@@ -58,10 +58,10 @@ impl World {
             Fault::StoreRot if !self.store.shards.is_empty() => {
                 let shard = self.dice.pick(&Vec::from_iter(self.store.shards.iter().copied()));
                 self.store.shards.remove(&shard);
-                self.judge.store.durable.take_if(|step| *step == shard.id.step);
+                self.checker.store.durable.take_if(|step| *step == shard.id.step);
             }
             Fault::StoreEmptied => {
-                let record = &mut self.judge.store;
+                let record = &mut self.checker.store;
                 record.deleted.extend(std::mem::take(&mut self.store).manifests);
                 (record.manifests, record.durable) = Default::default();
                 self.note_lost_checkpoints();
@@ -80,7 +80,7 @@ impl World {
         };
         let (_, fault) = self.faults.remove(place);
         self.trace_event(|world| format!("UNDO {number}: {}", world.describe(&fault)));
-        self.judge_fault(&fault);
+        self.check_fault(&fault);
         match fault {
             Fault::Crash { node, .. } => self.start(node),
             Fault::Pause(node) => self.review_pause(node),
@@ -89,7 +89,9 @@ impl World {
             Fault::Clock { node, .. } if self.is_up(node) => {
                 self.set_clock(node, Duration::ZERO, 100)
             }
-            Fault::DiskFull(node) => self.keep_after(Duration::ZERO, node, KeeperWork::TakeStock),
+            Fault::DiskFull(node) => {
+                self.keep_after(Duration::ZERO, node, ShardStoreWork::TakeStock)
+            }
             Fault::Slow(node, _) if self.is_host(node) => self.speed_up(node),
             Fault::Hold => self.command(Command::Resume),
             _ => {}
@@ -120,11 +122,13 @@ impl World {
     }
 
     fn rot(&mut self, node: Node) {
-        let keeper = &mut self.hosts[node.0].disk.keeper;
-        if !keeper.shards.is_empty() {
-            keeper.rotten.insert(self.dice.pick(&Vec::from_iter(keeper.shards.keys().copied())));
+        let shard_store = &mut self.hosts[node.0].disk.shard_store;
+        if !shard_store.shards.is_empty() {
+            shard_store
+                .rotten
+                .insert(self.dice.pick(&Vec::from_iter(shard_store.shards.keys().copied())));
             let found_after = self.dice.between(secs(1), secs(30));
-            self.keep_after(found_after, node, KeeperWork::Scrub);
+            self.keep_after(found_after, node, ShardStoreWork::Scrub);
         }
     }
 
@@ -212,9 +216,9 @@ impl World {
     }
 
     /// What a stray host finds in its folder.
-    pub(crate) fn foreign_folder(&self, node: Node) -> Option<(RunId, Mark)> {
+    pub(crate) fn foreign_folder(&self, node: Node) -> Option<(RunId, LogId)> {
         self.faults.iter().find_map(|(number, fault)| match *fault {
-            Fault::Stray(stray, mark) if stray == node => Some((RunId(*number), mark)),
+            Fault::Stray(stray, log_id) if stray == node => Some((RunId(*number), log_id)),
             _ => None,
         })
     }

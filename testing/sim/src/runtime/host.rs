@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_host_core::{Config, Effect, Event, Host, MemberId, Route};
-use spareline_protocol::{Identity, Incarnation, Mark, Model, Now, Peer, Request, Up};
+use spareline_protocol::{Identity, Incarnation, LogId, Model, Now, Peer, Request, Up};
 
 use crate::{
     record::verdict::Rule,
@@ -42,7 +42,7 @@ impl World {
             domain: format!("d{}", host.domain),
             run_name: None,
             peer,
-            wish: host.wish,
+            placement_hint: host.placement_hint,
             last_step: self.shape.last_step,
         };
         let model = Model { parameters: self.shape.parameters, facts: Vec::new() };
@@ -63,12 +63,12 @@ impl World {
     pub(crate) fn run_errand(&mut self, node: Node, errand: Errand) {
         match errand {
             Errand::Task(number) => self.go_on_with_task(node, number),
-            Errand::Snapshot(id, share) => {
-                let snapshot = self.take_snapshot(node, share);
+            Errand::Snapshot(id, chunk) => {
+                let snapshot = self.take_snapshot(node, chunk);
                 self.tell_host(node, Event::Snapshot(id, snapshot));
             }
             Errand::Save(id, shard) => self.save(node, id, shard),
-            Errand::Keeper(work) => self.keep(node, *work),
+            Errand::ShardStore(work) => self.keep(node, *work),
             Errand::Event(event) => self.tell_host(node, *event),
         }
     }
@@ -125,7 +125,7 @@ impl World {
 
     fn carry_out(&mut self, node: Node, effect: Effect) {
         match effect {
-            Effect::Dial { coordinators, captain } => self.keep_routes(node, coordinators, captain),
+            Effect::Dial { coordinators, relay } => self.keep_routes(node, coordinators, relay),
             Effect::Up(route, up) => self.send_up(node, route, up),
             Effect::ToMembers(members, down) => {
                 for MemberId(id) in members {
@@ -149,29 +149,29 @@ impl World {
             }
             Effect::Task(task) => self.begin_task(node, task),
             Effect::Cancel => self.cancel_task(node),
-            Effect::Snapshot(id, share) => self.begin_snapshot(node, Errand::Snapshot(id, share)),
+            Effect::Snapshot(id, chunk) => self.begin_snapshot(node, Errand::Snapshot(id, chunk)),
             Effect::Save(id, shard, _) => self.begin_snapshot(node, Errand::Save(id, shard)),
             Effect::Fetch(source) => self.begin_fetch(node, source),
-            Effect::Chore(chore) => self.do_chore(node, chore),
+            Effect::StorageTask(storage_task) => self.do_storage_task(node, storage_task),
             Effect::Joined(..) if self.hosts[node.0].is_stray => {
                 self.breach(Rule::Fence, format!("{} is let in from another run", self.name(node)));
             }
             Effect::Joined(run, _) => {
                 let disk = &mut self.hosts[node.0].disk;
-                disk.synced = Some(*disk.remembered.get_or_insert((run, Mark::default())));
-                self.start_keeper(node);
+                disk.synced = Some(*disk.remembered.get_or_insert((run, LogId::default())));
+                self.start_shard_store(node);
             }
-            Effect::Remember { mark, sync } => {
+            Effect::Remember { log_id, sync } => {
                 let disk = &mut self.hosts[node.0].disk;
                 // The sync runs in the background, and is taken to last until the next.
                 if sync {
                     disk.synced = disk.remembered;
                 }
-                disk.remembered = disk.remembered.map(|(run, _)| (run, mark));
+                disk.remembered = disk.remembered.map(|(run, _)| (run, log_id));
             }
-            Effect::Record(mark, record) => self.judge_record(node, mark, &record),
+            Effect::Record(log_id, record) => self.check_record(node, log_id, &record),
             Effect::End(ending) => {
-                self.judge_ending(node, &ending);
+                self.check_ending(node, &ending);
                 let delay = self.dice.between(ms(1), ms(300));
                 self.after(delay, node, Local::Exit);
             }
@@ -184,7 +184,7 @@ impl World {
             let me = self.peer_of(node).incarnation;
             for (from, request) in requests {
                 if let (true, Request::Vote(vote)) = (*from == me, request) {
-                    self.judge_vote(node, vote);
+                    self.check_vote(node, vote);
                 }
             }
         }
@@ -206,10 +206,9 @@ impl World {
         id
     }
 
-    fn keep_routes(&mut self, node: Node, coordinators: bool, captain: Option<Peer>) {
+    fn keep_routes(&mut self, node: Node, coordinators: bool, relay: Option<Peer>) {
         let direct = (0..self.coordinators.len()).filter(|_| coordinators).map(Route::Coordinator);
-        let wanted: Vec<_> =
-            direct.chain(captain.map(Route::Captain)).map(Purpose::Route).collect();
+        let wanted: Vec<_> = direct.chain(relay.map(Route::Relay)).map(Purpose::Route).collect();
         let unwanted = self.hosts[node.0].dialled.extract_if(.., |purpose, _| {
             matches!(purpose, Purpose::Route(_)) && !wanted.contains(purpose)
         });

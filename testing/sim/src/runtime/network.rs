@@ -50,7 +50,7 @@ impl World {
     pub(crate) fn dial(&mut self, from: Node, purpose: Purpose, delay: Duration) -> ConnectionId {
         let to = match purpose {
             Purpose::Route(Route::Coordinator(index)) => Node(self.hosts.len() + index),
-            Purpose::Route(Route::Captain(to)) | Purpose::Lane { to, .. } => Self::node_of(to),
+            Purpose::Route(Route::Relay(to)) | Purpose::Lane { to, .. } => Self::node_of(to),
         };
         let end =
             |node| End { node, is_closed: false, coming: VecDeque::new(), is_receiving: false };
@@ -71,7 +71,7 @@ impl World {
         let Connection { purpose, dial_until, .. } = self.connections[id.0];
         let is_there = match purpose {
             Purpose::Route(Route::Coordinator(_)) => self.is_up(to),
-            Purpose::Route(Route::Captain(to)) | Purpose::Lane { to, .. } => self.is_running(to),
+            Purpose::Route(Route::Relay(to)) | Purpose::Lane { to, .. } => self.is_running(to),
         };
         let answers = self.can_talk(from, to) && !self.process(to).is_off;
         if answers && is_there {
@@ -100,8 +100,8 @@ impl World {
             return self.propagate(side, packet);
         };
         let bytes = match *message {
-            PeerMessage::State { share, piece, .. } => {
-                self.shape.share_bytes(share) / u64::from(piece.of)
+            PeerMessage::State { chunk, piece, .. } => {
+                self.shape.chunk_bytes(chunk) / u64::from(piece.of)
             }
             _ => payload.len() as u64,
         };
@@ -120,10 +120,10 @@ impl World {
         }
         let (from, to) = (self.node_at(side), self.node_at(side.other()));
         let mut arrival = self.now + self.latency(from, to);
-        // The delay is drawn once for each share. Its other pieces follow the first.
+        // The delay is drawn once for each chunk. Its other pieces follow the first.
         if matches!(&packet, Packet::Peer(_, PeerMessage::State { piece, .. }, _) if piece.index == 0)
         {
-            arrival += self.dice.up_to(self.shape.share_time);
+            arrival += self.dice.up_to(self.shape.chunk_time);
         }
         let coming = &mut self.end(side.other()).coming;
         coming.push_back((arrival, packet));

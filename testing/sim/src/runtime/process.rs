@@ -65,7 +65,7 @@ impl World {
         let process = &mut self.processes[node.0];
         (process.life, process.is_off) = (None, loses_power);
         if self.is_host(node) {
-            self.judge.steps_since_loss = 0;
+            self.checker.steps_since_loss = 0;
             self.hosts[node.0].shut_down(loses_power);
         } else {
             self.coordinator_mut(node).shut_down();

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Debug};
 
-use spareline_coordinator_core::ledger::{CatalogChange, Change};
+use spareline_coordinator_core::run_state::{CatalogChange, Change};
 use spareline_host_core::Record;
 use spareline_protocol::HostId;
 
@@ -68,10 +68,11 @@ impl World {
         });
     }
 
-    /// The name that a coordinator's ledger has for a host.
+    /// The name that a coordinator's run state has for a host.
     pub(crate) fn host_name(&self, by: Node, host: HostId) -> String {
-        let record =
-            self.ledger_of(by).and_then(|ledger| ledger.seating().hosts().nth(host.index()));
+        let record = self
+            .run_state_of(by)
+            .and_then(|run_state| run_state.assignments().hosts().nth(host.index()));
         record.map_or_else(|| host.to_string(), |(_, record)| record.name.clone())
     }
 
@@ -83,12 +84,12 @@ impl World {
             let name = |host| world.host_name(by, host);
             match *change {
                 Change::Joined(host) => format!("join {}", name(host)),
-                Change::Seated { host, slot: Some(slot) } => {
-                    format!("seat {} in {slot}", name(host))
+                Change::Assigned { host, slot: Some(slot) } => {
+                    format!("slot {} in {slot}", name(host))
                 }
-                Change::Seated { host, slot: None } => format!("unseat {}", name(host)),
-                Change::Understudy { host, slot } => {
-                    format!("understudy {} for {slot}", name(host))
+                Change::Assigned { host, slot: None } => format!("unassign {}", name(host)),
+                Change::Replacement { host, slot } => {
+                    format!("replacement {} for {slot}", name(host))
                 }
                 Change::Dismissed(host) => format!("dismiss {}", name(host)),
                 // The shorter traces leave out the measurements, which any change would shift.
@@ -98,8 +99,8 @@ impl World {
                 Change::Fault { fault, .. } => {
                     format!("blame {}: {}", name(fault.host), fault.cause)
                 }
-                Change::Roster { epoch, ref roster, .. } => {
-                    format!("epoch {epoch} roster={roster:?}")
+                Change::Participants { generation, ref participants, .. } => {
+                    format!("generation {generation} participant set={participants:?}")
                 }
                 Change::Committed { step, ref groups, .. } => {
                     format!("commit step={step} groups={groups:?}")
@@ -147,10 +148,10 @@ impl World {
                 machines.clone().filter_map(|machine| machine.replica().gated()).collect();
             let warnings: Vec<_> = machines
                 .filter_map(|machine| {
-                    Some(machine.leader()?.archivist().warnings(|host| host.to_string()))
+                    Some(machine.leader()?.checkpoint_manager().warnings(|host| host.to_string()))
                 })
                 .collect();
-            let phase = world.ledger().map(|ledger| ledger.phase());
+            let phase = world.run_state().map(|run_state| run_state.phase());
             format!("STATUS phase={phase:?} gates={gates:?} warnings={warnings:?}")
         });
     }

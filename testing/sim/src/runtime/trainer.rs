@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_host_core::{Done, Event, Snapshot, Task, TaskProgress};
-use spareline_protocol::{Peer, Share};
+use spareline_protocol::{Chunk, Peer};
 
 use crate::{
     model::Slice,
@@ -28,9 +28,11 @@ fn changes_state(task: &Task) -> bool {
 /// Whether two hosts' tasks are the same collective call.
 fn is_same_call(one: &Task, other: &Task) -> bool {
     match (one, other) {
-        (Task::Warm(a), Task::Warm(b)) => (a.version, &a.peers) == (b.version, &b.peers),
-        (Task::Compute { step, part, crew }, Task::Compute { step: s, part: p, crew: c }) => {
-            (step, part, crew.version) == (s, p, c.version)
+        (Task::Rendezvous(a), Task::Rendezvous(b)) => {
+            (a.version, &a.peers) == (b.version, &b.peers)
+        }
+        (Task::Compute { step, part, members }, Task::Compute { step: s, part: p, members: c }) => {
+            (step, part, members.version) == (s, p, c.version)
         }
         (Task::Exchange { round: a, .. }, Task::Exchange { round: b, .. }) => a == b,
         _ => false,
@@ -40,16 +42,16 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
 impl World {
     pub(super) fn begin_task(&mut self, node: Node, task: Task) {
         self.trace_message(node, "->", &task);
-        self.judge_task(node, &task);
+        self.check_task(node, &task);
         let shape = &self.shape;
         let takes = match &task {
             Task::Compute { .. } => {
                 shape.compute_time.mul_f64(1.0 + shape.jitter * self.dice.fraction())
             }
-            Task::Warm(crew) if !crew.peers.is_empty() => {
+            Task::Rendezvous(members) if !members.peers.is_empty() => {
                 shape.meeting_time + self.dice.up_to(shape.warm_time / 20)
             }
-            Task::Prepare { .. } | Task::Warm(_) => self.dice.up_to(shape.warm_time),
+            Task::Prepare { .. } | Task::Rendezvous(_) => self.dice.up_to(shape.warm_time),
             Task::Exchange { .. } => self.dice.up_to(shape.latency * 2),
             _ => self.dice.up_to(shape.compute_time / 25),
         } * self.slowdown(node);
@@ -94,11 +96,13 @@ impl World {
     /// Those who must all be in this call before any of them can leave it.
     fn company(&self, task: &Task) -> Vec<Peer> {
         match task {
-            Task::Warm(crew) | Task::Compute { crew, .. } if self.shape.has_collectives => {
-                crew.peers.clone()
+            Task::Rendezvous(members) | Task::Compute { members, .. }
+                if self.shape.has_collectives =>
+            {
+                members.peers.clone()
             }
             Task::Exchange { round, lane, .. } => {
-                round.roster.iter().filter_map(|group| lane[group.index()]).collect()
+                round.participants.iter().filter_map(|group| lane[group.index()]).collect()
             }
             _ => Vec::new(),
         }
@@ -183,18 +187,18 @@ impl World {
                 (*slice, trainer.is_unchecked) = (Slice::seeded(shape, slice.rank()), true);
                 Done::Changed
             }
-            Task::Install(shares) => {
-                shares.iter().for_each(|share| slice.install(share));
+            Task::Install(chunks) => {
+                chunks.iter().for_each(|chunk| slice.install(chunk));
                 Done::Changed
             }
             Task::Digest => {
                 trainer.is_unchecked = false;
                 Done::Digest(slice.digest())
             }
-            Task::Warm(crew) => {
-                trainer.slot = Some(crew.slot);
-                let is_alone = crew.peers.is_empty();
-                Done::Warm { after: self.dice.up_to(shape.warm_time * u32::from(is_alone)) }
+            Task::Rendezvous(members) => {
+                trainer.slot = Some(members.slot);
+                let is_alone = members.peers.is_empty();
+                Done::Rendezvous { after: self.dice.up_to(shape.warm_time * u32::from(is_alone)) }
             }
             Task::Compute { part, .. } => {
                 let mut words = slice.gradient(part);
@@ -240,14 +244,14 @@ impl World {
         if trainer.running.as_ref().is_some_and(|running| changes_state(&running.task)) {
             self.breach(Rule::Trainer, format!("{} copies a changing state", self.name(node)));
         }
-        let delay = self.dice.up_to(self.shape.share_time.min(self.shape.compute_time / 2));
+        let delay = self.dice.up_to(self.shape.chunk_time.min(self.shape.compute_time / 2));
         self.after(delay, node, Local::Host(errand));
     }
 
-    pub(super) fn take_snapshot(&mut self, node: Node, share: Share) -> Option<Snapshot> {
+    pub(super) fn take_snapshot(&mut self, node: Node, chunk: Chunk) -> Option<Snapshot> {
         let trainer = &mut self.hosts[node.0].trainer;
         trainer.snapshots_open -= 1;
-        let snapshot = trainer.slice.snapshot(share);
+        let snapshot = trainer.slice.snapshot(chunk);
         (!self.gives_up(node)).then_some(snapshot)
     }
 }

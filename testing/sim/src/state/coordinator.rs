@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use spareline_consensus::{Image, Write};
 use spareline_coordinator_core::coordinator::{Coordinator, Effect};
-use spareline_protocol::Mark;
+use spareline_protocol::LogId;
 
 use crate::state::{connection::ConnectionId, fault::Disk};
 
@@ -24,7 +24,7 @@ pub struct CoordinatorNode {
     pub before_last_writes: Image,
     pub last_writes: VecDeque<Write>,
     /// The highest entry, and the highest index, that any of its disks has held.
-    pub persisted: Mark,
+    pub persisted: LogId,
     pub highest_index: u64,
     /// How its disk went back, until it has caught up again.
     pub bad_disk: Option<Disk>,

@@ -2,7 +2,7 @@
 
 use spareline_coordinator_core::coordinator::{self};
 use spareline_host_core::{Event, SnapshotId};
-use spareline_protocol::{Shard, ShardId, Share, Source, Ticket};
+use spareline_protocol::{Chunk, JobId, Shard, ShardId, Source};
 
 use crate::{
     state::{
@@ -44,16 +44,16 @@ pub enum Local {
 pub enum Errand {
     /// The task with this number.
     Task(u64),
-    Snapshot(SnapshotId, Share),
+    Snapshot(SnapshotId, Chunk),
     Save(SnapshotId, ShardId),
-    Keeper(Box<KeeperWork>),
+    ShardStore(Box<ShardStoreWork>),
     Event(Box<Event>),
 }
 
-pub enum KeeperWork {
+pub enum ShardStoreWork {
     Store(Shard),
     Fetch(Source),
-    Job(Ticket),
+    Job(JobId),
     Scrub,
     TakeStock,
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::Mark;
+use spareline_protocol::LogId;
 
 use crate::state::process::Node;
 
@@ -28,7 +28,7 @@ pub enum Fault {
     },
     Pause(Node),
     /// The host runs with the folder of another run, in which it had got as far as this entry.
-    Stray(Node, Mark),
+    Stray(Node, LogId),
     /// Nothing gets from one side to the other. If the cut `severs`, connections across it time
     /// out; else they only stall.
     Cut {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use spareline_coordinator_core::archive::ModelKeeper;
+use spareline_coordinator_core::checkpointing::ModelShardStore;
 use spareline_host_core::Host;
-use spareline_protocol::{Mark, RunId, Wish};
+use spareline_protocol::{LogId, PlacementHint, RunId};
 
 use crate::{
     shape::Shape,
@@ -18,16 +18,16 @@ use crate::{
 
 #[derive(Clone, Default)]
 pub struct HostDisk {
-    pub keeper: ModelKeeper,
-    pub remembered: Option<(RunId, Mark)>,
+    pub shard_store: ModelShardStore,
+    pub remembered: Option<(RunId, LogId)>,
     /// What a loss of power leaves of `remembered`.
-    pub synced: Option<(RunId, Mark)>,
+    pub synced: Option<(RunId, LogId)>,
 }
 
 impl HostDisk {
     /// The latest log entry that the host remembers.
-    pub fn mark(&self) -> Option<Mark> {
-        self.remembered.map(|(_, mark)| mark)
+    pub fn log_id(&self) -> Option<LogId> {
+        self.remembered.map(|(_, log_id)| log_id)
     }
 }
 
@@ -35,7 +35,7 @@ impl HostDisk {
 pub struct HostNode {
     pub name: String,
     pub domain: u32,
-    pub wish: Wish,
+    pub placement_hint: PlacementHint,
     pub disk: HostDisk,
     pub backup: HostDisk,
 
@@ -46,7 +46,7 @@ pub struct HostNode {
     pub link: Link,
     /// What it has dialled. `None` for a peer that was lost, and that is dialled on demand.
     pub dialled: BTreeMap<Purpose, Option<ConnectionId>>,
-    pub has_keeper: bool,
+    pub has_shard_store: bool,
 }
 
 impl HostNode {
@@ -57,15 +57,18 @@ impl HostNode {
             .flat_map(|domain| (0..size + shape.spares_per_domain).map(move |nth| (domain, nth)));
         let host = |(domain, nth)| {
             let slot = if nth < size { slots.next() } else { None };
-            let wish =
-                if shape.has_wishes { slot.map_or(Wish::Spare, Wish::Slot) } else { Wish::Any };
-            Self { name: format!("d{domain}h{nth}"), domain, wish, ..Self::default() }
+            let placement_hint = if shape.has_placement_hints {
+                slot.map_or(PlacementHint::Spare, PlacementHint::Slot)
+            } else {
+                PlacementHint::Any
+            };
+            Self { name: format!("d{domain}h{nth}"), domain, placement_hint, ..Self::default() }
         };
         places.map(host).collect()
     }
 
     pub fn shut_down(&mut self, loses_power: bool) {
-        (self.machine, self.trainer, self.has_keeper) = (None, Trainer::default(), false);
+        (self.machine, self.trainer, self.has_shard_store) = (None, Trainer::default(), false);
         self.dialled.clear();
         self.link = Link::default();
         if loses_power {

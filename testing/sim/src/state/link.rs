@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::state::{
     connection::{ConnectionId, Packet},
-    event::KeeperWork,
+    event::ShardStoreWork,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,7 +16,7 @@ pub enum Flow {
 /// What happens once a transfer's last byte has been sent.
 pub enum Cargo {
     Packet(ConnectionId, Packet),
-    Checkpoint(KeeperWork),
+    Checkpoint(ShardStoreWork),
 }
 
 #[derive(Default)]

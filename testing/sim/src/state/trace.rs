@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Debug};
 
-use spareline_coordinator_core::ledger::Change;
+use spareline_coordinator_core::run_state::Change;
 
 use crate::time::Time;
 

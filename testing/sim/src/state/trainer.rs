@@ -30,7 +30,7 @@ pub struct Running {
 impl Trainer {
     pub fn is_preparing(&self) -> bool {
         self.running.as_ref().is_some_and(|running| match &running.task {
-            Task::Warm(crew) => crew.peers.is_empty(),
+            Task::Rendezvous(members) => members.peers.is_empty(),
             task => matches!(task, Task::Prepare { .. }),
         })
     }

@@ -6,7 +6,7 @@ use spareline_store::{Contents, Export};
 
 use super::{
     bytes_bar,
-    shelf::{Place, describe},
+    locator::{Place, describe},
 };
 use crate::exit::Exit;
 
@@ -37,12 +37,12 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         let hint = "name a new file in a folder that you may write to";
         Refusal::new(format!("cannot write {out}: {error}"), hint)
     })?;
-    let shelf = args.place.search().await?;
-    let found = shelf.pick(args.step, "--run")?;
+    let locator = args.place.search().await?;
+    let found = locator.pick(args.step, "--run")?;
 
     let bar = bytes_bar(format!("exporting step {}", found.step), found.size_bytes());
     for (nth, (shard, _)) in found.shards.iter().enumerate() {
-        let bytes = shelf.read(found, nth).await;
+        let bytes = locator.read(found, nth).await;
         let added = bytes.and_then(|bytes| export.add(&bytes));
         added.with_context(|| {
             let hint = "a live run keeps few checkpoints: hold it first, or try another --step";

@@ -3,7 +3,7 @@ use std::io::{self, Write};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
-use super::shelf::{Found, Place};
+use super::locator::{Found, Place};
 use crate::exit::Exit;
 
 /// Show the complete checkpoints, oldest first
@@ -21,17 +21,17 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
-    let shelf = args.place.search().await?;
-    shelf.unreadable.iter().for_each(|why| eprintln!("warning: {why}"));
+    let locator = args.place.search().await?;
+    locator.unreadable.iter().for_each(|why| eprintln!("warning: {why}"));
     let mut out = io::stdout().lock();
     if args.json {
-        writeln!(out, "{:#}", shelf.checkpoints.iter().map(to_json).collect::<Value>())?;
+        writeln!(out, "{:#}", locator.checkpoints.iter().map(to_json).collect::<Value>())?;
         return Ok(Exit::Success);
     }
-    if shelf.checkpoints.is_empty() {
+    if locator.checkpoints.is_empty() {
         eprintln!("there is no complete checkpoint yet");
     }
-    for of_run in shelf.checkpoints.chunk_by(|a, b| a.run == b.run) {
+    for of_run in locator.checkpoints.chunk_by(|a, b| a.run == b.run) {
         let Found { run, run_name, origin, .. } = &of_run[0];
         let origin = origin.as_ref().map(|o| format!(", from step {} of run {}", o.step, o.run));
         writeln!(out, "run {run} ({run_name}){}", origin.unwrap_or_default())?;

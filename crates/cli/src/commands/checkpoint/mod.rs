@@ -1,9 +1,9 @@
 mod export;
 mod forget_store;
 mod list;
+mod locator;
 mod origin;
 mod save;
-mod shelf;
 mod verify;
 
 use indicatif::{ProgressBar, ProgressStyle};

@@ -5,7 +5,7 @@ use std::{fs, io, path::Path};
 use anyhow::Context;
 use spareline_protocol::{Origin, Refusal, RunSpec};
 
-use super::shelf::Shelf;
+use super::locator::Locator;
 
 /// In a coordinator's folder. The store moves on, and a restart must mean the same checkpoint.
 const REMEMBERED: &str = "origin.json";
@@ -54,13 +54,13 @@ impl FromStore {
         } else {
             std::path::absolute(location)?.display().to_string()
         };
-        let mut shelf = Shelf::of_store(&store).await?;
-        shelf.keep_run(self.from_run.as_deref());
+        let mut locator = Locator::of_store(&store).await?;
+        locator.keep_run(self.from_run.as_deref());
         // The manifest that cannot be read may be the newest.
-        if let Some(why) = shelf.unreadable.first().filter(|_| self.from_step.is_none()) {
+        if let Some(why) = locator.unreadable.first().filter(|_| self.from_step.is_none()) {
             anyhow::bail!(Refusal::new(why.clone(), "name a sound checkpoint with --from-step"));
         }
-        let found = shelf.pick(self.from_step, "--from-run")?;
+        let found = locator.pick(self.from_step, "--from-run")?;
         let origin = Origin { store, run: found.run, step: found.step };
         tracing::info!(run = %origin.run, step = %origin.step, "starting from a checkpoint");
         Ok(origin)

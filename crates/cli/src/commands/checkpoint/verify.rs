@@ -6,7 +6,7 @@ use spareline_store::{Pace, check_remote};
 
 use super::{
     bytes_bar,
-    shelf::{Found, Holder, Place, Shelf, describe},
+    locator::{Found, Holder, Locator, Place, describe},
 };
 use crate::exit::Exit;
 
@@ -30,25 +30,25 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
-    let shelf = args.place.search().await?;
-    let mut all_sound = shelf.unreadable.is_empty();
-    for why in &shelf.unreadable {
+    let locator = args.place.search().await?;
+    let mut all_sound = locator.unreadable.is_empty();
+    for why in &locator.unreadable {
         writeln!(io::stdout(), "{why}")?;
     }
-    let chosen = if args.step.is_some() || (shelf.checkpoints.is_empty() && all_sound) {
-        std::slice::from_ref(shelf.pick(args.step, "--run")?)
+    let chosen = if args.step.is_some() || (locator.checkpoints.is_empty() && all_sound) {
+        std::slice::from_ref(locator.pick(args.step, "--run")?)
     } else {
-        &shelf.checkpoints
+        &locator.checkpoints
     };
     for found in chosen {
-        let flaws = verify(&shelf, found).await;
+        let flaws = verify(&locator, found).await;
         // A live run clears old checkpoints, perhaps while one is being read.
         let is_it = |other: &Found| {
             (other.run, other.step) == (found.run, found.step)
                 && (other.on_disks, other.in_store) >= (found.on_disks, found.in_store)
         };
         let verdict = if flaws.is_empty() {
-            format!("{} shards are sound{}", found.shards.len(), scope(&shelf, found))
+            format!("{} shards are sound{}", found.shards.len(), scope(&locator, found))
         } else if !args.place.search().await?.checkpoints.iter().any(is_it) {
             "replaced by a newer one meanwhile".into()
         } else {
@@ -60,8 +60,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     Ok(Exit::judged(all_sound))
 }
 
-fn scope(shelf: &Shelf, found: &Found) -> &'static str {
-    match (found.on_disks, found.in_store, shelf.store.is_some()) {
+fn scope(locator: &Locator, found: &Found) -> &'static str {
+    match (found.on_disks, found.in_store, locator.store.is_some()) {
         (true, true, true) => " on the disks and in the store",
         (true, true, false) => " on the disks; pass --store to check the store",
         (true, false, _) => " on the disks",
@@ -70,17 +70,17 @@ fn scope(shelf: &Shelf, found: &Found) -> &'static str {
     }
 }
 
-async fn verify(shelf: &Shelf, found: &Found) -> Vec<String> {
+async fn verify(locator: &Locator, found: &Found) -> Vec<String> {
     let bar = &bytes_bar(format!("verifying step {}", found.step), found.size_bytes());
     let checks = stream::iter(&found.shards).map(|(shard, holders)| async move {
-        let flaws = flaws_of(shelf, found, shard, holders).await;
+        let flaws = flaws_of(locator, found, shard, holders).await;
         bar.inc(shard.size_bytes);
         flaws.into_iter().map(|flaw| format!("{}: {flaw}", describe(shard))).collect::<Vec<_>>()
     });
     let mut flaws = checks.buffered(SHARDS_AT_ONCE).concat().await;
     bar.finish_and_clear();
     // A live run's list comes from its log, but a start from the store needs the manifest.
-    if let Some(store) = shelf.store.as_ref().filter(|_| found.in_store)
+    if let Some(store) = locator.store.as_ref().filter(|_| found.in_store)
         && let Err(error) = store.manifest(found.run, found.step).await
     {
         flaws.push(error.to_string());
@@ -88,10 +88,15 @@ async fn verify(shelf: &Shelf, found: &Found) -> Vec<String> {
     flaws
 }
 
-async fn flaws_of(shelf: &Shelf, found: &Found, shard: &Shard, holders: &[Holder]) -> Vec<String> {
+async fn flaws_of(
+    locator: &Locator,
+    found: &Found,
+    shard: &Shard,
+    holders: &[Holder],
+) -> Vec<String> {
     let mut flaws = Vec::new();
     for Holder { name, address } in holders {
-        let Some((network, address)) = shelf.network.as_ref().zip(*address) else {
+        let Some((network, address)) = locator.network.as_ref().zip(*address) else {
             flaws.push(format!("{name} is down"));
             continue;
         };
@@ -101,7 +106,7 @@ async fn flaws_of(shelf: &Shelf, found: &Found, shard: &Shard, holders: &[Holder
             Err(error) => flaws.push(format!("{name} does not answer: {error}")),
         }
     }
-    if let Some(store) = shelf.store.as_ref().filter(|_| found.in_store)
+    if let Some(store) = locator.store.as_ref().filter(|_| found.in_store)
         && let Err(error) = store.download(found.run, shard, &Pace::unlimited()).await
     {
         flaws.push(error.to_string());

@@ -23,7 +23,8 @@ impl Progress {
     /// What to print, now that the status has changed from `before`.
     pub fn lines(&mut self, before: &Status, status: &Status, now: Instant) -> Vec<String> {
         let mut lines = Vec::new();
-        let has_changed = (status.state, &status.roster) != (before.state, &before.roster);
+        let has_changed =
+            (status.state, &status.participants) != (before.state, &before.participants);
         let is_due = self.reported_at.is_none_or(|at| now - at > PROGRESS_EVERY);
         if has_changed || status.step > before.step && is_due {
             lines.push(progress_line(status));
@@ -48,7 +49,7 @@ impl Progress {
                 ));
             }
         }
-        let back = self.absent.extract_if(.., |group| status.roster.contains(group));
+        let back = self.absent.extract_if(.., |group| status.participants.contains(group));
         lines.extend(back.map(|group| format!("{group} is back")));
     }
 }
@@ -96,7 +97,7 @@ mod tests {
     #[test]
     fn an_eviction_is_reported_once_even_if_its_group_is_already_back() {
         let (mut progress, mut lines) = (Progress::default(), Vec::new());
-        let mut status = Status { roster: vec![GroupId(1)], ..Status::default() };
+        let mut status = Status { participants: vec![GroupId(1)], ..Status::default() };
         for number in [1, 2] {
             let (slot, host, reason) =
                 ("g1r0".parse().ok(), "h1".into(), format!("reason {number}"));

@@ -1,7 +1,7 @@
 //! What a message must pass before Raft sees it.
 
 use raft::{StateRole, eraftpb::MessageType};
-use spareline_protocol::{Mark, Now};
+use spareline_protocol::{LogId, Now};
 
 use super::{Replica, Standing};
 use crate::{
@@ -103,7 +103,7 @@ impl Replica {
         if let Rpc::Canvass { pre_vote: true, log } = &rpc {
             self.give_way(from, log);
         }
-        let compared_to = rpc.marks().last();
+        let compared_to = rpc.log_ids().last();
         let queued = self.node.raft.msgs.len();
         let mut message = rpc.into_raft(self.config.replicas);
         (message.from, message.to, message.term) = (from.to_raft(), self.config.me.to_raft(), term);
@@ -111,8 +111,8 @@ impl Replica {
 
         // Raft acknowledges its whole committed log unseen, sure that every leader has it.
         for answer in &mut self.node.raft.msgs[queued..] {
-            if let (MessageType::MsgAppendResponse, Some(mark)) = (answer.msg_type, compared_to) {
-                answer.index = answer.index.min(mark.index);
+            if let (MessageType::MsgAppendResponse, Some(log_id)) = (answer.msg_type, compared_to) {
+                answer.index = answer.index.min(log_id.index);
             }
         }
     }
@@ -132,7 +132,7 @@ impl Replica {
     fn may_vote_for(&self, log: &Outline) -> bool {
         let is_below_floor =
             matches!(self.standing, Standing::CatchingUp { floor } if log.last() < floor);
-        !is_below_floor && self.known_commits().iter().all(|evidence| log.holds(evidence.mark))
+        !is_below_floor && self.known_commits().iter().all(|evidence| log.holds(evidence.log_id))
     }
 
     /// Two replicas that time out together would both win the pre-vote, and split the real one.
@@ -147,15 +147,15 @@ impl Replica {
     /// Whether the leader that sent this cannot hold all that was committed here.
     fn is_from_another_branch(&self, rpc: &Rpc) -> bool {
         let commit = self.commit();
-        let contradicts = |theirs: Mark| match theirs.index > commit.index {
+        let contradicts = |theirs: LogId| match theirs.index > commit.index {
             true => theirs.term < commit.term,
             false => !self.holds(theirs),
         };
         match rpc {
-            Rpc::Install(snapshot) if snapshot.mark.index > commit.index => {
+            Rpc::Install(snapshot) if snapshot.log_id.index > commit.index => {
                 !Outline::of_snapshot(snapshot).holds(commit)
             }
-            _ => rpc.marks().any(contradicts),
+            _ => rpc.log_ids().any(contradicts),
         }
     }
 }

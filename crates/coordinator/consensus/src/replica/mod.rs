@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use raft::{RawNode, StateRole};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use spareline_protocol::{Incarnation, Mark, RunId};
+use spareline_protocol::{Incarnation, LogId, RunId};
 
 use self::{
     rejoin::{Standing, Survey},
@@ -64,9 +64,9 @@ impl Replica {
             image = Image::default();
             outputs.push(Output::Persist(Write::set_aside(HardState::default())));
         }
-        if image.snapshot.mark.index > 0 {
-            let Snapshot { mark, data, .. } = image.snapshot.clone();
-            outputs.push(Output::Snapshot { mark, data });
+        if image.snapshot.log_id.index > 0 {
+            let Snapshot { log_id, data, .. } = image.snapshot.clone();
+            outputs.push(Output::Snapshot { log_id, data });
         }
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
         let others = (0..config.replicas).map(ReplicaId).filter(|id| *id != config.me);
@@ -90,9 +90,9 @@ impl Replica {
             rng,
             outputs,
         };
-        if let Provenance { run: Some(run), missing: Some(mark), .. } = replica.provenance {
+        if let Provenance { run: Some(run), missing: Some(log_id), .. } = replica.provenance {
             let source = "a note on this coordinator's disk".into();
-            replica.note_evidence(Evidence { run, mark, source });
+            replica.note_evidence(Evidence { run, log_id, source });
         }
         replica
     }
@@ -107,8 +107,8 @@ impl Replica {
         std::mem::take(&mut self.outputs)
     }
 
-    /// Appends an entry, and returns the mark that it will have if it commits.
-    pub fn propose(&mut self, data: Vec<u8>) -> Result<Mark, Declined> {
+    /// Appends an entry, and returns the log ID that it will have if it commits.
+    pub fn propose(&mut self, data: Vec<u8>) -> Result<LogId, Declined> {
         if data.is_empty() {
             return Err(Declined::EmptyEntry);
         }
@@ -123,10 +123,10 @@ impl Replica {
     /// unless the entry has been handed out and is newer than the last snapshot.
     pub fn compact(&mut self, index: u64, data: Vec<u8>) {
         self.settle();
-        if index > self.image().snapshot.mark.index && index <= self.node.raft.raft_log.applied {
-            let mark = self.mark_at(index);
-            let term_ends = Outline::of(self.image()).ends_before(mark);
-            let snapshot = Some(Snapshot { mark, data, term_ends });
+        if index > self.image().snapshot.log_id.index && index <= self.node.raft.raft_log.applied {
+            let log_id = self.log_id_at(index);
+            let term_ends = Outline::of(self.image()).ends_before(log_id);
+            let snapshot = Some(Snapshot { log_id, data, term_ends });
             self.persist(Write { state: self.hard_state(), snapshot, ..Write::default() });
         }
     }
@@ -138,7 +138,7 @@ impl Replica {
             return Err(Declined::NotLeading);
         }
         let fit = self.peers.iter().filter(|(id, peer)| {
-            let alive = peer.heard_at.is_some_and(|at| self.clock.since(at) < self.patience());
+            let alive = peer.heard_at.is_some_and(|at| self.clock.since(at) < self.timeout());
             alive && peer.trusted && to.is_none_or(|to| to == **id)
         });
         let best = fit.map(|(id, _)| *id).max_by_key(|id| self.matched(*id));
@@ -190,7 +190,7 @@ impl Replica {
             term: self.term(),
             commit: self.commit(),
             last: self.last(),
-            snapshot: self.image().snapshot.mark,
+            snapshot: self.image().snapshot.log_id,
             peers: peers.collect(),
             gated,
         }
@@ -204,16 +204,16 @@ impl Replica {
         self.node.raft.term
     }
 
-    fn mark_at(&self, index: u64) -> Mark {
-        Mark { term: self.node.raft.raft_log.term(index).unwrap_or_default(), index }
+    fn log_id_at(&self, index: u64) -> LogId {
+        LogId { term: self.node.raft.raft_log.term(index).unwrap_or_default(), index }
     }
 
-    fn commit(&self) -> Mark {
-        self.mark_at(self.node.raft.raft_log.committed)
+    fn commit(&self) -> LogId {
+        self.log_id_at(self.node.raft.raft_log.committed)
     }
 
-    fn last(&self) -> Mark {
-        self.mark_at(self.node.raft.raft_log.last_index())
+    fn last(&self) -> LogId {
+        self.log_id_at(self.node.raft.raft_log.last_index())
     }
 
     fn matched(&self, id: ReplicaId) -> Option<u64> {
@@ -241,7 +241,7 @@ impl Replica {
 fn start_raft(config: &Config, image: Image) -> RawNode<ImageStorage> {
     let settings = raft::Config {
         id: config.me.to_raft(),
-        applied: image.snapshot.mark.index,
+        applied: image.snapshot.log_id.index,
         pre_vote: true,
         check_quorum: true,
         max_size_per_msg: APPEND_BYTES_MAX,

@@ -33,7 +33,7 @@ impl Replica {
         if self.provenance != self.image().state.provenance {
             self.persist(Write { state: self.hard_state(), ..Write::default() });
         }
-        let applied = self.mark_at(self.node.raft.raft_log.applied);
+        let applied = self.log_id_at(self.node.raft.raft_log.applied);
         if self.leading.is_none() && self.holds_office() && applied.term == self.term() {
             self.leading = Some(self.term());
             self.outputs.push(Output::Leading { term: self.term() });
@@ -45,11 +45,11 @@ impl Replica {
         let snapshot = snapshot.map(Snapshot::from_raft);
         let entries: Vec<_> = ready.entries().iter().map(Entry::from_raft).collect();
         let truncate_from = match &snapshot {
-            Some(snapshot) => Some(snapshot.mark.index + 1),
-            None => entries.first().map(|entry| entry.mark.index),
+            Some(snapshot) => Some(snapshot.log_id.index + 1),
+            None => entries.first().map(|entry| entry.log_id.index),
         };
         let install =
-            snapshot.clone().map(|Snapshot { mark, data, .. }| Output::Snapshot { mark, data });
+            snapshot.clone().map(|Snapshot { log_id, data, .. }| Output::Snapshot { log_id, data });
         let truncate_from = truncate_from.filter(|from| *from <= self.image().last().index);
         self.persist(Write {
             set_aside: false,
@@ -79,8 +79,8 @@ impl Replica {
 
     fn hand_out(&mut self, entries: Vec<eraftpb::Entry>) {
         for entry in entries.iter().filter(|entry| !entry.data.is_empty()) {
-            let Entry { mark, data } = Entry::from_raft(entry);
-            self.outputs.push(Output::Committed { mark, data });
+            let Entry { log_id, data } = Entry::from_raft(entry);
+            self.outputs.push(Output::Committed { log_id, data });
         }
     }
 

@@ -13,12 +13,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
-use spareline_protocol::{Mark, Now, RunId};
+use spareline_protocol::{LogId, Now, RunId};
 
 use super::Replica;
 use crate::{
     Gated, InitError, ReplicaId,
-    clock::patience,
+    clock::timeout,
     gate::{Census, DiskState, TERM_OFFSETS, block_of, later_term},
     message::{Body, Report},
     outline::Outline,
@@ -27,7 +27,7 @@ use crate::{
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// Until then, missing answers are nothing to tell an operator about.
 const QUIET_START: Duration = Duration::from_secs(1);
-/// In multiples of the patience due to its sender.
+/// In multiples of the timeout due to its sender.
 const REPORT_LIFETIME: u32 = 3;
 /// The time that hosts get to reconnect and veto a log before it is led from.
 const WAIT_FOR_HOSTS: Duration = Duration::from_millis(500);
@@ -40,7 +40,7 @@ pub(super) enum Standing {
     Closed(Stage),
     /// Follows a leader, and votes only for a log that ends at `floor` or later.
     CatchingUp {
-        floor: Mark,
+        floor: LogId,
     },
     Trusted,
     /// Another process has taken this replica's place, so this one stays silent.
@@ -88,7 +88,7 @@ impl Replica {
     /// with the same id. It may be repeated, and changes nothing once any replica has an entry.
     pub fn init(&mut self, run: RunId) -> Result<(), InitError> {
         self.may_init(run)?;
-        if self.run().is_none() && self.best_log() == Mark::default() {
+        if self.run().is_none() && self.best_log() == LogId::default() {
             (self.provenance.run, self.provenance.is_complete) = (Some(run), true);
         }
         Ok(())
@@ -221,8 +221,8 @@ impl Replica {
     }
 
     /// Where the best log in reach ends, which may be our own.
-    pub(super) fn best_log(&self) -> Mark {
-        self.answers().map(|report| report.log.last()).fold(self.last(), Mark::max)
+    pub(super) fn best_log(&self) -> LogId {
+        self.answers().map(|report| report.log.last()).fold(self.last(), LogId::max)
     }
 
     /// The recent reports of the replicas that belong to no other run.
@@ -240,7 +240,7 @@ impl Replica {
     fn recent_reports(&self) -> impl Iterator<Item = (ReplicaId, &Report)> {
         self.peers.iter().filter_map(|(&id, peer)| {
             let (at, report) = peer.report.as_ref()?;
-            (self.clock.since(*at) < REPORT_LIFETIME * patience(peer.stall)).then_some((id, report))
+            (self.clock.since(*at) < REPORT_LIFETIME * timeout(peer.stall)).then_some((id, report))
         })
     }
 

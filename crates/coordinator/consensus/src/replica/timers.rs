@@ -15,7 +15,7 @@ use spareline_protocol::Now;
 use super::{Replica, Standing};
 use crate::{
     ReplicaId,
-    clock::{HEARTBEAT, TICK, patience},
+    clock::{HEARTBEAT, TICK, timeout},
     peer::Peer,
 };
 
@@ -30,7 +30,7 @@ pub(super) struct Timers {
     pub ask_at: Now,
     /// When the wait began: for a leader's next word, for votes, or for a majority's answers.
     pub waiting_since: Now,
-    /// A share of the patience that is added to it, so that candidates seldom collide.
+    /// A share of the timeout that is added to it, so that candidates seldom collide.
     jitter: f64,
     /// Cuts the wait short, because the leader has hung up.
     campaign_at: Option<Now>,
@@ -81,7 +81,7 @@ impl Replica {
             self.node.ping();
             self.retry_snapshots();
         }
-        if self.clock.since(self.timers.waiting_since) < 2 * self.patience() {
+        if self.clock.since(self.timers.waiting_since) < 2 * self.timeout() {
             return;
         }
         if self.node.raft.lead_transferee.is_some() {
@@ -107,23 +107,23 @@ impl Replica {
     }
 
     fn is_election_due(&self) -> bool {
-        let timeout = self.patience().mul_f64(1.0 + self.timers.jitter);
+        let timeout = self.timeout().mul_f64(1.0 + self.timers.jitter);
         self.peers.is_empty()
             || self.timers.campaign_at.is_some_and(|at| self.clock.now >= at)
             || self.clock.since(self.timers.waiting_since) >= timeout
     }
 
     /// A follower waits for its leader. Everyone else waits for the slowest peer that lives.
-    pub(super) fn patience(&self) -> Duration {
+    pub(super) fn timeout(&self) -> Duration {
         let leader = self.leader().and_then(|leader| self.peers.get(&leader));
         if let Some(leader) = leader {
-            return patience(leader.stall);
+            return timeout(leader.stall);
         }
         let heard = |peer: &&Peer| {
-            peer.heard_at.is_some_and(|at| self.clock.since(at) < patience(peer.stall) * 2)
+            peer.heard_at.is_some_and(|at| self.clock.since(at) < timeout(peer.stall) * 2)
         };
         let stalls = self.peers.values().filter(heard).map(|peer| peer.stall);
-        patience(stalls.max().unwrap_or_default())
+        timeout(stalls.max().unwrap_or_default())
     }
 
     pub(super) fn restart_election_timer(&mut self) {
@@ -141,7 +141,7 @@ impl Replica {
     pub(super) fn step(&mut self, message: eraftpb::Message) {
         // Raft ignores a pre-vote while its count says that the leader spoke lately, and zeroes
         // the count whenever the wait should start again.
-        let lease = self.patience() - HEARTBEAT;
+        let lease = self.timeout() - HEARTBEAT;
         let raft = &mut self.node.raft;
         let content =
             raft.state == StateRole::Leader || self.clock.since(self.timers.waiting_since) < lease;

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use raft::StateRole;
 use rand::RngExt;
-use spareline_protocol::{Incarnation, Mark, Now, RunId};
+use spareline_protocol::{Incarnation, LogId, Now, RunId};
 
 use super::{Replica, Standing, start_raft};
 use crate::{
@@ -32,8 +32,8 @@ pub(super) type Vetoes = BTreeMap<(RunId, u64), (Evidence, Now)>;
 impl Replica {
     /// Takes note of an entry that was committed. Evidence from another run is ignored.
     pub fn note_evidence(&mut self, evidence: Evidence) {
-        let key = (evidence.run, evidence.mark.term);
-        let is_new = self.vetoes.get(&key).is_none_or(|(known, _)| known.mark < evidence.mark);
+        let key = (evidence.run, evidence.log_id.term);
+        let is_new = self.vetoes.get(&key).is_none_or(|(known, _)| known.log_id < evidence.log_id);
         if !is_new || !self.is_open(&evidence) {
             return;
         }
@@ -47,15 +47,15 @@ impl Replica {
     }
 
     /// Whether this replica's log has the entry, and so everything that came before it.
-    pub fn holds(&self, mark: Mark) -> bool {
-        if mark.index >= self.node.raft.raft_log.first_index() {
-            return mark.index <= self.last().index && self.mark_at(mark.index) == mark;
+    pub fn holds(&self, log_id: LogId) -> bool {
+        if log_id.index >= self.node.raft.raft_log.first_index() {
+            return log_id.index <= self.last().index && self.log_id_at(log_id.index) == log_id;
         }
         match self.node.snap() {
             Some(arriving) => Outline::of_snapshot(&Snapshot::from_raft(arriving)),
             None => Outline::of_snapshot(&self.image().snapshot),
         }
-        .holds(mark)
+        .holds(log_id)
     }
 
     /// The operator's override: go on from the best log among a majority, and give up whatever was
@@ -64,7 +64,7 @@ impl Replica {
         if !self.gated().is_some_and(|why| why.can_be_overridden()) {
             return Err(Declined::NothingToAccept);
         }
-        let terms = self.known_commits().into_iter().map(|evidence| evidence.mark.term);
+        let terms = self.known_commits().into_iter().map(|evidence| evidence.log_id.term);
         self.provenance.run = self.presumed_run();
         self.skip_terms(terms.fold(self.term(), u64::max).min(COUNTER_MAX / 2), BLOCKS_GIVEN_UP);
         self.provenance.waived_before = self.term();
@@ -75,7 +75,7 @@ impl Replica {
     /// The commits that a log must hold to get our vote. Other replicas are told of them too.
     pub(super) fn known_commits(&self) -> Vec<Evidence> {
         let source = "a coordinator".into();
-        let own = self.run().map(|run| Evidence { run, mark: self.commit(), source });
+        let own = self.run().map(|run| Evidence { run, log_id: self.commit(), source });
         let told = self.vetoes.values().map(|(evidence, _)| evidence.clone());
         told.chain(own).filter(|evidence| self.is_binding(evidence)).collect()
     }
@@ -83,7 +83,7 @@ impl Replica {
     /// Whether our own log lacks a commit that we were told of.
     pub(super) fn is_vetoed(&self) -> bool {
         let mut told = self.vetoes.values().map(|(evidence, _)| evidence);
-        told.any(|evidence| self.is_binding(evidence) && !self.holds(evidence.mark))
+        told.any(|evidence| self.is_binding(evidence) && !self.holds(evidence.log_id))
     }
 
     /// The commit that keeps the run paused, if a majority answers and its best log lacks one.
@@ -95,13 +95,13 @@ impl Replica {
         let (best, own) = (self.best_log(), Outline::of(self.image()));
         let log = self.answers().map(|report| &report.log).find(|log| log.last() == best);
         let has_settled = |evidence: &Evidence| {
-            let told = self.vetoes.get(&(evidence.run, evidence.mark.term));
+            let told = self.vetoes.get(&(evidence.run, evidence.log_id.term));
             told.is_none_or(|(_, since)| self.clock.since(*since) >= EVIDENCE_SETTLES)
         };
         let missing = self.known_commits().into_iter().filter(has_settled);
-        let missing = missing.filter(|evidence| !log.unwrap_or(&own).holds(evidence.mark));
-        let Evidence { mark, source, .. } = missing.max_by_key(|evidence| evidence.mark)?;
-        Some(Gated::EntriesMissing { committed: mark, shown_by: source, best })
+        let missing = missing.filter(|evidence| !log.unwrap_or(&own).holds(evidence.log_id));
+        let Evidence { log_id, source, .. } = missing.max_by_key(|evidence| evidence.log_id)?;
+        Some(Gated::EntriesMissing { committed: log_id, shown_by: source, best })
     }
 
     /// Drops the evidence that our own commits cover, saves what keeps the run paused, and acts on an
@@ -132,13 +132,13 @@ impl Replica {
 
     fn is_binding(&self, evidence: &Evidence) -> bool {
         Some(evidence.run) == self.presumed_run()
-            && evidence.mark.term >= self.provenance.waived_before
+            && evidence.log_id.term >= self.provenance.waived_before
     }
 
     /// Whether the evidence may yet matter. An empty disk cannot tell which run is its own.
     fn is_open(&self, evidence: &Evidence) -> bool {
-        let mark = evidence.mark;
-        let is_covered = || mark.index <= self.commit().index && self.holds(mark);
+        let log_id = evidence.log_id;
+        let is_covered = || log_id.index <= self.commit().index && self.holds(log_id);
         self.run().is_none() || self.is_binding(evidence) && !is_covered()
     }
 

@@ -50,8 +50,8 @@ impl Chaos {
             delay_ms_max: draw([0.0, 20.0, 80.0]) as u64,
         };
         world.load = draw([0.005, 0.03, 0.1]);
-        world.judge.strict = regime != Regime::AnyDisks;
-        world.judge.hosts_testify = regime == Regime::AnyDisks;
+        world.checker.strict = regime != Regime::AnyDisks;
+        world.checker.hosts_testify = regime == Regime::AnyDisks;
         let backups = vec![vec![Image::default()]; replicas];
         Self { world, regime, backups, amnesiac: vec![false; replicas] }
     }
@@ -122,7 +122,7 @@ impl Chaos {
             if regime == Regime::WithinBound || world.makes_progress(20_000) {
                 break;
             }
-            assert_eq!(world.judge.breach, None);
+            assert_eq!(world.checker.breach, None);
             if world.all().all(|index| matches!(world.gated(index), Some(Gated::NoLog { .. }))) {
                 return world;
             }
@@ -138,7 +138,7 @@ fn simulate(regime: Regime, seed: u64, without_gate: bool) -> World {
     for _ in 0..FAULTS {
         chaos.strike();
         chaos.pass_time();
-        assert_eq!(chaos.world.judge.breach, None);
+        assert_eq!(chaos.world.checker.breach, None);
     }
     chaos.heal()
 }
@@ -180,7 +180,7 @@ fn the_judge_notices_a_missing_gate() {
         (0..FAULTS).any(|_| {
             chaos.strike();
             chaos.pass_time();
-            chaos.world.judge.breach.is_some()
+            chaos.world.checker.breach.is_some()
         })
     };
     let caught = (0..100).filter(is_caught).count();
@@ -192,5 +192,5 @@ fn the_judge_notices_a_missing_gate() {
 fn a_seed_replays_exactly() {
     let [first, second] = [(); 2].map(|()| simulate(Regime::AnyDisks, 1, false));
     assert_eq!((first.now_ms, first.describe()), (second.now_ms, second.describe()));
-    assert_eq!(first.judge.acted, second.judge.acted);
+    assert_eq!(first.checker.acted, second.checker.acted);
 }

@@ -21,7 +21,7 @@ proptest! {
         mutations in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 100),
     ) {
         let mut world = World::new(3, seed).launched();
-        world.judge.strict = false;
+        world.checker.strict = false;
         world.weather.compaction = 0.01;
         world.restart_with(0, Image::default());
         for (position, value) in mutations {

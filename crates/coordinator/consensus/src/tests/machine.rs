@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::judge::{History, Judge};
+use super::checker::{Checker, History};
 use crate::{Config, Image, Message, Output, Replica, ReplicaId, Status};
 
 #[derive(Default)]
@@ -49,7 +49,8 @@ impl Machine {
     pub fn describe(&self) -> String {
         let Some(process) = &self.process else { return "down".into() };
         let Status { role, term, commit, last, gated, .. } = process.replica.status();
-        let [commit, last] = [commit, last].map(|mark| format!("{}/{}", mark.term, mark.index));
+        let [commit, last] =
+            [commit, last].map(|log_id| format!("{}/{}", log_id.term, log_id.index));
         let why = gated.map(|why| format!(": {why}")).unwrap_or_default();
         format!(
             "started {}, term {term}, commit {commit}, last {last}, {role:?}{why}",
@@ -58,7 +59,7 @@ impl Machine {
     }
 
     /// Carries out outputs until one has to wait for the disk. Returns what they send.
-    pub fn carry_out(&mut self, now_ms: u64, judge: &mut Judge) -> Vec<(ReplicaId, Message)> {
+    pub fn carry_out(&mut self, now_ms: u64, checker: &mut Checker) -> Vec<(ReplicaId, Message)> {
         let mut sent = Vec::new();
         let Some(process) = &mut self.process else { return sent };
         while let Some(output) = process.outputs.pop_front() {
@@ -77,7 +78,7 @@ impl Machine {
                     assert!(self.disk.is_well_formed(), "{write:?} left {:?}", self.disk);
                 }
                 Output::Send { to, message } => sent.push((to, message)),
-                other => process.apply(other, judge),
+                other => process.apply(other, checker),
             }
         }
         sent
@@ -85,26 +86,26 @@ impl Machine {
 }
 
 impl Process {
-    fn apply(&mut self, output: Output, judge: &mut Judge) {
+    fn apply(&mut self, output: Output, checker: &mut Checker) {
         match output {
-            Output::Committed { mark, data } => {
-                assert!(std::mem::replace(&mut self.applied, mark.index) < mark.index);
-                self.history.push((mark, postcard::from_bytes(&data).unwrap_or_default()));
-                judge.applied(self.id, &self.history, self.history.len() - 1);
+            Output::Committed { log_id, data } => {
+                assert!(std::mem::replace(&mut self.applied, log_id.index) < log_id.index);
+                self.history.push((log_id, postcard::from_bytes(&data).unwrap_or_default()));
+                checker.applied(self.id, &self.history, self.history.len() - 1);
             }
-            Output::Snapshot { mark, data } => {
-                assert!(std::mem::replace(&mut self.applied, mark.index) < mark.index);
+            Output::Snapshot { log_id, data } => {
+                assert!(std::mem::replace(&mut self.applied, log_id.index) < log_id.index);
                 self.history = postcard::from_bytes(&data).unwrap_or_default();
-                judge.applied(self.id, &self.history, 0);
+                checker.applied(self.id, &self.history, 0);
             }
             Output::Reset => {
-                assert!(!judge.strict, "{} gave up committed entries", self.id);
+                assert!(!checker.strict, "{} gave up committed entries", self.id);
                 self.history.clear();
                 self.applied = 0;
             }
             Output::Leading { term } => {
                 assert!(!std::mem::replace(&mut self.leading, true));
-                judge.leading(self.id, term, &self.history);
+                checker.leading(self.id, term, &self.history);
             }
             Output::Following => assert!(std::mem::take(&mut self.leading)),
             Output::Persist(_) | Output::Send { .. } => unreachable!("the machine does these"),

@@ -1,8 +1,8 @@
 //! Whole groups of replicas, in a simulated world that replays from its seed.
 
 mod chaos;
+mod checker;
 mod hostile;
-mod judge;
 mod machine;
 mod model;
 mod rejoin;

@@ -36,7 +36,7 @@ pub fn roll_back_the_only_other_copy(without_gate: bool) -> (World, [usize; 3]) 
 
 #[test]
 fn an_old_disk_does_not_elect_a_stale_peer() {
-    assert!(roll_back_the_only_other_copy(true).0.judge.breach.is_some());
+    assert!(roll_back_the_only_other_copy(true).0.checker.breach.is_some());
 
     let (mut world, [leader, forgetful, _]) = roll_back_the_only_other_copy(false);
     assert_eq!(world.gated(forgetful), Some(Gated::TooFewAnswers { absent: ids([leader]) }));
@@ -64,7 +64,7 @@ fn forget_a_term(without_gate: bool) -> World {
 
 #[test]
 fn an_old_disk_does_not_acknowledge_a_deposed_leader() {
-    assert!(forget_a_term(true).judge.breach.is_some());
+    assert!(forget_a_term(true).checker.breach.is_some());
 
     let mut world = forget_a_term(false);
     world.cuts.clear();
@@ -119,7 +119,7 @@ fn a_blackout_with_one_bad_disk_loses_nothing() {
 }
 
 #[test]
-fn a_waiting_replica_still_shows_its_ledger() {
+fn a_waiting_replica_still_shows_its_run_state() {
     let mut world = three(false);
     world.run(1_000);
     blackout(&mut world);
@@ -244,7 +244,7 @@ fn a_replaced_machine_that_comes_back_is_turned_away() {
     assert_eq!(world.gated(replaced), Some(Gated::Superseded));
     world.machines[replaced] = new_machine;
     world.expect_progress();
-    assert_eq!(world.judge.elections(), 1);
+    assert_eq!(world.checker.elections(), 1);
 }
 
 #[test]

@@ -12,10 +12,10 @@ fn an_entry_costs_one_sync_and_followers_hear_of_its_commit_at_once() {
     for number in 0..20_u64 {
         let before: Vec<_> = world.machines.iter().map(|machine| machine.syncs + 1).collect();
         let process = world.process(leader);
-        let mark = process.replica.propose(postcard::to_stdvec(&number).unwrap()).unwrap();
+        let log_id = process.replica.propose(postcard::to_stdvec(&number).unwrap()).unwrap();
         process.outputs.extend(process.replica.drain());
         world.run(20);
-        assert!(world.processes().all(|process| process.history.last() == Some(&(mark, number))));
+        assert!(world.processes().all(|process| process.history.last() == Some(&(log_id, number))));
         world.run(100);
         assert!(world.machines.iter().map(|machine| machine.syncs).eq(before));
     }
@@ -45,9 +45,9 @@ fn slow_disks_do_not_keep_the_group_electing() {
         world.load = 0.002;
         world.machines.iter_mut().for_each(|machine| machine.sync_ms = sync_ms);
         world.run(60_000);
-        let settled = world.judge.elections();
+        let settled = world.checker.elections();
         world.run(120_000);
-        assert_eq!(world.judge.elections(), settled, "with syncs of {sync_ms} ms");
+        assert_eq!(world.checker.elections(), settled, "with syncs of {sync_ms} ms");
         world.expect_progress();
     }
 }
@@ -72,7 +72,7 @@ fn a_follower_that_comes_and_goes_deposes_nobody() {
     world.expect_progress();
     world.restart_with(follower, Image::default());
     world.expect_progress();
-    assert_eq!(world.judge.elections(), 1);
+    assert_eq!(world.checker.elections(), 1);
 }
 
 #[test]

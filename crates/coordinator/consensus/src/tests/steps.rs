@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{Incarnation, Mark, Now, RunId};
+use spareline_protocol::{Incarnation, LogId, Now, RunId};
 
 use super::world::RUN;
 use crate::{
@@ -30,14 +30,14 @@ struct Script {
 }
 
 fn log(entries: u64) -> Image {
-    let entry = |index| Entry { mark: Mark { term: 1, index }, data: Vec::new() };
+    let entry = |index| Entry { log_id: LogId { term: 1, index }, data: Vec::new() };
     let provenance = Provenance { run: Some(RUN), is_complete: true, ..Provenance::default() };
     let state = HardState { term: 1, vote: None, commit: 1, provenance };
     Image { state, entries: (1..=entries).map(entry).collect(), ..Image::default() }
 }
 
 fn evidence(term: u64, index: u64) -> Evidence {
-    Evidence { run: RUN, mark: Mark { term, index }, source: "a host".into() }
+    Evidence { run: RUN, log_id: LogId { term, index }, source: "a host".into() }
 }
 
 impl Script {
@@ -177,7 +177,7 @@ fn a_late_message_from_an_earlier_process_cannot_displace_a_later_one() {
 #[test]
 fn a_leader_with_another_entry_at_our_last_commit_is_not_followed() {
     let mut script = Script::admitted(3);
-    let rpc = Rpc::Append { before: Mark { term: 2, index: 1 }, entries: Vec::new(), commit: 1 };
+    let rpc = Rpc::Append { before: LogId { term: 2, index: 1 }, entries: Vec::new(), commit: 1 };
     script.send_as(1, Body::Raft { term: 2, rpc }, |message| message.term = 2);
     assert_eq!(script.replica.gated(), Some(Gated::Forked));
 }
@@ -186,7 +186,7 @@ fn a_leader_with_another_entry_at_our_last_commit_is_not_followed() {
 fn a_late_snapshot_of_our_own_log_is_no_fork() {
     let mut script = Script::admitted(3);
     script.send(1, Body::Raft { term: 1, rpc: Rpc::Heartbeat { commit: 3 } });
-    let snapshot = Snapshot { mark: Mark { term: 1, index: 2 }, ..Snapshot::default() };
+    let snapshot = Snapshot { log_id: LogId { term: 1, index: 2 }, ..Snapshot::default() };
     script.send(1, Body::Raft { term: 1, rpc: Rpc::Install(snapshot) });
     assert_eq!(script.replica.gated(), None);
 }
@@ -305,7 +305,7 @@ fn a_log_that_was_set_aside_leaves_an_incomplete_disk_of_the_same_run() {
     let mut script = Script::admitted(3);
     script.send_as(1, Body::Challenge, |it| (it.term, it.waived_before) = (9, 9));
     let mut other_branch = log(1);
-    other_branch.entries[0].mark.term = 9;
+    other_branch.entries[0].log_id.term = 9;
     script.answer_with(1, script.survey, &other_branch);
     let provenance = Provenance { run: Some(RUN), waived_before: 9, ..Provenance::default() };
     assert_eq!((script.disk.last().index, script.disk.state.provenance), (0, provenance));

@@ -8,7 +8,7 @@ use std::{
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use super::{
-    judge::Judge,
+    checker::Checker,
     machine::{Machine, Process},
 };
 use crate::{Config, Evidence, Gated, Image, Message, Replica, ReplicaId, Role};
@@ -34,7 +34,7 @@ pub struct World {
     pub now_ms: u64,
     pub rng: Xoshiro256PlusPlus,
     pub machines: Vec<Machine>,
-    pub judge: Judge,
+    pub checker: Checker,
     pub weather: Weather,
     /// Pairs of sender and receiver whose messages vanish.
     pub cuts: BTreeSet<(usize, usize)>,
@@ -57,7 +57,7 @@ impl World {
             now_ms: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             machines: (0..replicas).map(|_| Machine::default()).collect(),
-            judge: Judge::new(),
+            checker: Checker::new(),
             weather: Weather::default(),
             cuts: BTreeSet::new(),
             load: 0.1,
@@ -88,7 +88,7 @@ impl World {
         let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
         let accepted = processes.filter_map(|process| process.replica.accept_loss().ok()).count();
         if accepted > 0 {
-            self.judge.forgive();
+            self.checker.forgive();
         }
         accepted
     }
@@ -197,7 +197,7 @@ impl World {
     #[track_caller]
     pub fn expect_progress(&mut self) {
         assert!(self.makes_progress(30_000), "stuck: {}", self.describe());
-        assert_eq!(self.judge.breach, None);
+        assert_eq!(self.checker.breach, None);
     }
 
     pub fn describe(&self) -> String {
@@ -223,7 +223,7 @@ impl World {
                     println!(
                         "{:>6} c{index} {line}; hosts at {}",
                         self.now_ms,
-                        self.judge.last_acted_on().index
+                        self.checker.last_acted_on().index
                     );
                     *shown = line;
                 }
@@ -241,13 +241,13 @@ impl World {
         if self.rng.random_bool(self.weather.compaction) {
             process.compact();
         }
-        if self.judge.hosts_testify {
-            let mark = self.judge.last_acted_on();
-            process.replica.note_evidence(Evidence { run: RUN, mark, source: "a host".into() });
+        if self.checker.hosts_testify {
+            let log_id = self.checker.last_acted_on();
+            process.replica.note_evidence(Evidence { run: RUN, log_id, source: "a host".into() });
         }
         let leads = process.leading && process.replica.status().role == Role::Leader;
         if leads && !self.rng.random_bool(self.weather.deafness) {
-            self.judge.announce(process.id, &process.history);
+            self.checker.announce(process.id, &process.history);
         }
         let mut called = !process.inbox.is_empty();
         for (from, message) in process.inbox.drain(..) {
@@ -273,7 +273,7 @@ impl World {
             .as_ref()
             .is_some_and(|process| !process.outputs.is_empty() && !busy(process, self.now_ms))
         {
-            for (to, message) in self.machines[index].carry_out(self.now_ms, &mut self.judge) {
+            for (to, message) in self.machines[index].carry_out(self.now_ms, &mut self.checker) {
                 if self.rng.random_bool(self.weather.duplication) {
                     self.transmit(index, to, message.clone());
                 }

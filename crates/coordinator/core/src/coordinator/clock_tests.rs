@@ -107,7 +107,8 @@ impl Node {
 fn the_configuration_of_the_process_that_started_last_counts_whatever_the_clocks_say() {
     let mut cluster = Cluster::new([5, 9, 5]);
     cluster.restart(0, 1, 7);
-    let every_steps = |leader: &Coordinator| leader.ledger().unwrap().spec().checkpoint_every_steps;
+    let every_steps =
+        |leader: &Coordinator| leader.run_state().unwrap().spec().checkpoint_every_steps;
     assert_eq!(every_steps(cluster.elect(0)), 7, "a slow clock hid the new configuration");
     assert_eq!(every_steps(cluster.elect(1)), 7, "a fast clock brought the old one back");
 }
@@ -117,7 +118,7 @@ fn only_a_process_that_started_after_the_end_may_reopen_a_run_whatever_the_clock
     let mut cluster = Cluster::new([5, 9, 5]);
     cluster.elect(2);
     cluster.feed(2, Event::Command(CommandId(1), Command::Stop));
-    cluster.until(|it| it.nodes[2].coordinator.ledger().unwrap().ending().is_some());
+    cluster.until(|it| it.nodes[2].coordinator.run_state().unwrap().ending().is_some());
     cluster.restart(0, 1, 100);
     let may_reopen = |leader: &Coordinator| leader.has_started_after(leader.state.ended_index);
     assert!(!may_reopen(cluster.elect(1)));

@@ -1,10 +1,10 @@
 //! Everything that goes into a [`Coordinator`](super::Coordinator), and everything that comes out.
 
 use spareline_consensus::{Evidence, Message, Write};
-use spareline_protocol::{Command, Down, HostId, Mark, Refusal, RunId, RunSpec, Step, Up};
+use spareline_protocol::{Command, Down, HostId, LogId, Refusal, RunId, RunSpec, Step, Up};
 
 pub use crate::leader::{CommandId, LinkId};
-use crate::ledger::Change;
+use crate::run_state::Change;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -23,7 +23,7 @@ pub struct Config {
 pub enum ReplicaMessage {
     Consensus(Message),
     /// This many connections have told the sender that they hear no leader.
-    Adrift(u32),
+    Leaderless(u32),
 }
 
 /// Events only gather facts. Decisions are made on `Wake`, so a runtime that hands over all the
@@ -62,13 +62,13 @@ pub enum Effect {
     Broadcast(Down),
     /// Comes before any host is told. Entries that are applied again after a restart repeat it.
     Changed {
-        mark: Mark,
+        log_id: LogId,
         unix_ms: u64,
         change: Change,
     },
     /// A vote from outside the round was refused.
     Rejected {
-        mark: Mark,
+        log_id: LogId,
         from: HostId,
         step: Step,
         why: &'static str,

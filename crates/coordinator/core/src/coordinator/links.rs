@@ -6,15 +6,15 @@ use spareline_protocol::Now;
 
 use super::LinkId;
 
-/// A host that is still adrift says so again sooner than this.
-const ADRIFT_LASTS: Duration = Duration::from_secs(1);
+/// A host that is still leaderless says so again sooner than this.
+const LEADERLESS_LASTS: Duration = Duration::from_secs(1);
 /// Longer than an election.
 const HANG_UP_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Links {
     names: BTreeMap<LinkId, String>,
-    adrift: BTreeMap<LinkId, Now>,
+    leaderless: BTreeMap<LinkId, Now>,
     /// By name, the hosts whose connections have closed lately.
     hung_up: BTreeMap<String, Now>,
 }
@@ -26,15 +26,15 @@ impl Links {
         self.names.insert(link, name).is_none()
     }
 
-    pub fn note_adrift(&mut self, now: Now, link: LinkId) {
+    pub fn note_leaderless(&mut self, now: Now, link: LinkId) {
         if self.names.contains_key(&link) {
-            self.adrift.insert(link, now);
+            self.leaderless.insert(link, now);
         }
     }
 
     /// Returns the name of the host whose link it was.
     pub fn forget(&mut self, now: Now, link: LinkId) -> Option<String> {
-        self.adrift.remove(&link);
+        self.leaderless.remove(&link);
         let name = self.names.remove(&link)?;
         self.hung_up.insert(name.clone(), now);
         Some(name)
@@ -53,8 +53,8 @@ impl Links {
         self.names.len()
     }
 
-    pub fn adrift_count(&mut self, now: Now) -> u32 {
-        self.adrift.retain(|_, at| now < *at + ADRIFT_LASTS);
-        self.adrift.len() as u32
+    pub fn leaderless_count(&mut self, now: Now) -> u32 {
+        self.leaderless.retain(|_, at| now < *at + LEADERLESS_LASTS);
+        self.leaderless.len() as u32
     }
 }

@@ -1,4 +1,4 @@
-//! One coordinator: a replica of the log, the ledger that it yields and, in office, the leader.
+//! One coordinator: a replica of the log, the run state that it yields and, in office, the leader.
 
 #[cfg(test)]
 mod clock_tests;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spareline_consensus::{Evidence, Output, Replica, ReplicaId};
 use spareline_protocol::{
-    Down, Hello, Incarnation, Mark, Notice, Now, Refusal, RefusalKind, Request, RunId, Testimony,
+    Down, Hello, Incarnation, LastSeen, LogId, Notice, Now, Refusal, RefusalKind, Request, RunId,
     Up,
 };
 
@@ -20,7 +20,7 @@ pub use self::io::*;
 use self::links::Links;
 use crate::{
     leader::{Action, Leader},
-    ledger::{Change, Entry, Ledger},
+    run_state::{Change, Entry, RunState},
 };
 
 /// How often the leader is told of hosts that cannot hear it.
@@ -40,7 +40,7 @@ pub struct Stamped {
 #[derive(Default, Serialize, Deserialize)]
 pub struct State {
     /// `None` until the log's first entry.
-    ledger: Option<Ledger>,
+    run_state: Option<RunState>,
     /// The index of the entry that last ended the run.
     ended_index: u64,
     /// The index of the entry that last set the run's spec.
@@ -69,7 +69,7 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// The first wake reads the replica's log into the ledger.
+    /// The first wake reads the replica's log into the run state.
     pub fn new(config: Config, replica: Replica) -> Self {
         Self {
             config,
@@ -88,8 +88,8 @@ impl Coordinator {
         &self.replica
     }
 
-    pub fn ledger(&self) -> Option<&Ledger> {
-        self.state.ledger.as_ref()
+    pub fn run_state(&self) -> Option<&RunState> {
+        self.state.run_state.as_ref()
     }
 
     pub fn leader(&self) -> Option<&Leader> {
@@ -110,20 +110,20 @@ impl Coordinator {
             Event::Up(link, up) => self.on_up(now, link, up),
             Event::LinkClosed(link) => {
                 let name = self.links.forget(now, link);
-                if let Some((leader, ledger)) = self.leading() {
-                    leader.on_closed(ledger, link, None);
-                    name.into_iter().for_each(|name| leader.on_hung_up(ledger, &name));
+                if let Some((leader, run_state)) = self.leading() {
+                    leader.on_closed(run_state, link, None);
+                    name.into_iter().for_each(|name| leader.on_hung_up(run_state, &name));
                 }
             }
             Event::FromReplica(from, ReplicaMessage::Consensus(message)) => {
                 self.replica.receive(now, ReplicaId(from as u32), message);
             }
-            Event::FromReplica(from, ReplicaMessage::Adrift(count)) => {
-                self.on_adrift(now, from, count)
+            Event::FromReplica(from, ReplicaMessage::Leaderless(count)) => {
+                self.on_leaderless(now, from, count)
             }
             Event::ReplicaHungUp(peer) => self.replica.on_hang_up(now, ReplicaId(peer as u32)),
             Event::Command(id, command) => match self.leading() {
-                Some((leader, ledger)) => leader.on_command(ledger, id, command),
+                Some((leader, run_state)) => leader.on_command(run_state, id, command),
                 None => self.effects.push(Effect::Answer(id, Err(not_leading()))),
             },
             Event::Addresses(addresses) => {
@@ -140,8 +140,8 @@ impl Coordinator {
         std::mem::take(&mut self.effects)
     }
 
-    fn leading(&mut self) -> Option<(&mut Leader, &Ledger)> {
-        Some((self.office.as_mut()?.leader.as_mut()?, self.state.ledger.as_ref()?))
+    fn leading(&mut self) -> Option<(&mut Leader, &RunState)> {
+        Some((self.office.as_mut()?.leader.as_mut()?, self.state.run_state.as_ref()?))
     }
 
     fn lead(&self) -> Option<Down> {
@@ -155,13 +155,15 @@ impl Coordinator {
         if now >= self.hearing_at {
             self.hearing_at = now + HEARING_GAP;
             self.links.expire(now);
-            let adrift = self.links.adrift_count(now);
-            if adrift > 0
+            let leaderless = self.links.leaderless_count(now);
+            if leaderless > 0
                 && let Some(leader) = self.replica.leader()
                 && leader != self.replica.status().me
             {
-                self.effects
-                    .push(Effect::ToReplica(leader.0 as usize, ReplicaMessage::Adrift(adrift)));
+                self.effects.push(Effect::ToReplica(
+                    leader.0 as usize,
+                    ReplicaMessage::Leaderless(leaderless),
+                ));
             }
         }
         if now >= self.replica.wake_at() {
@@ -169,27 +171,27 @@ impl Coordinator {
             self.settle(now);
         }
         let link_count = self.links.count();
-        if let Some((leader, ledger)) = self.leading()
+        if let Some((leader, run_state)) = self.leading()
             && now >= leader.wake_at()
         {
-            leader.wake(ledger, link_count);
+            leader.wake(run_state, link_count);
         }
     }
 
     fn on_up(&mut self, now: Now, link: LinkId, up: Up) {
         match up {
-            Up::Testimony(testimony) => {
-                self.note_testimony(now, &testimony);
-                if self.links.hear(link, testimony.name) {
+            Up::LastSeen(last_seen) => {
+                self.note_last_seen(now, &last_seen);
+                if self.links.hear(link, last_seen.name) {
                     self.effects.extend(self.lead().map(|lead| Effect::Down(link, lead)));
                 }
             }
-            Up::Adrift => self.links.note_adrift(now, link),
+            Up::Leaderless => self.links.note_leaderless(now, link),
             Up::Requests(requests) => {
                 for (from, request) in requests {
                     if let Request::Hello(hello) = &request {
-                        // A host behind a captain testifies only here.
-                        self.note_testimony(now, &hello.testimony);
+                        // A host behind a relay testifies only here.
+                        self.note_last_seen(now, &hello.last_seen);
                         if self.has_lost_state(hello) {
                             let refusal = Notice::Refused(lost_state(hello));
                             self.effects.push(Effect::Down(link, Down::To(from, refusal)));
@@ -199,13 +201,13 @@ impl Coordinator {
                     if let Request::Inventory(inventory) = &request {
                         self.note_store_marks(now, from, &inventory.store_marks);
                     }
-                    let Some((leader, ledger)) = self.leading() else { return };
-                    leader.on_request(ledger, link, from, request);
+                    let Some((leader, run_state)) = self.leading() else { return };
+                    leader.on_request(run_state, link, from, request);
                 }
             }
             Up::Gone(host) => {
-                if let Some((leader, ledger)) = self.leading() {
-                    leader.on_closed(ledger, link, Some(host));
+                if let Some((leader, run_state)) = self.leading() {
+                    leader.on_closed(run_state, link, Some(host));
                 }
             }
         }
@@ -213,23 +215,30 @@ impl Coordinator {
 
     /// If the host knows of a commit that our log lacks, this coordinator has stopped leading by the
     /// time this returns, so that it never welcomes the host to a shorter log.
-    fn note_testimony(&mut self, now: Now, testimony: &Testimony) {
-        let Testimony { ref name, run: Some(run), mark } = *testimony else { return };
-        self.note_commit(now, run, mark, || format!("host {name}"));
+    fn note_last_seen(&mut self, now: Now, last_seen: &LastSeen) {
+        let LastSeen { ref name, run: Some(run), log_id } = *last_seen else { return };
+        self.note_commit(now, run, log_id, || format!("host {name}"));
     }
 
     /// An inventory names no run, so it counts only from a process that this run has admitted.
-    fn note_store_marks(&mut self, now: Now, from: Incarnation, marks: &[Mark]) {
-        let ledger = self.ledger().filter(|ledger| ledger.seating().incarnated(from).is_some());
-        let Some(run) = ledger.map(Ledger::run) else { return };
-        for &mark in marks {
-            self.note_commit(now, run, mark, || "the store".into());
+    fn note_store_marks(&mut self, now: Now, from: Incarnation, log_ids: &[LogId]) {
+        let run_state =
+            self.run_state().filter(|run_state| run_state.assignments().incarnated(from).is_some());
+        let Some(run) = run_state.map(RunState::run) else { return };
+        for &log_id in log_ids {
+            self.note_commit(now, run, log_id, || "the store".into());
         }
     }
 
-    fn note_commit(&mut self, now: Now, run: RunId, mark: Mark, source: impl FnOnce() -> String) {
-        if !self.replica.holds(mark) {
-            self.replica.note_evidence(Evidence { run, mark, source: source() });
+    fn note_commit(
+        &mut self,
+        now: Now,
+        run: RunId,
+        log_id: LogId,
+        source: impl FnOnce() -> String,
+    ) {
+        if !self.replica.holds(log_id) {
+            self.replica.note_evidence(Evidence { run, log_id, source: source() });
             self.settle(now);
         }
     }
@@ -239,18 +248,19 @@ impl Coordinator {
     fn has_lost_state(&self, hello: &Hello) -> bool {
         self.leader().is_some()
             && hello.model.is_none()
-            && hello.testimony.run == self.replica.run()
-            && !self.replica.holds(hello.testimony.mark)
+            && hello.last_seen.run == self.replica.run()
+            && !self.replica.holds(hello.last_seen.log_id)
     }
 
     /// A leader that has its peers but not the hosts would fence healthy groups. It makes way for
     /// a follower that those hosts do reach.
-    fn on_adrift(&mut self, now: Now, follower: usize, count: u32) {
+    fn on_leaderless(&mut self, now: Now, follower: usize, count: u32) {
         let is_settled = self.office.as_ref().is_some_and(|office| now > office.since + TENURE_MIN);
         let is_receiving =
-            self.leading().is_some_and(|(leader, ledger)| leader.is_receiving(ledger));
+            self.leading().is_some_and(|(leader, run_state)| leader.is_receiving(run_state));
         // One host is not worth a change of leader, unless the run stands still without it.
-        let is_stalled = self.leading().is_some_and(|(leader, ledger)| leader.is_stalled(ledger));
+        let is_stalled =
+            self.leading().is_some_and(|(leader, run_state)| leader.is_stalled(run_state));
         let is_many = count as usize * 4 > self.links.count() && (count > 1 || is_stalled);
         if is_settled && is_many && !is_receiving {
             let _ = self.replica.hand_over(Some(ReplicaId(follower as u32)));
@@ -276,8 +286,8 @@ impl Coordinator {
     }
 
     fn act(&mut self, now: Now) {
-        let Some((leader, ledger)) = self.leading() else { return };
-        let mark = ledger.mark();
+        let Some((leader, run_state)) = self.leading() else { return };
+        let log_id = run_state.log_id();
         for action in leader.take_actions() {
             let effect = match action {
                 Action::Propose(entry) => {
@@ -286,7 +296,9 @@ impl Coordinator {
                 }
                 Action::Send(link, down) => Effect::Down(link, down),
                 Action::Broadcast(down) => Effect::Broadcast(down),
-                Action::Rejected { from, step, why } => Effect::Rejected { mark, from, step, why },
+                Action::Rejected { from, step, why } => {
+                    Effect::Rejected { log_id, from, step, why }
+                }
                 Action::Answer(id, answer) => Effect::Answer(id, answer),
             };
             self.effects.push(effect);
@@ -307,9 +319,9 @@ impl Coordinator {
                 self.effects
                     .push(Effect::ToReplica(to.0 as usize, ReplicaMessage::Consensus(message)));
             }
-            Output::Committed { mark, data } => self.apply(now, mark, &data),
+            Output::Committed { log_id, data } => self.apply(now, log_id, &data),
             Output::Snapshot { data, .. } => {
-                self.state = postcard::from_bytes(&data).expect("a snapshot holds a ledger");
+                self.state = postcard::from_bytes(&data).expect("a snapshot holds a run state");
                 self.entries_since_snapshot = 0;
             }
             Output::Reset => self.state = State::default(),
@@ -332,10 +344,13 @@ impl Coordinator {
     fn opening_entry(&self) -> Option<Entry> {
         let run = self.replica.run().expect("a replica passes the gate only with a run");
         let spec = self.config.spec.clone();
-        let Some(ledger) = &self.state.ledger else { return Some(Entry::Begin { run, spec }) };
+        let Some(run_state) = &self.state.run_state else {
+            return Some(Entry::Begin { run, spec });
+        };
         // A process that was already running at the last change has the old configuration.
         let is_newer = self.has_started_after(self.state.specified_index);
-        (is_newer && ledger.spec().amended(&spec) != *ledger.spec()).then_some(Entry::Amend(spec))
+        (is_newer && run_state.spec().amended(&spec) != *run_state.spec())
+            .then_some(Entry::Amend(spec))
     }
 
     fn has_started_after(&self, index: u64) -> bool {
@@ -344,37 +359,37 @@ impl Coordinator {
 
     fn take_office(&mut self, now: Now) {
         let inherited_ending = self.has_started_after(self.state.ended_index);
-        if let (Some(office), Some(ledger)) = (&mut self.office, &self.state.ledger) {
+        if let (Some(office), Some(run_state)) = (&mut self.office, &self.state.run_state) {
             let leader =
-                office.leader.insert(Leader::new(now, office.term, ledger, inherited_ending));
-            self.links.hung_up().for_each(|name| leader.on_hung_up(ledger, name));
+                office.leader.insert(Leader::new(now, office.term, run_state, inherited_ending));
+            self.links.hung_up().for_each(|name| leader.on_hung_up(run_state, name));
             self.effects.extend(self.lead().map(Effect::Broadcast));
         }
     }
 
-    fn apply(&mut self, now: Now, mark: Mark, data: &[u8]) {
-        // Skipping an entry would fork the ledger, so one that cannot be read stops the process.
+    fn apply(&mut self, now: Now, log_id: LogId, data: &[u8]) {
+        // Skipping an entry would fork the run state, so one that cannot be read stops the process.
         let Stamped { unix_ms, entry } = postcard::from_bytes(data).expect("the log holds entries");
-        let changed = |change| Effect::Changed { mark, unix_ms, change };
+        let changed = |change| Effect::Changed { log_id, unix_ms, change };
         let is_amendment = matches!(entry, Entry::Amend(_));
         if is_amendment || matches!(entry, Entry::Begin { .. }) {
-            self.state.specified_index = mark.index;
+            self.state.specified_index = log_id.index;
         }
-        let Some(ledger) = &mut self.state.ledger else {
+        let Some(run_state) = &mut self.state.run_state else {
             if let Entry::Begin { run, spec } = entry {
-                self.state.ledger = Some(Ledger::new(run, spec, mark));
+                self.state.run_state = Some(RunState::new(run, spec, log_id));
                 self.effects.push(changed(Change::Began));
                 self.take_office(now);
             }
             return;
         };
         if matches!(entry, Entry::End(_)) {
-            self.state.ended_index = mark.index;
+            self.state.ended_index = log_id.index;
         }
         let is_archivists = matches!(entry, Entry::Catalog(_));
-        let changes = ledger.apply(mark, entry);
-        if let Some((leader, ledger)) = self.leading().filter(|_| !is_archivists) {
-            leader.on_applied(ledger, &changes);
+        let changes = run_state.apply(log_id, entry);
+        if let Some((leader, run_state)) = self.leading().filter(|_| !is_archivists) {
+            leader.on_applied(run_state, &changes);
         }
         self.effects.extend(changes.into_iter().map(changed));
         if is_amendment {
@@ -384,8 +399,8 @@ impl Coordinator {
         self.entries_since_snapshot += 1;
         if self.entries_since_snapshot >= self.config.snapshot_every_entries {
             self.entries_since_snapshot = 0;
-            let snapshot = postcard::to_stdvec(&self.state).expect("the ledger always encodes");
-            self.replica.compact(mark.index, snapshot);
+            let snapshot = postcard::to_stdvec(&self.state).expect("the run state always encodes");
+            self.replica.compact(log_id.index, snapshot);
         }
     }
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use spareline_consensus::{Gated, Image, Replica, ReplicaId};
 use spareline_protocol::{
-    Down, Hello, Identity, Incarnation, Mark, Model, Notice, Now, Peer, RefusalKind, Request,
-    RunId, RunSpec, Testimony, Up, Wish,
+    Down, Hello, Identity, Incarnation, LastSeen, LogId, Model, Notice, Now, Peer, PlacementHint,
+    RefusalKind, Request, RunId, RunSpec, Up,
 };
 
 use super::{Config, Coordinator, Effect, Event, LinkId};
@@ -46,10 +46,10 @@ impl Rig {
         }
     }
 
-    /// A mark of another branch of the log, at an index that this log has reached too.
-    fn lost_mark(&self) -> Mark {
-        let mark = self.coordinator.ledger().unwrap().mark();
-        Mark { term: mark.term - 1, ..mark }
+    /// A log ID of another branch of the log, at an index that this log has reached too.
+    fn lost_log_id(&self) -> LogId {
+        let log_id = self.coordinator.run_state().unwrap().log_id();
+        LogId { term: log_id.term - 1, ..log_id }
     }
 
     fn has_welcomed(&self) -> bool {
@@ -62,24 +62,24 @@ impl Rig {
     }
 }
 
-fn testimony(run: RunId, mark: Mark) -> Testimony {
-    Testimony { name: "h0".into(), run: Some(run), mark }
+fn last_seen(run: RunId, log_id: LogId) -> LastSeen {
+    LastSeen { name: "h0".into(), run: Some(run), log_id }
 }
 
-/// As a captain relays it. A process that has trained before leaves out its model.
-fn hello(testimony: Testimony, is_new_process: bool) -> Event {
+/// As a relay relays it. A process that has trained before leaves out its model.
+fn hello(last_seen: LastSeen, is_new_process: bool) -> Event {
     let incarnation = Incarnation(1);
     let identity = Identity {
-        name: testimony.name.clone(),
+        name: last_seen.name.clone(),
         domain: "d0".into(),
         run_name: None,
         peer: Peer { incarnation, address: ([127, 0, 0, 1], 1).into(), trainer_port: 0 },
-        wish: Wish::Any,
+        placement_hint: PlacementHint::Any,
         last_step: None,
     };
     let hello = Hello {
         identity,
-        testimony,
+        last_seen,
         model: is_new_process.then(|| Model { parameters: 1, facts: Vec::new() }),
         session: 1,
         relayed: true,
@@ -93,15 +93,15 @@ fn hello(testimony: Testimony, is_new_process: bool) -> Event {
 #[test]
 fn a_host_that_connects_with_a_lost_commit_stops_the_leader() {
     let mut rig = Rig::leading();
-    rig.feed(Event::Up(LinkId(0), Up::Testimony(testimony(RUN, rig.lost_mark()))));
+    rig.feed(Event::Up(LinkId(0), Up::LastSeen(last_seen(RUN, rig.lost_log_id()))));
     assert!(rig.is_vetoed());
 }
 
 #[test]
-fn a_host_behind_a_captain_stops_the_leader_before_it_is_answered() {
+fn a_host_behind_a_relay_stops_the_leader_before_it_is_answered() {
     for is_new_process in [false, true] {
         let mut rig = Rig::leading();
-        rig.feed(hello(testimony(RUN, rig.lost_mark()), is_new_process));
+        rig.feed(hello(last_seen(RUN, rig.lost_log_id()), is_new_process));
         assert!(rig.is_vetoed());
         assert_eq!(rig.notices, []);
     }
@@ -110,7 +110,7 @@ fn a_host_behind_a_captain_stops_the_leader_before_it_is_answered() {
 #[test]
 fn a_host_of_another_run_is_refused_and_stops_nothing() {
     let mut rig = Rig::leading();
-    rig.feed(hello(testimony(RunId(8), Mark { term: u64::MAX, index: 99 }), true));
+    rig.feed(hello(last_seen(RunId(8), LogId { term: u64::MAX, index: 99 }), true));
     assert!(rig.coordinator.leader().is_some());
     assert!(matches!(&rig.notices[..], [Notice::Refused(it)] if it.kind == RefusalKind::OtherRun));
 }
@@ -118,7 +118,7 @@ fn a_host_of_another_run_is_refused_and_stops_nothing() {
 #[test]
 fn after_an_accepted_loss_a_host_that_acted_on_it_must_restart() {
     let mut rig = Rig::leading();
-    let lost = testimony(RUN, rig.lost_mark());
+    let lost = last_seen(RUN, rig.lost_log_id());
     rig.feed(hello(lost.clone(), false));
     rig.feed(Event::AcceptLoss);
     rig.feed(hello(lost.clone(), false));

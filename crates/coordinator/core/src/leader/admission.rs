@@ -8,9 +8,9 @@ use spareline_protocol::{
 };
 
 use super::{Action, Leader, LinkId, Presence, Session};
-use crate::ledger::{Entry, Ledger, Role};
+use crate::run_state::{Entry, Role, RunState};
 
-/// A host that has no captain after this long holds up no other.
+/// A host that has no relay after this long holds up no other.
 const MOVING_IN_MAX: Duration = Duration::from_secs(2);
 const JOINS_PER_ENTRY_MAX: usize = 2048;
 /// Far beyond any cluster, but a bound.
@@ -25,17 +25,23 @@ pub(super) struct Applicant {
 }
 
 impl Leader {
-    pub(super) fn on_hello(&mut self, now: Now, ledger: &Ledger, link: LinkId, hello: Box<Hello>) {
+    pub(super) fn on_hello(
+        &mut self,
+        now: Now,
+        run_state: &RunState,
+        link: LinkId,
+        hello: Box<Hello>,
+    ) {
         let incarnation = hello.identity.peer.incarnation;
-        if let Err(refusal) = vet(ledger, &hello) {
+        if let Err(refusal) = vet(run_state, &hello) {
             return self.tell_at(link, incarnation, Notice::Refused(refusal));
         }
         if self.callers.len() >= CALLERS_MAX {
             return;
         }
         self.callers.insert((link, incarnation));
-        if let Some(host) = ledger.seating().incarnated(incarnation) {
-            self.welcome(now, ledger, host, link, *hello);
+        if let Some(host) = run_state.assignments().incarnated(incarnation) {
+            self.welcome(now, run_state, host, link, *hello);
         } else if hello.model.is_none() {
             self.tell_at(link, incarnation, Notice::Refused(forgotten(&hello)));
         } else if let Some(waiting) = self.lobby.get_mut(&incarnation) {
@@ -47,21 +53,27 @@ impl Leader {
         }
     }
 
-    /// A connection has closed: the link itself, or that of one host behind a captain's link.
-    pub(crate) fn on_closed(&mut self, ledger: &Ledger, link: LinkId, only: Option<Incarnation>) {
+    /// A connection has closed: the link itself, or that of one host behind a relay's link.
+    pub(crate) fn on_closed(
+        &mut self,
+        run_state: &RunState,
+        link: LinkId,
+        only: Option<Incarnation>,
+    ) {
         let (first, last) = only.map_or((Incarnation(0), Incarnation(u64::MAX)), |one| (one, one));
-        let (now, patience) = (self.now(), self.sessions.timing.heartbeat_timeout);
+        let (now, heartbeat_timeout) = (self.now(), self.sessions.timing.heartbeat_timeout);
         let mut is_urgent = false;
         for (_, caller) in self.callers.extract_if((link, first)..=(link, last), |_| true) {
             if self.lobby.get(&caller).is_some_and(|applicant| applicant.link == link) {
                 self.lobby.remove(&caller);
             }
-            let session = ledger.seating().incarnated(caller).map(|host| &mut self.sessions[host]);
+            let session =
+                run_state.assignments().incarnated(caller).map(|host| &mut self.sessions[host]);
             if let Some(session) = session.filter(|session| session.link == Some(link)) {
                 session.link = None;
-                // A captain's death says nothing about its crew, who will call in themselves.
+                // A relay's death says nothing about its group, who will call in themselves.
                 // Nor does a close after a silence: that is TCP giving up on a partition.
-                let was_heard = session.silent_for(now) < patience;
+                let was_heard = session.silent_for(now) < heartbeat_timeout;
                 session.closed = was_heard && (only.is_some() || !session.relayed);
                 is_urgent |= session.closed;
             }
@@ -73,9 +85,9 @@ impl Leader {
 
     /// A host that had no session here has closed its connection, as when it died together with
     /// the last leader. Without this, a new leader could not tell it from one that is cut off.
-    pub(crate) fn on_hung_up(&mut self, ledger: &Ledger, name: &str) {
-        // With captains, a host also hangs up when it moves behind one.
-        let host = ledger.seating().named(name).filter(|_| !ledger.spec().uses_captains());
+    pub(crate) fn on_hung_up(&mut self, run_state: &RunState, name: &str) {
+        // With relays, a host also hangs up when it moves behind one.
+        let host = run_state.assignments().named(name).filter(|_| !run_state.spec().uses_relays());
         if let Some(host) = host.filter(|&host| self.sessions[host].number == 0) {
             self.sessions[host].closed = true;
         }
@@ -83,14 +95,15 @@ impl Leader {
 
     /// Whether hosts are streaming in. Those that still wait for room hear no leader, and a
     /// change of leader would not help them.
-    pub(crate) fn is_receiving(&self, ledger: &Ledger) -> bool {
-        ledger.is_gathering() && self.recovery.has_arrivals(self.now(), &ledger.spec().timeouts)
+    pub(crate) fn is_receiving(&self, run_state: &RunState) -> bool {
+        run_state.is_gathering()
+            && self.recovery.has_arrivals(self.now(), &run_state.spec().timeouts)
     }
 
-    /// How many to admit now. In a crowd, those who are in must be seated and move behind their
-    /// captains first, or their heartbeats leave the leader no time to seat anyone.
-    fn room(&self, now: Now, ledger: &Ledger) -> usize {
-        if self.lobby.is_empty() || !(ledger.is_gathering() && ledger.spec().uses_captains()) {
+    /// How many to admit now. In a crowd, those who are in must be assigned and move behind their
+    /// relays first, or their heartbeats leave the leader no time to assign anyone.
+    fn room(&self, now: Now, run_state: &RunState) -> usize {
+        if self.lobby.is_empty() || !(run_state.is_gathering() && run_state.spec().uses_relays()) {
             return JOINS_PER_ENTRY_MAX;
         }
         let is_in_the_door =
@@ -100,14 +113,14 @@ impl Leader {
     }
 
     /// The entry that lets the waiting hosts in, if there are any.
-    pub(super) fn admit(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
-        let mut model = ledger.model().cloned();
+    pub(super) fn admit(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let mut model = run_state.model().cloned();
         let (mut hosts, mut refused, mut ghosts) = (Vec::new(), Vec::new(), Vec::new());
         let mut names = BTreeMap::new();
-        let view = self.sessions.view(now, ledger);
-        for Applicant { hello, since, .. } in self.lobby.values().take(self.room(now, ledger)) {
+        let view = self.sessions.view(now, run_state);
+        for Applicant { hello, since, .. } in self.lobby.values().take(self.room(now, run_state)) {
             let (identity, Some(own)) = (&hello.identity, &hello.model) else { continue };
-            let namesake = ledger.seating().named(&identity.name);
+            let namesake = run_state.assignments().named(&identity.name);
             if let Some(difference) = own.difference(model.get_or_insert_with(|| own.clone())) {
                 let hint = "start every host with the same model and the same initial state";
                 refused.push((identity.peer.incarnation, Refusal::new(difference, hint)));
@@ -127,21 +140,21 @@ impl Leader {
         for (incarnation, refusal) in refused {
             self.turn_away(incarnation, Notice::Refused(refusal));
         }
-        let model = model.filter(|_| ledger.model().is_none());
+        let model = model.filter(|_| run_state.model().is_none());
         (!hosts.is_empty()).then_some(Entry::Join { hosts, model })
     }
 
     /// A run that has ended starts again when it is started again: new hosts are the sign. If it
     /// failed, or has done all that they ask for, its coordinators must be new too.
-    pub(super) fn reopen(&mut self, ledger: &Ledger, ending: &Ending) -> Option<Entry> {
+    pub(super) fn reopen(&mut self, run_state: &RunState, ending: &Ending) -> Option<Entry> {
         let wants_more = |applicant: &Applicant| {
             // A host without a model has not reached its loop. It is taken to run the same script.
             let Hello { identity, model, .. } = &*applicant.hello;
             let is_pending = model.as_ref().is_some_and(Model::is_pending);
-            let last_step = identity.last_step.or(ledger.last_step().filter(|_| is_pending));
-            last_step.is_none_or(|last| last > ledger.committed())
+            let last_step = identity.last_step.or(run_state.last_step().filter(|_| is_pending));
+            last_step.is_none_or(|last| last > run_state.committed())
         };
-        let may_resume = matches!(ending, Ending::Stopped(_)) && ledger.spec().new_hosts_resume;
+        let may_resume = matches!(ending, Ending::Stopped(_)) && run_state.spec().new_hosts_resume;
         let mut applicants = self.lobby.values();
         if applicants.any(|applicant| self.inherited_ending || may_resume && wants_more(applicant))
         {
@@ -153,7 +166,7 @@ impl Leader {
         None
     }
 
-    pub(super) fn on_joined(&mut self, now: Now, ledger: &Ledger, host: HostId) {
+    pub(super) fn on_joined(&mut self, now: Now, run_state: &RunState, host: HostId) {
         let mut session = Session::awaited(now);
         if let Some(former) = self.sessions.all.get_mut(host.index()) {
             session.quarantine = former.quarantine;
@@ -162,55 +175,66 @@ impl Leader {
             self.sessions.all.push(session);
         }
         self.recovery.note_arrival(now);
-        let incarnation = ledger.seating().host(host).peer.incarnation;
+        let incarnation = run_state.assignments().host(host).peer.incarnation;
         if let Some(Applicant { link, hello, .. }) = self.lobby.remove(&incarnation) {
-            self.welcome(now, ledger, host, link, *hello);
+            self.welcome(now, run_state, host, link, *hello);
         }
     }
 
-    fn welcome(&mut self, now: Now, ledger: &Ledger, host: HostId, link: LinkId, hello: Hello) {
+    fn welcome(
+        &mut self,
+        now: Now,
+        run_state: &RunState,
+        host: HostId,
+        link: LinkId,
+        hello: Hello,
+    ) {
         let session = &mut self.sessions[host];
         if hello.session < session.number {
             return;
         }
-        self.built.note(ledger, host, hello.report.built);
+        self.built.note(run_state, host, hello.report.built);
         *session = Session {
             link: Some(link),
             number: hello.session,
             relayed: hello.relayed,
             report: hello.report,
             quarantine: session.quarantine,
-            seated_at: session.seated_at,
+            assigned_at: session.assigned_at,
             told_lane: hello.lane_version,
             ..Session::awaited(now)
         };
-        self.archivist.on_welcome(host);
-        let (run, spec, mark) = (ledger.run(), Box::new(ledger.spec().clone()), ledger.mark());
-        self.tell(ledger, host, Notice::Welcome { session: hello.session, run, spec, mark });
-        self.brief(ledger, host);
-        let records = ledger.records_since(hello.heard);
-        self.tell(ledger, host, Notice::Advance { mark, records, round: ledger.round() });
-        self.see_home(ledger, host);
+        self.checkpoint_manager.on_welcome(host);
+        let (run, spec, log_id) =
+            (run_state.run(), Box::new(run_state.spec().clone()), run_state.log_id());
+        self.tell(run_state, host, Notice::Welcome { session: hello.session, run, spec, log_id });
+        self.brief(run_state, host);
+        let records = run_state.records_since(hello.heard);
+        self.tell(run_state, host, Notice::Advance { log_id, records, round: run_state.round() });
+        self.see_home(run_state, host);
     }
 
-    /// Has each crew warm up, once all of it is there to do so. A host cannot tell by itself that
-    /// it is in the roster, as it hears of its seat before it hears of a fence.
-    pub(super) fn rally_crews(&mut self, now: Now, ledger: &Ledger) {
-        for group in ledger.spec().group_ids() {
-            let (view, crew) = (self.sessions.view(now, ledger), ledger.seating().crew(group));
+    /// Has each group warm up, once all of it is there to do so. A host cannot tell by itself that
+    /// it is among the participants, as it hears of its slot before it hears of a fence.
+    pub(super) fn start_rendezvous(&mut self, now: Now, run_state: &RunState) {
+        for group in run_state.spec().group_ids() {
+            let (view, members) =
+                (self.sessions.view(now, run_state), run_state.assignments().members(group));
             // Where a lone group waits for its followers, they are current only for an instant.
-            let is_near = |held: Holding| held.reach.next() >= ledger.position();
+            let is_near = |held: Holding| held.reach.next() >= run_state.position();
             let is_there =
-                |host| view.is_alive(host) && view.seated_holding(host).is_some_and(is_near);
-            let crew_version = ledger.seating().crew_version(group);
+                |host| view.is_alive(host) && view.assigned_holding(host).is_some_and(is_near);
+            let group_version = run_state.assignments().group_version(group);
             // A host that an earlier leader has called to the rendezvous is waiting for the rest.
-            if ledger.roster().contains(group)
+            if run_state.participants().contains(group)
                 || view.is_every_rank(group, is_there)
-                || view.crew(group).any(|host| view.is_in_rendezvous(host))
+                || view.members(group).any(|host| view.is_in_rendezvous(host))
             {
-                for &host in crew.iter().flatten() {
-                    if self.sessions[host].told_warm.replace(crew_version) != Some(crew_version) {
-                        self.tell(ledger, host, Notice::Warm { crew_version });
+                for &host in members.iter().flatten() {
+                    if self.sessions[host].told_rendezvous.replace(group_version)
+                        != Some(group_version)
+                    {
+                        self.tell(run_state, host, Notice::Rendezvous { group_version });
                     }
                 }
             }
@@ -219,22 +243,23 @@ impl Leader {
 
     /// If many hosts are silent, the fault may be on this side. Those who hear this complain to
     /// the followers, and the leader hands over.
-    pub(super) fn call_out(&mut self, now: Now, ledger: &Ledger) {
-        let view = self.sessions.view(now, ledger);
-        let hosts = ledger.seating().hosts().map(|(host, _)| host);
+    pub(super) fn call_out(&mut self, now: Now, run_state: &RunState) {
+        let view = self.sessions.view(now, run_state);
+        let hosts = run_state.assignments().hosts().map(|(host, _)| host);
         let silent: Vec<_> =
             hosts.filter(|&host| view.presence(host) == Presence::Silent).collect();
         if silent.len() * 4 > self.sessions.all.len() {
-            silent.into_iter().for_each(|host| self.tell(ledger, host, Notice::Unheard));
+            silent.into_iter().for_each(|host| self.tell(run_state, host, Notice::Unheard));
         }
     }
 
-    pub(super) fn see_home(&mut self, ledger: &Ledger, host: HostId) {
-        let record = ledger.seating().host(host);
+    pub(super) fn see_home(&mut self, run_state: &RunState, host: HostId) {
+        let record = run_state.assignments().host(host);
         if record.role == Role::Dismissed {
             let was_drained = record.draining || self.sessions[host].report.leaving;
-            let ending = ledger.farewell().filter(|_| !was_drained || ledger.ending().is_some());
-            self.tell(ledger, host, Notice::End(ending.cloned().unwrap_or(Ending::Relieved)));
+            let ending =
+                run_state.last_ending().filter(|_| !was_drained || run_state.ending().is_some());
+            self.tell(run_state, host, Notice::End(ending.cloned().unwrap_or(Ending::Relieved)));
         }
     }
 
@@ -244,9 +269,9 @@ impl Leader {
         }
     }
 
-    pub(super) fn tell(&mut self, ledger: &Ledger, host: HostId, notice: Notice) {
+    pub(super) fn tell(&mut self, run_state: &RunState, host: HostId, notice: Notice) {
         if let Some(link) = self.sessions[host].link {
-            self.tell_at(link, ledger.seating().host(host).peer.incarnation, notice);
+            self.tell_at(link, run_state.assignments().host(host).peer.incarnation, notice);
         }
     }
 
@@ -255,8 +280,8 @@ impl Leader {
     }
 }
 
-fn vet(ledger: &Ledger, hello: &Hello) -> Result<(), Refusal> {
-    let (spec, identity) = (ledger.spec(), &hello.identity);
+fn vet(run_state: &RunState, hello: &Hello) -> Result<(), Refusal> {
+    let (spec, identity) = (run_state.spec(), &hello.identity);
     if let Some(name) = [&identity.name, &identity.domain].into_iter().find(|n| !is_valid_name(n)) {
         let cause = format!("{name:?} cannot be the name of a host or a domain");
         return Err(Refusal::new(cause, "use letters, digits, `-`, `_` and `.`"));
@@ -267,9 +292,9 @@ fn vet(ledger: &Ledger, hello: &Hello) -> Result<(), Refusal> {
         return Err(Refusal::new(cause, "check the coordinators' addresses and the run's name")
             .of_kind(RefusalKind::OtherRun));
     }
-    if let Some(run) = hello.testimony.run.filter(|&run| run != ledger.run()) {
+    if let Some(run) = hello.last_seen.run.filter(|&run| run != run_state.run()) {
         let cause =
-            format!("this host's folder is from run {run}, but this is run {}", ledger.run());
+            format!("this host's folder is from run {run}, but this is run {}", run_state.run());
         let hint = "give the host an empty folder, or the coordinators the folders of that run";
         return Err(Refusal::new(cause, hint).of_kind(RefusalKind::OtherRun));
     }
@@ -289,7 +314,7 @@ fn name_taken(hello: &Hello) -> Refusal {
     )
 }
 
-/// A process that was let in once, and that the ledger does not know.
+/// A process that was let in once, and that the run state does not know.
 fn forgotten(hello: &Hello) -> Refusal {
     Refusal::new(
         format!("this process is no longer in the run as `{}`", hello.identity.name),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use spareline_protocol::{Digest, GroupId, HostId, Rank, Slot, Step, Vote};
 
 use super::timing::median;
-use crate::ledger::Ledger;
+use crate::run_state::RunState;
 
 #[derive(Debug)]
 pub(super) struct Ballot {
@@ -25,14 +25,14 @@ pub(super) enum Verdict {
 }
 
 impl Ballot {
-    pub fn new(ledger: &Ledger) -> Self {
-        let (spec, roster) = (ledger.spec(), ledger.roster());
+    pub fn new(run_state: &RunState) -> Self {
+        let (spec, participants) = (run_state.spec(), run_state.participants());
         let ranks = spec.hosts_per_group as usize;
-        let row = |group| vec![None; if roster.contains(group) { ranks } else { 0 }];
-        Self { votes: spec.group_ids().map(row).collect(), missing: roster.len() * ranks }
+        let row = |group| vec![None; if participants.contains(group) { ranks } else { 0 }];
+        Self { votes: spec.group_ids().map(row).collect(), missing: participants.len() * ranks }
     }
 
-    /// Counts the vote of a slot in the roster.
+    /// Counts the vote of a slot among the participants.
     pub fn cast(&mut self, slot: Slot, vote: Vote) {
         if self.votes[slot.group.index()][slot.rank.index()].replace(vote).is_none() {
             self.missing -= 1;
@@ -40,13 +40,13 @@ impl Ballot {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.missing == 0 && self.votes.iter().any(|crew| !crew.is_empty())
+        self.missing == 0 && self.votes.iter().any(|members| !members.is_empty())
     }
 
     /// Whether there is a place for each slot of the participants, and `missing` counts the empty ones.
-    pub fn fits(&self, ledger: &Ledger) -> bool {
-        let mut rows = ledger.spec().group_ids().zip(&self.votes);
-        rows.all(|(group, row)| row.is_empty() != ledger.roster().contains(group))
+    pub fn fits(&self, run_state: &RunState) -> bool {
+        let mut rows = run_state.spec().group_ids().zip(&self.votes);
+        rows.all(|(group, row)| row.is_empty() != run_state.participants().contains(group))
             && self.votes.iter().flatten().filter(|vote| vote.is_none()).count() == self.missing
     }
 
@@ -72,7 +72,8 @@ impl Ballot {
 
     /// The host whose parts most of a lane's reducers had to wait for, and for how long.
     pub fn laggard(&self, rank: Rank) -> Option<(Slot, Duration)> {
-        let waits = self.votes.iter().filter_map(|crew| crew.get(rank.index())?.as_ref()?.waited);
+        let waits =
+            self.votes.iter().filter_map(|members| members.get(rank.index())?.as_ref()?.waited);
         let group = majority(waits.clone().map(|(group, _)| group))?;
         let lags = waits.filter_map(|(named, lag)| (named == group).then_some(lag));
         Some((Slot { group, rank }, median(lags)?.saturating_sub(self.excused(group))))
@@ -80,7 +81,7 @@ impl Ballot {
 
     /// The hosts of a lane measured the same sum, so any will do. Ranks are added in order.
     pub fn norm_squared(&self) -> f64 {
-        let any_vote = |rank| self.votes.iter().find_map(|crew| *crew.get(rank)?);
+        let any_vote = |rank| self.votes.iter().find_map(|members| *members.get(rank)?);
         (0..).map_while(any_vote).map(|vote: Vote| vote.norm_squared).sum()
     }
 
@@ -96,18 +97,18 @@ impl Ballot {
         self.all().filter_map(|vote| vote.stop_asked_in).max()
     }
 
-    pub fn verdict(&self, ledger: &Ledger) -> Verdict {
-        let logged = ledger.steps().digests(ledger.position());
+    pub fn verdict(&self, run_state: &RunState) -> Verdict {
+        let logged = run_state.steps().digests(run_state.position());
         let (mut agreed, mut outvoted) = (Vec::new(), Vec::new());
-        for rank in ledger.spec().ranks() {
-            let lane = ledger.roster().iter().filter_map(|group| {
-                let host = ledger.seating().holder(Slot { group, rank })?;
+        for rank in run_state.spec().ranks() {
+            let lane = run_state.participants().iter().filter_map(|group| {
+                let host = run_state.assignments().holder(Slot { group, rank })?;
                 Some((host, self.votes[group.index()][rank.index()]?.digest))
             });
             let digests = lane.clone().map(|(_, digest)| digest);
             let right = match logged.map(|logged| logged[rank.index()]) {
                 Some(logged) if digests.clone().any(|digest| digest == logged) => Some(logged),
-                Some(_) if !ledger.spec().accept_divergence => return Verdict::Diverged(rank),
+                Some(_) if !run_state.spec().accept_divergence => return Verdict::Diverged(rank),
                 _ => majority(digests),
             };
             agreed.extend(right);

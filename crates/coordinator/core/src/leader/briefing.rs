@@ -1,77 +1,82 @@
-//! Keeping each host told of its seat, its captain and its lane.
+//! Keeping each host told of its slot, its relay and its lane.
 
-use spareline_protocol::{GroupId, HostId, Notice, Peer, Slot, Wish};
+use spareline_protocol::{GroupId, HostId, Notice, Peer, PlacementHint, Slot};
 
 use super::Leader;
-use crate::ledger::{Ledger, Role};
+use crate::run_state::{Role, RunState};
 
 /// All lanes together grow with the square of the groups. Telling them at once would keep the
-/// leader of a large run from its other duties for long enough to be deposed.
+/// leader of a large run from its other checkpoint commands for long enough to be deposed.
 const LANE_PEERS_PER_WAKE_MAX: usize = 250_000;
 
 impl Leader {
     /// Tells a host what has changed.
-    pub(super) fn brief(&mut self, ledger: &Ledger, host: HostId) {
-        let seating = ledger.seating();
-        let role = seating.host(host).role;
-        // A dismissed host keeps its seat until it has applied the last step and hears the ending.
+    pub(super) fn brief(&mut self, run_state: &RunState, host: HostId) {
+        let assignments = run_state.assignments();
+        let role = assignments.host(host).role;
+        // A dismissed host keeps its slot until it has applied the last step and hears the ending.
         if self.sessions[host].link.is_none() || role == Role::Dismissed {
             return;
         }
         let slot = role.place();
-        let seat = Some((role, slot.map_or(0, |slot| seating.crew_version(slot.group))));
-        if std::mem::replace(&mut self.sessions[host].told_seat, seat) != seat {
-            self.tell(ledger, host, Notice::Seat(seating.seat(host)));
+        let assignment = Some((role, slot.map_or(0, |slot| assignments.group_version(slot.group))));
+        if std::mem::replace(&mut self.sessions[host].told_assignment, assignment) != assignment {
+            self.tell(run_state, host, Notice::Assignment(assignments.assignment(host)));
         }
-        if ledger.spec().uses_captains() {
-            let captain = captain_of(ledger, host);
-            let told = Some(captain.map(|captain| captain.incarnation));
-            if std::mem::replace(&mut self.sessions[host].told_captain, told) != told {
-                self.tell(ledger, host, Notice::Captain(captain));
+        if run_state.spec().uses_relays() {
+            let relay = relay_of(run_state, host);
+            let told = Some(relay.map(|relay| relay.incarnation));
+            if std::mem::replace(&mut self.sessions[host].told_relay, told) != told {
+                self.tell(run_state, host, Notice::Relay(relay));
             }
         }
         // While a run gathers, its lanes change with every arrival and are of no use yet.
         if slot.is_none() {
             self.sessions[host].told_lane = 0;
-        } else if !ledger.is_loading() || ledger.phase().is_working() {
-            self.tell_lane(ledger, host);
+        } else if !run_state.is_loading() || run_state.phase().is_working() {
+            self.tell_lane(run_state, host);
         }
     }
 
     /// Catches up on the lanes that were held back, and says whether that is finished.
-    pub(super) fn tell_lanes(&mut self, ledger: &Ledger) -> bool {
-        let batch = LANE_PEERS_PER_WAKE_MAX.div_ceil(ledger.spec().groups as usize);
-        let told = ledger.seating().hosts().filter(|&(host, _)| self.tell_lane(ledger, host));
+    pub(super) fn tell_lanes(&mut self, run_state: &RunState) -> bool {
+        let batch = LANE_PEERS_PER_WAKE_MAX.div_ceil(run_state.spec().groups as usize);
+        let told =
+            run_state.assignments().hosts().filter(|&(host, _)| self.tell_lane(run_state, host));
         told.take(batch).count() < batch
     }
 
     /// Returns whether there was anything to tell.
-    fn tell_lane(&mut self, ledger: &Ledger, host: HostId) -> bool {
-        let (seating, session) = (ledger.seating(), &mut self.sessions[host]);
-        let place = seating.host(host).role.place().filter(|_| session.link.is_some());
+    fn tell_lane(&mut self, run_state: &RunState, host: HostId) -> bool {
+        let (assignments, session) = (run_state.assignments(), &mut self.sessions[host]);
+        let place = assignments.host(host).role.place().filter(|_| session.link.is_some());
         let Some(Slot { rank, .. }) = place else { return false };
-        let version = seating.lane_version(rank);
+        let version = assignments.lane_version(rank);
         let is_news = std::mem::replace(&mut session.told_lane, version) != version;
         if is_news {
-            self.tell(ledger, host, Notice::Lane(seating.lane(rank)));
+            self.tell(run_state, host, Notice::Lane(assignments.lane(rank)));
         }
         is_news
     }
 }
 
-/// Rank 0, or until that has come, the first of the crew to have joined. Hosts thus leave the
+/// Rank 0, or until that has come, the first of the group to have joined. Hosts thus leave the
 /// coordinators' doors as fast as they arrive, in whatever order that is.
-fn captain_of(ledger: &Ledger, host: HostId) -> Option<Peer> {
-    let (seating, record) = (ledger.seating(), ledger.seating().host(host));
+fn relay_of(run_state: &RunState, host: HostId) -> Option<Peer> {
+    let (assignments, record) = (run_state.assignments(), run_state.assignments().host(host));
     let group = match record.role {
-        Role::Seated { slot, .. } => slot.group,
-        // It is about to be seated, and would have to move again.
-        Role::Spare if ledger.is_gathering() && record.wish != Wish::Spare => return None,
-        // Not by domain: a captain's death should not cut off the very spare that replaces it.
-        Role::Spare => GroupId(host.0 % ledger.spec().groups),
-        Role::Understudy(_) | Role::Dismissed => return None,
+        Role::Assigned { slot, .. } => slot.group,
+        // It is about to be assigned, and would have to move again.
+        Role::Spare
+            if run_state.is_gathering() && record.placement_hint != PlacementHint::Spare =>
+        {
+            return None;
+        }
+        // Not by domain: a relay's death should not cut off the very spare that replaces it.
+        Role::Spare => GroupId(host.0 % run_state.spec().groups),
+        Role::Replacement(_) | Role::Dismissed => return None,
     };
-    let crew = seating.crew(group);
-    let captain = crew[0].or_else(|| crew.iter().flatten().copied().min())?;
-    (captain != host).then(|| seating.host(captain).peer)
+    let members = assignments.members(group);
+    let relay = members[0].or_else(|| members.iter().flatten().copied().min())?;
+    (relay != host).then(|| assignments.host(relay).peer)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use spareline_protocol::{BuiltModel, HostId, Rank, Step};
 
-use crate::ledger::{Entry, Ledger};
+use crate::run_state::{Entry, RunState};
 
 #[derive(Debug, Default)]
 pub(super) struct BuiltModels {
@@ -15,23 +15,23 @@ pub(super) struct BuiltModels {
 
 impl BuiltModels {
     /// Call this once for each session, when its host first reports a model.
-    pub fn note(&mut self, ledger: &Ledger, host: HostId, built: Option<BuiltModel>) {
+    pub fn note(&mut self, run_state: &RunState, host: HostId, built: Option<BuiltModel>) {
         let Some(built) = built else { return };
         self.last_step = built.last_step.or(self.last_step);
-        if let Some(slot) = ledger.seating().host(host).slot() {
+        if let Some(slot) = run_state.assignments().host(host).slot() {
             self.parameters.insert(slot.rank, built.rank_parameters);
         }
     }
 
     /// The entry that must be in the log before any of these hosts is asked for a step.
-    pub fn entry(&mut self, ledger: &Ledger) -> Option<Entry> {
-        self.last_step.take_if(|&mut step| ledger.last_step() == Some(step));
+    pub fn entry(&mut self, run_state: &RunState) -> Option<Entry> {
+        self.last_step.take_if(|&mut step| run_state.last_step() == Some(step));
         self.last_step.map(Entry::LastStep)
     }
 
     /// The number of parameters in a checkpoint.
-    pub fn parameters(&self, ledger: &Ledger) -> u64 {
-        let known = ledger.model().filter(|model| !model.is_pending());
+    pub fn parameters(&self, run_state: &RunState) -> u64 {
+        let known = run_state.model().filter(|model| !model.is_pending());
         known.map_or_else(|| self.parameters.values().sum(), |model| model.parameters)
     }
 }

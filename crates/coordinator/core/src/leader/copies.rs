@@ -1,14 +1,14 @@
-//! Which hosts have the run's state, and the one rule that keeps a lineup from throwing it away.
+//! Which hosts have the run's state, and the one rule that keeps a membership from throwing it away.
 //!
 //! A host loses its copy only by taking another rank or by going home. One that is merely
-//! unseated keeps it until the run moves on, and *lends* it to its lane meanwhile.
+//! unassigned keeps it until the run moves on, and *lends* it to its lane meanwhile.
 
 use std::collections::BTreeSet;
 
 use spareline_protocol::{HostId, Notice, Now, Rank};
 
 use super::{Leader, View};
-use crate::ledger::{Ledger, Role};
+use crate::run_state::{Role, RunState};
 
 /// The live copies of each slice.
 pub(super) struct Copies<'a> {
@@ -18,8 +18,10 @@ pub(super) struct Copies<'a> {
 
 impl<'a> Copies<'a> {
     pub fn of(view: View<'a>) -> Self {
-        let mut by_rank = vec![BTreeSet::new(); view.ledger.spec().hosts_per_group as usize];
-        for (host, _) in view.ledger.seating().hosts().filter(|&(host, _)| view.is_alive(host)) {
+        let mut by_rank = vec![BTreeSet::new(); view.run_state.spec().hosts_per_group as usize];
+        for (host, _) in
+            view.run_state.assignments().hosts().filter(|&(host, _)| view.is_alive(host))
+        {
             if let Some(lane) = view.copy(host).and_then(|rank| by_rank.get_mut(rank.index())) {
                 lane.insert(host);
             }
@@ -36,15 +38,16 @@ impl<'a> Copies<'a> {
     /// as gone, so that two hosts cannot each go on the strength of the other's.
     ///
     /// The copy that stays must have applied the step. The reach of one that has not may rest on a
-    /// vote in an epoch that it does not yet know to have ended.
+    /// vote in a generation that it does not yet know to have ended.
     pub fn release(&mut self, host: HostId, next: Option<Rank>) -> bool {
         let view = self.view;
-        let lost = view.copy(host).filter(|&rank| Some(rank) != next && !view.ledger.is_loading());
+        let lost =
+            view.copy(host).filter(|&rank| Some(rank) != next && !view.run_state.is_loading());
         let Some(lane) = lost.and_then(|rank| self.by_rank.get_mut(rank.index())) else {
             return true;
         };
         let has_applied = |&other: &HostId| {
-            view.holding(other).is_some_and(|held| held.step == view.ledger.position())
+            view.holding(other).is_some_and(|held| held.step == view.run_state.position())
         };
         let may_go = !lane.contains(&host) || lane.iter().filter(|&&h| h != host).any(has_applied);
         if may_go {
@@ -53,20 +56,20 @@ impl<'a> Copies<'a> {
         may_go
     }
 
-    /// The hosts that have a copy and no seat, if no seated host has one.
-    fn lenders(&self, rank: Rank) -> impl Iterator<Item = HostId> {
+    /// The hosts that have a copy and no slot, if no assigned host has one.
+    fn unassigned_sources(&self, rank: Rank) -> impl Iterator<Item = HostId> {
         let lane = &self.by_rank[rank.index()];
-        let is_seated = |&host| self.view.ledger.seating().host(host).slot().is_some();
-        let is_needed = !lane.iter().any(is_seated);
+        let is_assigned = |&host| self.view.run_state.assignments().host(host).slot().is_some();
+        let is_needed = !lane.iter().any(is_assigned);
         lane.iter().copied().filter(move |_| is_needed)
     }
 }
 
 impl View<'_> {
-    /// The rank whose state the host has, or is about to have without anyone's help, seated or not.
+    /// The rank whose state the host has, or is about to have without anyone's help, assigned or not.
     pub(super) fn copy(&self, host: HostId) -> Option<Rank> {
-        let held = self.holding(host).filter(|held| held.reach >= self.ledger.position())?;
-        let role = self.ledger.seating().host(host).role;
+        let held = self.holding(host).filter(|held| held.reach >= self.run_state.position())?;
+        let role = self.run_state.assignments().host(host).role;
         let is_kept = role.place().map_or(role == Role::Spare, |slot| slot.rank == held.rank);
         is_kept.then_some(held.rank)
     }
@@ -75,17 +78,24 @@ impl View<'_> {
 impl Leader {
     /// Joiners look to their lane, so they must be told when the state is elsewhere. This is
     /// repeated with every beat for as long as it is true.
-    pub(super) fn name_lenders(&mut self, now: Now, ledger: &Ledger) {
-        if ledger.roster().len() == ledger.spec().groups as usize || ledger.is_loading() {
+    pub(super) fn name_unassigned_sources(&mut self, now: Now, run_state: &RunState) {
+        if run_state.participants().len() == run_state.spec().groups as usize
+            || run_state.is_loading()
+        {
             return;
         }
-        let (seating, copies) = (ledger.seating(), Copies::of(self.sessions.view(now, ledger)));
-        let lenders = |rank| copies.lenders(rank).map(|host| seating.host(host).peer).collect();
+        let (assignments, copies) =
+            (run_state.assignments(), Copies::of(self.sessions.view(now, run_state)));
+        let unassigned_sources = |rank| {
+            copies.unassigned_sources(rank).map(|host| assignments.host(host).peer).collect()
+        };
         let lanes: Vec<(Rank, Vec<_>)> =
-            ledger.spec().ranks().map(|rank| (rank, lenders(rank))).collect();
-        for (rank, lenders) in lanes.into_iter().filter(|(_, lenders)| !lenders.is_empty()) {
-            for host in seating.lane_hosts(rank) {
-                self.tell(ledger, host, Notice::Lenders(lenders.clone()));
+            run_state.spec().ranks().map(|rank| (rank, unassigned_sources(rank))).collect();
+        for (rank, unassigned_sources) in
+            lanes.into_iter().filter(|(_, unassigned_sources)| !unassigned_sources.is_empty())
+        {
+            for host in assignments.lane_hosts(rank) {
+                self.tell(run_state, host, Notice::UnassignedSources(unassigned_sources.clone()));
             }
         }
     }

@@ -10,62 +10,62 @@ use super::{
     response::{evict, evict_above_quorum, ready_replacements, respond},
     staffing::Staffing,
 };
-use crate::ledger::{Cause, Entry, Fault, Ledger, Lineup, Phase, Role, Tally};
+use crate::run_state::{Cause, Entry, Fault, Membership, Phase, Role, RunState, VoteResult};
 
 impl Leader {
-    pub(super) fn decide(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
-        if let Some(ending) = ledger.ending() {
+    pub(super) fn decide(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        if let Some(ending) = run_state.ending() {
             self.halt = None;
-            return self.reopen(ledger, ending);
+            return self.reopen(run_state, ending);
         }
         if let Some(refusal) = self.halt.take() {
             return Some(Entry::End(Ending::Failed(refusal)));
         }
-        if let Some(entry) = self.built.entry(ledger) {
+        if let Some(entry) = self.built.entry(run_state) {
             return Some(entry);
         }
         if self.ballot.is_complete() {
-            return Some(self.count(now, ledger));
+            return Some(self.count(now, run_state));
         }
-        self.recovery.observe(self.sessions.view(now, ledger));
-        let mut suspicions = detect(self.sessions.view(now, ledger), &self.stragglers);
-        match self.non_finite.judge(self.sessions.view(now, ledger)) {
+        self.recovery.observe(self.sessions.view(now, run_state));
+        let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
+        match self.non_finite.judge(self.sessions.view(now, run_state)) {
             Err(refusal) => return Some(Entry::End(Ending::Failed(refusal))),
             Ok(faults) => suspicions.extend(
                 faults.into_iter().map(|fault| Suspicion { fault, severity: Severity::Failed }),
             ),
         }
-        self.fence(now, ledger, &mut suspicions)
-            .or_else(|| self.admit(now, ledger))
-            .or_else(|| self.wind_down(now, ledger))
-            .or_else(|| self.restore(now, ledger))
-            .or_else(|| self.staff(now, ledger, &suspicions))
-            .or_else(|| self.unpause(now, ledger))
+        self.fence(now, run_state, &mut suspicions)
+            .or_else(|| self.admit(now, run_state))
+            .or_else(|| self.wind_down(now, run_state))
+            .or_else(|| self.restore(now, run_state))
+            .or_else(|| self.staff(now, run_state, &suspicions))
+            .or_else(|| self.unpause(now, run_state))
     }
 
-    fn count(&mut self, now: Now, ledger: &Ledger) -> Entry {
-        let step = ledger.position();
-        match self.ballot.verdict(ledger) {
+    fn count(&mut self, now: Now, run_state: &RunState) -> Entry {
+        let step = run_state.position();
+        match self.ballot.verdict(run_state) {
             // The step is dropped only now that every host has finished its pass, so that the end
             // of the run interrupts no collective.
             Verdict::Agreed(_)
-                if self.ballot.stop_asked_in().is_some_and(|it| ledger.accepts_stop(it)) =>
+                if self.ballot.stop_asked_in().is_some_and(|it| run_state.accepts_stop(it)) =>
             {
                 Entry::Finish(step)
             }
-            Verdict::Agreed(digests) => self.commit(now, ledger, digests),
+            Verdict::Agreed(digests) => self.commit(now, run_state, digests),
             Verdict::Outvoted(hosts) => {
-                let mut lineup = unchanged(ledger);
+                let mut membership = unchanged(run_state);
                 for (host, digest) in hosts {
-                    self.tell(ledger, host, Notice::Discard { step, digest });
+                    self.tell(run_state, host, Notice::Discard { step, digest });
                     self.sessions[host].report.holding = None;
                     evict(
-                        self.sessions.view(now, ledger),
-                        &mut lineup,
+                        self.sessions.view(now, run_state),
+                        &mut membership,
                         Fault::new(host, Cause::Corrupt),
                     );
                 }
-                reshape(ledger, lineup)
+                reconfigure(run_state, membership)
             }
             Verdict::Diverged(rank) => Entry::End(Ending::Failed(Refusal::halted(
                 format!(
@@ -80,183 +80,199 @@ impl Leader {
         }
     }
 
-    fn commit(&mut self, now: Now, ledger: &Ledger, digests: Vec<Digest>) -> Entry {
+    fn commit(&mut self, now: Now, run_state: &RunState, digests: Vec<Digest>) -> Entry {
         if let Some(began) = self.step_began {
             self.sessions.timing.step.push(now.saturating_sub(began));
         }
-        self.stragglers.record(ledger, &self.ballot, &mut self.sessions.timing);
-        let view = self.sessions.view(now, ledger);
+        self.stragglers.record(run_state, &self.ballot, &mut self.sessions.timing);
+        let view = self.sessions.view(now, run_state);
         let agrees = |host| {
             view.holding(host)
                 .is_some_and(|held| digests.get(held.rank.index()) == Some(&held.digest))
         };
 
-        let mut lineup = unchanged(ledger);
-        lineup.roster.extend(view.absent_groups().filter(|&group| {
+        let mut membership = unchanged(run_state);
+        membership.participants.extend(view.absent_groups().filter(|&group| {
             view.is_group_ready(group)
-                && view.crew(group).all(|host| agrees(host) && !view.is_leaving(host))
+                && view.members(group).all(|host| agrees(host) && !view.is_leaving(host))
         }));
-        lineup.moves = ready_replacements(view).filter(|relief| agrees(relief.host)).collect();
+        membership.moves = ready_replacements(view).filter(|relief| agrees(relief.host)).collect();
         for straggler in self.stragglers.suspicions(view) {
-            evict_above_quorum(view, &mut lineup, &[straggler.fault]);
+            evict_above_quorum(view, &mut membership, &[straggler.fault]);
         }
-        // A host that wants to leave, and for which there is no understudy, takes its group out.
+        // A host that wants to leave, and for which there is no replacement, takes its group out.
         for group in self.unrelieved.iter() {
-            if is_unrelieved(view, group) && lineup.roster.len() > view.quorum() {
-                lineup.roster.remove(group);
+            if is_unrelieved(view, group) && membership.participants.len() > view.quorum() {
+                membership.participants.remove(group);
             }
         }
 
-        let tally = Tally {
-            epoch: ledger.epoch(),
-            step: ledger.position().next(),
+        let vote_result = VoteResult {
+            generation: run_state.generation(),
+            step: run_state.position().next(),
             digests,
             norm_squared: self.ballot.norm_squared(),
             loss: self.ballot.loss(),
             step_time: self.sessions.timing.step.get(),
         };
-        Entry::Commit { tally, lineup }
+        Entry::Commit { vote_result, membership }
     }
 
     /// Gives up the round in flight, if it cannot finish or is not worth waiting for.
-    fn fence(&self, now: Now, ledger: &Ledger, suspicions: &mut Vec<Suspicion>) -> Option<Entry> {
-        let (view, mut lineup) = (self.sessions.view(now, ledger), unchanged(ledger));
-        respond(view, suspicions, &mut lineup);
+    fn fence(
+        &self,
+        now: Now,
+        run_state: &RunState,
+        suspicions: &mut Vec<Suspicion>,
+    ) -> Option<Entry> {
+        let (view, mut membership) = (self.sessions.view(now, run_state), unchanged(run_state));
+        respond(view, suspicions, &mut membership);
         // A lone group has no peer to be compared with, until it is given one.
-        if lineup.faults.is_empty()
-            && lineup.roster.len() == 1
-            && !lineup.roster.iter().all(|group| view.has_gradients(group))
+        if membership.faults.is_empty()
+            && membership.participants.len() == 1
+            && !membership.participants.iter().all(|group| view.has_gradients(group))
             && view.is_long_overdue()
         {
-            lineup.roster.extend(view.reserve());
+            membership.participants.extend(view.reserve());
         }
-        let has_change = !lineup.faults.is_empty() || lineup.roster != *ledger.roster();
-        lineup.redo = !has_change && is_reduction_stalled(view);
-        (has_change || lineup.redo).then(|| reshape(ledger, lineup))
+        let has_change =
+            !membership.faults.is_empty() || membership.participants != *run_state.participants();
+        membership.redo = !has_change && is_reduction_stalled(view);
+        (has_change || membership.redo).then(|| reconfigure(run_state, membership))
     }
 
     /// Brings a held run to rest and, if it is to stop, to its end.
-    fn wind_down(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
-        let view = self.sessions.view(now, ledger);
-        let step = ledger.position();
-        let stop = Entry::Hold { after: ledger.committed(), then_stop: true };
-        let is_asked_to_stop = ledger.hold().is_some_and(|hold| hold.then_stop);
-        if !ledger.is_held() {
+    fn wind_down(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let view = self.sessions.view(now, run_state);
+        let step = run_state.position();
+        let stop = Entry::Hold { after: run_state.committed(), then_stop: true };
+        let is_asked_to_stop = run_state.hold().is_some_and(|hold| hold.then_stop);
+        if !run_state.is_held() {
             // The step that a stop waits for will not come while the run is paused.
             if is_asked_to_stop && view.is_paused() {
-                let is_replay = step < ledger.committed();
-                let end = Entry::End(Ending::Stopped(ledger.committed()));
+                let is_replay = step < run_state.committed();
+                let end = Entry::End(Ending::Stopped(run_state.committed()));
                 return Some(if is_replay { end } else { stop });
             }
             self.stopping_since = None;
             return (!is_asked_to_stop && is_everyone_leaving(view)).then_some(stop);
         }
         let digests = settled_digests(view);
-        if let Some(digests) = digests.clone().filter(|_| ledger.steps().digests(step).is_none()) {
+        if let Some(digests) = digests.clone().filter(|_| run_state.steps().digests(step).is_none())
+        {
             return Some(Entry::Seal { step, digests });
         }
-        if ledger.phase() != Phase::Stopping {
+        if run_state.phase() != Phase::Stopping {
             return is_everyone_leaving(view).then_some(stop);
         }
         // A script that has run to its end expects to find the final state in its model, even if
         // that takes a restore. An operator's stop waits for nothing but the save.
-        let view = self.sessions.view(now, ledger);
-        let is_arriving = ledger.is_gathering() && self.recovery.roster(view).is_none();
+        let view = self.sessions.view(now, run_state);
+        let is_arriving = run_state.is_gathering() && self.recovery.participants(view).is_none();
         if !is_asked_to_stop && (is_arriving || digests.is_none()) {
             return None;
         }
-        self.archivist.request_save();
+        self.checkpoint_manager.request_save();
         let began = *self.stopping_since.get_or_insert(now);
-        let waited = now.saturating_sub(began.max(self.archivist.upload_progressed_at()));
-        let mut staying = ledger.seating().hosts().filter(|(_, host)| host.role != Role::Dismissed);
+        let waited = now.saturating_sub(began.max(self.checkpoint_manager.upload_progressed_at()));
+        let mut staying =
+            run_state.assignments().hosts().filter(|(_, host)| host.role != Role::Dismissed);
         let can_save = digests.is_some() && staying.nth(1).is_some();
-        let patience = if can_save { view.timeouts().final_save } else { view.patience * 2 };
-        let is_saved = self.with_scene(now, ledger, |archivist, scene| archivist.is_saved(scene));
-        let is_over = is_saved || waited > patience + self.sessions.timing.step.get() * 2;
-        let ending = if ledger.is_finishing() { Ending::Finished } else { Ending::Stopped };
+        let heartbeat_timeout =
+            if can_save { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
+        let is_saved =
+            self.with_cluster_view(now, run_state, |checkpoint_manager, cluster_view| {
+                checkpoint_manager.is_saved(cluster_view)
+            });
+        let is_over = is_saved || waited > heartbeat_timeout + self.sessions.timing.step.get() * 2;
+        let ending = if run_state.is_finishing() { Ending::Finished } else { Ending::Stopped };
         is_over.then_some(Entry::End(ending(step)))
     }
 
     /// Falls back to a checkpoint if a lane is lost, or to an older one if that cannot be read.
-    fn restore(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
-        let view = self.sessions.view(now, ledger);
-        let is_loading = ledger.is_loading() && ledger.position() > Step(0);
+    fn restore(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let view = self.sessions.view(now, run_state);
+        let is_loading = run_state.is_loading() && run_state.position() > Step(0);
         let is_wanted = self.recovery.needs_restore(view)
             || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
         // With most hosts away, so are their disks, and a good checkpoint would look lost.
         if !is_wanted || !view.has_hands_for_quorum() {
             return None;
         }
-        let step =
-            self.with_scene(now, ledger, |archivist, scene| archivist.choose_restore(now, scene))?;
-        if is_loading && step >= ledger.position() {
+        let step = self.with_cluster_view(now, run_state, |checkpoint_manager, cluster_view| {
+            checkpoint_manager.choose_restore(now, cluster_view)
+        })?;
+        if is_loading && step >= run_state.position() {
             None
-        } else if is_loading && lost_lane(self.sessions.view(now, ledger)).is_none() {
+        } else if is_loading && lost_lane(self.sessions.view(now, run_state)).is_none() {
             Some(Entry::Loaded)
         } else {
             Some(Entry::Restore { step })
         }
     }
 
-    fn staff(&mut self, now: Now, ledger: &Ledger, suspicions: &[Suspicion]) -> Option<Entry> {
-        let view = self.sessions.view(now, ledger);
+    fn staff(&mut self, now: Now, run_state: &RunState, suspicions: &[Suspicion]) -> Option<Entry> {
+        let view = self.sessions.view(now, run_state);
         let staffing = Staffing {
             view,
             suspicions,
             gathering: self.recovery.is_gathering(view),
             expects_returns: self.recovery.expects_returns(now),
         };
-        let mut lineup = unchanged(ledger);
-        if staffing.plan(&mut lineup) {
-            return Some(reshape(ledger, lineup));
+        let mut membership = unchanged(run_state);
+        if staffing.plan(&mut membership) {
+            return Some(reconfigure(run_state, membership));
         }
         self.unrelieved =
-            ledger.roster().iter().filter(|&group| is_unrelieved(view, group)).collect();
+            run_state.participants().iter().filter(|&group| is_unrelieved(view, group)).collect();
         None
     }
 
-    fn unpause(&mut self, now: Now, ledger: &Ledger) -> Option<Entry> {
-        if !matches!(ledger.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_)) {
+    fn unpause(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        if !matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_)) {
             return None;
         }
-        let view = self.sessions.view(now, ledger);
-        let roster = self.recovery.roster(view)?;
+        let view = self.sessions.view(now, run_state);
+        let participants = self.recovery.participants(view)?;
         // A leader that has stopped hearing the hosts pauses the run, and would then resume it with
         // whichever group it heard last. So each host must have reported since the pause began.
         let is_heard = |host| view.session(host).heard_at >= view.timing().round_began_at;
-        if !roster.iter().all(|group| view.crew(group).all(is_heard)) {
+        if !participants.iter().all(|group| view.members(group).all(is_heard)) {
             return None;
         }
-        if !self.tell_lanes(ledger) {
+        if !self.tell_lanes(run_state) {
             self.hurry();
             return None;
         }
-        Some(reshape(ledger, Lineup { roster, ..Lineup::default() }))
+        Some(reconfigure(run_state, Membership { participants, ..Membership::default() }))
     }
 }
 
-fn unchanged(ledger: &Ledger) -> Lineup {
-    Lineup { roster: ledger.roster().clone(), ..Lineup::default() }
+fn unchanged(run_state: &RunState) -> Membership {
+    Membership { participants: run_state.participants().clone(), ..Membership::default() }
 }
 
-fn reshape(ledger: &Ledger, lineup: Lineup) -> Entry {
-    Entry::Reshape { epoch: ledger.epoch(), lineup }
+fn reconfigure(run_state: &RunState, membership: Membership) -> Entry {
+    Entry::Reconfigure { generation: run_state.generation(), membership }
 }
 
 /// Whether a host of the group wants to leave, and no replacement is on its way.
 fn is_unrelieved(view: View, group: GroupId) -> bool {
-    let seating = view.ledger.seating();
-    let mut slots =
-        view.ledger.spec().crew(group).filter(|it| !seating.understudies().contains_key(it));
-    slots.any(|slot| seating.holder(slot).is_some_and(|host| view.is_leaving(host)))
+    let assignments = view.run_state.assignments();
+    let mut slots = view
+        .run_state
+        .spec()
+        .members(group)
+        .filter(|it| !assignments.replacements().contains_key(it));
+    slots.any(|slot| assignments.holder(slot).is_some_and(|host| view.is_leaving(host)))
 }
 
 /// A scheduler that ends the job asks every host to stop at once. That is a clean stop, unless
 /// enough spares stay to carry on.
 fn is_everyone_leaving(view: View) -> bool {
     let alive = view
-        .ledger
-        .seating()
+        .run_state
+        .assignments()
         .hosts()
         .filter(|&(host, record)| record.role != Role::Dismissed && view.is_alive(host));
     let (mut has_leavers, mut staying) = (false, 0);
@@ -267,5 +283,5 @@ fn is_everyone_leaving(view: View) -> bool {
             (true, slot) => has_leavers |= slot.is_some(),
         }
     }
-    has_leavers && staying < view.ledger.spec().quorum_hosts()
+    has_leavers && staying < view.run_state.spec().quorum_hosts()
 }

@@ -2,7 +2,7 @@
 //!
 //! A [`Leader`] gathers facts from hosts, and on each wake proposes the one entry that the log
 //! needs most (see `decide`). It has one such entry open at a time, so each is made from the
-//! ledger that it will be applied to. Hosts are told only what has been applied, which is why a
+//! run state that it will be applied to. Hosts are told only what has been applied, which is why a
 //! deposed leader can do no harm: it gets nothing applied.
 
 mod admission;
@@ -38,15 +38,15 @@ pub use self::{
     sessions::{LinkId, Presence, Session, View},
 };
 use crate::{
-    archive::{Archivist, HostView, Order, Scene},
-    ledger::{Change, Entry, Ledger, Phase, Role},
+    checkpointing::{CheckpointManager, ClusterView, HostView, Order},
+    run_state::{Change, Entry, Phase, Role, RunState},
 };
 
 /// Each wake walks over every host, so a larger run is looked at less often.
 const WAKE_GAP_MIN: Duration = Duration::from_millis(15);
 const WAKE_GAP_PER_HOST: Duration = Duration::from_micros(2);
 const WALKS_PUT_OFF_MAX: u32 = 8;
-/// A new leader gives the hosts this long each, beyond its patience, to introduce themselves.
+/// A new leader gives the hosts this long each, beyond its heartbeat timeout, to introduce themselves.
 const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
 /// A wake that comes later than this means that the leader itself stood still.
 const OVERSLEPT_MIN: Duration = Duration::from_millis(50);
@@ -65,7 +65,7 @@ pub struct Leader {
     lobby: BTreeMap<Incarnation, Applicant>,
     /// Who has said hello on each link, so that its closing costs no walk over all hosts.
     callers: BTreeSet<(LinkId, Incarnation)>,
-    archivist: Archivist,
+    checkpoint_manager: CheckpointManager,
     recovery: Recovery,
     built: built::BuiltModels,
 
@@ -74,7 +74,7 @@ pub struct Leader {
     step_began: Option<Now>,
     stragglers: Stragglers,
     non_finite: NonFinite,
-    /// Groups with a host that wants to leave, and for which no understudy was to be had.
+    /// Groups with a host that wants to leave, and for which no replacement was to be had.
     unrelieved: GroupSet,
 
     halt: Option<Refusal>,
@@ -85,7 +85,7 @@ pub struct Leader {
     commands: VecDeque<(CommandId, Entry)>,
     /// The open proposal, and the command that it is for.
     proposal: Option<Option<CommandId>>,
-    /// The archivist hears of it on the next wake, so that the news leaves first.
+    /// The checkpoint manager hears of it on the next wake, so that the news leaves first.
     has_announced_step: bool,
     is_hurried: bool,
     /// The coordinator's clock, by which the four times below are set.
@@ -101,19 +101,19 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(now: Now, term: u64, ledger: &Ledger, inherited_ending: bool) -> Self {
-        let hosts = ledger.seating().hosts().len();
+    pub(crate) fn new(now: Now, term: u64, run_state: &RunState, inherited_ending: bool) -> Self {
+        let hosts = run_state.assignments().hosts().len();
         let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
-        let timing = TimingStats::new(now, ledger.spec(), ledger.step_time());
+        let timing = TimingStats::new(now, run_state.spec(), run_state.step_time());
         let all = (0..hosts).map(|_| Session::awaited(heard_at)).collect();
         Self {
             sessions: Sessions { all, timing },
             lobby: BTreeMap::new(),
             callers: BTreeSet::new(),
-            archivist: Archivist::new(now, term),
-            recovery: Recovery::new(now, ledger),
+            checkpoint_manager: CheckpointManager::new(now, term),
+            recovery: Recovery::new(now, run_state),
             built: built::BuiltModels::default(),
-            ballot: Ballot::new(ledger),
+            ballot: Ballot::new(run_state),
             step_began: None,
             stragglers: Stragglers::default(),
             non_finite: NonFinite::default(),
@@ -135,36 +135,42 @@ impl Leader {
         }
     }
 
-    pub fn view<'a>(&'a self, now: Now, ledger: &'a Ledger) -> View<'a> {
-        self.sessions.view(now.saturating_sub(self.overslept), ledger)
+    pub fn view<'a>(&'a self, now: Now, run_state: &'a RunState) -> View<'a> {
+        self.sessions.view(now.saturating_sub(self.overslept), run_state)
     }
 
-    pub fn archivist(&self) -> &Archivist {
-        &self.archivist
+    pub fn checkpoint_manager(&self) -> &CheckpointManager {
+        &self.checkpoint_manager
     }
 
     /// Whether the run ought to be training, and is not.
-    pub(crate) fn is_stalled(&self, ledger: &Ledger) -> bool {
-        ledger.phase() == Phase::BelowQuorum
-            || self.sessions.view(self.now(), ledger).is_long_overdue()
+    pub(crate) fn is_stalled(&self, run_state: &RunState) -> bool {
+        run_state.phase() == Phase::BelowQuorum
+            || self.sessions.view(self.now(), run_state).is_long_overdue()
     }
 
     /// Checks what must hold between any two events. The error is the first rule that does not.
-    pub fn check_invariants(&self, ledger: &Ledger) -> Result<(), &'static str> {
-        let (seating, Sessions { all, timing }) = (ledger.seating(), &self.sessions);
-        let connected = seating
+    pub fn check_invariants(&self, run_state: &RunState) -> Result<(), &'static str> {
+        let (assignments, Sessions { all, timing }) = (run_state.assignments(), &self.sessions);
+        let connected = assignments
             .hosts()
             .zip(all)
             .filter_map(|((_, it), s)| Some((s.link?, it.peer.incarnation)));
         let mut callers =
             connected.chain(self.lobby.iter().map(|(&it, waiting)| (waiting.link, it)));
         let rules = [
-            (all.len() == seating.hosts().len(), "each host has one session"),
+            (all.len() == assignments.hosts().len(), "each host has one session"),
             (all.iter().all(|it| !it.closed || it.link.is_none()), "a closed host has no link"),
             (callers.all(|it| self.callers.contains(&it)), "a link that closes is noticed"),
-            (self.lobby.keys().all(|&it| seating.incarnated(it).is_none()), "no host joins twice"),
-            (self.ballot.fits(ledger), "only the participants vote, and each is counted once"),
-            (ledger.phase().is_working() != ledger.roster().is_empty(), "a paused run is idle"),
+            (
+                self.lobby.keys().all(|&it| assignments.incarnated(it).is_none()),
+                "no host joins twice",
+            ),
+            (self.ballot.fits(run_state), "only the participants vote, and each is counted once"),
+            (
+                run_state.phase().is_working() != run_state.participants().is_empty(),
+                "a paused run is idle",
+            ),
             (timing.blocking_timeout <= timing.heartbeat_timeout, "the timeouts are in order"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
@@ -199,26 +205,30 @@ impl Leader {
         self.clock.saturating_sub(self.overslept)
     }
 
-    pub(crate) fn wake(&mut self, ledger: &Ledger, link_count: usize) {
+    pub(crate) fn wake(&mut self, run_state: &RunState, link_count: usize) {
         let (now, is_hurried) = (self.now(), std::mem::take(&mut self.is_hurried));
         self.wake_at = Now::MAX;
         if std::mem::take(&mut self.has_announced_step) {
             let orders =
-                self.with_scene(now, ledger, |archivist, scene| archivist.on_step(now, scene));
-            self.relay(ledger, orders);
+                self.with_cluster_view(now, run_state, |checkpoint_manager, cluster_view| {
+                    checkpoint_manager.on_step(now, cluster_view)
+                });
+            self.relay(run_state, orders);
         }
         if self.clock >= self.beat_at {
             let timing = &mut self.sessions.timing;
             self.beat_at = self.clock + timing.beat_gap(link_count);
-            timing.update(now, &ledger.spec().timeouts, link_count);
-            self.actions.push(Action::Broadcast(Down::Beat { patience: timing.heartbeat_timeout }));
-            self.call_out(now, ledger);
-            self.name_lenders(now, ledger);
+            timing.update(now, &run_state.spec().timeouts, link_count);
+            self.actions.push(Action::Broadcast(Down::Beat {
+                heartbeat_timeout: timing.heartbeat_timeout,
+            }));
+            self.call_out(now, run_state);
+            self.name_unassigned_sources(now, run_state);
         }
         if self.proposal.is_none() && (is_hurried || self.walks_put_off_until().is_none()) {
-            self.propose(now, ledger);
+            self.propose(now, run_state);
         }
-        let poll_at = self.walks_put_off_until().unwrap_or_else(|| self.poll(now, ledger));
+        let poll_at = self.walks_put_off_until().unwrap_or_else(|| self.poll(now, run_state));
         self.wake_at = self.wake_at.min(poll_at).min(self.beat_at);
     }
 
@@ -231,24 +241,27 @@ impl Leader {
         (self.clock < until).then_some(until)
     }
 
-    fn propose(&mut self, now: Now, ledger: &Ledger) {
+    fn propose(&mut self, now: Now, run_state: &RunState) {
         let command = self.commands.pop_front().map(|(id, entry)| (Some(id), entry));
-        if let Some((id, entry)) = command.or_else(|| Some((None, self.decide(now, ledger)?))) {
+        if let Some((id, entry)) = command.or_else(|| Some((None, self.decide(now, run_state)?))) {
             #[cfg(feature = "sabotage")]
-            self.actions.extend(crate::sabotage::early_news(ledger, &entry).map(Action::Broadcast));
+            self.actions
+                .extend(crate::sabotage::early_news(run_state, &entry).map(Action::Broadcast));
             self.proposal = Some(id);
             self.actions.push(Action::Propose(Box::new(entry)));
         }
     }
 
-    /// Looks after checkpoints and crews if that is due, and returns when it next is.
-    fn poll(&mut self, now: Now, ledger: &Ledger) -> Now {
+    /// Looks after checkpoints and groups if that is due, and returns when it next is.
+    fn poll(&mut self, now: Now, run_state: &RunState) -> Now {
         if self.clock >= self.poll_at {
             self.poll_at = self.clock + WAKE_GAP_MIN + self.walk_gap();
             let orders =
-                self.with_scene(now, ledger, |archivist, scene| archivist.poll(now, scene));
-            self.relay(ledger, orders);
-            self.rally_crews(now, ledger);
+                self.with_cluster_view(now, run_state, |checkpoint_manager, cluster_view| {
+                    checkpoint_manager.poll(now, cluster_view)
+                });
+            self.relay(run_state, orders);
+            self.start_rendezvous(now, run_state);
         }
         self.poll_at
     }
@@ -263,7 +276,7 @@ impl Leader {
     }
 
     /// An entry other than the catalog's was applied. It can only be the open proposal.
-    pub(crate) fn on_applied(&mut self, ledger: &Ledger, changes: &[Change]) {
+    pub(crate) fn on_applied(&mut self, run_state: &RunState, changes: &[Change]) {
         let now = self.now();
         if let Some(Some(id)) = self.proposal.take() {
             self.actions.push(Action::Answer(id, Ok(())));
@@ -273,22 +286,23 @@ impl Leader {
         for change in changes {
             match *change {
                 Change::Committed { .. } | Change::Replayed { .. } => is_new_step = true,
-                Change::Roster { ref roster, ref left, ref entered, .. } => {
+                Change::Participants { ref participants, ref left, ref entered, .. } => {
                     is_new_round = true;
-                    let before = roster.without(entered).iter().chain(left.iter()).collect();
-                    self.sessions.timing.begin_round(now, &before, roster);
-                    self.step_began = self.step_began.filter(|_| !roster.is_empty());
+                    let before = participants.without(entered).iter().chain(left.iter()).collect();
+                    self.sessions.timing.begin_round(now, &before, participants);
+                    self.step_began = self.step_began.filter(|_| !participants.is_empty());
                 }
                 Change::Restore { .. } => {
                     self.sessions.timing.begin_step(now);
                     self.sessions.all.iter_mut().for_each(|session| session.watched_since = now);
                 }
-                Change::Joined(host) => self.on_joined(now, ledger, host),
-                Change::Seated { host, .. } | Change::Understudy { host, .. } => {
-                    (self.sessions[host].seated_at, self.sessions[host].watched_since) = (now, now);
+                Change::Joined(host) => self.on_joined(now, run_state, host),
+                Change::Assigned { host, .. } | Change::Replacement { host, .. } => {
+                    (self.sessions[host].assigned_at, self.sessions[host].watched_since) =
+                        (now, now);
                 }
                 Change::Fault { fault, .. } => {
-                    let failures = ledger.seating().host(fault.host).strikes;
+                    let failures = run_state.assignments().host(fault.host).failure_count;
                     self.sessions[fault.host].quarantine =
                         (now, quarantine_steps(fault.cause, failures));
                 }
@@ -297,19 +311,19 @@ impl Leader {
             }
             is_routine &= matches!(change, Change::Committed { .. } | Change::Replayed { .. });
         }
-        // Seats go first, so that a replaced host never sees its old group's new round as its own.
+        // Slots go first, so that a replaced host never sees its old group's new round as its own.
         if !is_routine {
-            ledger.seating().hosts().for_each(|(host, _)| self.brief(ledger, host));
+            run_state.assignments().hosts().for_each(|(host, _)| self.brief(run_state, host));
         }
         if is_new_round || is_new_step {
-            self.open_round(now, ledger, is_new_step);
+            self.open_round(now, run_state, is_new_step);
         }
         if !is_routine {
-            self.rally_crews(now, ledger);
+            self.start_rendezvous(now, run_state);
         }
         for change in changes {
             match change {
-                Change::Dismissed(host) => self.see_home(ledger, *host),
+                Change::Dismissed(host) => self.see_home(run_state, *host),
                 Change::Ended(ending) => {
                     self.actions.push(Action::Broadcast(Down::All(Notice::End(ending.clone()))));
                 }
@@ -318,28 +332,30 @@ impl Leader {
         }
     }
 
-    fn open_round(&mut self, now: Now, ledger: &Ledger, is_new_step: bool) {
-        let heard = if is_new_step { ledger.position().previous() } else { ledger.position() };
-        let records = ledger.records_since((ledger.restore(), heard));
-        let advance = Notice::Advance { mark: ledger.mark(), records, round: ledger.round() };
+    fn open_round(&mut self, now: Now, run_state: &RunState, is_new_step: bool) {
+        let heard =
+            if is_new_step { run_state.position().previous() } else { run_state.position() };
+        let records = run_state.records_since((run_state.restore(), heard));
+        let advance =
+            Notice::Advance { log_id: run_state.log_id(), records, round: run_state.round() };
         self.actions.push(Action::Broadcast(Down::All(advance)));
-        self.ballot = Ballot::new(ledger);
+        self.ballot = Ballot::new(run_state);
         self.voted_at = None;
         if is_new_step {
             self.sessions.timing.begin_step(now);
-            self.step_began = ledger.phase().is_working().then_some(now);
+            self.step_began = run_state.phase().is_working().then_some(now);
             self.has_announced_step = true;
         }
     }
 
-    fn with_scene<T>(
+    fn with_cluster_view<T>(
         &mut self,
         now: Now,
-        ledger: &Ledger,
-        look: impl FnOnce(&mut Archivist, &Scene) -> T,
+        run_state: &RunState,
+        look: impl FnOnce(&mut CheckpointManager, &ClusterView) -> T,
     ) -> T {
-        let view = self.sessions.view(now, ledger);
-        let hosts = ledger.seating().hosts().map(|(host, record)| {
+        let view = self.sessions.view(now, run_state);
+        let hosts = run_state.assignments().hosts().map(|(host, record)| {
             let (slot, is_working) = (record.slot(), view.participates(host));
             HostView {
                 peer: record.peer,
@@ -354,29 +370,31 @@ impl Leader {
                 needs_state: record.role.place().is_some() && !is_working && !view.has_copy(host),
             }
         });
-        let scene = Scene {
-            spec: ledger.spec(),
-            run: ledger.run(),
-            mark: ledger.mark(),
-            parameters: self.built.parameters(ledger),
-            catalog: ledger.catalog(),
-            restore: ledger.restore(),
-            position: ledger.position(),
-            committed: ledger.committed(),
-            loading: ledger.is_loading().then_some(ledger.position()),
+        let cluster_view = ClusterView {
+            spec: run_state.spec(),
+            run: run_state.run(),
+            log_id: run_state.log_id(),
+            parameters: self.built.parameters(run_state),
+            catalog: run_state.catalog(),
+            restore: run_state.restore(),
+            position: run_state.position(),
+            committed: run_state.committed(),
+            loading: run_state.is_loading().then_some(run_state.position()),
             paused: view.is_paused(),
             step_time: view.timing().step.get(),
             hosts: &hosts.collect::<Vec<_>>(),
-            digests: &|step| ledger.steps().digests(step),
-            step_log: &|step| ledger.steps().spans_until(step).to_vec(),
+            digests: &|step| run_state.steps().digests(step),
+            step_log: &|step| run_state.steps().spans_until(step).to_vec(),
         };
-        look(&mut self.archivist, &scene)
+        look(&mut self.checkpoint_manager, &cluster_view)
     }
 
-    fn relay(&mut self, ledger: &Ledger, orders: Vec<Order>) {
+    fn relay(&mut self, run_state: &RunState, orders: Vec<Order>) {
         for order in orders {
             match order {
-                Order::Tell(host, duty) => self.tell(ledger, host, Notice::Duty(duty)),
+                Order::Tell(host, checkpoint_command) => {
+                    self.tell(run_state, host, Notice::CheckpointCommand(checkpoint_command))
+                }
                 Order::Propose(entry) => {
                     self.actions.push(Action::Propose(Box::new(Entry::Catalog(entry))))
                 }

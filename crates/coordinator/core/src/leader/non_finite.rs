@@ -7,7 +7,7 @@ use spareline_protocol::{
 };
 
 use super::View;
-use crate::ledger::{Cause, Fault};
+use crate::run_state::{Cause, Fault};
 
 #[derive(Debug, Default)]
 pub(super) struct NonFinite {
@@ -41,7 +41,8 @@ impl Retries {
 impl NonFinite {
     /// Blames nobody until some group has shown that a finite gradient is to be had.
     pub fn judge(&mut self, view: View) -> Result<Vec<Fault>, Refusal> {
-        let (roster, step) = (view.ledger.roster(), view.ledger.position().next());
+        let (participants, step) =
+            (view.run_state.participants(), view.run_state.position().next());
         let has = |host, kind| view.trouble(host) == Some(&kind);
         if view.workers().any(|(_, host)| has(host, TroubleKind::Overflow)) {
             return Err(blown_up(format!("the gradients of step {step} add up to infinity")));
@@ -53,11 +54,11 @@ impl NonFinite {
         if groups.is_empty() {
             return Ok(Vec::new());
         }
-        let sound = roster.without(&groups);
+        let sound = participants.without(&groups);
         // A step that is replayed exactly is known to have finite gradients.
         let is_known_finite =
-            step <= view.ledger.committed() && !view.ledger.spec().accept_divergence;
-        let has_spoken_for_all = roster.len() > 1 || view.ledger.spec().groups == 1;
+            step <= view.run_state.committed() && !view.run_state.spec().accept_divergence;
+        let has_spoken_for_all = participants.len() > 1 || view.run_state.spec().groups == 1;
         if sound.is_empty() && has_spoken_for_all && !is_known_finite {
             return Err(blown_up(format!("every group's gradient for step {step} is not finite")));
         }
@@ -83,16 +84,16 @@ impl NonFinite {
         failed: &[(GroupId, HostId)],
         is_known_finite: bool,
     ) -> Result<Vec<Fault>, Refusal> {
-        let (round, groups) = (view.ledger.round(), failed.iter().map(|&(group, _)| group));
+        let (round, groups) = (view.run_state.round(), failed.iter().map(|&(group, _)| group));
         let (mut faults, mut poisoned) = (Vec::new(), GroupSet::default());
         for group in groups.collect::<GroupSet>().iter() {
             let batch =
                 round.parts().find(|&(_, by)| by == group).map_or(0, |(part, _)| part.batch);
             let hosts: Vec<_> = failed.iter().filter(|f| f.0 == group).map(|f| f.1).collect();
-            let slot = |host| view.ledger.seating().host(host).slot();
-            let seats = hosts.iter().filter_map(|&host| Some((slot(host)?, host)));
+            let slot = |host| view.run_state.assignments().host(host).slot();
+            let assigned_slots = hosts.iter().filter_map(|&host| Some((slot(host)?, host)));
             let mut cause = Cause::NonFinite;
-            for (slot, host) in seats {
+            for (slot, host) in assigned_slots {
                 if !is_known_finite && self.convicts_batch(slot, batch, host) {
                     poisoned.insert(group);
                     cause = Cause::BadBatch;
@@ -101,7 +102,7 @@ impl NonFinite {
             faults.extend(hosts.into_iter().map(|host| Fault::new(host, cause)));
         }
         poisoned.extend(self.retries.hopeless(view));
-        if view.ledger.spec().groups as usize - poisoned.len() < view.quorum() {
+        if view.run_state.spec().groups as usize - poisoned.len() < view.quorum() {
             return Err(blown_up(format!(
                 "at step {}, the gradients of {poisoned:?} are not finite on any host, and too \
                  few groups remain",

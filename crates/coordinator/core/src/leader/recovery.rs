@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank, Timeouts};
 
 use super::{Presence, View, ballot::majority, detector::check_last_copy};
-use crate::ledger::{Cause, Ledger};
+use crate::run_state::{Cause, RunState};
 
 #[derive(Debug)]
 pub(super) struct Recovery {
@@ -22,10 +22,10 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(now: Now, ledger: &Ledger) -> Self {
+    pub fn new(now: Now, run_state: &RunState) -> Self {
         // The first hosts to come back from an outage may well have brought on this election.
-        let is_paused = !ledger.phase().is_working() && !ledger.is_gathering();
-        let returns = is_paused.then(|| now..now + ledger.spec().timeouts.outage_return);
+        let is_paused = !run_state.phase().is_working() && !run_state.is_gathering();
+        let returns = is_paused.then(|| now..now + run_state.spec().timeouts.outage_return);
         Self { arrival_at: now, start_up: None, ready_count: 0, lost_since: None, returns }
     }
 
@@ -53,7 +53,7 @@ impl Recovery {
             self.arrival_at = view.now;
         }
         let is_quiet = view.now > self.arrival_at + view.timeouts().restore_wait;
-        let is_lost = !view.ledger.is_loading()
+        let is_lost = !view.run_state.is_loading()
             && (lost_lane(view).is_some() || is_quiet && is_blackout(view));
         self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(view.now));
     }
@@ -70,7 +70,7 @@ impl Recovery {
 
     /// Whether a run that is being started should wait for more hosts before it fills empty slots.
     pub fn is_gathering(&self, view: View) -> bool {
-        view.ledger.is_gathering()
+        view.run_state.is_gathering()
             && (self.has_arrivals(view.now, view.timeouts()) || !view.has_hands_for_quorum())
     }
 
@@ -79,9 +79,9 @@ impl Recovery {
     }
 
     /// The groups that a paused run can go on with, once it is no use waiting for more.
-    pub fn roster(&self, view: View) -> Option<GroupSet> {
-        let (spec, ready) = (view.ledger.spec(), ready_groups(view));
-        let wait = match (view.ledger.is_gathering(), view.ledger.is_loading()) {
+    pub fn participants(&self, view: View) -> Option<GroupSet> {
+        let (spec, ready) = (view.run_state.spec(), ready_groups(view));
+        let wait = match (view.run_state.is_gathering(), view.run_state.is_loading()) {
             _ if ready.len() == spec.groups as usize => Duration::ZERO,
             (true, _) => self.start_wait(&spec.timeouts),
             // A replay takes twice as long if one group misses it.
@@ -94,30 +94,32 @@ impl Recovery {
     /// Whether a rank has been without a live copy for long enough to be sure.
     pub fn needs_restore(&self, view: View) -> bool {
         // A copy may have moved since the last reports, and hosts are checking their disks.
-        let is_sure = |since| view.now > since + view.ledger.spec().heartbeat() * 3;
+        let is_sure = |since| view.now > since + view.run_state.spec().heartbeat() * 3;
         let is_away = |(host, _)| !view.is_alive(host);
         self.lost_since.is_some_and(is_sure)
-            && !(self.expects_returns(view.now) && view.ledger.seating().hosts().any(is_away))
+            && !(self.expects_returns(view.now)
+                && view.run_state.assignments().hosts().any(is_away))
     }
 }
 
 pub(super) fn ready_groups(view: View) -> GroupSet {
-    view.ledger.spec().group_ids().filter(|&group| view.is_group_ready(group)).collect()
+    view.run_state.spec().group_ids().filter(|&group| view.is_group_ready(group)).collect()
 }
 
-/// Whether a quorum's worth of seats have lost their state, and no host has shown this leader any.
+/// Whether a quorum's worth of slots have lost their state, and no host has shown this leader any.
 /// Those that it has not heard from are then hardly just cut off.
 fn is_blackout(view: View) -> bool {
-    let (spec, seating) = (view.ledger.spec(), view.ledger.seating());
-    let emptied =
-        spec.slots().filter(|&slot| seating.holder(slot).is_none_or(|host| view.is_alive(host)));
+    let (spec, assignments) = (view.run_state.spec(), view.run_state.assignments());
+    let emptied = spec
+        .slots()
+        .filter(|&slot| assignments.holder(slot).is_none_or(|host| view.is_alive(host)));
     emptied.count() >= spec.quorum_hosts()
-        && seating.hosts().all(|(host, _)| view.holding(host).is_none())
+        && assignments.hosts().all(|(host, _)| view.holding(host).is_none())
 }
 
 /// A rank of which no host has the run's state, or can be hoped to come back with it.
 pub(super) fn lost_lane(view: View) -> Option<Rank> {
-    let seating = view.ledger.seating();
+    let assignments = view.run_state.assignments();
     let may_have_copy = |host: HostId| {
         let silent_for = view.session(host).silent_for(view.now);
         let has_copy = view.copy(host).is_some();
@@ -125,27 +127,27 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
             Presence::Alive => has_copy && check_last_copy(view, host).is_none(),
             Presence::Closed => silent_for < view.timeouts().reconnect && has_copy,
             Presence::Awaited | Presence::Silent => {
-                let is_unknown = view.session(host).told_seat.is_none()
-                    && seating.host(host).blamed != Some(Cause::Closed);
+                let is_unknown = view.session(host).told_assignment.is_none()
+                    && assignments.host(host).blamed != Some(Cause::Closed);
                 silent_for < view.timeouts().outage && (has_copy || is_unknown)
             }
         }
     };
-    let hopes = seating.hosts().filter(|&(host, _)| may_have_copy(host));
+    let hopes = assignments.hosts().filter(|&(host, _)| may_have_copy(host));
     let hopes: BTreeSet<_> = hopes
         .filter_map(|(host, record)| record.role.place().map(|slot| slot.rank).or(view.copy(host)))
         .collect();
-    view.ledger.spec().ranks().find(|rank| !hopes.contains(rank))
+    view.run_state.spec().ranks().find(|rank| !hopes.contains(rank))
 }
 
 /// By rank, the digests of a held run's state, once its hosts have caught up and agree.
 pub(super) fn settled_digests(view: View) -> Option<Vec<Digest>> {
     let lane_digest = |rank| {
-        let lane = view.ledger.seating().lane_hosts(rank);
+        let lane = view.run_state.assignments().lane_hosts(rank);
         let holders: Vec<_> = lane.filter(|&h| view.is_alive(h) && view.has_copy(h)).collect();
         let digests = holders.iter().filter_map(|&host| view.holding(host));
         let is_settled = holders.iter().all(|&host| view.is_current(host));
         majority(digests.map(|holding| holding.digest)).filter(|_| is_settled)
     };
-    view.ledger.spec().ranks().map(lane_digest).collect()
+    view.run_state.spec().ranks().map(lane_digest).collect()
 }

@@ -5,7 +5,7 @@ use spareline_protocol::{
 };
 
 use super::{Action, Leader, LinkId};
-use crate::ledger::{Entry, Ledger, Phase};
+use crate::run_state::{Entry, Phase, RunState};
 
 /// Pairs a [`Command`] with its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,34 +16,34 @@ const COMMANDS_WAITING_MAX: usize = 4096;
 impl Leader {
     pub(crate) fn on_request(
         &mut self,
-        ledger: &Ledger,
+        run_state: &RunState,
         link: LinkId,
         from: Incarnation,
         request: Request,
     ) {
         let now = self.now();
-        let host = ledger.seating().incarnated(from);
-        let view = self.sessions.view(now, ledger);
-        let was_silent = |host| view.session(host).silent_for(now) > view.patience;
+        let host = run_state.assignments().incarnated(from);
+        let view = self.sessions.view(now, run_state);
+        let was_silent = |host| view.session(host).silent_for(now) > view.heartbeat_timeout;
         if host.is_some_and(was_silent) && view.is_paused() {
             self.recovery.note_return(now, view.timeouts());
         }
         match (request, host.filter(|&host| self.sessions[host].link == Some(link))) {
-            (Request::Hello(hello), _) => self.on_hello(now, ledger, link, hello),
-            (Request::Report(report), Some(host)) => self.on_report(now, ledger, host, *report),
-            (Request::Vote(vote), Some(host)) => self.on_vote(ledger, host, vote),
+            (Request::Hello(hello), _) => self.on_hello(now, run_state, link, hello),
+            (Request::Report(report), Some(host)) => self.on_report(now, run_state, host, *report),
+            (Request::Vote(vote), Some(host)) => self.on_vote(run_state, host, vote),
             (Request::Inventory(inventory), Some(host)) => {
-                self.archivist.on_inventory(now, host, *inventory);
+                self.checkpoint_manager.on_inventory(now, host, *inventory);
             }
             (_, None) => {}
         }
     }
 
-    fn on_report(&mut self, now: Now, ledger: &Ledger, host: HostId, report: Report) {
+    fn on_report(&mut self, now: Now, run_state: &RunState, host: HostId, report: Report) {
         if report.built != self.sessions[host].report.built {
-            self.built.note(ledger, host, report.built);
+            self.built.note(run_state, host, report.built);
         }
-        if let Some(slot) = ledger.seating().host(host).slot() {
+        if let Some(slot) = run_state.assignments().host(host).slot() {
             let gap = self.sessions[host].silent_for(now);
             self.sessions.timing.record_gap(slot.group, gap);
         }
@@ -55,8 +55,8 @@ impl Leader {
         if !report.deaf {
             session.hearing_at = now;
         }
-        let Report { computed, warm_for, .. } = session.report;
-        if report.computed > computed || report.warm_for > warm_for {
+        let Report { computed, ready_for, .. } = session.report;
+        if report.computed > computed || report.ready_for > ready_for {
             session.finished_at = now;
         }
         let is_urgent = report.trouble != session.report.trouble;
@@ -66,16 +66,19 @@ impl Leader {
         }
     }
 
-    fn on_vote(&mut self, ledger: &Ledger, host: HostId, vote: Vote) {
-        let slot = ledger.seating().host(host).slot();
-        let Some(slot) = slot.filter(|slot| ledger.roster().contains(slot.group)) else {
-            let why = "its group is not in the roster";
+    fn on_vote(&mut self, run_state: &RunState, host: HostId, vote: Vote) {
+        let slot = run_state.assignments().host(host).slot();
+        let Some(slot) = slot.filter(|slot| run_state.participants().contains(slot.group)) else {
+            let why = "its group is not among the participants";
             return self.actions.push(Action::Rejected { from: host, step: vote.step, why });
         };
         #[cfg(feature = "sabotage")]
-        let vote = Vote { epoch: crate::sabotage::epoch_of(vote.epoch, ledger.epoch()), ..vote };
+        let vote = Vote {
+            generation: crate::sabotage::generation_of(vote.generation, run_state.generation()),
+            ..vote
+        };
         // A survivor's vote may cross the abort. It will vote again.
-        if (vote.epoch, vote.step) != (ledger.epoch(), ledger.position().next()) {
+        if (vote.generation, vote.step) != (run_state.generation(), run_state.position().next()) {
             return;
         }
         // The vote says more than the last heartbeat did.
@@ -87,7 +90,7 @@ impl Leader {
         report.computed = Some(vote.step);
         if let Some(holding) = &mut report.holding {
             (holding.step, holding.digest, holding.reach) =
-                (ledger.position(), vote.digest, vote.step);
+                (run_state.position(), vote.digest, vote.step);
         }
         self.ballot.cast(slot, vote);
         self.voted_at = Some(self.clock);
@@ -96,9 +99,9 @@ impl Leader {
         }
     }
 
-    pub(crate) fn on_command(&mut self, ledger: &Ledger, id: CommandId, command: Command) {
-        let in_flight = ledger.phase() == Phase::Training;
-        let soon = Step(ledger.committed().0 + u64::from(in_flight));
+    pub(crate) fn on_command(&mut self, run_state: &RunState, id: CommandId, command: Command) {
+        let in_flight = run_state.phase() == Phase::Training;
+        let soon = Step(run_state.committed().0 + u64::from(in_flight));
         let entry = match command {
             _ if self.commands.len() >= COMMANDS_WAITING_MAX => {
                 Err(Refusal::unavailable("too many commands are waiting", "try again in a moment"))
@@ -109,12 +112,14 @@ impl Leader {
             Command::Stop => Ok(Entry::Hold { after: soon, then_stop: true }),
             Command::Resume => Ok(Entry::Resume),
             Command::Save => {
-                self.archivist.request_save();
+                self.checkpoint_manager.request_save();
                 return self.actions.push(Action::Answer(id, Ok(())));
             }
-            Command::ForgetStore => self.archivist.may_forget_store().map(|()| Entry::ForgetStore),
+            Command::ForgetStore => {
+                self.checkpoint_manager.may_forget_store().map(|()| Entry::ForgetStore)
+            }
             Command::Drain { host } => {
-                ledger.seating().named(&host).map(Entry::Drain).ok_or_else(|| {
+                run_state.assignments().named(&host).map(Entry::Drain).ok_or_else(|| {
                     Refusal::new(
                         format!("this run has no host `{host}`"),
                         "`spareline status` lists the hosts",

@@ -13,30 +13,39 @@ use super::{
     detector::{Severity, Suspicion},
 };
 use crate::{
-    ledger::{Cause, Fault, Lineup},
     placement::Move,
+    run_state::{Cause, Fault, Membership},
 };
 
-/// Adds to `lineup` the evictions and replacements that the suspicions call for, and removes from
+/// Adds to `membership` the evictions and replacements that the suspicions call for, and removes from
 /// `suspicions` those that an outage explains.
-pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, lineup: &mut Lineup) {
+pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &mut Membership) {
     discount_outages(view, suspicions);
     let of = |severity| suspicions.iter().filter(move |it| it.severity == severity);
     // A standby that cannot be replaced stays suspected, but its failure is logged only once.
     let is_logged = |it: &Suspicion| {
         it.is_lasting()
-            && view.ledger.seating().host(it.fault.host).blamed.is_some_and(Cause::is_lasting)
+            && view
+                .run_state
+                .assignments()
+                .host(it.fault.host)
+                .blamed
+                .is_some_and(Cause::is_lasting)
             && !view.participates(it.fault.host)
     };
-    of(Severity::Failed).filter(|it| !is_logged(it)).for_each(|it| evict(view, lineup, it.fault));
-    if !lineup.faults.is_empty() {
+    of(Severity::Failed)
+        .filter(|it| !is_logged(it))
+        .for_each(|it| evict(view, membership, it.fault));
+    if !membership.faults.is_empty() {
         // Silence that stops the whole run is an outage. Nobody is blamed for it, not even the
         // hosts whose last heartbeat happened to be the oldest.
-        let quiet = view.quiet_groups(view.patience / 2);
-        let heard = lineup.roster.without(&quiet);
-        if heard.len() < view.quorum() && lineup.faults.iter().any(|it| it.cause == Cause::Silent) {
-            lineup.faults.retain(|fault| fault.cause != Cause::Silent);
-            (lineup.roster, lineup.cut_off) = (heard, quiet);
+        let quiet = view.quiet_groups(view.heartbeat_timeout / 2);
+        let heard = membership.participants.without(&quiet);
+        if heard.len() < view.quorum()
+            && membership.faults.iter().any(|it| it.cause == Cause::Silent)
+        {
+            membership.faults.retain(|fault| fault.cause != Cause::Silent);
+            (membership.participants, membership.cut_off) = (heard, quiet);
         }
         return;
     }
@@ -46,19 +55,19 @@ pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, lineup: &mut 
     blocking.dedup_by_key(|fault| fault.host);
     for group in blocking.chunk_by(|a, b| view.group(a.host) == view.group(b.host)) {
         // Groups normally return at a commit, which this one may keep from ever coming.
-        if lineup.roster.len() == view.quorum() {
-            let reserve = view.reserve().filter(|&group| !lineup.roster.contains(group));
-            let last_failure = |&it: &_| view.crew(it).map(|h| view.quarantined_until(h)).max();
-            lineup.roster.extend(reserve.min_by_key(last_failure));
+        if membership.participants.len() == view.quorum() {
+            let reserve = view.reserve().filter(|&group| !membership.participants.contains(group));
+            let last_failure = |&it: &_| view.members(it).map(|h| view.quarantined_until(h)).max();
+            membership.participants.extend(reserve.min_by_key(last_failure));
         }
-        evict_above_quorum(view, lineup, group);
+        evict_above_quorum(view, membership, group);
     }
     // For the same reason, a replacement that is ready does not wait for the commit.
     for relief in ready_replacements(view) {
-        let holder = view.ledger.seating().holder(relief.slot);
+        let holder = view.run_state.assignments().holder(relief.slot);
         if let Some(fault) = blocking.iter().find(|fault| Some(fault.host) == holder) {
-            lineup.moves.push(relief);
-            lineup.faults.extend((!lineup.faults.contains(fault)).then_some(fault));
+            membership.moves.push(relief);
+            membership.faults.extend((!membership.faults.contains(fault)).then_some(fault));
         }
     }
 }
@@ -68,12 +77,12 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     if suspicions.is_empty() {
         return;
     }
-    let participants = view.ledger.roster().len();
+    let participants = view.run_state.participants().len();
     // Heartbeats are not in step, so the groups whose timeout is nearly due count too.
     let nearly_silent =
-        view.timing().blocking_timeout.saturating_sub(view.ledger.spec().heartbeat());
+        view.timing().blocking_timeout.saturating_sub(view.run_state.spec().heartbeat());
     let is_hiccup = view.quiet_groups(nearly_silent).len() > (participants / 8).max(1);
-    let alive = || view.ledger.seating().hosts().filter(|&(host, _)| view.is_alive(host));
+    let alive = || view.run_state.assignments().hosts().filter(|&(host, _)| view.is_alive(host));
     let deaf = alive().filter(|&(host, _)| view.session(host).report.deaf);
     let is_leader_mute = deaf.count() * 2 > alive().count();
     let quitters = suspicions.iter().filter(|it| it.fault.cause == Cause::TrainerFailed);
@@ -90,9 +99,13 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
 
 /// How long a host must be silent before it loses its slot, which is longer if most hosts are.
 pub(super) fn replacement_timeout(view: View) -> Duration {
-    let assigned = || view.ledger.spec().group_ids().flat_map(|group| view.crew(group));
+    let assigned = || view.run_state.spec().group_ids().flat_map(|group| view.members(group));
     let silent = assigned().filter(|&host| view.presence(host) == Presence::Silent);
-    if silent.count() * 2 > assigned().count() { view.timeouts().outage } else { view.patience * 2 }
+    if silent.count() * 2 > assigned().count() {
+        view.timeouts().outage
+    } else {
+        view.heartbeat_timeout * 2
+    }
 }
 
 /// For how many steps a host is not relied on after its latest failure.
@@ -103,30 +116,34 @@ pub(super) fn quarantine_steps(cause: Cause, failures: u32) -> u32 {
 
 /// The replacements that are ready to take over a participant's slot.
 pub(super) fn ready_replacements(view: View<'_>) -> impl Iterator<Item = Move> + '_ {
-    let replacements = view.ledger.seating().understudies().iter();
+    let replacements = view.run_state.assignments().replacements().iter();
     replacements.map(|(&slot, &host)| Move { host, slot }).filter(move |relief| {
-        view.ledger.roster().contains(relief.slot.group)
+        view.run_state.participants().contains(relief.slot.group)
             && view.is_ready(relief.host, relief.slot.group)
     })
 }
 
 /// Logs a fault once for each host, and evicts the host's group or withdraws it as a replacement.
-pub(super) fn evict(view: View, lineup: &mut Lineup, fault: Fault) {
-    if lineup.faults.iter().any(|logged| logged.host == fault.host) {
+pub(super) fn evict(view: View, membership: &mut Membership, fault: Fault) {
+    if membership.faults.iter().any(|logged| logged.host == fault.host) {
         return;
     }
-    let record = view.ledger.seating().host(fault.host);
+    let record = view.run_state.assignments().host(fault.host);
     match (record.slot(), record.role.place()) {
-        (Some(slot), _) => lineup.roster.remove(slot.group),
-        (None, relieved) => lineup.understudies.extend(relieved.map(|slot| (slot, None))),
+        (Some(slot), _) => membership.participants.remove(slot.group),
+        (None, relieved) => membership.replacements.extend(relieved.map(|slot| (slot, None))),
     }
-    lineup.faults.push(fault);
+    membership.faults.push(fault);
 }
 
 /// Evicts hosts of one group that could still do their work, unless the run would have to pause.
-pub(super) fn evict_above_quorum(view: View, lineup: &mut Lineup, faults_of_group: &[Fault]) {
-    if lineup.roster.len() > view.quorum() {
-        faults_of_group.iter().for_each(|&fault| evict(view, lineup, fault));
+pub(super) fn evict_above_quorum(
+    view: View,
+    membership: &mut Membership,
+    faults_of_group: &[Fault],
+) {
+    if membership.participants.len() > view.quorum() {
+        faults_of_group.iter().for_each(|&fault| evict(view, membership, fault));
     }
 }
 
@@ -164,11 +181,11 @@ mod tests {
         for (name, stage, absent, blamed) in rows {
             let mut cluster = Cluster::new();
             stage(&mut cluster);
-            let view = cluster.leader.view(NOW, &cluster.ledger);
-            let mut lineup = Lineup { roster: cluster.ledger.roster().clone(), ..Lineup::default() };
-            respond(view, &mut cluster.suspicions(), &mut lineup);
-            let out: Vec<_> = (0..8).filter(|&it| !lineup.roster.contains(GroupId(it))).collect();
-            let slots: Vec<_> = lineup.faults.iter().map(|it| cluster.slot(it.host).to_string()).collect();
+            let view = cluster.leader.view(NOW, &cluster.run_state);
+            let mut membership = Membership { participants: cluster.run_state.participants().clone(), ..Membership::default() };
+            respond(view, &mut cluster.suspicions(), &mut membership);
+            let out: Vec<_> = (0..8).filter(|&it| !membership.participants.contains(GroupId(it))).collect();
+            let slots: Vec<_> = membership.faults.iter().map(|it| cluster.slot(it.host).to_string()).collect();
             assert!(out == *absent && slots == *blamed, "{name}: {out:?} {slots:?}");
         }
     }

@@ -11,7 +11,7 @@ use spareline_protocol::{
 };
 
 use super::timing::TimingStats;
-use crate::ledger::{Ledger, Role};
+use crate::run_state::{Role, RunState};
 
 /// A control connection, from a host or a relay. The runtime numbers them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,19 +31,19 @@ pub struct Session {
     pub(super) watched_since: Now,
     /// When it last reported that it had finished a pass or a rendezvous.
     pub(super) finished_at: Now,
-    /// When this leader gave it its seat.
-    pub(super) seated_at: Now,
+    /// When this leader gave it its slot.
+    pub(super) assigned_at: Now,
     /// When it last reported that it hears the leader.
     pub(super) hearing_at: Now,
     /// When it last reported that it does not want to leave.
     pub(super) staying_at: Now,
     /// When the host last failed, and for how many steps it is quarantined from then on.
     pub(super) quarantine: (Now, u32),
-    /// What the host has been told: its role with its crew's version, and its lane's version.
-    pub(super) told_seat: Option<(Role, u64)>,
+    /// What the host has been told: its role with its group's version, and its lane's version.
+    pub(super) told_assignment: Option<(Role, u64)>,
     pub(super) told_lane: u64,
-    pub(super) told_captain: Option<Option<Incarnation>>,
-    pub(super) told_warm: Option<u64>,
+    pub(super) told_relay: Option<Option<Incarnation>>,
+    pub(super) told_rendezvous: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,8 +74,8 @@ pub(super) struct Sessions {
 }
 
 impl Sessions {
-    pub fn view<'a>(&'a self, now: Now, ledger: &'a Ledger) -> View<'a> {
-        View { now, ledger, sessions: self, patience: self.timing.heartbeat_timeout }
+    pub fn view<'a>(&'a self, now: Now, run_state: &'a RunState) -> View<'a> {
+        View { now, run_state, sessions: self, heartbeat_timeout: self.timing.heartbeat_timeout }
     }
 }
 
@@ -97,10 +97,10 @@ impl IndexMut<HostId> for Sessions {
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub now: Now,
-    pub ledger: &'a Ledger,
+    pub run_state: &'a RunState,
     sessions: &'a Sessions,
     /// How long a silence must last to count.
-    pub patience: Duration,
+    pub heartbeat_timeout: Duration,
 }
 
 impl<'a> View<'a> {
@@ -113,48 +113,50 @@ impl<'a> View<'a> {
     }
 
     pub(super) fn timeouts(&self) -> &'a Timeouts {
-        &self.ledger.spec().timeouts
+        &self.run_state.spec().timeouts
     }
 
     /// Whether no group is working on a step.
     pub(super) fn is_paused(&self) -> bool {
-        !self.ledger.phase().is_working()
+        !self.run_state.phase().is_working()
     }
 
     /// In the first step of a run, hosts are also busy opening all of their connections.
     pub(super) fn start_up_allowance(&self) -> Duration {
-        self.timeouts().first_step * (self.ledger.committed().0 == 0).into()
+        self.timeouts().first_step * (self.run_state.committed().0 == 0).into()
     }
 
     /// Whether the round in flight has had the time for several steps.
     pub(super) fn is_long_overdue(&self) -> bool {
-        let (ledger, participants) = (self.ledger, self.ledger.roster().len());
+        let (run_state, participants) = (self.run_state, self.run_state.participants().len());
         // In a replay, the participants also compute the batches of absent groups.
-        let batches = ledger.steps().groups(ledger.position().next()).map_or(1, GroupSet::len);
+        let batches =
+            run_state.steps().groups(run_state.position().next()).map_or(1, GroupSet::len);
         let steps = 1 + batches.div_ceil(participants.max(1)) as u32;
-        let allowed = self.timing().step.get() * steps + self.patience * 4;
+        let allowed = self.timing().step.get() * steps + self.heartbeat_timeout * 4;
         !self.is_paused() && self.now > self.timing().round_began_at + allowed
     }
 
     /// The group in which the host holds a slot.
     pub(super) fn group(&self, host: HostId) -> Option<GroupId> {
-        self.ledger.seating().host(host).slot().map(|slot| slot.group)
+        self.run_state.assignments().host(host).slot().map(|slot| slot.group)
     }
 
     pub(super) fn participates(&self, host: HostId) -> bool {
-        self.group(host).is_some_and(|group| self.ledger.roster().contains(group))
+        self.group(host).is_some_and(|group| self.run_state.participants().contains(group))
     }
 
     /// How often the host has been blamed recently.
     pub(super) fn failures(&self, host: HostId) -> u32 {
-        self.ledger.seating().host(host).strikes
+        self.run_state.assignments().host(host).failure_count
     }
 
     /// What the host is doing. It counts as idle until it has heard of its group's latest change.
     pub(super) fn activity(&self, host: HostId) -> Activity {
-        let (seating, activity) = (self.ledger.seating(), self.session(host).report.activity);
+        let (assignments, activity) =
+            (self.run_state.assignments(), self.session(host).report.activity);
         let version =
-            seating.host(host).role.place().map_or(0, |it| seating.crew_version(it.group));
+            assignments.host(host).role.place().map_or(0, |it| assignments.group_version(it.group));
         if activity.group_version == version { activity } else { Activity::default() }
     }
 
@@ -166,12 +168,12 @@ impl<'a> View<'a> {
     /// What the host says has gone wrong, unless the leader has dealt with it already.
     pub(super) fn trouble(&self, host: HostId) -> Option<&'a TroubleKind> {
         let trouble = self.session(host).report.trouble.as_ref()?;
-        let version = self.ledger.seating().crew_version(self.group(host)?);
+        let version = self.run_state.assignments().group_version(self.group(host)?);
         let is_open = match trouble.kind {
             TroubleKind::Unreachable { .. } | TroubleKind::Overflow => {
-                trouble.epoch == self.ledger.epoch()
+                trouble.generation == self.run_state.generation()
             }
-            _ => trouble.crew_version == version,
+            _ => trouble.group_version == version,
         };
         is_open.then_some(&trouble.kind)
     }
@@ -179,7 +181,7 @@ impl<'a> View<'a> {
     /// Whether the host has its gradient for the step in flight.
     pub(super) fn has_gradient(&self, host: HostId) -> bool {
         let Report { restore, computed, .. } = self.session(host).report;
-        restore == self.ledger.restore() && computed == Some(self.ledger.position().next())
+        restore == self.run_state.restore() && computed == Some(self.run_state.position().next())
     }
 
     pub(super) fn has_gradients(&self, group: GroupId) -> bool {
@@ -188,14 +190,14 @@ impl<'a> View<'a> {
 
     /// Whether each slot of the group has a host that passes the test.
     pub(super) fn is_every_rank(&self, group: GroupId, test: impl Fn(HostId) -> bool) -> bool {
-        self.ledger.seating().crew(group).iter().all(|host| host.is_some_and(&test))
+        self.run_state.assignments().members(group).iter().all(|host| host.is_some_and(&test))
     }
 
     pub fn presence(&self, host: HostId) -> Presence {
         let session = self.session(host);
         if session.closed {
             Presence::Closed
-        } else if session.silent_for(self.now) > self.patience {
+        } else if session.silent_for(self.now) > self.heartbeat_timeout {
             Presence::Silent
         } else if session.link.is_none() {
             Presence::Awaited
@@ -211,29 +213,29 @@ impl<'a> View<'a> {
     /// The state that the host last reported, unless a restore has made it void.
     pub fn holding(&self, host: HostId) -> Option<Holding> {
         let report = &self.session(host).report;
-        report.holding.filter(|_| report.restore == self.ledger.restore())
+        report.holding.filter(|_| report.restore == self.run_state.restore())
     }
 
-    /// The state that the host holds for the slot that it has, or is understudy for.
-    pub fn seated_holding(&self, host: HostId) -> Option<Holding> {
-        let slot = self.ledger.seating().host(host).role.place()?;
+    /// The state that the host holds for the slot that it has, or is replacement for.
+    pub fn assigned_holding(&self, host: HostId) -> Option<Holding> {
+        let slot = self.run_state.assignments().host(host).role.place()?;
         self.holding(host).filter(|holding| holding.rank == slot.rank)
     }
 
-    /// Whether the host has a [copy](Self::copy) for the slot that it has, or is understudy for.
+    /// Whether the host has a [copy](Self::copy) for the slot that it has, or is replacement for.
     pub fn has_copy(&self, host: HostId) -> bool {
-        self.ledger.seating().host(host).role.place().is_some() && self.copy(host).is_some()
+        self.run_state.assignments().host(host).role.place().is_some() && self.copy(host).is_some()
     }
 
     pub fn is_current(&self, host: HostId) -> bool {
-        self.seated_holding(host).is_some_and(|holding| holding.step == self.ledger.position())
+        self.assigned_holding(host).is_some_and(|holding| holding.step == self.run_state.position())
     }
 
-    /// A host's own wish counts only once the others have had time to say that they have it too.
+    /// A host's own placement hint counts only once the others have had time to say that they have it too.
     pub(super) fn is_leaving(&self, host: HostId) -> bool {
         let session = self.session(host);
-        let is_settled = || self.now > session.staying_at + self.ledger.spec().heartbeat() * 3;
-        session.report.leaving && is_settled() || self.ledger.seating().host(host).draining
+        let is_settled = || self.now > session.staying_at + self.run_state.spec().heartbeat() * 3;
+        session.report.leaving && is_settled() || self.run_state.assignments().host(host).draining
     }
 
     /// This follows the current step time, because the fault may have distorted an earlier one.
@@ -243,7 +245,7 @@ impl<'a> View<'a> {
     }
 
     /// Whether the host is in quarantine. A paused run needs every host, so it has none.
-    pub fn is_benched(&self, host: HostId) -> bool {
+    pub fn is_quarantined(&self, host: HostId) -> bool {
         self.now < self.quarantined_until(host) && !self.is_paused()
     }
 
@@ -252,19 +254,19 @@ impl<'a> View<'a> {
         let report = &self.session(host).report;
         self.is_alive(host)
             && self.is_current(host)
-            && report.warm_for == Some(self.ledger.seating().crew_version(group))
-            && report.activity.cancelled_for.is_none_or(|time| time <= self.patience)
+            && report.ready_for == Some(self.run_state.assignments().group_version(group))
+            && report.activity.cancelled_for.is_none_or(|time| time <= self.heartbeat_timeout)
             && !report.deaf
     }
 
     pub(super) fn is_ready(&self, host: HostId, group: GroupId) -> bool {
-        self.is_able(host, group) && !self.is_benched(host)
+        self.is_able(host, group) && !self.is_quarantined(host)
     }
 
     /// The groups that do not take part in the step in flight.
     pub(super) fn absent_groups(&self) -> impl Iterator<Item = GroupId> + Clone + use<'a> {
-        let ledger = self.ledger;
-        ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group))
+        let run_state = self.run_state;
+        run_state.spec().group_ids().filter(|&group| !run_state.participants().contains(group))
     }
 
     /// The absent groups that could work now, even if they are in quarantine.
@@ -276,30 +278,31 @@ impl<'a> View<'a> {
         self.is_every_rank(group, |host| self.is_ready(host, group))
     }
 
-    pub(super) fn crew(&self, group: GroupId) -> impl Iterator<Item = HostId> + Clone + use<'a> {
-        self.ledger.seating().crew(group).iter().flatten().copied()
+    pub(super) fn members(&self, group: GroupId) -> impl Iterator<Item = HostId> + Clone + use<'a> {
+        self.run_state.assignments().members(group).iter().flatten().copied()
     }
 
-    /// Every host in the roster, with its group.
+    /// Every host among the participants, with its group.
     pub(super) fn workers(&self) -> impl Iterator<Item = (GroupId, HostId)> + use<'a> {
         let view = *self;
-        let crew = move |group| view.crew(group).map(move |host| (group, host));
-        self.ledger.roster().iter().flat_map(crew)
+        let members = move |group| view.members(group).map(move |host| (group, host));
+        self.run_state.participants().iter().flat_map(members)
     }
 
-    /// The groups in the roster with a host that has been silent for longer than this.
+    /// The groups among the participants with a host that has been silent for longer than this.
     pub(super) fn quiet_groups(&self, silence: Duration) -> GroupSet {
         let is_quiet = |host| self.session(host).silent_for(self.now) > silence;
         self.workers().filter(|&(_, host)| is_quiet(host)).map(|(group, _)| group).collect()
     }
 
     pub(super) fn quorum(&self) -> usize {
-        self.ledger.spec().min_groups as usize
+        self.run_state.spec().min_groups as usize
     }
 
-    /// Whether enough hosts are alive to make up a quorum, were they seated well.
+    /// Whether enough hosts are alive to make up a quorum, were they assigned well.
     pub(super) fn has_hands_for_quorum(&self) -> bool {
-        let alive = self.ledger.seating().hosts().filter(|&(host, _)| self.is_alive(host)).count();
-        alive >= self.ledger.spec().quorum_hosts()
+        let alive =
+            self.run_state.assignments().hosts().filter(|&(host, _)| self.is_alive(host)).count();
+        alive >= self.run_state.spec().quorum_hosts()
     }
 }

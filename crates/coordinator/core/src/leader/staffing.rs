@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{HostId, HostPhase, Rank, Slot, Wish};
+use spareline_protocol::{HostId, HostPhase, PlacementHint, Rank, Slot};
 
 use super::{
     Presence, View,
@@ -11,8 +11,8 @@ use super::{
     response::replacement_timeout,
 };
 use crate::{
-    ledger::{Cause, HostRecord, Lineup, Phase, Role},
     placement::{Floor, Health, Move, Occupant, Spare},
+    run_state::{Cause, HostRecord, Membership, Phase, Role},
 };
 
 /// A host with more recent failures than this is replaced whatever their cause.
@@ -20,14 +20,16 @@ const ACCIDENTS_MAX: u32 = 2;
 
 /// Leaves out the spares with a habit of failing, as far as enough others remain.
 fn keep_the_best(spares: &mut Vec<Spare>, needed: usize) {
-    let mut strikes: Vec<_> = spares.iter().map(|spare| spare.strikes).collect();
-    strikes.sort_unstable();
-    if let Some(&worst_needed) = strikes.get(needed - 1) {
-        spares.retain(|spare| spare.strikes < ACCIDENTS_MAX || spare.strikes <= worst_needed);
+    let mut failure_count: Vec<_> = spares.iter().map(|spare| spare.failure_count).collect();
+    failure_count.sort_unstable();
+    if let Some(&worst_needed) = failure_count.get(needed - 1) {
+        spares.retain(|spare| {
+            spare.failure_count < ACCIDENTS_MAX || spare.failure_count <= worst_needed
+        });
     }
 }
 
-/// Decides the seats of groups outside the roster, and the understudies of those in it.
+/// Decides the slots of groups that is not participating, and the replacements of those in it.
 pub(super) struct Staffing<'a> {
     pub view: View<'a>,
     pub suspicions: &'a [Suspicion],
@@ -36,49 +38,52 @@ pub(super) struct Staffing<'a> {
 }
 
 impl Staffing<'_> {
-    /// Adds what there is to do to `lineup`, and says whether there was anything.
-    pub fn plan(&self, lineup: &mut Lineup) -> bool {
+    /// Adds what there is to do to `membership`, and says whether there was anything.
+    pub fn plan(&self, membership: &mut Membership) -> bool {
         let view = self.view;
-        let ledger = view.ledger;
-        let is_whole = ledger.roster().len() == ledger.spec().groups as usize;
-        let leavers = ledger
-            .seating()
+        let run_state = view.run_state;
+        let is_whole = run_state.participants().len() == run_state.spec().groups as usize;
+        let leavers = run_state
+            .assignments()
             .hosts()
             .filter(|&(host, record)| record.role != Role::Dismissed && view.is_leaving(host));
         let leavers: Vec<_> = leavers.map(|(host, _)| host).collect();
-        let has_understudies = !ledger.seating().understudies().is_empty();
-        if is_whole && leavers.is_empty() && self.suspicions.is_empty() && !has_understudies {
+        let has_replacements = !run_state.assignments().replacements().is_empty();
+        if is_whole && leavers.is_empty() && self.suspicions.is_empty() && !has_replacements {
             return false;
         }
 
         // One kind of change an entry, so that none of them can undo another.
         let mut copies = Copies::of(view);
-        if !self.review_understudies(&copies, lineup) {
+        if !self.review_replacements(&copies, membership) {
             let floor = self.floor(&copies);
             if !is_whole {
-                lineup.moves = self.sparing(&mut copies, floor.fill());
-                // An understudy was chosen for the slot's former holder, and that one's domain.
-                let refilled = lineup.moves.iter().map(|to| to.slot);
-                let is_studied = |slot: &Slot| ledger.seating().understudies().contains_key(slot);
-                lineup.understudies.extend(refilled.filter(is_studied).map(|slot| (slot, None)));
+                membership.moves = self.sparing(&mut copies, floor.fill());
+                // A replacement was chosen for the slot's former holder, and that one's domain.
+                let refilled = membership.moves.iter().map(|to| to.slot);
+                let is_studied =
+                    |slot: &Slot| run_state.assignments().replacements().contains_key(slot);
+                membership
+                    .replacements
+                    .extend(refilled.filter(is_studied).map(|slot| (slot, None)));
             }
             // A run that stops needs every disk for its last save.
-            if lineup.moves.is_empty() && ledger.phase() != Phase::Stopping {
-                self.see_off(&floor, &leavers, &mut copies, lineup);
+            if membership.moves.is_empty() && run_state.phase() != Phase::Stopping {
+                self.see_off(&floor, &leavers, &mut copies, membership);
             }
         }
-        let Lineup { moves, understudies, dismissed, .. } = lineup;
-        moves.len() + understudies.len() + dismissed.len() > 0
+        let Membership { moves, replacements, dismissed, .. } = membership;
+        moves.len() + replacements.len() + dismissed.len() > 0
     }
 
     fn is_working(&self, slot: Slot) -> bool {
-        self.view.ledger.roster().contains(slot.group)
+        self.view.run_state.participants().contains(slot.group)
     }
 
     /// Holds back the moves that would cost a lane its last copy, until a joiner has taken it.
     /// The rest of such a move's block waits too, or the block would be left with two domains.
     fn sparing(&self, copies: &mut Copies, mut moves: Vec<Move>) -> Vec<Move> {
-        let spec = self.view.ledger.spec();
+        let spec = self.view.run_state.spec();
         let size = if spec.borrow_spares { 1 } else { spec.hosts_per_domain };
         let block = |to: &Move| (to.slot.group, to.slot.rank.0 / size);
         let wasteful = moves.iter().filter(|to| !copies.release(to.host, Some(to.slot.rank)));
@@ -87,18 +92,18 @@ impl Staffing<'_> {
         moves
     }
 
-    /// Drops the understudies that have failed or are not needed after all, and promotes those
+    /// Drops the replacements that have failed or are not needed after all, and promotes those
     /// whose group is out anyway.
-    fn review_understudies(&self, copies: &Copies, lineup: &mut Lineup) -> bool {
-        let (view, seating) = (self.view, self.view.ledger.seating());
-        for (&slot, &host) in seating.understudies() {
+    fn review_replacements(&self, copies: &Copies, membership: &mut Membership) -> bool {
+        let (view, assignments) = (self.view, self.view.run_state.assignments());
+        for (&slot, &host) in assignments.replacements() {
             let is_gone = matches!(view.presence(host), Presence::Closed | Presence::Silent);
-            let holder = seating.holder(slot);
-            // A holder that only dawdles keeps the seat if it is the first to be set.
+            let holder = assignments.holder(slot);
+            // A holder that only dawdles keeps the slot if it is the first to be set.
             let rival = holder.filter(|&holder| {
                 view.is_alive(holder)
                     && !view.is_leaving(holder)
-                    && seating.host(holder).blamed.is_none()
+                    && assignments.host(holder).blamed.is_none()
             });
             let is_set = |host| {
                 view.has_copy(host) && view.session(host).report.activity.phase != HostPhase::Init
@@ -107,101 +112,115 @@ impl Staffing<'_> {
             let is_free = rival.is_none()
                 && holder.is_none_or(|holder| self.is_dispensable(copies, holder, slot.rank));
             if is_gone || view.is_leaving(host) || is_outrun && !self.is_working(slot) {
-                lineup.understudies.push((slot, None));
+                membership.replacements.push((slot, None));
             } else if !self.is_working(slot) && (is_set(host) || is_free) {
-                lineup.moves.push(Move { host, slot });
+                membership.moves.push(Move { host, slot });
             }
         }
-        lineup.understudies.len() + lineup.moves.len() > 0
+        membership.replacements.len() + membership.moves.len() > 0
     }
 
-    /// Finds understudies for hosts that may have to go, and lets go of those that are not needed.
-    fn see_off(&self, floor: &Floor, leavers: &[HostId], copies: &mut Copies, lineup: &mut Lineup) {
-        let (view, seating) = (self.view, self.view.ledger.seating());
+    /// Finds replacements for hosts that may have to go, and lets go of those that are not needed.
+    fn see_off(
+        &self,
+        floor: &Floor,
+        leavers: &[HostId],
+        copies: &mut Copies,
+        membership: &mut Membership,
+    ) {
+        let (view, assignments) = (self.view, self.view.run_state.assignments());
         // These hosts are slow to start, or would have been evicted if the quorum could spare them.
         let suspects = self.suspicions.iter().filter(|it| it.severity != Severity::Failed);
         for host in leavers.iter().copied().chain(suspects.map(|it| it.fault.host)) {
-            let slot = seating.host(host).slot();
+            let slot = assignments.host(host).slot();
             if let Some(slot) = slot
-                && !seating.understudies().contains_key(&slot)
-                && let Some(understudy) = floor.understudy(slot)
-                && copies.release(understudy, Some(slot.rank))
+                && !assignments.replacements().contains_key(&slot)
+                && let Some(replacement) = floor.replacement(slot)
+                && copies.release(replacement, Some(slot.rank))
             {
-                lineup.understudies.push((slot, Some(understudy)));
+                membership.replacements.push((slot, Some(replacement)));
                 return;
             }
         }
         // A leaver's successor may still have to fetch the last sum from it.
         let is_fed = |rank| {
-            let working = view.ledger.roster().iter();
-            let mut lane = working.filter_map(|group| seating.holder(Slot { group, rank }));
+            let working = view.run_state.participants().iter();
+            let mut lane = working.filter_map(|group| assignments.holder(Slot { group, rank }));
             lane.all(|host| view.has_copy(host))
         };
-        lineup.dismissed.extend(leavers.iter().copied().filter(|&host| {
-            !seating.host(host).slot().is_some_and(|slot| self.is_working(slot))
+        membership.dismissed.extend(leavers.iter().copied().filter(|&host| {
+            !assignments.host(host).slot().is_some_and(|slot| self.is_working(slot))
                 && view.copy(host).is_none_or(is_fed)
                 && copies.release(host, None)
         }));
     }
 
-    /// Whether the lane can do without this host. If not, it keeps its seat, since a new leader
+    /// Whether the lane can do without this host. If not, it keeps its slot, since a new leader
     /// would know nothing of a silent spare's copy.
     fn is_dispensable(&self, copies: &Copies, host: HostId, rank: Rank) -> bool {
         let view = self.view;
-        view.ledger.is_loading()
+        view.run_state.is_loading()
             || copies.has_other(rank, host)
             || (view.is_alive(host) && !view.has_copy(host))
     }
 
     fn floor(&self, copies: &Copies) -> Floor<'_> {
-        let (view, ledger) = (self.view, self.view.ledger);
-        let (spec, seating) = (ledger.spec(), ledger.seating());
-        let seated = || seating.hosts().filter(|(_, record)| record.slot().is_some());
+        let (view, run_state) = (self.view, self.view.run_state);
+        let (spec, assignments) = (run_state.spec(), run_state.assignments());
+        let assigned = || assignments.hosts().filter(|(_, record)| record.slot().is_some());
         let grace = replacement_timeout(view);
 
         let occupant = |slot: Slot| {
-            let host = seating.holder(slot)?;
+            let host = assignments.holder(slot)?;
             let health = match self.health(host, slot, grace) {
                 Health::Failed if !self.is_dispensable(copies, host, slot.rank) => Health::Doubtful,
                 health => health,
             };
-            Some(Occupant { host, domain: seating.host(host).domain, health })
+            Some(Occupant { host, domain: assignments.host(host).domain, health })
         };
-        let idle = seating.hosts().filter(|&(host, record)| {
+        let idle = assignments.hosts().filter(|&(host, record)| {
             record.role == Role::Spare
                 && view.is_alive(host)
-                && !view.is_benched(host)
+                && !view.is_quarantined(host)
                 // Nobody is seen off during a stop, which may need every hand for a last restore.
-                && (!view.is_leaving(host) || ledger.phase() == Phase::Stopping)
+                && (!view.is_leaving(host) || run_state.phase() == Phase::Stopping)
                 && !view.session(host).report.deaf
  && !is_busy(view, host)
         });
         let spares = idle.map(|(host, record)| Spare {
             host,
             domain: record.domain,
-            wish: record.wish,
-            holds: view.holding(host).filter(|h| h.step == ledger.position()).map(|h| h.rank),
-            strikes: record.strikes,
+            placement_hint: record.placement_hint,
+            holds: view.holding(host).filter(|h| h.step == run_state.position()).map(|h| h.rank),
+            failure_count: record.failure_count,
         });
-        let seats: Vec<_> = spec.slots().map(occupant).collect();
+        let assigned_slots: Vec<_> = spec.slots().map(occupant).collect();
         let mut spares: Vec<_> = spares.collect();
         // Placement prefers a slot's own domain, where two bad hosts would take turns for ever.
-        let open =
-            seats.iter().filter(|seat| seat.is_none_or(|seated| seated.health == Health::Failed));
+        let open = assigned_slots.iter().filter(|assignment| {
+            assignment.is_none_or(|assigned| assigned.health == Health::Failed)
+        });
         if spec.borrow_spares {
             keep_the_best(&mut spares, open.count().max(1));
         }
-        // Once blocks have been repacked, a latecomer's wish could put two domains in one.
+        // Once blocks have been repacked, a latecomer's placement hint could put two domains in one.
         let is_displaced = |(_, record): (_, &HostRecord)| {
-            record.wish != Wish::Any && record.slot().map(Wish::Slot) != Some(record.wish)
+            record.placement_hint != PlacementHint::Any
+                && record.slot().map(PlacementHint::Slot) != Some(record.placement_hint)
         };
-        let gathering = self.gathering && (spec.borrow_spares || !seated().any(is_displaced));
-        Floor { spec, seats, spares, training: ledger.roster().clone(), gathering }
+        let gathering = self.gathering && (spec.borrow_spares || !assigned().any(is_displaced));
+        Floor {
+            spec,
+            assigned_slots,
+            spares,
+            training: run_state.participants().clone(),
+            gathering,
+        }
     }
 
     fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {
         let view = self.view;
-        let (session, record) = (view.session(host), view.ledger.seating().host(host));
+        let (session, record) = (view.session(host), view.run_state.assignments().host(host));
         let is_unfit = || match record.blamed {
             Some(
                 Cause::Hung | Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite,
@@ -212,12 +231,12 @@ impl Staffing<'_> {
                 | Cause::TrainerFailed
                 | Cause::FellBehind
                 | Cause::BadBatch,
-            ) => record.strikes > ACCIDENTS_MAX,
+            ) => record.failure_count > ACCIDENTS_MAX,
             Some(Cause::Closed | Cause::Silent) | None => false,
         };
-        // A silent captain silences its crew, who need time to notice and call in themselves.
+        // A silent relay silences its group, who need time to notice and call in themselves.
         let is_muted = session.relayed
-            && view.crew(slot.group).next().is_some_and(|captain| !view.is_alive(captain));
+            && view.members(slot.group).next().is_some_and(|relay| !view.is_alive(relay));
         let grace = if is_muted { grace * 3 } else { grace };
         let is_stuck = |it: &Suspicion| it.fault.host == host && it.is_lasting();
         match view.presence(host) {

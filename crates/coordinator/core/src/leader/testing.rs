@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use spareline_protocol::{
-    Activity, Digest, GroupId, GroupSet, Holding, HostId, HostPhase, Identity, Incarnation, Mark,
-    Now, Peer, Report, RunId, RunSpec, Slot, Step, Trouble, TroubleKind, Wish,
+    Activity, Digest, GroupId, GroupSet, Holding, HostId, HostPhase, Identity, Incarnation, LogId,
+    Now, Peer, PlacementHint, Report, RunId, RunSpec, Slot, Step, Trouble, TroubleKind,
 };
 
 use super::{
@@ -13,8 +13,8 @@ use super::{
     timing::TimingStats,
 };
 use crate::{
-    ledger::{Cause, Entry, Evidence, Fault, Ledger, Lineup, Tally},
     placement::Move,
+    run_state::{Cause, Entry, Evidence, Fault, Membership, RunState, VoteResult},
 };
 
 pub const NOW: Now = Duration::from_secs(10_000);
@@ -26,15 +26,15 @@ pub const fn ms(millis: u64) -> Duration {
 /// Eight groups of three ranks on a quiet network, with a quorum of six and steps of 1 s. The
 /// second step began 2 s ago, and every host has its gradient.
 pub struct Cluster {
-    pub ledger: Ledger,
+    pub run_state: RunState,
     pub leader: Leader,
 }
 
 impl Cluster {
     pub fn new() -> Self {
         let spec = RunSpec { groups: 8, hosts_per_group: 3, min_groups: 6, ..RunSpec::default() };
-        let ledger = Ledger::new(RunId(1), spec.clone(), Mark::default());
-        let mut cluster = Self { leader: Leader::new(Now::ZERO, 1, &ledger, false), ledger };
+        let run_state = RunState::new(RunId(1), spec.clone(), LogId::default());
+        let mut cluster = Self { leader: Leader::new(Now::ZERO, 1, &run_state, false), run_state };
         let identity = |n: usize| Identity {
             name: format!("h{n}"),
             domain: "d".into(),
@@ -44,7 +44,7 @@ impl Cluster {
                 address: ([127, 0, 0, 1], 1).into(),
                 trainer_port: 0,
             },
-            wish: Wish::Any,
+            placement_hint: PlacementHint::Any,
             last_step: None,
         };
         cluster.append(Entry::Join {
@@ -52,23 +52,24 @@ impl Cluster {
             model: None,
         });
         let moves = spec.slots().zip(0..).map(|(slot, n)| Move { host: HostId(n), slot }).collect();
-        let lineup = Lineup { roster: spec.group_ids().collect(), ..Lineup::default() };
-        cluster.append(Entry::Reshape {
-            epoch: cluster.ledger.epoch(),
-            lineup: Lineup { moves, ..lineup.clone() },
+        let membership =
+            Membership { participants: spec.group_ids().collect(), ..Membership::default() };
+        cluster.append(Entry::Reconfigure {
+            generation: cluster.run_state.generation(),
+            membership: Membership { moves, ..membership.clone() },
         });
-        let (epoch, digests) = (cluster.ledger.epoch(), vec![Digest(0); 3]);
-        let tally = Tally {
-            epoch,
+        let (generation, digests) = (cluster.run_state.generation(), vec![Digest(0); 3]);
+        let vote_result = VoteResult {
+            generation,
             step: Step(1),
             digests,
             norm_squared: 0.0,
             loss: None,
             step_time: ms(1000),
         };
-        cluster.append(Entry::Commit { tally, lineup });
+        cluster.append(Entry::Commit { vote_result, membership });
 
-        cluster.leader = Leader::new(NOW - ms(9000), 1, &cluster.ledger, false);
+        cluster.leader = Leader::new(NOW - ms(9000), 1, &cluster.run_state, false);
         let timing = &mut cluster.leader.sessions.timing;
         (0..9).for_each(|_| timing.spread.push(ms(10)));
         timing.begin_step(NOW - ms(2000));
@@ -94,27 +95,27 @@ impl Cluster {
     }
 
     fn append(&mut self, entry: Entry) {
-        self.ledger.apply(Mark { term: 1, index: self.ledger.mark().index + 1 }, entry);
+        self.run_state.apply(LogId { term: 1, index: self.run_state.log_id().index + 1 }, entry);
     }
 
     fn brief_hosts(&mut self) {
-        for (slot, session) in self.ledger.spec().slots().zip(&mut self.leader.sessions.all) {
-            let version = self.ledger.seating().crew_version(slot.group);
-            (session.report.warm_for, session.report.activity.group_version) =
+        for (slot, session) in self.run_state.spec().slots().zip(&mut self.leader.sessions.all) {
+            let version = self.run_state.assignments().group_version(slot.group);
+            (session.report.ready_for, session.report.activity.group_version) =
                 (Some(version), version);
         }
     }
 
     /// Evicts the groups, and blames the host in one slot if there is a cause.
     pub fn evict(&mut self, groups: &[u32], blamed: Option<(&str, Cause)>) {
-        let roster = self
-            .ledger
-            .roster()
+        let participants = self
+            .run_state
+            .participants()
             .without(&groups.iter().copied().map(GroupId).collect::<GroupSet>());
         let faults =
             blamed.iter().map(|&(slot, cause)| Fault::new(self.host(slot), cause)).collect();
-        let lineup = Lineup { roster, faults, ..Lineup::default() };
-        self.append(Entry::Reshape { epoch: self.ledger.epoch(), lineup });
+        let membership = Membership { participants, faults, ..Membership::default() };
+        self.append(Entry::Reconfigure { generation: self.run_state.generation(), membership });
         self.brief_hosts();
     }
 
@@ -134,13 +135,17 @@ impl Cluster {
         let evidence =
             Evidence::BrokenLink { peer: self.host(peer), peer_slot: None, broken_links: 1 };
         let faults = vec![Fault { host: self.host(evicted), cause: Cause::Unreachable, evidence }];
-        let lineup = Lineup { roster: self.ledger.roster().clone(), faults, ..Lineup::default() };
-        self.append(Entry::Reshape { epoch: self.ledger.epoch(), lineup });
+        let membership = Membership {
+            participants: self.run_state.participants().clone(),
+            faults,
+            ..Membership::default()
+        };
+        self.append(Entry::Reconfigure { generation: self.run_state.generation(), membership });
         self.brief_hosts();
     }
 
     pub fn host(&self, slot: &str) -> HostId {
-        self.ledger.seating().holder(slot.parse::<Slot>().unwrap()).unwrap()
+        self.run_state.assignments().holder(slot.parse::<Slot>().unwrap()).unwrap()
     }
 
     pub fn session(&mut self, slot: &str) -> &mut Session {
@@ -153,7 +158,7 @@ impl Cluster {
         let report = &mut self.session(slot).report;
         (report.activity.phase, report.activity.elapsed, report.computed) =
             (phase, ms(millis), None);
-        report.warm_for.take_if(|_| phase == HostPhase::Rendezvous);
+        report.ready_for.take_if(|_| phase == HostPhase::Rendezvous);
         &mut report.activity
     }
 
@@ -162,8 +167,9 @@ impl Cluster {
     }
 
     pub fn complains(&mut self, slot: &str, kind: TroubleKind) {
-        let (epoch, report) = (self.ledger.epoch(), &mut self.session(slot).report);
-        report.trouble = Some(Trouble { epoch, crew_version: report.activity.group_version, kind });
+        let (generation, report) = (self.run_state.generation(), &mut self.session(slot).report);
+        report.trouble =
+            Some(Trouble { generation, group_version: report.activity.group_version, kind });
     }
 
     pub fn incarnations(&self, slots: &[&str]) -> Vec<Incarnation> {
@@ -171,10 +177,10 @@ impl Cluster {
     }
 
     pub fn suspicions(&self) -> Vec<Suspicion> {
-        detect(self.leader.view(NOW, &self.ledger), &self.leader.stragglers)
+        detect(self.leader.view(NOW, &self.run_state), &self.leader.stragglers)
     }
 
     pub fn slot(&self, host: HostId) -> Slot {
-        self.ledger.seating().host(host).slot().unwrap()
+        self.run_state.assignments().host(host).slot().unwrap()
     }
 }

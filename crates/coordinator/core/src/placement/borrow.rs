@@ -48,21 +48,22 @@ pub(super) fn fill(floor: &Floor, broken: Vec<Broken>) -> Vec<Move> {
 
 /// Borrows spares. A block that has lost all its hosts is kept to as few domains as it can be.
 fn take_loans(floor: &Floor, pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Move>) {
-    let mut lender = None;
+    let mut unassigned_source = None;
     assign(open, moves, |open| {
         let block = floor.block_of(open.slot);
-        let again = lender.filter(|&(lent_to, _)| lent_to == block);
+        let again = unassigned_source.filter(|&(lent_to, _)| lent_to == block);
         if let Some(host) = again.and_then(|(_, domain)| pool.take_from(domain)) {
             return Some(host);
         }
         let (host, domain) = pool.take_borrowed()?;
-        lender = floor.slots(block).all(|slot| floor.is_open(slot)).then_some((block, domain));
+        unassigned_source =
+            floor.slots(block).all(|slot| floor.is_open(slot)).then_some((block, domain));
         Some(host)
     });
 }
 
 /// The lanes whose state may live only in spares and in the groups that are given up. One such
-/// host must be seated in its own lane before the others are free to change rank.
+/// host must be assigned in its own lane before the others are free to change rank.
 fn endangered_lanes(floor: &Floor, given_up: &[Broken]) -> BTreeSet<Rank> {
     let given_up: GroupSet = given_up.iter().map(|group| group.group).collect();
     let stays = |slot| floor.sound(slot).is_some() && !given_up.contains(slot.group);
@@ -78,8 +79,8 @@ struct Salvage {
 impl Salvage {
     fn new(floor: &Floor, given_up: &[Broken]) -> Self {
         let mut lanes = vec![Vec::new(); floor.spec.hosts_per_group as usize];
-        for slot in given_up.iter().flat_map(|group| floor.spec.crew(group.group)) {
-            lanes[slot.rank.index()].extend(floor.sound(slot).map(|seated| seated.host));
+        for slot in given_up.iter().flat_map(|group| floor.spec.members(group.group)) {
+            lanes[slot.rank.index()].extend(floor.sound(slot).map(|assigned| assigned.host));
         }
         Self { lanes }
     }

@@ -2,7 +2,7 @@
 //!
 //! A *block* is `hosts_per_domain` consecutive ranks of a group, which normally share a domain.
 //! A slot is *open* if it is vacant or its occupant has failed, and a group is *broken* if it is
-//! outside the roster and has an open slot.
+//! that is not participating and has an open slot.
 //!
 //! Once the run has gathered, hosts move only to leave a group without an open slot, and never out
 //! of such a group. So every move is paid for by one more whole group, and none can be undone
@@ -16,7 +16,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
-use spareline_protocol::{DomainId, GroupSet, HostId, Rank, RunSpec, Slot, Wish};
+use spareline_protocol::{DomainId, GroupSet, HostId, PlacementHint, Rank, RunSpec, Slot};
 
 use self::pool::Pool;
 
@@ -24,12 +24,12 @@ use self::pool::Pool;
 pub struct Floor<'a> {
     pub spec: &'a RunSpec,
     /// By [`RunSpec::slot_index`].
-    pub seats: Vec<Option<Occupant>>,
+    pub assigned_slots: Vec<Option<Occupant>>,
     /// Live hosts without a slot that may be given one.
     pub spares: Vec<Spare>,
-    /// Groups in the roster. Their hosts stay where they are.
+    /// Groups among the participants. Their hosts stay where they are.
     pub training: GroupSet,
-    /// The run is still gathering its hosts for the first time: wishes count, and a vacant slot
+    /// The run is still gathering its hosts for the first time: placement hints count, and a vacant slot
     /// waits for a host of its own domain instead of borrowing.
     pub gathering: bool,
 }
@@ -54,11 +54,11 @@ pub enum Health {
 pub struct Spare {
     pub host: HostId,
     pub domain: DomainId,
-    pub wish: Wish,
+    pub placement_hint: PlacementHint,
     /// The rank whose current state it holds already.
     pub holds: Option<Rank>,
     /// How often it has failed lately.
-    pub strikes: u32,
+    pub failure_count: u32,
 }
 
 /// Puts a host in a slot. Its former slot falls vacant, and the slot's holder becomes a spare.
@@ -86,7 +86,7 @@ impl Floor<'_> {
     }
 
     /// The spare that is best placed to relieve the holder of a slot.
-    pub fn understudy(&self, slot: Slot) -> Option<HostId> {
+    pub fn replacement(&self, slot: Slot) -> Option<HostId> {
         if !self.spec.has_slot(slot) {
             return None;
         }

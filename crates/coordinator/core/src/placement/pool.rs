@@ -13,35 +13,35 @@ use super::Spare;
 pub(super) struct Candidate {
     pub domain: DomainId,
     /// It has a slot in a broken block, and would give up its state by taking another rank.
-    pub seated: bool,
-    pub strikes: u32,
+    pub assigned: bool,
+    pub failure_count: u32,
     pub holds: Option<Rank>,
     pub host: HostId,
 }
 
 impl From<&Spare> for Candidate {
-    fn from(&Spare { host, domain, holds, strikes, .. }: &Spare) -> Self {
-        Self { domain, seated: false, strikes, holds, host }
+    fn from(&Spare { host, domain, holds, failure_count, .. }: &Spare) -> Self {
+        Self { domain, assigned: false, failure_count, holds, host }
     }
 }
 
 /// One domain's part of the pool.
-struct Shelf {
+struct DomainPool {
     domain: DomainId,
     /// Indices of its candidates. The first is not taken yet.
     range: Range<usize>,
     left: usize,
 }
 
-/// How gladly a shelf lends: by its best host's strikes, then by how many hosts it has left.
+/// How gladly a domain pool lends: by its best host's strikes, then by how many hosts it has left.
 type Offer = (Reverse<u32>, usize, Reverse<usize>);
 
 pub(super) struct Pool {
     candidates: Vec<Candidate>,
     taken: Vec<bool>,
-    shelves: Vec<Shelf>,
+    domain_pools: Vec<DomainPool>,
     holders: BTreeMap<Rank, Vec<usize>>,
-    /// Built at the first loan. An entry may be stale, but never understates its shelf.
+    /// Built at the first loan. An entry may be stale, but never understates its domain pool.
     offers: Option<BinaryHeap<Offer>>,
 }
 
@@ -52,25 +52,35 @@ impl Pool {
         let mut start = 0;
         let shelve = |same: &[Candidate]| {
             start += same.len();
-            Shelf { domain: same[0].domain, range: start - same.len()..start, left: same.len() }
+            DomainPool {
+                domain: same[0].domain,
+                range: start - same.len()..start,
+                left: same.len(),
+            }
         };
-        let shelves = candidates.chunk_by(|a, b| a.domain == b.domain).map(shelve).collect();
+        let domain_pools = candidates.chunk_by(|a, b| a.domain == b.domain).map(shelve).collect();
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for (index, candidate) in candidates.iter().enumerate() {
             if let Some(rank) = candidate.holds {
                 holders.entry(rank).or_default().push(index);
             }
         }
-        Self { taken: vec![false; candidates.len()], candidates, shelves, holders, offers: None }
+        Self {
+            taken: vec![false; candidates.len()],
+            candidates,
+            domain_pools,
+            holders,
+            offers: None,
+        }
     }
 
     /// How many hosts each domain has left, in the order of the domains.
     pub fn stock(&self) -> impl Iterator<Item = (DomainId, usize)> {
-        self.shelves.iter().map(|shelf| (shelf.domain, shelf.left))
+        self.domain_pools.iter().map(|domain_pool| (domain_pool.domain, domain_pool.left))
     }
 
     pub fn left_in(&self, domain: DomainId) -> usize {
-        self.shelf(domain).map_or(0, |shelf| self.shelves[shelf].left)
+        self.domain_pool(domain).map_or(0, |domain_pool| self.domain_pools[domain_pool].left)
     }
 
     /// The hosts that have not been taken.
@@ -81,7 +91,7 @@ impl Pool {
 
     /// Takes the best host of one domain.
     pub fn take_from(&mut self, domain: DomainId) -> Option<HostId> {
-        let index = self.shelves[self.shelf(domain)?].range.clone().next()?;
+        let index = self.domain_pools[self.domain_pool(domain)?].range.clone().next()?;
         Some(self.take(index))
     }
 
@@ -97,21 +107,21 @@ impl Pool {
     ) -> Option<HostId> {
         let holders = self.holders.get(&rank)?.iter().copied();
         let fit = holders.filter(|&index| !self.taken[index] && fits(&self.candidates[index]));
-        let best = fit.min_by_key(|&index| self.candidates[index].strikes)?;
+        let best = fit.min_by_key(|&index| self.candidates[index].failure_count)?;
         Some(self.take(best))
     }
 
     /// Takes a host from the domain that can best afford to lend one.
     pub fn take_borrowed(&mut self) -> Option<(HostId, DomainId)> {
         let mut offers = self.offers.take().unwrap_or_else(|| {
-            (0..self.shelves.len()).filter_map(|shelf| self.offer(shelf)).collect()
+            (0..self.domain_pools.len()).filter_map(|domain_pool| self.offer(domain_pool)).collect()
         });
         let loan = loop {
-            let offer @ (_, _, Reverse(shelf)) = offers.pop()?;
-            let current = self.offer(shelf);
+            let offer @ (_, _, Reverse(domain_pool)) = offers.pop()?;
+            let current = self.offer(domain_pool);
             offers.extend(current);
             if current == Some(offer) {
-                let Shelf { domain, ref range, .. } = self.shelves[shelf];
+                let DomainPool { domain, ref range, .. } = self.domain_pools[domain_pool];
                 break (self.take(range.start), domain);
             }
         };
@@ -120,23 +130,23 @@ impl Pool {
     }
 
     fn offer(&self, index: usize) -> Option<Offer> {
-        let shelf = &self.shelves[index];
-        let best = self.candidates[shelf.range.clone()].first()?;
-        Some((Reverse(best.strikes), shelf.left, Reverse(index)))
+        let domain_pool = &self.domain_pools[index];
+        let best = self.candidates[domain_pool.range.clone()].first()?;
+        Some((Reverse(best.failure_count), domain_pool.left, Reverse(index)))
     }
 
-    fn shelf(&self, domain: DomainId) -> Option<usize> {
-        self.shelves.binary_search_by_key(&domain, |shelf| shelf.domain).ok()
+    fn domain_pool(&self, domain: DomainId) -> Option<usize> {
+        self.domain_pools.binary_search_by_key(&domain, |domain_pool| domain_pool.domain).ok()
     }
 
     fn take(&mut self, index: usize) -> HostId {
         let Candidate { host, domain, .. } = self.candidates[index];
         self.taken[index] = true;
-        let shelf = self.shelf(domain).expect("every candidate is on a shelf");
-        let shelf = &mut self.shelves[shelf];
-        shelf.left -= 1;
-        while !shelf.range.is_empty() && self.taken[shelf.range.start] {
-            shelf.range.start += 1;
+        let domain_pool = self.domain_pool(domain).expect("every candidate is on a domain pool");
+        let domain_pool = &mut self.domain_pools[domain_pool];
+        domain_pool.left -= 1;
+        while !domain_pool.range.is_empty() && self.taken[domain_pool.range.start] {
+            domain_pool.range.start += 1;
         }
         host
     }

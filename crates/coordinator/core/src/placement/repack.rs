@@ -36,12 +36,12 @@ fn mend(floor: &Floor, group: GroupId, pool: &mut Pool, moves: &mut Vec<Move>) -
     }
     let enough = wanted.iter().all(|(home, &n)| home.is_some_and(|home| pool.left_in(home) >= n));
     if enough {
-        seat_from_home(pool, &mut open, moves);
+        assign_from_home(pool, &mut open, moves);
     }
     enough
 }
 
-fn seat_from_home(pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Move>) {
+fn assign_from_home(pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Move>) {
     assign(open, moves, |open| pool.take_holder(open.slot.rank, Some(open.home?)));
     assign(open, moves, |open| pool.take_from(open.home?));
     assert!(open.is_empty(), "a domain is chosen only if it has the hosts");
@@ -56,7 +56,7 @@ fn repack(floor: &Floor, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move> {
         return Vec::new();
     }
     let loose = blocks(&groups, false).into_iter().flat_map(|block| floor.slots(block));
-    let mut pool = Pool::new(spares.rest().chain(loose.filter_map(|slot| unseat(floor, slot))));
+    let mut pool = Pool::new(spares.rest().chain(loose.filter_map(|slot| unassign(floor, slot))));
     // How many blocks each domain could form from its spares and the hosts of broken blocks.
     let mut capacity: BTreeMap<DomainId, usize> = (pool.stock())
         .map(|(domain, hosts)| (domain, hosts / floor.block_size()))
@@ -92,10 +92,10 @@ fn repack(floor: &Floor, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move> {
     moves
 }
 
-fn unseat(floor: &Floor, slot: Slot) -> Option<Candidate> {
-    let seated = floor.sound(slot)?;
-    let (host, domain) = (seated.host, seated.domain);
-    Some(Candidate { domain, seated: true, strikes: 0, holds: Some(slot.rank), host })
+fn unassign(floor: &Floor, slot: Slot) -> Option<Candidate> {
+    let assigned = floor.sound(slot)?;
+    let (host, domain) = (assigned.host, assigned.domain);
+    Some(Candidate { domain, assigned: true, failure_count: 0, holds: Some(slot.rank), host })
 }
 
 fn claim(capacity: &mut BTreeMap<DomainId, usize>, domain: DomainId) -> bool {
@@ -105,7 +105,7 @@ fn claim(capacity: &mut BTreeMap<DomainId, usize>, domain: DomainId) -> bool {
 /// Moves a whole block.
 fn shift(floor: &Floor, from: Block, to: Block) -> impl Iterator<Item = Move> {
     let hosts = floor.slots(from).filter_map(|slot| floor.occupant(slot));
-    hosts.zip(floor.slots(to)).map(|(seated, slot)| Move { host: seated.host, slot })
+    hosts.zip(floor.slots(to)).map(|(assigned, slot)| Move { host: assigned.host, slot })
 }
 
 /// Fills each block from its domain. Hosts that are in the right place already stay.
@@ -113,16 +113,15 @@ fn rebuild(floor: &Floor, blocks: &[(Block, DomainId)], pool: &mut Pool, moves: 
     let mut open = Vec::new();
     for &(block, domain) in blocks {
         for slot in floor.slots(block) {
-            let stays =
-                floor.sound(slot).filter(|seated| seated.domain == domain).and_then(|seated| {
-                    pool.take_holder_if(slot.rank, |holder| holder.host == seated.host)
-                });
+            let stays = floor.sound(slot).filter(|assigned| assigned.domain == domain).and_then(
+                |assigned| pool.take_holder_if(slot.rank, |holder| holder.host == assigned.host),
+            );
             if stays.is_none() {
                 open.push(Opening { slot, home: Some(domain) });
             }
         }
     }
-    seat_from_home(pool, &mut open, moves);
+    assign_from_home(pool, &mut open, moves);
 }
 
 /// Whether each lane keeps a host that it has now. Waiting for a repair beats forcing a restore,

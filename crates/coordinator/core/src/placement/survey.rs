@@ -34,9 +34,9 @@ impl Floor<'_> {
     pub(super) fn broken_groups(&self) -> Vec<Broken> {
         let survey = |group| Broken {
             group,
-            open: self.spec.crew(group).filter(|&slot| self.is_open(slot)).count(),
-            unsettled: self.spec.crew(group).any(|slot| {
-                self.occupant(slot).is_some_and(|seated| seated.health == Health::Doubtful)
+            open: self.spec.members(group).filter(|&slot| self.is_open(slot)).count(),
+            unsettled: self.spec.members(group).any(|slot| {
+                self.occupant(slot).is_some_and(|assigned| assigned.health == Health::Doubtful)
             }),
         };
         let out = self.spec.group_ids().filter(|&group| !self.training.contains(group));
@@ -46,15 +46,15 @@ impl Floor<'_> {
     }
 
     pub(super) fn occupant(&self, slot: Slot) -> Option<Occupant> {
-        self.seats[self.spec.slot_index(slot)]
+        self.assigned_slots[self.spec.slot_index(slot)]
     }
 
     pub(super) fn sound(&self, slot: Slot) -> Option<Occupant> {
-        self.occupant(slot).filter(|seated| seated.health == Health::Sound)
+        self.occupant(slot).filter(|assigned| assigned.health == Health::Sound)
     }
 
     pub(super) fn is_open(&self, slot: Slot) -> bool {
-        self.occupant(slot).is_none_or(|seated| seated.health == Health::Failed)
+        self.occupant(slot).is_none_or(|assigned| assigned.health == Health::Failed)
     }
 
     pub(super) fn block_size(&self) -> usize {
@@ -86,8 +86,9 @@ impl Floor<'_> {
     /// The domain that most of a block's live hosts are in, or else most of its failed ones.
     pub(super) fn home(&self, block: Block) -> Option<DomainId> {
         let occupants = self.slots(block).filter_map(|slot| self.occupant(slot));
-        let mut votes: Vec<_> =
-            occupants.map(|seated| (seated.health != Health::Failed, seated.domain)).collect();
+        let mut votes: Vec<_> = occupants
+            .map(|assigned| (assigned.health != Health::Failed, assigned.domain))
+            .collect();
         votes.sort_unstable();
         let tallies = votes.chunk_by(PartialEq::eq).map(|same| (same[0], same.len()));
         let winner = tallies.max_by_key(|&((live, domain), count)| (live, count, Reverse(domain)));

@@ -15,12 +15,12 @@ fn slot(text: &str) -> Slot {
 
 fn spare(host: u32, domain: u32) -> Spare {
     let (host, domain) = (HostId(host), DomainId(domain));
-    Spare { host, domain, wish: Wish::Any, holds: None, strikes: 0 }
+    Spare { host, domain, placement_hint: PlacementHint::Any, holds: None, failure_count: 0 }
 }
 
 fn empty(spec: &RunSpec, spares: Vec<Spare>, gathering: bool) -> Floor<'_> {
-    let seats = vec![None; spec.slot_count()];
-    Floor { spec, seats, spares, training: GroupSet::default(), gathering }
+    let assigned_slots = vec![None; spec.slot_count()];
+    Floor { spec, assigned_slots, spares, training: GroupSet::default(), gathering }
 }
 
 /// Host i has slot i, and each block is a domain. Groups without a failed host train.
@@ -34,7 +34,7 @@ fn running<'a>(spec: &'a RunSpec, failed: &[&str], spares: Vec<Spare>) -> Floor<
             floor.training.remove(at.group);
         }
         let (host, domain) = (HostId(i), DomainId(i / spec.hosts_per_domain));
-        floor.seats[i as usize] = Some(Occupant { host, domain, health });
+        floor.assigned_slots[i as usize] = Some(Occupant { host, domain, health });
     }
     floor
 }
@@ -49,13 +49,16 @@ fn apply(floor: &mut Floor, moves: &[Move]) {
     let mut idle: BTreeMap<_, _> = floor.spares.iter().map(|&spare| (spare.host, spare)).collect();
     for &Move { host, slot } in moves {
         let domain = idle.remove(&host).map(|spare| spare.domain).unwrap_or_else(|| {
-            let seat = floor.seats.iter_mut().find(|seat| seat.is_some_and(|s| s.host == host));
-            let seated = seat.unwrap().take().unwrap();
-            assert_eq!(seated.health, Health::Sound, "only sound hosts move");
-            seated.domain
+            let assignment = floor
+                .assigned_slots
+                .iter_mut()
+                .find(|assignment| assignment.is_some_and(|s| s.host == host));
+            let assigned = assignment.unwrap().take().unwrap();
+            assert_eq!(assigned.health, Health::Sound, "only sound hosts move");
+            assigned.domain
         });
-        let seat = &mut floor.seats[floor.spec.slot_index(slot)];
-        let former = seat.replace(Occupant { host, domain, health: Health::Sound });
+        let assignment = &mut floor.assigned_slots[floor.spec.slot_index(slot)];
+        let former = assignment.replace(Occupant { host, domain, health: Health::Sound });
         if let Some(former) = former.filter(|former| former.health != Health::Failed) {
             assert_eq!(former.health, Health::Sound, "a doubtful host keeps its slot");
             let freed = Spare { holds: Some(slot.rank), ..spare(former.host.0, former.domain.0) };
@@ -78,14 +81,14 @@ fn settle(floor: &mut Floor) -> usize {
 }
 
 fn whole_groups(floor: &Floor) -> usize {
-    let whole = |&group: &GroupId| floor.spec.crew(group).all(|slot| !floor.is_open(slot));
+    let whole = |&group: &GroupId| floor.spec.members(group).all(|slot| !floor.is_open(slot));
     floor.spec.group_ids().filter(whole).count()
 }
 
 fn blocks_keep_to_one_domain(floor: &Floor) -> bool {
-    floor.seats.chunks(floor.block_size()).all(|block| {
-        let live = block.iter().flatten().filter(|seated| seated.health != Health::Failed);
-        live.map(|seated| seated.domain).collect::<BTreeSet<_>>().len() <= 1
+    floor.assigned_slots.chunks(floor.block_size()).all(|block| {
+        let live = block.iter().flatten().filter(|assigned| assigned.health != Health::Failed);
+        live.map(|assigned| assigned.domain).collect::<BTreeSet<_>>().len() <= 1
     })
 }
 
@@ -100,15 +103,15 @@ fn a_loan_never_takes_a_spare_that_its_own_domain_needs() {
 fn prefers_the_state_then_few_strikes_then_a_rich_domain() {
     let spec = spec(2, 2, 2, true);
     let mut spares = vec![
-        Spare { holds: Some(Rank(1)), strikes: 2, ..spare(10, 5) },
-        Spare { strikes: 1, ..spare(11, 6) },
+        Spare { holds: Some(Rank(1)), failure_count: 2, ..spare(10, 5) },
+        Spare { failure_count: 1, ..spare(11, 6) },
         spare(12, 6),
         spare(13, 4),
     ];
     for best in [10, 12, 13, 11] {
         let floor = running(&spec, &["g0r1"], spares.clone());
         assert_eq!(told(&floor), [format!("h{best} g0r1")]);
-        assert_eq!(floor.understudy(slot("g0r1")), Some(HostId(best)));
+        assert_eq!(floor.replacement(slot("g0r1")), Some(HostId(best)));
         spares.retain(|spare| spare.host != HostId(best));
     }
 }
@@ -129,11 +132,11 @@ fn without_spares_one_broken_group_completes_the_others() {
 }
 
 #[test]
-fn an_understudy_is_borrowed_only_if_allowed() {
+fn a_replacement_is_borrowed_only_if_allowed() {
     let spec = spec(2, 2, 2, false);
     let floor = running(&spec, &[], vec![spare(10, 1)]);
-    assert_eq!(floor.understudy(slot("g0r0")), None);
-    assert_eq!(floor.understudy(slot("g1r0")), Some(HostId(10)));
+    assert_eq!(floor.replacement(slot("g0r0")), None);
+    assert_eq!(floor.replacement(slot("g1r0")), Some(HostId(10)));
 }
 
 #[test]
@@ -161,11 +164,11 @@ fn the_last_copy_of_a_slice_is_not_repacked_away() {
 }
 
 #[test]
-fn wishes_count_only_while_gathering() {
+fn placement_hints_count_only_while_gathering() {
     let spec = spec(1, 2, 2, true);
     let spares = vec![
-        Spare { wish: Wish::Spare, ..spare(0, 0) },
-        Spare { wish: Wish::Slot(slot("g0r1")), ..spare(1, 0) },
+        Spare { placement_hint: PlacementHint::Spare, ..spare(0, 0) },
+        Spare { placement_hint: PlacementHint::Slot(slot("g0r1")), ..spare(1, 0) },
     ];
     let mut floor = empty(&spec, spares, true);
     assert_eq!(told(&floor), ["h1 g0r1"]);
@@ -175,7 +178,7 @@ fn wishes_count_only_while_gathering() {
 }
 
 #[test]
-fn ten_times_kestrel_is_seated_in_one_call() {
+fn ten_times_kestrel_is_assigned_in_one_call() {
     let spec = spec(480, 64, 8, true);
     for (hosts_per_domain, gathering) in [(9, true), (34_560, true), (9, false), (1, false)] {
         let spares = (0..34_560).map(|host| spare(host, host / hosts_per_domain)).collect();
@@ -189,7 +192,7 @@ fn ten_times_kestrel_is_seated_in_one_call() {
 #[derive(Clone, Debug)]
 struct Moment {
     spec: RunSpec,
-    seats: Vec<Option<Occupant>>,
+    assigned_slots: Vec<Option<Occupant>>,
     spares: Vec<Spare>,
     paused: bool,
 }
@@ -197,8 +200,8 @@ struct Moment {
 impl Moment {
     fn floor(&self) -> Floor<'_> {
         let mut floor = empty(&self.spec, self.spares.clone(), false);
-        floor.seats.clone_from(&self.seats);
-        let fit = |&group: &GroupId| self.spec.crew(group).all(|s| floor.sound(s).is_some());
+        floor.assigned_slots.clone_from(&self.assigned_slots);
+        let fit = |&group: &GroupId| self.spec.members(group).all(|s| floor.sound(s).is_some());
         floor.training = self.spec.group_ids().filter(fit).filter(|_| !self.paused).collect();
         floor
     }
@@ -206,28 +209,31 @@ impl Moment {
 
 fn moments(tidy: bool) -> impl Strategy<Value = Moment> {
     let shape = (1..6u32, 1..4u32, 1..4u32, any::<bool>(), 1..16u32);
-    let seats = prop::collection::vec((0..16u32, 0..24u32), 45);
+    let assigned_slots = prop::collection::vec((0..16u32, 0..24u32), 45);
     let spares = prop::collection::vec((0..8u32, 0..12u32, 0..3u32), 0..8);
-    (shape, seats, spares, any::<bool>()).prop_map(move |(shape, seats, spares, paused)| {
-        let (groups, blocks, size, borrow, domains) = shape;
-        let spec = spec(groups, blocks * size, size, borrow);
-        let seat = |(i, (fate, stray)): (u32, (u32, u32))| {
-            let health = match fate {
-                0 => return None,
-                1..4 => Health::Failed,
-                4 if !tidy => Health::Doubtful,
-                _ => Health::Sound,
+    (shape, assigned_slots, spares, any::<bool>()).prop_map(
+        move |(shape, assigned_slots, spares, paused)| {
+            let (groups, blocks, size, borrow, domains) = shape;
+            let spec = spec(groups, blocks * size, size, borrow);
+            let assignment = |(i, (fate, stray)): (u32, (u32, u32))| {
+                let health = match fate {
+                    0 => return None,
+                    1..4 => Health::Failed,
+                    4 if !tidy => Health::Doubtful,
+                    _ => Health::Sound,
+                };
+                let domain = if tidy || stray >= 4 { i / size % domains } else { stray };
+                Some(Occupant { host: HostId(i), domain: DomainId(domain), health })
             };
-            let domain = if tidy || stray >= 4 { i / size % domains } else { stray };
-            Some(Occupant { host: HostId(i), domain: DomainId(domain), health })
-        };
-        let idle = |(host, (domain, rank, strikes))| {
-            let holds = (rank < spec.hosts_per_group).then_some(Rank(rank));
-            Spare { holds, strikes, ..spare(host, domain) }
-        };
-        let seats = (0..).zip(seats).take(spec.slot_count()).map(seat).collect();
-        Moment { seats, spares: (100..).zip(spares).map(idle).collect(), spec, paused }
-    })
+            let idle = |(host, (domain, rank, failure_count))| {
+                let holds = (rank < spec.hosts_per_group).then_some(Rank(rank));
+                Spare { holds, failure_count, ..spare(host, domain) }
+            };
+            let assigned_slots =
+                (0..).zip(assigned_slots).take(spec.slot_count()).map(assignment).collect();
+            Moment { assigned_slots, spares: (100..).zip(spares).map(idle).collect(), spec, paused }
+        },
+    )
 }
 
 proptest! {
@@ -244,14 +250,14 @@ proptest! {
         after.spares.reverse();
         prop_assert_eq!(after.fill(), &moves[..], "the order of the spares must not matter");
         apply(&mut after, &moves);
-        for slot in before.training.iter().flat_map(|group| moment.spec.crew(group)) {
+        for slot in before.training.iter().flat_map(|group| moment.spec.members(group)) {
             prop_assert_eq!(before.occupant(slot), after.occupant(slot));
         }
         prop_assert!(gathering || moves.is_empty() || whole_groups(&after) > whole_groups(&before));
         for rank in moment.spec.ranks() {
             let lane: Vec<_> = moment.spec.lane(rank).filter_map(|s| before.sound(s)).collect();
-            let leaves = |seated: &Occupant| {
-                moves.iter().any(|to| to.host == seated.host && to.slot.rank != rank)
+            let leaves = |assigned: &Occupant| {
+                moves.iter().any(|to| to.host == assigned.host && to.slot.rank != rank)
             };
             prop_assert!(lane.is_empty() || !lane.iter().all(leaves), "{rank} lost its hosts");
         }
@@ -262,7 +268,7 @@ proptest! {
     fn completes_as_many_groups_as_the_hosts_allow(moment in moments(true)) {
         let mut floor = moment.floor();
         let spec = &moment.spec;
-        let sound = spec.slots().filter_map(|slot| floor.sound(slot)).map(|seated| seated.domain);
+        let sound = spec.slots().filter_map(|slot| floor.sound(slot)).map(|assigned| assigned.domain);
         let mut live = BTreeMap::<_, usize>::new();
         for domain in sound.chain(floor.spares.iter().map(|spare| spare.domain)) {
             *live.entry(domain).or_default() += 1;

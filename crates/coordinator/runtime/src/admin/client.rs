@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use spareline_coordinator_core::ledger::Catalog;
+use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
 use spareline_protocol::{Command, Refusal};
 use tokio::{
@@ -172,7 +172,7 @@ impl Client {
     fn ask_all(&self, request: &Request) -> mpsc::Receiver<(usize, Result<Reply, Error>)> {
         let (sender, replies) = mpsc::channel(self.lines.len().max(1));
         for (nth, line) in self.lines.iter().cloned().enumerate() {
-            let (sender, request, patience) = (sender.clone(), request.clone(), self.timeout);
+            let (sender, request, limit) = (sender.clone(), request.clone(), self.timeout);
             // A question that is out runs to its end, so that its connection can be used again.
             tokio::spawn(async move {
                 let asking = async {
@@ -183,7 +183,7 @@ impl Client {
                     let reply = line.exchange(&mut connection, &request).await;
                     let _ = sender.try_send((nth, reply));
                 };
-                let _ = timeout(patience, asking).await;
+                let _ = timeout(limit, asking).await;
             });
         }
         replies

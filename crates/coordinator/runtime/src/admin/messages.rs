@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use spareline_coordinator_core::ledger::Catalog;
+use spareline_coordinator_core::run_state::Catalog;
 use spareline_protocol::{Command, GroupId, Refusal, RunId, Step};
 
 use crate::status::{Detail, Status};

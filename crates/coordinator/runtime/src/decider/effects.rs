@@ -2,7 +2,7 @@
 
 use spareline_coordinator_core::{
     coordinator::{Effect, Event},
-    ledger::Change,
+    run_state::Change,
 };
 use spareline_net::Frame;
 use spareline_node::{Moment, unix_seconds};
@@ -18,7 +18,7 @@ impl Decider {
         while let (Some(event), Ok(life)) = (next, &mut self.life) {
             let effects = life.coordinator.handle(life.now(), event);
             if let Some(leader) = life.coordinator.leader() {
-                self.chronicle.note_store(leader.archivist().store_trouble());
+                self.chronicle.note_store(leader.checkpoint_manager().store_trouble());
             }
             let hold = self.hold_if_time_is_up(&effects);
             if let Err(error) = self.carry_out(effects).await {
@@ -36,7 +36,7 @@ impl Decider {
             _ => None,
         });
         let hold = Command::Hold { after: Some(after?) };
-        Some(Event::Command(self.desk.next_command_id(), hold))
+        Some(Event::Command(self.admin_handler.next_command_id(), hold))
     }
 
     async fn carry_out(&mut self, effects: Vec<Effect>) -> Result<(), redb::Error> {
@@ -44,7 +44,7 @@ impl Decider {
         let mut has_committed = false;
         for effect in effects {
             let Ok(life) = &self.life else { break };
-            match (effect, life.coordinator.ledger()) {
+            match (effect, life.coordinator.run_state()) {
                 (Effect::Persist(write), _) => {
                     // What is queued leaves first, so that peers sync while we do.
                     yield_now().await;
@@ -55,15 +55,20 @@ impl Decider {
                 }
                 (Effect::Down(link, down), _) => self.links.send(&[link], &Frame::new(&down)),
                 (Effect::Broadcast(down), _) => self.broadcast(&down, has_committed).await,
-                (Effect::Changed { mark, unix_ms, change }, Some(ledger)) => {
+                (Effect::Changed { log_id, unix_ms, change }, Some(run_state)) => {
                     has_committed |= matches!(change, Change::Committed { .. });
-                    self.chronicle.record(ledger, mark, unix_ms, &change);
+                    self.chronicle.record(run_state, log_id, unix_ms, &change);
                 }
-                (Effect::Rejected { mark, from, step, why }, Some(ledger)) => {
-                    self.chronicle.reject(mark, &ledger.seating().host(from).name, step, why);
+                (Effect::Rejected { log_id, from, step, why }, Some(run_state)) => {
+                    self.chronicle.reject(
+                        log_id,
+                        &run_state.assignments().host(from).name,
+                        step,
+                        why,
+                    );
                 }
                 (Effect::Changed { .. } | Effect::Rejected { .. }, None) => {}
-                (Effect::Answer(id, outcome), _) => self.desk.settle(id, outcome),
+                (Effect::Answer(id, outcome), _) => self.admin_handler.settle(id, outcome),
             }
         }
         Ok(())
@@ -93,9 +98,9 @@ impl Decider {
     /// Writes down whose log this is, as soon as its first entry has been applied.
     fn label_disk(&self) -> Result<(), redb::Error> {
         let Ok(life) = &self.life else { return Ok(()) };
-        let unlabelled = life.coordinator.ledger().filter(|_| self.peers.run.get().is_none());
-        if let Some(ledger) = unlabelled {
-            let (run, spec) = (ledger.run(), ledger.spec().clone());
+        let unlabelled = life.coordinator.run_state().filter(|_| self.peers.run.get().is_none());
+        if let Some(run_state) = unlabelled {
+            let (run, spec) = (run_state.run(), run_state.spec().clone());
             life.disk.label(&Label { run, spec, coordinators: self.peers.names.clone() })?;
             let _ = self.peers.run.set(run);
         }

@@ -3,7 +3,7 @@
 //! It shares a thread with the tasks that read the sockets. That is what lets it know, before it
 //! judges anyone's silence, that no message is waiting unread.
 
-mod desk;
+mod admin_handler;
 mod effects;
 mod requests;
 mod start;
@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use self::{desk::Desk, startup::Startup};
+use self::{admin_handler::AdminHandler, startup::Startup};
 use crate::{
     chronicle::Chronicle,
     disk::{Contents, Disk, OpenError},
@@ -50,7 +50,7 @@ pub struct Decider {
     /// What lies on the disk, or why it cannot be written to.
     life: Result<Life, Outage>,
     chronicle: Chronicle,
-    desk: Desk,
+    admin_handler: AdminHandler,
     startup: Startup,
     /// Set once a leader has been told to stop.
     hand_over_by: Option<Instant>,
@@ -94,7 +94,7 @@ impl Decider {
             links: Links::default(),
             life: Err(Outage { why: String::new(), retry_at: Instant::now() }),
             chronicle: Chronicle::new(history),
-            desk: Desk::default(),
+            admin_handler: AdminHandler::default(),
             startup: Startup::default(),
             hand_over_by: None,
             is_stopping: false,
@@ -113,7 +113,7 @@ impl Decider {
         // The gate gives hosts a moment to be heard. The wait for the store must not use it up.
         self.life.iter_mut().for_each(|life| life.began = Instant::now());
         while !self.may_stop() {
-            let until = self.wake_at().min(self.desk.wake_at().unwrap_or(self.wake_at()));
+            let until = self.wake_at().min(self.admin_handler.wake_at().unwrap_or(self.wake_at()));
             if let Ok(input) = timeout_at(until, inputs.recv()).await {
                 self.take(input.unwrap_or(Input::Stop)).await?;
             }
@@ -131,7 +131,7 @@ impl Decider {
                 }
             }
             self.log_wait();
-            self.serve_desk();
+            self.serve_admin_handler();
         }
         if let Some(successor) = self.hand_over_by.and(self.successor()) {
             tracing::info!(to = self.peers.names[successor], "handed over");
@@ -206,7 +206,7 @@ impl Decider {
             }
             Input::Peer(peer, CoordinatorMessage::Probe(probe)) => self.echo(peer, probe),
             Input::Peer(peer, CoordinatorMessage::Echo { probe, term }) => {
-                self.desk.hear(peer, probe, term)
+                self.admin_handler.hear(peer, probe, term)
             }
             Input::Admin(request, reply) => self.receive(request, reply).await,
             Input::Stored(runs) => {
@@ -287,6 +287,6 @@ impl Decider {
             tracing::error!("{why}; taking no part until that changes");
         }
         self.life = Err(Outage { why, retry_at: Instant::now() + REOPEN_AFTER });
-        self.desk.forget_commands();
+        self.admin_handler.forget_commands();
     }
 }

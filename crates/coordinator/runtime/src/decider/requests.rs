@@ -6,13 +6,13 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use spareline_coordinator_core::{coordinator::Event, ledger::Ledger};
+use spareline_coordinator_core::{coordinator::Event, run_state::RunState};
 use spareline_protocol::Refusal;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     Decider,
-    desk::{Inquiry, Query, Question},
+    admin_handler::{Inquiry, Query, Question},
 };
 use crate::{
     admin::messages::{Reply, Request, Span},
@@ -21,29 +21,32 @@ use crate::{
 };
 
 const WAITING_MAX: usize = 1024;
-const PROBE_PATIENCE: Duration = Duration::from_millis(500);
-/// After an inquiry the desk rests this many times as long as it worked, however many are asking.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// After an inquiry the admin handler rests this many times as long as it worked, however many are asking.
 const REST_FACTOR: u32 = 20;
 
 impl Decider {
     /// Dropping `asker` hangs up on it, and it will try again.
     pub(super) async fn receive(&mut self, request: Request, asker: oneshot::Sender<Reply>) {
-        if self.desk.waiting.len() + self.desk.commands.len() >= WAITING_MAX {
+        if self.admin_handler.waiting.len() + self.admin_handler.commands.len() >= WAITING_MAX {
             return;
         }
         match request {
-            Request::Status(detail) => self.desk.waiting.push((Question::Status(detail), asker)),
-            Request::Log => self.desk.waiting.push((Question::Log, asker)),
-            Request::KnownLog => {
-                let ledger = self.life.as_ref().ok().and_then(|life| life.coordinator.ledger());
-                drop(asker.send(Reply::Log(ledger.map(spans).unwrap_or_default())));
+            Request::Status(detail) => {
+                self.admin_handler.waiting.push((Question::Status(detail), asker))
             }
-            Request::Catalog => self.desk.waiting.push((Question::Catalog, asker)),
+            Request::Log => self.admin_handler.waiting.push((Question::Log, asker)),
+            Request::KnownLog => {
+                let run_state =
+                    self.life.as_ref().ok().and_then(|life| life.coordinator.run_state());
+                drop(asker.send(Reply::Log(run_state.map(spans).unwrap_or_default())));
+            }
+            Request::Catalog => self.admin_handler.waiting.push((Question::Catalog, asker)),
             Request::Command(_) if self.term_led().is_none() => drop(asker.send(Reply::NotLeader)),
             Request::Command(command) => {
                 tracing::info!(?command, "an operator gave a command");
-                let id = self.desk.next_command_id();
-                self.desk.commands.insert(id, asker);
+                let id = self.admin_handler.next_command_id();
+                self.admin_handler.commands.insert(id, asker);
                 self.feed(Event::Command(id, command)).await;
             }
             Request::AcceptLoss => drop(asker.send(self.accept_loss().await)),
@@ -83,40 +86,40 @@ impl Decider {
         coordinator.leader().map(|_| coordinator.replica().status().term)
     }
 
-    pub(super) fn serve_desk(&mut self) {
-        let Some(due) = self.desk.wake_at() else { return };
+    pub(super) fn serve_admin_handler(&mut self) {
+        let Some(due) = self.admin_handler.wake_at() else { return };
         let (now, term) = (Instant::now(), self.term_led());
-        if self.desk.inquiry.is_none() && now >= due {
-            let (probe, queries) = (rand::random(), mem::take(&mut self.desk.waiting));
-            let (until, vouchers) = (now + PROBE_PATIENCE, [self.peers.me].into());
-            self.desk.inquiry = Some(Inquiry { probe, term, until, vouchers, queries });
+        if self.admin_handler.inquiry.is_none() && now >= due {
+            let (probe, queries) = (rand::random(), mem::take(&mut self.admin_handler.waiting));
+            let (until, vouchers) = (now + PROBE_TIMEOUT, [self.peers.me].into());
+            self.admin_handler.inquiry = Some(Inquiry { probe, term, until, vouchers, queries });
             for peer in self.peers.others().filter(|_| term.is_some()) {
                 self.send_to_peer(peer, CoordinatorMessage::Probe(probe));
             }
         }
-        let Some(inquiry) = &self.desk.inquiry else { return };
+        let Some(inquiry) = &self.admin_handler.inquiry else { return };
         let leads = term.is_some() && term == inquiry.term;
         let current = leads && inquiry.vouchers.len() >= self.peers.majority();
         if let Some(inquiry) =
-            self.desk.inquiry.take_if(|inquiry| current || !leads || now >= inquiry.until)
+            self.admin_handler.inquiry.take_if(|inquiry| current || !leads || now >= inquiry.until)
         {
             self.answer(inquiry.queries, current);
-            self.desk.rest_until = Some(Instant::now() + REST_FACTOR * now.elapsed());
+            self.admin_handler.rest_until = Some(Instant::now() + REST_FACTOR * now.elapsed());
         }
     }
 
     fn answer(&self, queries: Vec<Query>, current: bool) {
         let life = self.life.as_ref().ok().filter(|_| current);
-        let ledger = life.and_then(|life| life.coordinator.ledger());
+        let run_state = life.and_then(|life| life.coordinator.run_state());
         let mut statuses = BTreeMap::new();
         for (question, asker) in queries {
-            let _ = asker.send(match (question, ledger) {
+            let _ = asker.send(match (question, run_state) {
                 (Question::Status(detail), _) => {
                     let build = || Arc::new(self.status(detail, current));
                     Reply::Status(statuses.entry(detail).or_insert_with(build).clone())
                 }
-                (Question::Log, Some(ledger)) => Reply::Log(spans(ledger)),
-                (Question::Catalog, Some(ledger)) => Reply::Catalog(ledger.catalog().clone()),
+                (Question::Log, Some(run_state)) => Reply::Log(spans(run_state)),
+                (Question::Catalog, Some(run_state)) => Reply::Catalog(run_state.catalog().clone()),
                 (Question::Log | Question::Catalog, None) => Reply::NotLeader,
             });
         }
@@ -141,9 +144,10 @@ impl Decider {
     }
 }
 
-fn spans(ledger: &Ledger) -> Vec<Span> {
-    let spans = ledger.steps().spans();
-    let lasts = spans.iter().skip(1).map(|(next, _)| next.previous()).chain([ledger.committed()]);
+fn spans(run_state: &RunState) -> Vec<Span> {
+    let spans = run_state.steps().spans();
+    let lasts =
+        spans.iter().skip(1).map(|(next, _)| next.previous()).chain([run_state.committed()]);
     (spans.iter().zip(lasts))
         .map(|((first, groups), last)| Span {
             first: *first,

@@ -65,9 +65,9 @@ impl Decider {
 
     /// The replica refuses to lead from a log that lacks an entry which the store knows of.
     pub(super) async fn feed_stored(&mut self) {
-        for StoredRun { id: run, marks, .. } in self.startup.stored.clone() {
-            for mark in marks {
-                self.feed(Event::Evidence(Evidence { run, mark, source: "the store".into() }))
+        for StoredRun { id: run, log_ids, .. } in self.startup.stored.clone() {
+            for log_id in log_ids {
+                self.feed(Event::Evidence(Evidence { run, log_id, source: "the store".into() }))
                     .await;
             }
         }

@@ -1,6 +1,6 @@
 //! What a coordinator has learned of earlier runs while it waits to serve.
 
-use spareline_protocol::{Refusal, RunId, RunSpec, Testimony, Up};
+use spareline_protocol::{LastSeen, Refusal, RunId, RunSpec, Up};
 use spareline_store::StoredRun;
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ pub struct Startup {
 
 impl Startup {
     pub fn note_host(&mut self, up: &Up) {
-        if let Up::Testimony(Testimony { name, run: Some(run), .. }) = up {
+        if let Up::LastSeen(LastSeen { name, run: Some(run), .. }) = up {
             self.host_of_a_run.get_or_insert_with(|| (name.clone(), *run));
         }
     }

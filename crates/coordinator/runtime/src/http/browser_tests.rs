@@ -8,7 +8,7 @@ use std::{
 };
 
 use axum::{Json, Router, routing::get};
-use spareline_coordinator_core::ledger::Cause;
+use spareline_coordinator_core::run_state::Cause;
 use spareline_protocol::{RunSpec, Step};
 use tokio::{net::TcpListener, process::Command};
 
@@ -16,7 +16,7 @@ use crate::{
     rig::Rig,
     status::{
         Condition, CoordinatorStatus, Detail, Resync, Standing, State, Status, Tier,
-        hosts::take_census, survey::read_ledger,
+        hosts::take_census, survey::read_run_state,
     },
 };
 
@@ -66,13 +66,13 @@ fn kestrel() -> (Status, Rig) {
     {
         rig.steps(400);
         rig.fail(&format!("g{group}r9"), cause, 1.5);
-        rig.seat_spare(&format!("g{group}r9"), 8 * group + group % 2);
+        rig.assign_spare(&format!("g{group}r9"), 8 * group + group % 2);
         rig.steps(7);
         rig.admit(&[group]);
     }
     rig.steps(90);
     rig.fail("g17r42", Cause::Hung, 9.0);
-    rig.seat_spare("g17r42", 141);
+    rig.assign_spare("g17r42", 141);
     rig.steps(3);
     rig.fail("g30r3", Cause::Closed, 0.1);
     rig.steps(2);
@@ -97,7 +97,7 @@ fn kestrel() -> (Status, Rig) {
             host: "h3213".into(),
             slot,
             progress: 0.62,
-            donor: Some("h554".into()),
+            recovery_source: Some("h554".into()),
         }],
         groups,
         min_groups,
@@ -105,8 +105,8 @@ fn kestrel() -> (Status, Rig) {
         hosts_per_domain,
         ..Status::default()
     };
-    read_ledger(&mut status, &rig.ledger);
-    take_census(&mut status, &rig.ledger, None, Detail::Hosts);
+    read_run_state(&mut status, &rig.run_state);
+    take_census(&mut status, &rig.run_state, None, Detail::Hosts);
     status.hosts[3213].condition = Condition::Resyncing;
     status.checkpoints.disks = Tier { step: Some(Step(3700)), age_steps: status.step.0 - 3700 };
     status.checkpoints.store =

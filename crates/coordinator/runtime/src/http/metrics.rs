@@ -50,10 +50,14 @@ impl Metrics {
         let states = State::VARIANTS.iter().map(|&state| (state, (state == status.state).into()));
         self.gauges("state", "1 for the state that the run is in", "state", states);
         self.gauge("committed_step", "The last committed step", status.step.0 as f64);
-        self.gauge("epoch", "The version of the roster", status.epoch.0 as f64);
+        self.gauge("generation", "The version of the participants", status.generation.0 as f64);
         self.gauge("groups", "The groups of the run", status.groups);
         self.gauge("groups_min", "Below this many groups, training pauses", status.min_groups);
-        self.gauge("groups_training", "The groups in the roster", status.roster.len() as f64);
+        self.gauge(
+            "groups_training",
+            "The groups among the participants",
+            status.participants.len() as f64,
+        );
         self.gauge("warnings", "The warnings in the status", status.warnings.len() as f64);
         self.counter("restores", "Falls back to a checkpoint", status.restores as f64);
         let optional = [

@@ -37,8 +37,8 @@ use crate::{
 };
 
 /// A decider that takes longer than this is stuck, most likely on its disk.
-const DECIDER_PATIENCE: Duration = Duration::from_secs(3);
-const LEADER_PATIENCE: Duration = Duration::from_secs(1);
+const DECIDER_TIMEOUT: Duration = Duration::from_secs(3);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
 const SCRIPT: &str = "text/javascript";
 const FILES: [(&str, &str, &str); 7] = [
@@ -155,7 +155,7 @@ async fn readyz(State(backend): State<Arc<Backend>>) -> Answer<&'static str> {
 
 impl Backend {
     async fn status(&self, detail: Detail) -> Answer<Arc<Status>> {
-        match timeout(DECIDER_PATIENCE, admin::ask(&self.inbox, Request::Status(detail))).await {
+        match timeout(DECIDER_TIMEOUT, admin::ask(&self.inbox, Request::Status(detail))).await {
             Ok(Some(Reply::Status(status))) => Ok(status),
             _ => Err(stuck()),
         }
@@ -167,7 +167,7 @@ impl Backend {
             self.inbox.send(Input::Story(asker)).await.ok()?;
             story.await.ok()
         };
-        timeout(DECIDER_PATIENCE, asking).await.ok().flatten().ok_or_else(stuck)
+        timeout(DECIDER_TIMEOUT, asking).await.ok().flatten().ok_or_else(stuck)
     }
 
     async fn leaders_status(&self) -> Option<Status> {
@@ -176,7 +176,7 @@ impl Backend {
         let mut kept = self.client.lock().await;
         if kept.0 != addresses {
             let client = Client::new(addresses.clone(), self.network.clone());
-            *kept = (addresses, client.with_timeout(LEADER_PATIENCE));
+            *kept = (addresses, client.with_timeout(LEADER_TIMEOUT));
         }
         let client = kept.1.clone();
         drop(kept);

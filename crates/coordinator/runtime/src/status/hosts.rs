@@ -2,7 +2,7 @@
 
 use spareline_coordinator_core::{
     leader::{Presence, View},
-    ledger::{HostRecord, Ledger, Phase, Role},
+    run_state::{HostRecord, Phase, Role, RunState},
 };
 use spareline_protocol::HostId;
 
@@ -13,33 +13,36 @@ const OVERDUE_S: f64 = 5.0;
 const EVICTIONS_IN_SUMMARY: usize = 5;
 
 /// Without a leader's `view`, this goes by the log alone.
-pub fn take_census(status: &mut Status, ledger: &Ledger, view: Option<View>, detail: Detail) {
-    let seating = ledger.seating();
+pub fn take_census(status: &mut Status, run_state: &RunState, view: Option<View>, detail: Detail) {
+    let assignments = run_state.assignments();
     let mut census =
-        Census { vacant_slots: ledger.spec().slot_count() as u32, ..Census::default() };
-    for (host, record) in seating.hosts() {
-        let condition = condition(ledger, view, host, record);
+        Census { vacant_slots: run_state.spec().slot_count() as u32, ..Census::default() };
+    for (host, record) in assignments.hosts() {
+        let condition = condition(run_state, view, host, record);
         *census.count_of(condition) += 1;
         census.vacant_slots -= u32::from(record.slot().is_some() && condition != Condition::Down);
         if let (
             Condition::Resyncing,
             Some(view),
-            Role::Seated { slot, .. } | Role::Understudy(slot),
+            Role::Assigned { slot, .. } | Role::Replacement(slot),
         ) = (condition, view, record.role)
         {
             let report = &view.session(host).report;
-            let donor = report.donor.and_then(|donor| seating.incarnated(donor));
+            let recovery_source = report
+                .recovery_source
+                .and_then(|recovery_source| assignments.incarnated(recovery_source));
             status.resyncs.push(Resync {
                 host: record.name.clone(),
                 slot,
                 progress: f32::from(report.gathered_permille.min(1000)) / 1000.0,
-                donor: donor.map(|donor| seating.host(donor).name.clone()),
+                recovery_source: recovery_source
+                    .map(|recovery_source| assignments.host(recovery_source).name.clone()),
             });
         }
         if detail == Detail::Hosts {
             status.hosts.push(HostStatus {
                 name: record.name.clone(),
-                domain: seating.domain_name(record.domain).to_owned(),
+                domain: assignments.domain_name(record.domain).to_owned(),
                 slot: record.slot(),
                 condition,
                 fault: record.blamed.map(|cause| record.evidence.explain(cause)),
@@ -50,50 +53,58 @@ pub fn take_census(status: &mut Status, ledger: &Ledger, view: Option<View>, det
         }
     }
     let is_ready = |&group: &_| {
-        ledger.roster().contains(group) || view.is_some_and(|view| view.is_group_ready(group))
+        run_state.participants().contains(group)
+            || view.is_some_and(|view| view.is_group_ready(group))
     };
-    census.ready_groups = ledger.spec().group_ids().filter(is_ready).count() as u32;
+    census.ready_groups = run_state.spec().group_ids().filter(is_ready).count() as u32;
     status.census = census;
 
     let count = if detail == Detail::Hosts { usize::MAX } else { EVICTIONS_IN_SUMMARY };
-    let faults = ledger.faults().iter().skip(ledger.faults().len().saturating_sub(count));
+    let faults = run_state.faults().iter().skip(run_state.faults().len().saturating_sub(count));
     status.evictions.extend(faults.map(|record| Eviction {
         number: record.number,
         after_step: record.after,
         slot: record.slot,
-        host: seating.host(record.fault.host).name.clone(),
+        host: assignments.host(record.fault.host).name.clone(),
         reason: record.fault.reason(),
     }));
 }
 
-fn condition(ledger: &Ledger, view: Option<View>, host: HostId, record: &HostRecord) -> Condition {
+fn condition(
+    run_state: &RunState,
+    view: Option<View>,
+    host: HostId,
+    record: &HostRecord,
+) -> Condition {
     let is_gone = match view {
         Some(view) => matches!(view.presence(host), Presence::Silent | Presence::Closed),
         None => record.blamed.is_some(),
     };
-    let lacks_state = view.is_some_and(|view| view.seated_holding(host).is_none());
+    let lacks_state = view.is_some_and(|view| view.assigned_holding(host).is_none());
     match record.role {
-        Role::Seated { slot, .. } if ledger.roster().contains(slot.group) => Condition::Training,
+        Role::Assigned { slot, .. } if run_state.participants().contains(slot.group) => {
+            Condition::Training
+        }
         Role::Dismissed => Condition::Left,
         _ if is_gone => Condition::Down,
-        Role::Seated { .. } if lacks_state && ledger.is_loading() => Condition::Loading,
-        Role::Seated { .. } | Role::Understudy(_) if lacks_state => Condition::Resyncing,
-        _ if view.is_some_and(|view| view.is_benched(host)) => Condition::Benched,
-        Role::Seated { .. } | Role::Understudy(_) => Condition::Following,
+        Role::Assigned { .. } if lacks_state && run_state.is_loading() => Condition::Loading,
+        Role::Assigned { .. } | Role::Replacement(_) if lacks_state => Condition::Resyncing,
+        _ if view.is_some_and(|view| view.is_quarantined(host)) => Condition::Quarantined,
+        Role::Assigned { .. } | Role::Replacement(_) => Condition::Following,
         Role::Spare => Condition::Spare,
     }
 }
 
 /// A warning that names who holds up the step in flight, if it is overdue.
 pub fn overdue_step(status: &Status, view: View) -> Option<String> {
-    let (ledger, waited_s) = (view.ledger, status.since_commit_s?);
-    if ledger.phase() != Phase::Training || waited_s < 3.0 * status.step_s? + OVERDUE_S {
+    let (run_state, waited_s) = (view.run_state, status.since_commit_s?);
+    if run_state.phase() != Phase::Training || waited_s < 3.0 * status.step_s? + OVERDUE_S {
         return None;
     }
-    let mut late = ledger.seating().hosts().filter_map(|(host, record)| {
-        let slot = record.slot().filter(|slot| ledger.roster().contains(slot.group))?;
+    let mut late = run_state.assignments().hosts().filter_map(|(host, record)| {
+        let slot = record.slot().filter(|slot| run_state.participants().contains(slot.group))?;
         let computed = view.session(host).report.computed;
-        computed.is_none_or(|step| step <= ledger.position()).then_some((slot, record))
+        computed.is_none_or(|step| step <= run_state.position()).then_some((slot, record))
     });
     let awaited = match (late.next(), late.count()) {
         (None, _) => "the exchange of gradients".into(),

@@ -4,7 +4,7 @@ pub(crate) mod hosts;
 pub(crate) mod survey;
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Epoch, GroupId, Slot, Step};
+use spareline_protocol::{Generation, GroupId, Slot, Step};
 use strum::{Display, IntoStaticStr, VariantArray};
 
 /// One coordinator's picture of the run.
@@ -29,7 +29,7 @@ pub struct Status {
     pub step: Step,
     /// The step after which the training script ends, if it has named one.
     pub last_step: Option<Step>,
-    pub epoch: Epoch,
+    pub generation: Generation,
     /// How often the run has fallen back to a checkpoint.
     pub restores: u64,
     pub restore: Option<RestoreProgress>,
@@ -38,7 +38,7 @@ pub struct Status {
     pub hosts_per_group: u32,
     pub hosts_per_domain: u32,
     /// The groups at work on the step in flight.
-    pub roster: Vec<GroupId>,
+    pub participants: Vec<GroupId>,
     pub loss: Option<f32>,
     /// The median time between recent commits.
     pub step_s: Option<f64>,
@@ -147,7 +147,7 @@ pub struct Census {
     pub resyncing: u32,
     pub loading: u32,
     pub spare: u32,
-    pub benched: u32,
+    pub quarantined: u32,
     pub down: u32,
     pub left: u32,
     /// Slots without a live host.
@@ -168,7 +168,7 @@ impl Census {
             Condition::Resyncing => &mut self.resyncing,
             Condition::Loading => &mut self.loading,
             Condition::Spare => &mut self.spare,
-            Condition::Benched => &mut self.benched,
+            Condition::Quarantined => &mut self.quarantined,
             Condition::Down => &mut self.down,
             Condition::Left => &mut self.left,
         }
@@ -179,7 +179,7 @@ impl Census {
 pub struct HostStatus {
     pub name: String,
     pub domain: String,
-    /// The slot that it holds. An understudy holds none yet.
+    /// The slot that it holds. A replacement holds none yet.
     pub slot: Option<Slot>,
     pub condition: Condition,
     /// What it was last blamed for, until it is back at work.
@@ -198,7 +198,7 @@ pub struct HostStatus {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Condition {
-    /// Its group is in the roster.
+    /// Its group is among the participants.
     Training,
     /// It holds its slice, while its group is out or the run is paused.
     Following,
@@ -209,7 +209,7 @@ pub enum Condition {
     /// It is ready to take a slot.
     Spare,
     /// It is alive, but has failed too recently to be given work.
-    Benched,
+    Quarantined,
     /// It is dead or silent.
     Down,
     /// It was drained, or sent home at the end of the run.
@@ -223,7 +223,7 @@ pub struct Resync {
     /// From 0 to 1.
     pub progress: f32,
     /// The host that gave the latest share.
-    pub donor: Option<String>,
+    pub recovery_source: Option<String>,
 }
 
 /// A host that the leader blamed, and why.

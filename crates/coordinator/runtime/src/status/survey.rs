@@ -2,10 +2,10 @@
 
 use spareline_consensus::{Gated, Role};
 use spareline_coordinator_core::{
-    archive::StoreWait,
+    checkpointing::StoreWait,
     coordinator::Coordinator,
     leader::View,
-    ledger::{self, Ledger, Phase},
+    run_state::{self, Phase, RunState},
 };
 use spareline_node::unix_seconds;
 use spareline_protocol::{Ending, Now, Refusal, RunSpec, Step};
@@ -41,8 +41,8 @@ impl Survey<'_> {
     pub fn status(&self, detail: Detail) -> Status {
         let coordinator = self.coordinator.ok().map(|(coordinator, _)| coordinator);
         let replica = coordinator.map(|coordinator| coordinator.replica().status());
-        let ledger = coordinator.and_then(Coordinator::ledger);
-        let spec = ledger.map_or(self.spec, Ledger::spec);
+        let run_state = coordinator.and_then(Coordinator::run_state);
+        let spec = run_state.map_or(self.spec, RunState::spec);
         let name = |peer: usize| self.peers.names[peer].clone();
         let leader = replica.as_ref().and_then(|replica| replica.leader);
         let mut status = Status {
@@ -62,15 +62,15 @@ impl Survey<'_> {
         };
         let gated = replica.as_ref().and_then(|replica| replica.gated.as_ref());
         status.has_no_log = matches!(gated, Some(Gated::NoLog { absent }) if absent.is_empty());
-        if let Some(ledger) = ledger {
-            read_ledger(&mut status, ledger);
-            take_census(&mut status, ledger, self.view(ledger), detail);
-            status.restore = restore_progress(ledger, self.view(ledger));
-            status.warnings = self.warnings(&status, ledger);
+        if let Some(run_state) = run_state {
+            read_run_state(&mut status, run_state);
+            take_census(&mut status, run_state, self.view(run_state), detail);
+            status.restore = restore_progress(run_state, self.view(run_state));
+            status.warnings = self.warnings(&status, run_state);
         }
-        (status.state, status.summary, status.hint) = match ledger {
-            Some(ledger) if self.current => {
-                self.store_wait(ledger).unwrap_or_else(|| of_run(&status, ledger))
+        (status.state, status.summary, status.hint) = match run_state {
+            Some(run_state) if self.current => {
+                self.store_wait(run_state).unwrap_or_else(|| of_run(&status, run_state))
             }
             _ => self.of_coordinators(&status, replica.as_ref()),
         };
@@ -78,12 +78,12 @@ impl Survey<'_> {
     }
 
     /// The verdict on a run whose restore is waiting for the store.
-    fn store_wait(&self, ledger: &Ledger) -> Option<Verdict> {
-        let archivist = self.coordinator.ok()?.0.leader()?.archivist();
+    fn store_wait(&self, run_state: &RunState) -> Option<Verdict> {
+        let checkpoint_manager = self.coordinator.ok()?.0.leader()?.checkpoint_manager();
         let is_paused =
-            matches!(ledger.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_));
+            matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_));
         let StoreWait { step, fallback, time_left } =
-            archivist.store_wait().filter(|_| is_paused)?;
+            checkpoint_manager.store_wait().filter(|_| is_paused)?;
         let limit = time_left.map_or(String::new(), |left| {
             format!("; in {} s the run replays from step {fallback} instead", left.as_secs())
         });
@@ -94,9 +94,9 @@ impl Survey<'_> {
         Some((State::Paused, summary, Some(hint.into())))
     }
 
-    fn view<'a>(&'a self, ledger: &'a Ledger) -> Option<View<'a>> {
+    fn view<'a>(&'a self, run_state: &'a RunState) -> Option<View<'a>> {
         let (coordinator, now) = self.coordinator.ok()?;
-        Some(coordinator.leader()?.view(now, ledger))
+        Some(coordinator.leader()?.view(now, run_state))
     }
 
     fn coordinators(
@@ -201,21 +201,21 @@ impl Survey<'_> {
         if names.is_empty() { String::new() } else { format!("; missing: {}", names.join(", ")) }
     }
 
-    fn warnings(&self, status: &Status, ledger: &Ledger) -> Vec<String> {
+    fn warnings(&self, status: &Status, run_state: &RunState) -> Vec<String> {
         let leader = self.coordinator.ok().and_then(|(coordinator, _)| coordinator.leader());
-        let name = |host| ledger.seating().host(host).name.clone();
+        let name = |host| run_state.assignments().host(host).name.clone();
         let mut warnings =
-            leader.map(|leader| leader.archivist().warnings(name)).unwrap_or_default();
+            leader.map(|leader| leader.checkpoint_manager().warnings(name)).unwrap_or_default();
         for CoordinatorStatus { name, address, standing } in &status.coordinators {
             if matches!(standing, Standing::Gated | Standing::Unreachable) && self.current {
                 warnings.push(format!("coordinator {name} at {address} is {standing}"));
             }
         }
-        warnings.extend(self.view(ledger).and_then(|view| overdue_step(status, view)));
-        if let Some(step) = ledger.diverged().last() {
+        warnings.extend(self.view(run_state).and_then(|view| overdue_step(status, view)));
+        if let Some(step) = run_state.diverged().last() {
             warnings.push(format!("a replay left the logged state at step {step}"));
         }
-        if self.spec != ledger.spec() {
+        if self.spec != run_state.spec() {
             let me = &status.coordinator;
             warnings.push(format!("{me} was started with another [run] table than the log has"));
         }
@@ -223,48 +223,48 @@ impl Survey<'_> {
     }
 }
 
-pub fn read_ledger(status: &mut Status, ledger: &Ledger) {
+pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     let tier = |tier| {
-        let step = ledger.catalog().newest_in(tier);
-        Tier { step, age_steps: ledger.committed().0.saturating_sub(step.unwrap_or_default().0) }
+        let step = run_state.catalog().newest_in(tier);
+        Tier { step, age_steps: run_state.committed().0.saturating_sub(step.unwrap_or_default().0) }
     };
-    status.run_id = Some(ledger.run().to_string());
-    status.index = ledger.mark().index;
-    status.step = ledger.committed();
-    status.epoch = ledger.epoch();
-    status.restores = ledger.restore().0;
-    status.roster = ledger.roster().iter().collect();
-    status.last_step = ledger.last_step();
-    status.loss = ledger.loss().filter(|loss| loss.is_finite());
+    status.run_id = Some(run_state.run().to_string());
+    status.index = run_state.log_id().index;
+    status.step = run_state.committed();
+    status.generation = run_state.generation();
+    status.restores = run_state.restore().0;
+    status.participants = run_state.participants().iter().collect();
+    status.last_step = run_state.last_step();
+    status.loss = run_state.loss().filter(|loss| loss.is_finite());
     status.checkpoints = Checkpoints {
-        every_steps: ledger.spec().checkpoint_every_steps,
-        disks: tier(ledger::Tier::Disks),
-        store: ledger.spec().store.is_some().then(|| tier(ledger::Tier::Store)),
+        every_steps: run_state.spec().checkpoint_every_steps,
+        disks: tier(run_state::Tier::Disks),
+        store: run_state.spec().store.is_some().then(|| tier(run_state::Tier::Store)),
     };
 }
 
-fn restore_progress(ledger: &Ledger, view: Option<View>) -> Option<RestoreProgress> {
-    let is_restoring =
-        ledger.restore().0 > 0 && matches!(ledger.phase(), Phase::Loading(_) | Phase::Replaying);
+fn restore_progress(run_state: &RunState, view: Option<View>) -> Option<RestoreProgress> {
+    let is_restoring = run_state.restore().0 > 0
+        && matches!(run_state.phase(), Phase::Loading(_) | Phase::Replaying);
     let view = view.filter(|_| is_restoring)?;
     let loaded = |host| match view.holding(host) {
         Some(_) => 1.0,
         None => f32::from(view.session(host).report.gathered_permille.min(1000)) / 1000.0,
     };
-    let seated = ledger
-        .seating()
+    let assigned = run_state
+        .assignments()
         .hosts()
         .filter(|(host, record)| record.slot().is_some() && view.is_alive(*host));
     let (sum, count) =
-        seated.fold((0.0, 0.0), |(sum, count), (host, _)| (sum + loaded(host), count + 1.0));
+        assigned.fold((0.0, 0.0), |(sum, count), (host, _)| (sum + loaded(host), count + 1.0));
     Some(RestoreProgress {
-        from: ledger.restored_from(),
-        at: ledger.position(),
+        from: run_state.restored_from(),
+        at: run_state.position(),
         loaded: sum / f32::max(count, 1.0),
     })
 }
 
-fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
+fn of_run(status: &Status, run_state: &RunState) -> Verdict {
     let Status { step, groups, min_groups, census, .. } = *status;
     let ready = format!(
         "{} of {groups} groups are ready, and {min_groups} {} needed",
@@ -272,18 +272,18 @@ fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
         if min_groups == 1 { "is" } else { "are" }
     );
     // A spare that may take a vacant slot does so within a second or two.
-    let will_be_filled = ledger.spec().borrow_spares && census.spare >= census.vacant_slots;
+    let will_be_filled = run_state.spec().borrow_spares && census.spare >= census.vacant_slots;
     let staffing = (census.vacant_slots > 0 && !will_be_filled)
         .then(|| format!("start or repair hosts; slots without one: {}", census.vacant_slots));
-    match ledger.phase() {
+    match run_state.phase() {
         Phase::Starting => (State::Starting, format!("gathering hosts: {ready}"), staffing),
         Phase::Loading(_) if status.restores == 0 => (State::Starting, ready, staffing),
-        Phase::Training if status.roster.len() == groups as usize => (
+        Phase::Training if status.participants.len() == groups as usize => (
             State::Training,
             format!("all {groups} groups are at work on step {}", step.next()),
             None,
         ),
-        Phase::Training => (State::Reduced, reduced(status, ledger), staffing),
+        Phase::Training => (State::Reduced, reduced(status, run_state), staffing),
         Phase::BelowQuorum => {
             (State::Paused, format!("below quorum after step {step}: {ready}"), staffing)
         }
@@ -298,7 +298,7 @@ fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
         }
         Phase::Replaying => (
             State::Restoring,
-            format!("replaying the log: at step {} of {step}", ledger.position()),
+            format!("replaying the log: at step {} of {step}", run_state.position()),
             None,
         ),
         Phase::Held => {
@@ -318,13 +318,14 @@ fn of_run(status: &Status, ledger: &Ledger) -> Verdict {
     }
 }
 
-fn reduced(status: &Status, ledger: &Ledger) -> String {
-    let out = ledger.spec().group_ids().filter(|&group| !ledger.roster().contains(group));
+fn reduced(status: &Status, run_state: &RunState) -> String {
+    let out =
+        run_state.spec().group_ids().filter(|&group| !run_state.participants().contains(group));
     let mut names: Vec<_> = out.map(|group| group.to_string()).collect();
     if names.len() > GROUPS_NAMED_MAX {
         names.truncate(GROUPS_NAMED_MAX);
         names.push("more".into());
     }
-    let (training, groups) = (status.roster.len(), status.groups);
+    let (training, groups) = (status.participants.len(), status.groups);
     format!("{training} of {groups} groups train on, without {}", names.join(", "))
 }

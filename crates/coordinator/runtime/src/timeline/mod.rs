@@ -1,6 +1,6 @@
 //! The run's story for operators: its progress, its incidents, and what they cost.
 //!
-//! It is built from the ledger's changes and the times that leaders wrote on their entries, so
+//! It is built from the run state's changes and the times that leaders wrote on their entries, so
 //! all coordinators tell the same story of the part of the log that they have applied. It decides
 //! nothing, and is not kept on disk.
 
@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 pub use incident::{Incident, Phase, PhaseKind};
 use serde::Serialize;
 pub use series::{Point, Series};
-use spareline_coordinator_core::ledger::{Change, Ledger};
+use spareline_coordinator_core::run_state::{Change, RunState};
 use spareline_protocol::{Ending, GroupId, GroupSet, HostId, Slot, Step};
 
 /// Of those that have ended. Each open one waits for a group, so the groups bound those.
@@ -33,7 +33,7 @@ pub struct Timeline {
     last_commit: Option<(Step, Point)>,
     /// An operator has held or stopped the run, which is no loss.
     is_idle: bool,
-    /// The host of the last change, if that was a join. A roster may follow from it.
+    /// The host of the last change, if that was a join. A participant set may follow from it.
     just_joined: Option<HostId>,
     gaps_s: VecDeque<f64>,
     totals: Totals,
@@ -76,8 +76,8 @@ impl Totals {
 }
 
 impl Timeline {
-    /// Takes a change that the leader of `term` logged at `t`, and that `ledger` has applied.
-    pub fn observe(&mut self, ledger: &Ledger, term: u64, t: f64, change: &Change) {
+    /// Takes a change that the leader of `term` logged at `t`, and that `run_state` has applied.
+    pub fn observe(&mut self, run_state: &RunState, term: u64, t: f64, change: &Change) {
         self.skew_s = self.skew_s.max(self.now_t - t);
         self.now_t = t + self.skew_s;
         if std::mem::replace(&mut self.term, term) != term {
@@ -86,11 +86,11 @@ impl Timeline {
         let just_joined = self.just_joined.take();
         match change {
             Change::Committed { step, groups, .. } => {
-                self.commit(*step, groups, ledger.spec().groups);
-                self.is_idle = ledger.is_held() && *step == ledger.committed();
+                self.commit(*step, groups, run_state.spec().groups);
+                self.is_idle = run_state.is_held() && *step == run_state.committed();
             }
             Change::Fault { fault, slot: Some(slot), fenced } => {
-                let name = &ledger.seating().host(fault.host).name;
+                let name = &run_state.assignments().host(fault.host).name;
                 self.fault(
                     *slot,
                     fenced.is_some(),
@@ -101,21 +101,24 @@ impl Timeline {
                 incident.groups.extend(groups.iter());
                 incident.add_cause("Too many groups fell silent at once to blame any host".into());
             }),
-            Change::Seated { slot: Some(slot), .. } => self.seated(*slot),
+            Change::Assigned { slot: Some(slot), .. } => self.assigned(*slot),
             Change::Joined(host) => {
                 self.just_joined = Some(*host);
-                ledger.seating().host(*host).slot().inspect(|&slot| self.seated(slot));
+                run_state.assignments().host(*host).slot().inspect(|&slot| self.assigned(slot));
             }
-            Change::Roster { roster, left, .. } => {
+            Change::Participants { participants, left, .. } => {
                 if let Some(host) = just_joined {
-                    let cause = format!("{} restarted", ledger.seating().host(host).name);
+                    let cause = format!("{} restarted", run_state.assignments().host(host).name);
                     self.disturb(|incident| {
                         incident.groups.extend(left.iter());
                         incident.add_cause(cause);
                     });
                 }
-                self.is_idle |= ledger.is_held();
-                if roster.is_empty() && !ledger.is_loading() && ledger.ending().is_none() {
+                self.is_idle |= run_state.is_held();
+                if participants.is_empty()
+                    && !run_state.is_loading()
+                    && run_state.ending().is_none()
+                {
                     self.pause();
                 }
             }
@@ -248,7 +251,7 @@ impl Timeline {
         }
     }
 
-    fn seated(&mut self, slot: Slot) {
+    fn assigned(&mut self, slot: Slot) {
         let recovering = self.open.len() - usize::from(self.is_stalled);
         for (nth, incident) in self.open.iter_mut().enumerate() {
             if incident.vacant.remove(&slot) && nth < recovering {

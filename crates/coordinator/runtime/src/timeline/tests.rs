@@ -1,4 +1,4 @@
-use spareline_coordinator_core::ledger::{Cause, Entry};
+use spareline_coordinator_core::run_state::{Cause, Entry};
 use spareline_protocol::{Refusal, RunSpec};
 
 use super::*;
@@ -27,7 +27,7 @@ fn an_incident_costs_its_stall_and_its_group_s_share() {
     let mut rig = rig();
     rig.fail("g2r1", Cause::Silent, 2.0);
     rig.steps(3);
-    rig.seat_spare("g2r1", 5);
+    rig.assign_spare("g2r1", 5);
     rig.steps(5);
     rig.admit(&[2]);
     rig.steps(1);

@@ -6,7 +6,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use pyo3::{exceptions::PyValueError, prelude::*};
 use spareline_host::{self as host, Cancel, Next, Progress, ScriptPhase, Snapshotter};
-use spareline_protocol::{Ending, GroupId, Model, Refusal, Share, Step, Wish};
+use spareline_protocol::{Chunk, Ending, GroupId, Model, PlacementHint, Refusal, Step};
 use spareline_store::snapshot::{Label, Sink};
 
 use super::{
@@ -38,9 +38,10 @@ impl Options {
         credentials: Option<PathBuf>,
         insecure_network: bool,
     ) -> PyResult<Self> {
-        let wish = match slot {
-            Some("spare") => Wish::Spare,
-            _ => parse("SLOT", slot, "g3r1, or spare")?.map_or(Wish::Any, Wish::Slot),
+        let placement_hint = match slot {
+            Some("spare") => PlacementHint::Spare,
+            _ => parse("SLOT", slot, "g3r1, or spare")?
+                .map_or(PlacementHint::Any, PlacementHint::Slot),
         };
         // The coordinators' own list has their names too, and the same variable serves both.
         let address = |entry: String| entry.rsplit('=').next().map(str::to_owned);
@@ -50,7 +51,7 @@ impl Options {
             domain,
             dir,
             run_name: run,
-            wish,
+            placement_hint,
             listen: parse("LISTEN", listen, "10.0.0.5:7500")?,
             advertise: parse("ADVERTISE", advertise, "10.0.0.5")?,
             history,
@@ -77,16 +78,16 @@ where
     })
 }
 
-/// The Python function that gives a share's [`View`]. It is locked before the GIL, never while holding it.
+/// The Python function that gives a chunk's [`View`]. It is locked before the GIL, never while holding it.
 #[derive(Default)]
 struct Snapshots(Mutex<Option<Py<PyAny>>>);
 
 impl Snapshotter for Snapshots {
-    fn snapshot(&self, share: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
+    fn snapshot(&self, chunk: Chunk, sink: &mut dyn Sink) -> anyhow::Result<Label> {
         let look = self.0.lock();
         let look = look.as_ref().context("the trainer has no state")?;
         let view: Py<View> = Python::attach(|py| {
-            let view = look.call1(py, (share.index, share.of)).and_then(|it| Ok(it.extract(py)?));
+            let view = look.call1(py, (chunk.index, chunk.of)).and_then(|it| Ok(it.extract(py)?));
             view.inspect_err(|error| error.display(py)).ok().context("the trainer failed")
         })?;
         let label = view.get().write(sink);
@@ -152,8 +153,8 @@ impl Host {
                 }
                 Next::End(Ending::Failed(refusal)) => return Err(failure(refusal)),
                 Next::Task(task) => {
-                    if let host::Task::Compute { crew, .. } = &task {
-                        *self.group.lock() = crew.slot.group;
+                    if let host::Task::Compute { members, .. } = &task {
+                        *self.group.lock() = members.slot.group;
                     }
                     match Task::new(task, *self.group.lock()) {
                         Some(task) => return Ok(task),
@@ -184,7 +185,7 @@ impl Host {
         self.cancel.is_final()
     }
 
-    /// `look` is called on another thread, with a share's index and the number of shares.
+    /// `look` is called on another thread, with a chunk's index and the number of chunks.
     fn serve_snapshots(&self, py: Python<'_>, look: Py<PyAny>) {
         py.detach(|| *self.snapshots.0.lock() = Some(look));
     }

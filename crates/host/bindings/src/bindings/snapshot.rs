@@ -13,7 +13,7 @@ use super::{
 };
 use crate::passes;
 
-/// One share of the live state. It is good only until the state next changes.
+/// One chunk of the live state. It is good only until the state next changes.
 #[pyclass(frozen, module = "spareline._native")]
 pub struct View {
     tensors: Vec<Tensor<Memory>>,

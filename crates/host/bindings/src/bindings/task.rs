@@ -31,11 +31,11 @@ pub enum Task {
         batch: u64,
         members: GroupMembers,
     },
-    /// `peers` are the roster's hosts in this lane. `place`, and for each part of the sum its entry
+    /// `peers` are the participant set's hosts in this lane. `place`, and for each part of the sum its entry
     /// in `workers`, are positions among them. `parts` are this host's own.
     Exchange {
         restore: u64,
-        epoch: u64,
+        generation: u64,
         peers: Vec<Peer>,
         place: usize,
         workers: Vec<usize>,
@@ -67,8 +67,8 @@ pub enum Done {
         summed_bytes: usize,
         carried_bytes: usize,
         state_bytes: u64,
-        shares_max: u32,
-        update_may_span_shares: bool,
+        chunks_max: u32,
+        update_may_span_chunks: bool,
         own_exchange: bool,
         measures_sum: bool,
         /// For a host that joined before building its model: its parameters, and its last step.
@@ -130,7 +130,7 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    pub fn new(group: host::Crew, own: protocol::Peer) -> Self {
+    pub fn new(group: host::GroupMembers, own: protocol::Peer) -> Self {
         Self {
             rank: group.slot.rank.0,
             is_member: group.peers.iter().any(|peer| peer.incarnation == own.incarnation),
@@ -177,7 +177,7 @@ impl Peer {
 }
 
 impl Task {
-    /// `own_group` is that of the host's latest seat. `None` if the task cannot be done.
+    /// `own_group` is that of the host's latest slot. `None` if the task cannot be done.
     pub fn new(task: host::Task, own_group: GroupId) -> Option<Self> {
         Some(match task {
             host::Task::Prepare { slot, spec } => Self::Prepare {
@@ -192,12 +192,12 @@ impl Task {
                 Self::Install { shards: shards.into_iter().map(Bytes).collect() }
             }
             host::Task::Digest => Self::Digest {},
-            host::Task::Warm(crew) => Self::Rendezvous { members: crew.into() },
-            host::Task::Compute { step, part, crew } => Self::Compute {
+            host::Task::Rendezvous(members) => Self::Rendezvous { members: members.into() },
+            host::Task::Compute { step, part, members } => Self::Compute {
                 step: step.0,
                 group: part.group.0,
                 batch: part.batch,
-                members: crew.into(),
+                members: members.into(),
             },
             host::Task::Exchange { round, lane, parts } => {
                 let parts = parts.into_iter().map(|(_, part)| Bytes(part)).collect();
@@ -221,12 +221,12 @@ impl Task {
         own_group: GroupId,
         parts: Vec<Bytes>,
     ) -> Option<Self> {
-        let place = |group| round.roster.iter().position(|listed| listed == group);
+        let place = |group| round.participants.iter().position(|listed| listed == group);
         let peer = |group: GroupId| lane.get(group.index())?.map(Peer::from);
         Some(Self::Exchange {
             restore: round.restore.0,
-            epoch: round.epoch.0,
-            peers: round.roster.iter().map(peer).collect::<Option<_>>()?,
+            generation: round.generation.0,
+            peers: round.participants.iter().map(peer).collect::<Option<_>>()?,
             place: place(own_group)?,
             workers: round.parts().map(|(_, worker)| place(worker)).collect::<Option<_>>()?,
             parts,
@@ -241,10 +241,10 @@ impl From<protocol::Peer> for Peer {
     }
 }
 
-impl From<host::Crew> for GroupMembers {
-    fn from(crew: host::Crew) -> Self {
-        let peers = crew.peers.into_iter().map(Peer::from).collect();
-        Self { group: crew.slot.group.0, version: crew.version, peers }
+impl From<host::GroupMembers> for GroupMembers {
+    fn from(members: host::GroupMembers) -> Self {
+        let peers = members.peers.into_iter().map(Peer::from).collect();
+        Self { group: members.slot.group.0, version: members.version, peers }
     }
 }
 
@@ -255,8 +255,8 @@ impl From<Done> for host::Done {
                 summed_bytes,
                 carried_bytes,
                 state_bytes,
-                shares_max,
-                update_may_span_shares,
+                chunks_max,
+                update_may_span_chunks,
                 own_exchange,
                 measures_sum,
                 built,
@@ -264,8 +264,8 @@ impl From<Done> for host::Done {
                 summed_bytes,
                 carried_bytes,
                 state_bytes,
-                shares_max,
-                update_may_span_shares,
+                chunks_max,
+                update_may_span_chunks,
                 own_exchange,
                 measures_sum,
                 built: built.map(|(rank_parameters, last_step)| protocol::BuiltModel {
@@ -275,7 +275,7 @@ impl From<Done> for host::Done {
             }),
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
-            Done::Rendezvous {} => Self::Warm { after: Duration::ZERO },
+            Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
             Done::Computed { gradient, finite, digest, loss, stop_asked_in } => {
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {

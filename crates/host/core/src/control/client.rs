@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{Down, Notice, Now, Peer, Testimony, Timeouts, Up};
+use spareline_protocol::{Down, LastSeen, Notice, Now, Peer, Timeouts, Up};
 
 use crate::io::{Effect, Route};
 
@@ -102,7 +102,7 @@ impl Client {
 
     /// The relay that the current session goes through.
     pub fn via(&self) -> Option<Peer> {
-        if let Some(Route::Captain(relay)) = self.route() { Some(relay) } else { None }
+        if let Some(Route::Relay(relay)) = self.route() { Some(relay) } else { None }
     }
 
     pub fn is_open(&self) -> bool {
@@ -150,13 +150,13 @@ impl Client {
         down: Down,
         out: &mut Vec<Effect>,
     ) -> Option<Down> {
-        if matches!(route, Route::Captain(_)) {
+        if matches!(route, Route::Relay(_)) {
             self.relay_heard_at = now;
         }
         match down {
             Down::Lead { term, coordinators } => self.on_announced(route, term, coordinators, out),
             _ if self.route() != Some(route) => {}
-            Down::Beat { patience: timeout } => {
+            Down::Beat { heartbeat_timeout: timeout } => {
                 self.leader_heard_at = now;
                 self.heartbeat_timeout = timeout.min(HEARTBEAT_TIMEOUT_MAX);
             }
@@ -211,9 +211,9 @@ impl Client {
     pub fn choose_route(&mut self, now: Now) -> bool {
         let to_leader = self.routes.iter().filter(|&(_, &term)| term == Some(self.term));
         let best = to_leader.map(|(&route, _)| route).max_by_key(|&route| match route {
-            Route::Captain(relay) if self.is_preferred(now, relay) => 2,
+            Route::Relay(relay) if self.is_preferred(now, relay) => 2,
             Route::Coordinator(_) => 1,
-            Route::Captain(_) => 0,
+            Route::Relay(_) => 0,
         });
         if best == self.route() {
             return false;
@@ -234,7 +234,7 @@ impl Client {
     /// works, because the leader takes a closed connection for the death of the host.
     pub fn update_connections(&mut self, now: Now, out: &mut Vec<Effect>) {
         let is_direct = self.is_open() && self.via().is_none();
-        let is_connected = |relay: &Peer| self.routes.contains_key(&Route::Captain(*relay));
+        let is_connected = |relay: &Peer| self.routes.contains_key(&Route::Relay(*relay));
         let old_relay = self.dialled.relay().filter(|relay| !is_direct && is_connected(relay));
         // A host stays behind its relay while it waits for a new leader's welcome. Otherwise every
         // failover would make all hosts connect to the coordinators at once.
@@ -247,11 +247,11 @@ impl Client {
         };
         if std::mem::replace(&mut self.dialled, wanted) != wanted {
             let coordinators = wanted.has_coordinators();
-            out.push(Effect::Dial { coordinators, captain: wanted.relay() });
+            out.push(Effect::Dial { coordinators, relay: wanted.relay() });
             // The runtime closes the other routes without sending an event.
             self.routes.retain(|route, _| match *route {
                 Route::Coordinator(_) => coordinators,
-                Route::Captain(relay) => wanted.relay() == Some(relay),
+                Route::Relay(relay) => wanted.relay() == Some(relay),
             });
         }
     }
@@ -269,7 +269,7 @@ impl Client {
 
     /// Tells every coordinator if the host cannot hear the leader, or the leader cannot hear the
     /// host. When enough hosts say so, the coordinators elect another leader.
-    pub fn report_lost_leader(&mut self, now: Now, testimony: &Testimony, out: &mut Vec<Effect>) {
+    pub fn report_lost_leader(&mut self, now: Now, last_seen: &LastSeen, out: &mut Vec<Effect>) {
         let is_unheard =
             self.unheard_at.is_some_and(|at| now < at + self.timeouts.leader_silence / 2);
         let is_silent =
@@ -277,8 +277,8 @@ impl Client {
         if (is_unheard || is_silent) && now > self.complained_at + LEADER_LOST_REPEAT {
             self.complained_at = now;
             for &route in self.routes.keys().filter(|it| matches!(it, Route::Coordinator(_))) {
-                out.push(Effect::Up(route, Up::Testimony(testimony.clone())));
-                out.push(Effect::Up(route, Up::Adrift));
+                out.push(Effect::Up(route, Up::LastSeen(last_seen.clone())));
+                out.push(Effect::Up(route, Up::Leaderless));
             }
         }
     }
@@ -297,7 +297,7 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Mark, RunId};
+    use spareline_protocol::{LogId, RunId};
 
     use super::*;
     use crate::testing::{ms, peer};
@@ -308,12 +308,12 @@ mod tests {
     }
 
     fn welcome(session: u64) -> Notice {
-        Notice::Welcome { session, run: RunId(0), spec: Box::default(), mark: Mark::default() }
+        Notice::Welcome { session, run: RunId(0), spec: Box::default(), log_id: LogId::default() }
     }
 
     #[test]
     fn a_host_stays_behind_its_relay_through_a_failover() {
-        let (mut client, route, mut out) = (Client::new(), Route::Captain(peer(1)), Vec::new());
+        let (mut client, route, mut out) = (Client::new(), Route::Relay(peer(1)), Vec::new());
         client.assign_relay(Some(peer(1)));
         client.on_opened(route);
         announce(&mut client, route, 1);
@@ -331,7 +331,7 @@ mod tests {
 
     #[test]
     fn notices_count_only_after_the_welcome_to_the_current_session() {
-        let (mut client, notice) = (Client::new(), Notice::Seat(None));
+        let (mut client, notice) = (Client::new(), Notice::Assignment(None));
         for nth in [0, 1] {
             client.on_opened(Route::Coordinator(nth));
             announce(&mut client, Route::Coordinator(nth), nth as u64 + 1);

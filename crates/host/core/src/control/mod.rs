@@ -5,7 +5,7 @@ mod relay;
 
 use std::time::Duration;
 
-use spareline_protocol::{Down, Incarnation, Notice, Now, Peer, Request, Testimony, Timeouts, Up};
+use spareline_protocol::{Down, Incarnation, LastSeen, Notice, Now, Peer, Request, Timeouts, Up};
 
 use self::{
     client::Client,
@@ -62,9 +62,9 @@ impl ControlPlane {
         self.relay.set_group(group);
     }
 
-    pub fn on_route_opened(&mut self, route: Route, testimony: Testimony, out: &mut Vec<Effect>) {
+    pub fn on_route_opened(&mut self, route: Route, last_seen: LastSeen, out: &mut Vec<Effect>) {
         self.client.on_opened(route);
-        out.push(Effect::Up(route, Up::Testimony(testimony)));
+        out.push(Effect::Up(route, Up::LastSeen(last_seen)));
     }
 
     pub fn on_route_closed(&mut self, route: Route) {
@@ -102,7 +102,7 @@ impl ControlPlane {
         self.relay.on_heard(now, member);
         match up {
             // This is a new member's first message. It waits for a leader to announce itself.
-            Up::Testimony(_) if self.client.route().is_some() => {
+            Up::LastSeen(_) if self.client.route().is_some() => {
                 out.push(Effect::ToMembers(vec![member], self.client.announcement()));
             }
             Up::Requests(requests) => {
@@ -111,7 +111,7 @@ impl ControlPlane {
                     self.flush(out);
                 }
             }
-            Up::Testimony(_) | Up::Adrift | Up::Gone(_) => {}
+            Up::LastSeen(_) | Up::Leaderless | Up::Gone(_) => {}
         }
     }
 
@@ -122,15 +122,15 @@ impl ControlPlane {
         }
     }
 
-    pub fn on_heartbeat(&mut self, now: Now, testimony: &Testimony, out: &mut Vec<Effect>) {
+    pub fn on_heartbeat(&mut self, now: Now, last_seen: &LastSeen, out: &mut Vec<Effect>) {
         let timeout = self.heartbeat_timeout();
         self.relay.disconnect_silent(now, self.client.timeouts.hello_retry + timeout, out);
         // A relay keeps its members through an election. If it has no leader after that, it may be
         // the one that is cut off, so it falls silent and its members turn to the coordinators.
         if self.leader_silent_for(now) < self.client.timeouts.relay_without_leader {
-            self.relay.broadcast(|| Down::Beat { patience: timeout }, out);
+            self.relay.broadcast(|| Down::Beat { heartbeat_timeout: timeout }, out);
         }
-        self.client.report_lost_leader(now, testimony, out);
+        self.client.report_lost_leader(now, last_seen, out);
     }
 
     pub fn on_process_paused(&mut self, now: Now, pause: Duration) {
@@ -148,7 +148,7 @@ impl ControlPlane {
                 Some(Route::Coordinator(_)) => {
                     self.relay.broadcast(|| self.client.announcement(), out);
                 }
-                Some(Route::Captain(_)) => self.relay.disconnect_all(out),
+                Some(Route::Relay(_)) => self.relay.disconnect_all(out),
                 None => {}
             }
         }

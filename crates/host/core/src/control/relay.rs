@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{Down, Epoch, Incarnation, Now, Peer, Request, Step};
+use spareline_protocol::{Down, Generation, Incarnation, Now, Peer, Request, Step};
 
 use crate::io::{Effect, MemberId};
 
@@ -26,7 +26,7 @@ struct Member {
     host: Option<Incarnation>,
     heard_at: Now,
     /// The round of its last vote.
-    voted_in: Option<(Epoch, Step)>,
+    voted_in: Option<(Generation, Step)>,
 }
 
 #[derive(Debug, Default)]
@@ -66,7 +66,7 @@ impl Relay {
             let sender = self.members.entry(member).or_default();
             sender.host = Some(host);
             if let Request::Vote(vote) = &request {
-                sender.voted_in = Some((vote.epoch, vote.step));
+                sender.voted_in = Some((vote.generation, vote.step));
             }
             let due = now + self.linger(&request);
             self.flush_at = Some(self.flush_at.map_or(due, |at| at.min(due)));
@@ -81,7 +81,7 @@ impl Relay {
             // one by one, they would queue at the leader in front of the one that decides.
             Request::Vote(vote) => {
                 let has_yet_to_vote = |member: &Member| {
-                    member.voted_in != Some((vote.epoch, vote.step))
+                    member.voted_in != Some((vote.generation, vote.step))
                         && member.host.is_some_and(|host| self.voters.contains(&host))
                 };
                 let is_last = !self.members.values().any(has_yet_to_vote);

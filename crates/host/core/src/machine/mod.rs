@@ -7,24 +7,24 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Activity, Blocker, Digest, Duty, Ending, Hello, Holding, HostPhase, Incarnation, Mark, Notice,
-    Now, Peer, PeerMessage, Report, Request, Round, Seat, StateId, StepRecord, Testimony,
-    TroubleKind,
+    Activity, Assignment, Blocker, CheckpointCommand, Digest, Ending, Hello, Holding, HostPhase,
+    Incarnation, LastSeen, LogId, Notice, Now, Peer, PeerMessage, Report, Request, Round, StateId,
+    StepRecord, TroubleKind,
 };
 
 use super::{
     activity::{ActivityTracker, Waiting},
     backpressure::Backpressure,
     control::{ControlPlane, NewSession},
-    io::{Config, Effect, Event, Leeway},
+    io::{Config, Effect, Event, SaveBudget},
     lifecycle::Lifecycle,
     probe::Probe,
     rendezvous::Rendezvous,
-    replica::{Chunk, Discard, Replica, ShardLocations},
+    replica::{Discard, ReceivedChunk, Replica, ShardLocations},
     reporter::Reporter,
     snapshots::Snapshots,
     step::{CurrentStep, Stage},
-    task::{Crew, Done, Layout, Task},
+    task::{Done, GroupMembers, Layout, Task},
     trainer::{InFlight, Job, Order, Status, Trainer},
     view::ClusterView,
 };
@@ -118,7 +118,7 @@ impl Host {
     }
 
     /// The group that the host is assigned to, or `None` for a spare.
-    pub fn group(&self) -> Option<&Crew> {
+    pub fn group(&self) -> Option<&GroupMembers> {
         self.view.group()
     }
 
@@ -139,7 +139,7 @@ impl Host {
         let applying = self.trainer.applying().filter(|_| wanted.is_some());
         let changes_state = self.trainer.job().is_some_and(Job::changes_state);
         let is_computing = matches!(wanted, Some(Job::Compute(..)));
-        let (round, vote) = ((view.round.epoch, view.round.step), step.vote());
+        let (round, vote) = ((view.round.generation, view.round.step), step.vote());
         let rules = [
             (view.spec().is_some() || view.is_spare(), "an assignment follows a welcome"),
             (step.round().is_none_or(|it| it == round), "an attempt belongs to the current round"),
@@ -175,8 +175,8 @@ impl Host {
         match event {
             Event::Wake => {}
             Event::RouteOpened(route) => {
-                let testimony = self.testimony();
-                self.control.on_route_opened(route, testimony, &mut self.out);
+                let last_seen = self.last_seen();
+                self.control.on_route_opened(route, last_seen, &mut self.out);
             }
             Event::RouteClosed(route) => self.control.on_route_closed(route),
             Event::Down(route, down) => {
@@ -211,7 +211,7 @@ impl Host {
 
     fn on_notice(&mut self, now: Now, notice: Notice) {
         match notice {
-            Notice::Welcome { run, spec, mark: log_id, .. } => {
+            Notice::Welcome { run, spec, log_id, .. } => {
                 self.control.set_timeouts(spec.timeouts);
                 self.view.join(run, spec, &mut self.out);
                 // This goes backwards only if an operator has accepted the loss of log entries.
@@ -224,32 +224,36 @@ impl Host {
                 }
                 self.reporter.on_welcome();
             }
-            Notice::Advance { mark: log_id, records, round } => {
+            Notice::Advance { log_id, records, round } => {
                 self.on_advance(now, log_id, records, round)
             }
-            Notice::Seat(assignment) => self.on_assigned(assignment),
+            Notice::Assignment(assignment) => self.on_assigned(assignment),
             Notice::Lane(lane) => self.view.set_lane(lane),
-            Notice::Lenders(sources) => self.view.outside_sources = sources,
-            Notice::Captain(relay) => self.control.assign_relay(relay),
-            Notice::Warm { crew_version: version } => self.rendezvous.on_called(version),
+            Notice::UnassignedSources(sources) => self.view.outside_sources = sources,
+            Notice::Relay(relay) => self.control.assign_relay(relay),
+            Notice::Rendezvous { group_version: version } => self.rendezvous.on_called(version),
             Notice::Discard { step, digest } => {
                 if self.replica.verified().is_some_and(|it| (it.step, it.digest) == (step, digest))
                 {
                     self.discard(Discard::Outvoted);
                 }
             }
-            Notice::Duty(Duty::Save(shard)) => self.snapshots.on_save_requested(shard),
-            Notice::Duty(Duty::Load { restore, sources }) => {
+            Notice::CheckpointCommand(CheckpointCommand::Save(shard)) => {
+                self.snapshots.on_save_requested(shard)
+            }
+            Notice::CheckpointCommand(CheckpointCommand::Load { restore, sources }) => {
                 self.replica.shard_locations = ShardLocations::new(restore, sources);
             }
-            Notice::Duty(Duty::Chore(task)) => self.out.push(Effect::Chore(task)),
+            Notice::CheckpointCommand(CheckpointCommand::StorageTask(task)) => {
+                self.out.push(Effect::StorageTask(task))
+            }
             Notice::Refused(refusal) => self.lifecycle.finish(Ending::Failed(refusal)),
             Notice::End(ending) => self.lifecycle.finish(ending),
             Notice::Unheard => {}
         }
     }
 
-    fn on_assigned(&mut self, assignment: Option<Seat>) {
+    fn on_assigned(&mut self, assignment: Option<Assignment>) {
         self.view.assign(assignment);
         self.reporter.on_assigned(&self.view);
         self.control.set_group(self.view.group_peers());
@@ -260,16 +264,16 @@ impl Host {
     }
 
     /// The log has advanced by these commits, and `round` is now in flight.
-    fn on_advance(&mut self, now: Now, log_id: Mark, commits: Vec<StepRecord>, round: Round) {
+    fn on_advance(&mut self, now: Now, log_id: LogId, commits: Vec<StepRecord>, round: Round) {
         self.view.log_id = log_id;
         let sync = self.view.slot().is_some_and(|slot| slot.rank.0 == 0);
-        self.out.push(Effect::Remember { mark: log_id, sync });
+        self.out.push(Effect::Remember { log_id, sync });
         if round.restore != self.view.round.restore {
             self.discard(Discard::Restored);
         }
         self.replica.shard_locations.on_round(&round);
         let former = std::mem::replace(&mut self.view.round, round);
-        if (former.epoch, former.step) == (self.view.round.epoch, self.view.round.step) {
+        if (former.generation, former.step) == (self.view.round.generation, self.view.round.step) {
             return;
         }
 
@@ -296,7 +300,7 @@ impl Host {
         {
             self.discard(reason);
         }
-        for peer in self.view.fenced_since(&former.roster) {
+        for peer in self.view.fenced_since(&former.participants) {
             self.on_connection_lost(peer.incarnation);
         }
         for (peer, message, payload) in self.step.begin_round(&self.view, self.replica.layout()) {
@@ -309,11 +313,11 @@ impl Host {
         let (from, view, out) = (peer.incarnation, &self.view, &mut self.out);
         let (round, layout) = (&view.round, self.replica.layout());
         match message {
-            PeerMessage::Part { epoch: generation, step, .. }
-            | PeerMessage::Summed { epoch: generation, step, .. } => {
+            PeerMessage::Part { generation, step, .. }
+            | PeerMessage::Summed { generation, step, .. } => {
                 #[cfg(feature = "sabotage")]
-                let generation = super::sabotage::generation_of(generation, round.epoch);
-                match (generation, step).cmp(&(round.epoch, round.step)) {
+                let generation = super::sabotage::generation_of(generation, round.generation);
+                match (generation, step).cmp(&(round.generation, round.step)) {
                     // This is what keeps the gradient of a fenced group out of every later sum.
                     Ordering::Less => self.step.reject(view, peer, (generation, step), out),
                     Ordering::Greater => self.step.defer(layout, peer, message, payload),
@@ -341,13 +345,13 @@ impl Host {
                 self.replica.sums.on_block(now, from, at, block as usize, payload);
             }
             PeerMessage::NoSum { at } => self.replica.sums.on_refused(from, at),
-            PeerMessage::WantState { at, share: which } => {
+            PeerMessage::WantState { at, chunk: which } => {
                 self.snapshots.on_request(peer, at, which, out)
             }
-            PeerMessage::State { at, share: which, piece, digest } => {
+            PeerMessage::State { at, chunk: which, piece, digest } => {
                 self.activity.on_data_received(now);
                 self.backpressure.on_data_received(now);
-                let chunk = Chunk { at, which, digest, bytes: payload };
+                let chunk = ReceivedChunk { at, which, digest, bytes: payload };
                 self.replica.on_chunk(now, view, from, (piece, chunk), self.trainer.applying());
             }
             PeerMessage::NoState { .. } => self.replica.on_chunk_refused(from),
@@ -382,10 +386,10 @@ impl Host {
             (Job::Prepare(rank), Done::Prepared(layout)) => {
                 self.replica.on_allocated(view, rank, layout)
             }
-            (Job::WarmUp(slot), Done::Warm { after }) => {
+            (Job::WarmUp(slot), Done::Rendezvous { after }) => {
                 self.rendezvous.on_warmed_up(slot, now + after)
             }
-            (Job::Rendezvous(version), Done::Warm { after }) => {
+            (Job::Rendezvous(version), Done::Rendezvous { after }) => {
                 self.rendezvous.on_joined(version, now + after);
             }
             // A rendezvous cannot be repeated under its version. The leader will issue a new one.
@@ -437,7 +441,7 @@ impl Host {
     }
 
     fn on_heartbeat(&mut self, now: Now) {
-        let (testimony, timeout) = (self.testimony(), self.control.heartbeat_timeout());
+        let (last_seen, timeout) = (self.last_seen(), self.control.heartbeat_timeout());
         let (activity, view, out) = (self.current_activity(now), &self.view, &mut self.out);
         self.probe.on_heartbeat(now, timeout, &activity, view, out);
         if self.step.stage() == Some(Stage::Reduced) && activity.elapsed > view.timeouts().late_max
@@ -445,7 +449,7 @@ impl Host {
             self.backpressure.give_up(view);
         }
         self.next_heartbeat = now + view.heartbeat();
-        self.control.on_heartbeat(now, &testimony, out);
+        self.control.on_heartbeat(now, &last_seen, out);
         self.replica.expire(now, view, timeout);
         if self.step.stage().is_some() {
             self.reporter.set_link_trouble(view, self.step.check_links(now, timeout, out));
@@ -653,10 +657,10 @@ impl Host {
 
     /// A host has memory for four gradients, and the exchange needs three. A save keeps within the
     /// fourth during the first half of the pass. Then it takes what it needs to finish in time.
-    fn save_budget(&self, now: Now) -> Leeway {
+    fn save_budget(&self, now: Now) -> SaveBudget {
         let gradient_bytes = self.replica.layout().map_or(0, Layout::gradient_bytes);
         let half_a_pass = self.trainer.fastest_pass().unwrap_or_default() / 2;
-        Leeway {
+        SaveBudget {
             room_bytes: gradient_bytes.max(SAVE_BUFFER_BYTES_MIN),
             time: half_a_pass.saturating_sub(self.step.elapsed(now)),
         }
@@ -679,15 +683,15 @@ impl Host {
         self.control.flush_if_due(now, &mut self.out);
     }
 
-    fn testimony(&self) -> Testimony {
+    fn last_seen(&self) -> LastSeen {
         let name = self.config.identity.name.clone();
-        Testimony { name, run: self.view.run(), mark: self.view.log_id }
+        LastSeen { name, run: self.view.run(), log_id: self.view.log_id }
     }
 
     fn hello(&self, now: Now, session: NewSession) -> Hello {
         Hello {
             identity: self.config.identity.clone(),
-            testimony: self.testimony(),
+            last_seen: self.last_seen(),
             model: self.view.spec().is_none().then(|| self.config.model.clone()),
             session: session.id,
             relayed: session.is_relayed,
@@ -706,11 +710,11 @@ impl Host {
         Report {
             restore: self.view.round.restore,
             holding,
-            warm_for: self.rendezvous.ready_for(now),
+            ready_for: self.rendezvous.ready_for(now),
             computed: self.step.computed(),
             activity: self.current_activity(now),
             gathered_permille,
-            donor: source,
+            recovery_source: source,
             unanswered: self.probe.unanswered(now, self.control.heartbeat_timeout()),
             deaf: self.control.leader_silent_for(now) > self.control.heartbeat_timeout(),
             trouble: self.reporter.trouble().cloned(),

@@ -1,7 +1,7 @@
 //! One host, driven through its public interface. The simulator tests hosts together.
 
 use spareline_protocol::{
-    Down, Epoch, GroupId, Identity, Model, RestoreId, RunId, Share, Step, Up, Vote,
+    Chunk, Down, Generation, GroupId, Identity, Model, RestoreId, RunId, Step, Up, Vote,
 };
 
 use super::*;
@@ -24,20 +24,26 @@ impl Fixture {
     }
 
     fn with_layout(layout: Layout) -> Self {
-        let (name, domain, wish) = Default::default();
-        let identity =
-            Identity { name, domain, run_name: None, peer: peer(0), wish, last_step: None };
+        let (name, domain, placement_hint) = Default::default();
+        let identity = Identity {
+            name,
+            domain,
+            run_name: None,
+            peer: peer(0),
+            placement_hint,
+            last_step: None,
+        };
         let model = Model { parameters: 1, facts: Vec::new() };
         let host = Host::new(Config { identity, model, remembered: None });
         let mut it = Self { host, task: None, effects: Vec::new() };
         it.handle(Event::RouteOpened(LEADER));
         it.handle(Event::Down(LEADER, Down::Lead { term: 1, coordinators: Vec::new() }));
         let (run, spec) = (RunId(1), Box::new(spec()));
-        it.tell(Notice::Welcome { session: 1, run, spec, mark: Mark::default() });
+        it.tell(Notice::Welcome { session: 1, run, spec, log_id: LogId::default() });
         it.tell(Notice::Lane(lane(&[0, 1, 2])));
-        it.tell(Notice::Seat(Some(assignment())));
+        it.tell(Notice::Assignment(Some(assignment())));
         assert!(matches!(it.answer(Done::Prepared(layout)), Task::Prepare { .. }));
-        assert!(matches!(it.answer(Done::Warm { after: ms(0) }), Task::Warm(_)));
+        assert!(matches!(it.answer(Done::Rendezvous { after: ms(0) }), Task::Rendezvous(_)));
         it
     }
 
@@ -45,7 +51,10 @@ impl Fixture {
     fn prefetched() -> Self {
         let (mut it, source) = (Self::new(), shard(20, &[1]));
         it.advance(&[], round(&[], 26));
-        it.tell(Notice::Duty(Duty::Load { restore: RestoreId(1), sources: vec![source.clone()] }));
+        it.tell(Notice::CheckpointCommand(CheckpointCommand::Load {
+            restore: RestoreId(1),
+            sources: vec![source.clone()],
+        }));
         assert!(it.fetches_a_shard());
         it.handle(Event::Fetched(source.shard.id, Some(Bytes::new())));
         assert!(matches!(it.answer(Done::Changed), Task::Install(_)));
@@ -63,8 +72,8 @@ impl Fixture {
             assert!(matches!(it.answer(Done::Changed), Task::Install(_)));
         }
         assert!(matches!(it.answer(Done::Digest(DIGEST)), Task::Digest));
-        it.tell(Notice::Warm { crew_version: 1 });
-        assert!(matches!(it.answer(Done::Warm { after: ms(0) }), Task::Warm(_)));
+        it.tell(Notice::Rendezvous { group_version: 1 });
+        assert!(matches!(it.answer(Done::Rendezvous { after: ms(0) }), Task::Rendezvous(_)));
         it
     }
 
@@ -84,12 +93,12 @@ impl Fixture {
     }
 
     fn advance(&mut self, commits: &[StepRecord], round: Round) {
-        self.tell(Notice::Advance { mark: Mark::default(), records: commits.to_vec(), round });
+        self.tell(Notice::Advance { log_id: LogId::default(), records: commits.to_vec(), round });
     }
 
     fn restore(&mut self, step: u64) {
-        let (restore, epoch) = (RestoreId(1), Epoch(2));
-        self.advance(&[], Round { restore, epoch, loading: true, ..round(&[], step + 1) });
+        let (restore, generation) = (RestoreId(1), Generation(2));
+        self.advance(&[], Round { restore, generation, loading: true, ..round(&[], step + 1) });
     }
 
     /// Answers the task in flight, and returns it.
@@ -109,8 +118,8 @@ impl Fixture {
             1,
             PeerMessage::State {
                 at,
-                share: Share { index, of: 4 },
-                piece: Share { index: 0, of: 1 },
+                chunk: Chunk { index, of: 4 },
+                piece: Chunk { index: 0, of: 1 },
                 digest: DIGEST,
             },
             0.0,
@@ -119,7 +128,7 @@ impl Fixture {
 
     fn send_part(&mut self, from: u32, generation: u64, step: u64, value: f32) {
         let (step, group) = (Step(step), GroupId(from));
-        let part = PeerMessage::Part { epoch: Epoch(generation), step, block: 0, group };
+        let part = PeerMessage::Part { generation: Generation(generation), step, block: 0, group };
         self.send(from.into(), part, value);
     }
 
@@ -166,7 +175,7 @@ impl Fixture {
 #[test]
 fn a_step_is_computed_reduced_and_voted_on_and_applied_only_after_its_commit() {
     let mut it = Fixture::resynced();
-    it.advance(&[], Round { epoch: Epoch(2), ..round(&[0, 1], 5) });
+    it.advance(&[], Round { generation: Generation(2), ..round(&[0, 1], 5) });
     assert_eq!(it.activity(), (HostPhase::Compute, None));
     it.compute(1.0);
     assert_eq!(it.activity(), (HostPhase::Reduce, Some(Blocker::Peers)));
@@ -174,31 +183,31 @@ fn a_step_is_computed_reduced_and_voted_on_and_applied_only_after_its_commit() {
     assert_eq!(it.vote(), Some(vote(2, 5)));
     assert_eq!((it.activity(), it.update()), ((HostPhase::Idle, Some(Blocker::Leader)), None));
 
-    let commit = StepRecord { epoch: Epoch(2), ..commit(&[0, 1], 5) };
-    it.advance(&[commit], Round { epoch: Epoch(2), ..round(&[0, 1], 6) });
+    let commit = StepRecord { generation: Generation(2), ..commit(&[0, 1], 5) };
+    it.advance(&[commit], Round { generation: Generation(2), ..round(&[0, 1], 6) });
     assert_eq!((it.activity(), it.update()), ((HostPhase::Update, None), Some(float(3.0))));
 }
 
 #[test]
 fn a_redone_step_has_nothing_of_the_fenced_group() {
     let mut it = Fixture::resynced();
-    it.advance(&[], Round { epoch: Epoch(2), ..round(&[0, 1, 2], 5) });
+    it.advance(&[], Round { generation: Generation(2), ..round(&[0, 1, 2], 5) });
     it.compute(1.0);
     it.send_part(2, 2, 5, 100.0);
     // Group 1 hears of the fence first.
     it.send_part(1, 3, 5, 2.0);
-    it.advance(&[], Round { epoch: Epoch(3), ..round(&[0, 1], 5) });
+    it.advance(&[], Round { generation: Generation(3), ..round(&[0, 1], 5) });
     assert_eq!(it.vote(), Some(vote(3, 5)));
 
-    let commit = StepRecord { epoch: Epoch(3), ..commit(&[0, 1], 5) };
-    it.advance(&[commit], Round { epoch: Epoch(3), ..round(&[0, 1], 6) });
+    let commit = StepRecord { generation: Generation(3), ..commit(&[0, 1], 5) };
+    it.advance(&[commit], Round { generation: Generation(3), ..round(&[0, 1], 6) });
     assert_eq!(it.update(), Some(float(3.0)));
 }
 
 #[test]
 fn a_group_that_rejoins_fetches_the_sum_that_it_missed_and_then_computes() {
     let mut it = Fixture::resynced();
-    it.advance(&[commit(&[1, 2], 5)], Round { epoch: Epoch(2), ..round(&[0, 1, 2], 6) });
+    it.advance(&[commit(&[1, 2], 5)], Round { generation: Generation(2), ..round(&[0, 1, 2], 6) });
     let [(source, PeerMessage::WantSum { at, .. })] = sent(&mut it.effects)[..] else { panic!() };
     it.send(source.incarnation.0, PeerMessage::Sum { at, block: 0 }, 5.0);
     assert_eq!(it.update(), Some(float(5.0)));
@@ -210,13 +219,13 @@ fn a_group_that_rejoins_fetches_the_sum_that_it_missed_and_then_computes() {
 fn a_bad_copy_is_tried_again_in_one_chunk_until_that_proves_too_slow() {
     let chunks_wanted = |it: &mut Fixture| {
         sent(&mut it.effects).into_iter().find_map(|(_, message)| match message {
-            PeerMessage::WantState { share: chunk, .. } => Some(chunk.of),
+            PeerMessage::WantState { chunk, .. } => Some(chunk.of),
             _ => None,
         })
     };
     let summed_bytes = 4 << 20;
     let mut it =
-        Fixture::with_layout(Layout { summed_bytes, update_may_span_shares: true, ..layout() });
+        Fixture::with_layout(Layout { summed_bytes, update_may_span_chunks: true, ..layout() });
     it.advance(&[], round(&[1, 2], 5));
     for index in 0..4 {
         it.send_chunk(4, index);

@@ -33,7 +33,8 @@ impl ShardLocations {
     /// If the run goes on without the restore that the leader expected, a live copy has turned up
     /// and the restore is off.
     pub fn on_round(&mut self, round: &Round) {
-        self.0.take_if(|(state, _)| state.restore > round.restore && !round.roster.is_empty());
+        self.0
+            .take_if(|(state, _)| state.restore > round.restore && !round.participants.is_empty());
     }
 
     /// The checkpoint that this host is to load, or that the leader expects it to load soon.
@@ -130,7 +131,7 @@ impl Load {
     }
 
     pub fn permille(&self) -> u16 {
-        let of = self.fetched.first().map_or(1, |id| id.share.of.max(1));
+        let of = self.fetched.first().map_or(1, |id| id.chunk.of.max(1));
         (self.fetched.len() * 1000 / of as usize) as u16
     }
 }

@@ -21,10 +21,10 @@ mod sums;
 use std::time::Duration;
 
 use bytes::Bytes;
-use spareline_protocol::{Digest, Incarnation, Now, Rank, ShardId, Share, Slot, Step, StepRecord};
+use spareline_protocol::{Chunk, Digest, Incarnation, Now, Rank, ShardId, Slot, Step, StepRecord};
 
 use self::{checkpoint::Load, resync::Resync, sums::Sums};
-pub use self::{checkpoint::ShardLocations, discard::Discard, pieces::Chunk};
+pub use self::{checkpoint::ShardLocations, discard::Discard, pieces::ReceivedChunk};
 use super::{
     io::{Effect, Record},
     task::{Layout, Sum, Task},
@@ -78,7 +78,7 @@ pub struct Replica {
     /// trainer has allocated the memory.
     prefetch: Option<Load>,
     /// For the next resync only, because a large state may not arrive in time as one chunk. See
-    /// [`Layout::update_may_span_shares`].
+    /// [`Layout::update_may_span_chunks`].
     resyncs_in_one_chunk: bool,
 }
 
@@ -253,7 +253,7 @@ impl Replica {
         let at = view.state_id(slot.rank, commit.step);
         if let Some((voted_as, sum)) = staged {
             self.sums.push_staged(commit, at, voted_as, sum);
-        } else if let Some(blocks) = view.blocks(layout, slot.rank, commit.roster.len()) {
+        } else if let Some(blocks) = view.blocks(layout, slot.rank, commit.participants.len()) {
             self.sums.push_missed(commit, at, blocks);
         }
         Ok(())
@@ -284,7 +284,7 @@ impl Replica {
                     resync.stop_waiting();
                 }
                 // A state that is too large to arrive in one chunk must be tried in chunks again.
-                let is_too_large = layout.update_may_span_shares
+                let is_too_large = layout.update_may_span_chunks
                     && resync.is_one_chunk()
                     && !resync.has_chunks()
                     && is_backlog_full;
@@ -330,7 +330,7 @@ impl Replica {
             if !view.round.loading {
                 let mut layout = *layout;
                 if std::mem::take(&mut self.resyncs_in_one_chunk) {
-                    layout.shares_max = 1;
+                    layout.chunks_max = 1;
                 }
                 let resync = Resync::new(now, at.step, &layout, spec, slot.group.index());
                 *state = State::Resyncing(Box::new(resync));
@@ -385,7 +385,7 @@ impl Replica {
         now: Now,
         view: &ClusterView,
         source: Incarnation,
-        (piece, chunk): (Share, Chunk),
+        (piece, chunk): (Chunk, ReceivedChunk),
         applying: Option<Step>,
     ) {
         let Some(Memory { slot, layout, state: State::Resyncing(resync) }) = &mut self.memory
@@ -514,7 +514,7 @@ impl Replica {
                 let (step, bytes) = (resync.step(), resync.received_bytes());
                 (step, Record::Resynced { step, slot, digest, bytes })
             }
-            State::Resyncing(_) if layout.update_may_span_shares => {
+            State::Resyncing(_) if layout.update_may_span_chunks => {
                 self.resyncs_in_one_chunk = true;
                 return Err(Discard::BadCopy);
             }
@@ -563,19 +563,19 @@ mod tests {
     fn fail_a_resync(replica: &mut Replica, view: &ClusterView) -> u32 {
         let mut out = Vec::new();
         replica.fetch(ms(0), view, &mut out).unwrap();
-        let Some((_, PeerMessage::WantState { share, .. })) = sent(&mut out).pop() else {
+        let Some((_, PeerMessage::WantState { chunk, .. })) = sent(&mut out).pop() else {
             panic!("no chunk was requested");
         };
         let reason = replica.on_digest(ms(0), view, DIGEST, &mut out).unwrap_err();
         replica.discard(view, reason, &mut out);
-        share.of
+        chunk.of
     }
 
     #[test]
     fn an_update_that_may_span_chunks_gets_one_chunk_after_a_failed_resync() {
-        for (update_may_span_shares, expected) in [(false, 4), (true, 1)] {
+        for (update_may_span_chunks, expected) in [(false, 4), (true, 1)] {
             let (mut replica, view) = (Replica::default(), view(&[1, 2], 8));
-            replica.on_allocated(&view, SLOT.rank, Layout { update_may_span_shares, ..layout() });
+            replica.on_allocated(&view, SLOT.rank, Layout { update_may_span_chunks, ..layout() });
             assert_eq!(fail_a_resync(&mut replica, &view), 4);
             assert_eq!(fail_a_resync(&mut replica, &view), expected);
         }

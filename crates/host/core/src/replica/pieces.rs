@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
-use spareline_protocol::{Digest, Incarnation, Share, StateId};
+use spareline_protocol::{Chunk, Digest, Incarnation, StateId};
 
 /// A resync asks for chunks of at most this size if the trainer can cut them.
 pub const CHUNK_BYTES_MAX: u64 = 1 << 20;
@@ -17,34 +17,39 @@ const SOURCES_MAX: usize = 64;
 
 /// A chunk that a peer has sent.
 #[derive(Debug)]
-pub struct Chunk {
+pub struct ReceivedChunk {
     pub at: StateId,
-    pub which: Share,
+    pub which: Chunk,
     /// The digest of the source's whole state at that step.
     pub digest: Digest,
     pub bytes: Bytes,
 }
 
 /// Cuts a chunk into frames. `size` is what the layout says that the chunk has.
-pub fn split(bytes: Bytes, size: u64, link_mbit: u64) -> impl Iterator<Item = (Share, Bytes)> {
+pub fn split(bytes: Bytes, size: u64, link_mbit: u64) -> impl Iterator<Item = (Chunk, Bytes)> {
     // On a capped link, a piece takes at most 50 ms.
     let capped = link_mbit.saturating_mul(125_000 / 20);
     let piece_bytes = if link_mbit == 0 { CHUNK_BYTES_MAX } else { capped.min(CHUNK_BYTES_MAX) };
     let of = size.div_ceil(piece_bytes).clamp(1, PIECES_MAX.into()) as u32;
     let edge = move |index: u32, len: usize| len * index as usize / of as usize;
     (0..of).map(move |index| {
-        (Share { index, of }, bytes.slice(edge(index, bytes.len())..edge(index + 1, bytes.len())))
+        (Chunk { index, of }, bytes.slice(edge(index, bytes.len())..edge(index + 1, bytes.len())))
     })
 }
 
 /// For each source, the chunk that it has begun to send, and the piece that must come next.
 #[derive(Debug, Default)]
-pub struct Reassembly(BTreeMap<Incarnation, ((StateId, Share, Share), BytesMut)>);
+pub struct Reassembly(BTreeMap<Incarnation, ((StateId, Chunk, Chunk), BytesMut)>);
 
 impl Reassembly {
     /// Takes a piece, and returns the chunk once it is whole. A source sends the pieces of one
     /// chunk in order, so a gap means that its connection broke and that the chunk is lost.
-    pub fn add(&mut self, source: Incarnation, piece: Share, chunk: Chunk) -> Option<Chunk> {
+    pub fn add(
+        &mut self,
+        source: Incarnation,
+        piece: Chunk,
+        chunk: ReceivedChunk,
+    ) -> Option<ReceivedChunk> {
         let begun = self.0.remove(&source).filter(|it| it.0 == (chunk.at, chunk.which, piece));
         let mut bytes = match begun {
             _ if piece.of == 1 => return Some(chunk),
@@ -53,9 +58,9 @@ impl Reassembly {
             None => return None,
         };
         bytes.extend_from_slice(&chunk.bytes);
-        let next = Share { index: piece.index + 1, ..piece };
+        let next = Chunk { index: piece.index + 1, ..piece };
         if next.index == piece.of {
-            return Some(Chunk { bytes: bytes.freeze(), ..chunk });
+            return Some(ReceivedChunk { bytes: bytes.freeze(), ..chunk });
         }
         if next.index < piece.of && self.0.len() < SOURCES_MAX {
             self.0.insert(source, ((chunk.at, chunk.which, next), bytes));
@@ -80,8 +85,12 @@ mod tests {
             let mut reassembly = Reassembly::default();
             let mut add = |&nth: &usize| {
                 let (piece, bytes) = pieces[nth].clone();
-                let chunk =
-                    Chunk { at: at(5), which: Share { index: 0, of: 1 }, digest: DIGEST, bytes };
+                let chunk = ReceivedChunk {
+                    at: at(5),
+                    which: Chunk { index: 0, of: 1 },
+                    digest: DIGEST,
+                    bytes,
+                };
                 reassembly.add(Incarnation(1), piece, chunk)
             };
             let found: Vec<_> = order.iter().filter_map(&mut add).map(|it| it.bytes).collect();

@@ -25,11 +25,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_protocol::{Digest, Incarnation, Now, PeerMessage, RunSpec, Share, StateId, Step};
+use spareline_protocol::{Chunk, Digest, Incarnation, Now, PeerMessage, RunSpec, StateId, Step};
 
 use super::{
     fetcher::{Fetcher, PeerRequest, best_tier},
-    pieces::{CHUNK_BYTES_MAX, Chunk, Reassembly},
+    pieces::{CHUNK_BYTES_MAX, Reassembly, ReceivedChunk},
 };
 use crate::{io::Effect, task::Layout, view::RecoverySources};
 
@@ -69,7 +69,7 @@ impl Plan {
                 bytes.min((gradient_bytes / CHUNKS_PER_GRADIENT).max(BUSY_LINK_CHUNK_BYTES_MIN));
         }
         let chunks = layout.state_bytes.div_ceil(bytes.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX));
-        let chunks = chunks.clamp(1, layout.shares_max.max(1).into());
+        let chunks = chunks.clamp(1, layout.chunks_max.max(1).into());
         let bytes = layout.state_bytes.div_ceil(chunks).max(1);
         let pace = Duration::from_nanos((bytes * 8_000).checked_div(spec.resync_mbit).unwrap_or(0));
         Self {
@@ -104,7 +104,7 @@ pub struct Resync {
     wanted: VecDeque<u32>,
     requests: Fetcher<u32, ChunkRequest>,
     pieces: Reassembly,
-    arrived: BTreeMap<u32, Chunk>,
+    arrived: BTreeMap<u32, ReceivedChunk>,
     /// This includes the chunks that the trainer is installing.
     installed: u32,
     installed_in_step: u32,
@@ -221,8 +221,8 @@ impl Resync {
                 ChunkRequest { source: peer.incarnation, step: at.step },
             );
             self.requests.wait_until(self.requests.ready_at().max(now.saturating_sub(pace)) + pace);
-            let share = Share { index, of: self.plan.chunks };
-            out.push(Effect::message(peer, PeerMessage::WantState { at, share }));
+            let chunk = Chunk { index, of: self.plan.chunks };
+            out.push(Effect::message(peer, PeerMessage::WantState { at, chunk }));
         }
     }
 
@@ -231,9 +231,9 @@ impl Resync {
         &mut self,
         now: Now,
         source: Incarnation,
-        piece: Share,
-        chunk: Chunk,
-    ) -> Option<Chunk> {
+        piece: Chunk,
+        chunk: ReceivedChunk,
+    ) -> Option<ReceivedChunk> {
         self.requests.on_heard(now, source);
         self.pieces.add(source, piece, chunk)
     }
@@ -248,7 +248,7 @@ impl Resync {
         self.requests.on_heard(now, source);
     }
 
-    pub fn on_chunk(&mut self, source: Incarnation, chunk: Chunk) {
+    pub fn on_chunk(&mut self, source: Incarnation, chunk: ReceivedChunk) {
         let which = chunk.which;
         let is_usable = which.of == self.plan.chunks && chunk.at.step >= self.step;
         if is_usable && (self.requests.remove(&which.index) || self.accept_late(which.index)) {
@@ -368,18 +368,18 @@ mod tests {
     use crate::testing::{DIGEST, at, ms, peer, sent};
 
     /// Requests chunks as of `step`, and returns the requests.
-    fn request(resync: &mut Resync, now: Now, step: u64, sources: &[Peer]) -> Vec<(Peer, Share)> {
+    fn request(resync: &mut Resync, now: Now, step: u64, sources: &[Peer]) -> Vec<(Peer, Chunk)> {
         let mut out = Vec::new();
         resync.request(now, at(step), &[sources.to_vec()], &mut out);
         let wanted = |(peer, message)| match message {
-            PeerMessage::WantState { share, .. } => (peer, share),
+            PeerMessage::WantState { chunk, .. } => (peer, chunk),
             other => panic!("{other:?}"),
         };
         sent(&mut out).into_iter().map(wanted).collect()
     }
 
-    fn answer(resync: &mut Resync, now: Now, step: u64, (source, which): (Peer, Share)) {
-        let chunk = Chunk { at: at(step), which, digest: DIGEST, bytes: Bytes::new() };
+    fn answer(resync: &mut Resync, now: Now, step: u64, (source, which): (Peer, Chunk)) {
+        let chunk = ReceivedChunk { at: at(step), which, digest: DIGEST, bytes: Bytes::new() };
         resync.adapt_window(now, source.incarnation, 0, 4);
         resync.on_chunk(source.incarnation, chunk);
         assert!(resync.accounts_for_every_chunk());
@@ -394,7 +394,7 @@ mod tests {
 
     fn twelve_chunks() -> Resync {
         let (summed_bytes, state_bytes) = (4 << 20, 12 << 20);
-        let layout = Layout { summed_bytes, state_bytes, shares_max: 12, ..Layout::default() };
+        let layout = Layout { summed_bytes, state_bytes, chunks_max: 12, ..Layout::default() };
         Resync::new(ms(0), Step(7), &layout, &RunSpec::default(), 0)
     }
 
@@ -414,7 +414,7 @@ mod tests {
     #[test]
     fn a_source_that_never_answers_costs_one_timeout() {
         let sources = [peer(0), peer(1)];
-        let layout = Layout { state_bytes: 12 << 20, shares_max: 1000, ..Layout::default() };
+        let layout = Layout { state_bytes: 12 << 20, chunks_max: 1000, ..Layout::default() };
         let spec = RunSpec { link_mbit: 50, ..RunSpec::default() };
         let mut resync = Resync::new(ms(0), Step(7), &layout, &spec, 1);
         for now in (0..60).map(|heartbeats| ms(100 * heartbeats)) {

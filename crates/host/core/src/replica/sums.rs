@@ -148,7 +148,7 @@ impl Committed {
     }
 
     pub fn role(&self) -> StepRole {
-        let participants = &self.record.roster;
+        let participants = &self.record.participants;
         match self.voted_as.map(|slot| slot.group) {
             Some(own) if participants.iter().next() == Some(own) => StepRole::FirstParticipant,
             Some(own) if participants.contains(own) => StepRole::Participant,

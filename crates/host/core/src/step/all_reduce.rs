@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use spareline_protocol::{Epoch, GroupId, Now, PeerMessage, Round, Step};
+use spareline_protocol::{Generation, GroupId, Now, PeerMessage, Round, Step};
 
 use super::{adder::Adder, participants::Participants};
 use crate::{blocks::Blocks, io::Effect};
@@ -25,7 +25,7 @@ struct Sent {
 
 #[derive(Debug)]
 pub struct AllReduce {
-    generation: Epoch,
+    generation: Generation,
     step: Step,
     blocks: Blocks,
     /// The groups in the sum in ascending order, each with the index of the host that computes it.
@@ -49,7 +49,7 @@ impl AllReduce {
     pub fn new(round: &Round, hosts: &Participants, blocks: Blocks) -> Self {
         let parts = round.parts();
         Self {
-            generation: round.epoch,
+            generation: round.generation,
             step: round.step,
             blocks,
             parts: parts
@@ -232,7 +232,7 @@ impl AllReduce {
         for (block, group, payload) in self.own_parts(|host| host != hosts.me && to(host)) {
             let peer = hosts.peer(self.blocks.reducer(block));
             let (step, block) = (self.step, block as u32);
-            let message = PeerMessage::Part { epoch: self.generation, step, block, group };
+            let message = PeerMessage::Part { generation: self.generation, step, block, group };
             out.push(Effect::ToPeer { peer, message, payload });
         }
     }
@@ -241,7 +241,7 @@ impl AllReduce {
     fn send_sum(&self, hosts: &Participants, to: usize, block: usize, out: &mut Vec<Effect>) {
         if let Some(payload) = self.sum[block].clone() {
             let (step, block) = (self.step, block as u32);
-            let message = PeerMessage::Summed { epoch: self.generation, step, block };
+            let message = PeerMessage::Summed { generation: self.generation, step, block };
             out.push(Effect::ToPeer { peer: hosts.peer(to), message, payload });
         }
     }
@@ -260,7 +260,12 @@ mod tests {
     }
 
     fn part(group: u32) -> PeerMessage {
-        PeerMessage::Part { epoch: Epoch(1), step: Step(5), block: 0, group: GroupId(group) }
+        PeerMessage::Part {
+            generation: Generation(1),
+            step: Step(5),
+            block: 0,
+            group: GroupId(group),
+        }
     }
 
     #[test]

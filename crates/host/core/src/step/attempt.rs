@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Epoch, GroupId, Incarnation, Now, PeerMessage, Slot, Step, TroubleKind, Vote,
+    Generation, GroupId, Incarnation, Now, PeerMessage, Slot, Step, TroubleKind, Vote,
 };
 
 use super::{all_reduce::AllReduce, link_monitor::LinkMonitor, participants::Participants};
@@ -58,7 +58,7 @@ pub struct CastVote {
 #[derive(Debug)]
 pub struct Attempt {
     /// The generation and the step of the round.
-    pub round: (Epoch, Step),
+    pub round: (Generation, Step),
     hosts: Participants,
     /// The number of groups whose gradients make up the sum.
     group_count: u32,
@@ -79,7 +79,7 @@ impl Attempt {
             Exchange::BuiltIn(AllReduce::new(round, &hosts, blocks))
         };
         Some(Self {
-            round: (round.epoch, round.step),
+            round: (round.generation, round.step),
             group_count: round.parts().count() as u32,
             exchange,
             links: LinkMonitor::new(&hosts),

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Digest, Epoch, GroupId, Incarnation, Now, Peer, PeerMessage, Slot, Step, StepRecord,
+    Digest, Generation, GroupId, Incarnation, Now, Peer, PeerMessage, Slot, Step, StepRecord,
     TroubleKind, Vote,
 };
 
@@ -43,7 +43,7 @@ pub struct CurrentStep {
     /// What the runtime was last told with [`Effect::Exchanging`].
     holds_link: bool,
     /// A gradient is many frames, and its rejection needs only one line in the history.
-    last_rejected: Option<(Incarnation, Epoch, Step)>,
+    last_rejected: Option<(Incarnation, Generation, Step)>,
 }
 
 impl CurrentStep {
@@ -53,7 +53,7 @@ impl CurrentStep {
     }
 
     /// The round of the attempt.
-    pub fn round(&self) -> Option<(Epoch, Step)> {
+    pub fn round(&self) -> Option<(Generation, Step)> {
         self.attempt.as_ref().map(|attempt| attempt.round)
     }
 
@@ -115,7 +115,7 @@ impl CurrentStep {
     /// applies a sum that the log does not have.
     pub fn take_committed(&mut self, commit: &StepRecord) -> Option<(Slot, Sum)> {
         let is_committed =
-            |it: &mut Attempt| it.vote().is_some() && it.round == (commit.epoch, commit.step);
+            |it: &mut Attempt| it.vote().is_some() && it.round == (commit.generation, commit.step);
         let attempt = self.attempt.take_if(is_committed)?;
         Some((attempt.vote()?.slot, attempt.sum()?))
     }
@@ -204,7 +204,7 @@ impl CurrentStep {
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Computing)?;
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
         if let Some(part) = gradients.next_batch(view) {
-            let task = Task::Compute { step, part, crew: view.group()?.clone() };
+            let task = Task::Compute { step, part, members: view.group()?.clone() };
             return Some((Job::Compute(gradients.pass, part.group), task));
         }
         attempt.hand_to_trainer(now).then(|| {
@@ -233,7 +233,7 @@ impl CurrentStep {
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
         let took = gradients.took.unwrap_or_default();
         let vote = Vote {
-            epoch: generation,
+            generation,
             step,
             digest,
             norm_squared,
@@ -260,7 +260,7 @@ impl CurrentStep {
     ) -> Result<(), TroubleKind> {
         let Some(attempt) = &mut self.attempt else { return Ok(()) };
         if !attempt.receive(now, peer.incarnation, message, payload, out) {
-            self.reject(view, peer, (view.round.epoch, view.round.step), out);
+            self.reject(view, peer, (view.round.generation, view.round.step), out);
         } else if attempt.has_overflowed() {
             return Err(TroubleKind::Overflow);
         }
@@ -273,13 +273,13 @@ impl CurrentStep {
         &mut self,
         view: &ClusterView,
         peer: Peer,
-        (generation, step): (Epoch, Step),
+        (generation, step): (Generation, Step),
         out: &mut Vec<Effect>,
     ) {
         let is_survivor = view.participants().any(|participant| participant == peer);
         let gradient = (peer.incarnation, generation, step);
         if !is_survivor && self.last_rejected.replace(gradient) != Some(gradient) {
-            let why = "its gradient is from an epoch that has ended";
+            let why = "its gradient is from a generation that has ended";
             view.record(Record::Rejected { from: peer.incarnation, step, why }, out);
         }
     }
@@ -337,7 +337,7 @@ mod tests {
         assert_eq!(step.stage(), Some(Stage::Reducing));
         step.abort_round(&mut Vec::new());
 
-        view.round = spareline_protocol::Round { epoch: Epoch(2), ..round(&[0], 5) };
+        view.round = spareline_protocol::Round { generation: Generation(2), ..round(&[0], 5) };
         assert!(!work(&mut step, &view));
         assert_eq!(step.stage(), Some(Stage::Reduced));
     }
@@ -348,7 +348,10 @@ mod tests {
         work(&mut step, &view(&[0], 5));
         assert!(step.take_committed(&commit).is_none());
         step.cast_vote(SLOT, DIGEST, 0.0).unwrap();
-        assert!(step.take_committed(&StepRecord { epoch: Epoch(2), ..commit.clone() }).is_none());
+        assert!(
+            step.take_committed(&StepRecord { generation: Generation(2), ..commit.clone() })
+                .is_none()
+        );
         assert!(step.take_committed(&commit).is_some());
     }
 
@@ -356,7 +359,7 @@ mod tests {
     fn only_a_fenced_sender_is_recorded_and_only_once() {
         let (mut step, view, mut out) = (CurrentStep::default(), view(&[0, 1], 5), Vec::new());
         for sender in [1, 2, 2] {
-            step.reject(&view, peer(sender), (Epoch(0), Step(5)), &mut out);
+            step.reject(&view, peer(sender), (Generation(0), Step(5)), &mut out);
         }
         assert!(matches!(
             out[..],

@@ -19,7 +19,8 @@ pub struct Participants {
 impl Participants {
     /// Returns `None` unless the lane lists a host for every group of the round, and `me` is one.
     pub fn new(view: &ClusterView, me: GroupId) -> Option<Self> {
-        let hosts = view.round.roster.iter().map(|group| Some((group, view.lane_peer(group)?)));
+        let hosts =
+            view.round.participants.iter().map(|group| Some((group, view.lane_peer(group)?)));
         let hosts: Vec<_> = hosts.collect::<Option<_>>()?;
         let indices = hosts.iter().map(|(_, peer)| peer.incarnation).zip(0..).collect();
         Some(Self { me: hosts.iter().position(|&(group, _)| group == me)?, hosts, indices })

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use spareline_protocol::{Epoch, GroupId, GroupSet, RunSpec, Slot};
+use spareline_protocol::{Generation, GroupId, GroupSet, RunSpec, Slot};
 
 use crate::{blocks::Blocks, io::Effect, task::Layout, view::ClusterView};
 
@@ -13,7 +13,7 @@ use crate::{blocks::Blocks, io::Effect, task::Layout, view::ClusterView};
 pub struct Preconnect {
     /// The generation, the lane's version and the slot that the host last connected for. Its
     /// partners depend on nothing else.
-    done_for: Option<(Epoch, u64, Slot)>,
+    done_for: Option<(Generation, u64, Slot)>,
 }
 
 impl Preconnect {
@@ -21,9 +21,9 @@ impl Preconnect {
         let (Some(slot), Some(spec), lane) = (view.slot(), view.spec(), view.lane()) else {
             return;
         };
-        let current = Some((view.round.epoch, lane.version, slot));
+        let current = Some((view.round.generation, lane.version, slot));
         if self.done_for != current && lane.rank == slot.rank && !layout.own_exchange {
-            let partners = partners(slot, &view.round.roster, layout, spec).into_iter();
+            let partners = partners(slot, &view.round.participants, layout, spec).into_iter();
             out.push(Effect::Connect(partners.filter_map(|it| view.lane_peer(it)).collect()));
             self.done_for = current;
         }

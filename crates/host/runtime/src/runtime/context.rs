@@ -6,8 +6,8 @@ use bytes::Bytes;
 use spareline_host_core::{Event, Route};
 use spareline_net::{Network, Outbox};
 use spareline_node::Hooks;
-use spareline_protocol::{Down, Incarnation, Inspected, Peer, Refusal, RunId, Share};
-use spareline_store::Keeper;
+use spareline_protocol::{Chunk, Down, Incarnation, Inspected, Peer, Refusal, RunId};
+use spareline_store::ShardStore;
 use tokio::sync::{mpsc, oneshot};
 
 #[derive(Clone)]
@@ -17,7 +17,7 @@ pub(super) struct Context {
     pub peer: Peer,
     /// These two are set when the host joins the run.
     pub run: Arc<OnceLock<RunId>>,
-    pub keeper: Arc<OnceLock<Keeper>>,
+    pub shard_store: Arc<OnceLock<ShardStore>>,
     pub inputs: mpsc::Sender<Input>,
 }
 
@@ -62,7 +62,7 @@ pub(super) struct LinkKey {
 
 /// An operator's request for a chunk of the state. Dropping it answers that there is none.
 pub(super) struct Inspection {
-    pub chunk: Share,
+    pub chunk: Chunk,
     pub reply: oneshot::Sender<(Inspected, Bytes)>,
 }
 

@@ -9,8 +9,8 @@ use std::{
 use spareline_host_core::{Done, Effect, Event, Host as Machine, Record, Task};
 use spareline_net::{Connection, Frame};
 use spareline_node::{Folder, History, Moment};
-use spareline_protocol::{Ending, Mark, Now, PeerMessage, RunId, RunSpec};
-use spareline_store::{Keeper, KeeperEvent, keeper};
+use spareline_protocol::{Ending, LogId, Now, PeerMessage, RunId, RunSpec};
+use spareline_store::{ShardStore, ShardStoreEvent, shard_store};
 use tokio::{runtime::Handle, sync::mpsc::UnboundedSender, time::Instant};
 
 use super::{
@@ -22,7 +22,7 @@ use super::{
     routes::Routes,
     trainer::Trainer,
 };
-use crate::desk::Desk;
+use crate::task_queue::TaskQueue;
 
 pub(super) struct Driver {
     pub machine: Machine,
@@ -35,7 +35,7 @@ pub(super) struct Driver {
     pub peers: Peers,
     pub inbound: Inbound,
     pub trainer: Trainer,
-    pub desk: Arc<Desk>,
+    pub task_queue: Arc<TaskQueue>,
     pub history: History,
     pub log_id_file: LogIdFile,
     pub folder: Folder,
@@ -54,7 +54,7 @@ impl Driver {
                 match self.routes.on_news(route, serial, news) {
                     Ok(Some(event)) => self.handle(event),
                     Ok(None) => {}
-                    Err(refusal) => self.desk.end(Ending::Failed(refusal)),
+                    Err(refusal) => self.task_queue.end(Ending::Failed(refusal)),
                 }
             }
             Input::LinkLost { key, serial } => {
@@ -85,7 +85,7 @@ impl Driver {
 
     fn feed(&mut self, now: Now, event: Event) {
         let effects = self.machine.handle(now, event);
-        self.desk.show_group(self.machine.group());
+        self.task_queue.show_group(self.machine.group());
         for effect in effects {
             self.carry_out(effect);
         }
@@ -124,7 +124,7 @@ impl Driver {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Dial { coordinators, captain } => self.routes.keep(coordinators, captain),
+            Effect::Dial { coordinators, relay } => self.routes.keep(coordinators, relay),
             Effect::Coordinators(addresses) => self.pending.extend(self.routes.learn(addresses)),
             Effect::Up(route, up) => self.pending.extend(self.routes.send(route, &up)),
             Effect::ToMembers(members, down) => {
@@ -151,29 +151,32 @@ impl Driver {
                 self.trainer.assign(task);
             }
             Effect::Cancel => self.trainer.cancel(),
-            Effect::Snapshot(id, share) => self.trainer.snapshot(id, share),
-            Effect::Save(id, shard, leeway) => {
-                let draft = self.keeper().draft(shard, leeway);
-                self.trainer.save(id, shard.share, draft);
+            Effect::Snapshot(id, chunk) => self.trainer.snapshot(id, chunk),
+            Effect::Save(id, shard, save_budget) => {
+                let draft = self.shard_store().draft(shard, save_budget);
+                self.trainer.save(id, shard.chunk, draft);
             }
             Effect::Fetch(source) => {
                 if self.machine.is_loading() {
                     self.context.hooks.reach(Moment::Restore);
                 }
-                self.keeper().fetch(source);
+                self.shard_store().fetch(source);
             }
-            Effect::Chore(chore) => self.keeper().chore(chore),
+            Effect::StorageTask(storage_task) => self.shard_store().storage_task(storage_task),
             Effect::Joined(run, spec) => self.join(run, &spec),
-            Effect::Remember { mark, sync } => {
-                self.context.keeper.get().inspect(|keeper| keeper.note_log_index(mark.index));
-                self.log_id_file.remember(mark, sync);
+            Effect::Remember { log_id, sync } => {
+                self.context
+                    .shard_store
+                    .get()
+                    .inspect(|shard_store| shard_store.note_log_index(log_id.index));
+                self.log_id_file.remember(log_id, sync);
             }
-            Effect::Record(mark, record) => self.record(mark, &record),
+            Effect::Record(log_id, record) => self.record(log_id, &record),
             // A drill ends its hosts itself, once it has read the state that the run halted with.
             Effect::End(Ending::Failed(why)) if self.context.hooks.is_on() => {
                 tracing::error!(cause = why.cause, "this host has no more work");
             }
-            Effect::End(ending) => self.desk.end(ending),
+            Effect::End(ending) => self.task_queue.end(ending),
         }
     }
 
@@ -183,12 +186,12 @@ impl Driver {
             self.context.network.set_link_mbit(spec.link_mbit);
             self.peers.set_groups(spec.groups);
             self.log_id_file.join(run);
-            self.start_keeper(run, spec);
+            self.start_shard_store(run, spec);
         }
     }
 
-    fn start_keeper(&self, run: RunId, spec: &RunSpec) {
-        let config = keeper::Config {
+    fn start_shard_store(&self, run: RunId, spec: &RunSpec) {
+        let config = shard_store::Config {
             run,
             store: spec.store.clone(),
             dir: self.folder.path().to_owned(),
@@ -199,22 +202,22 @@ impl Driver {
         let local = self.local.clone();
         let on_event = move |event| {
             let _ = local.send(Local::Event(match event {
-                KeeperEvent::Fetched(id, bytes) => Event::Fetched(id, bytes),
-                KeeperEvent::Inventory(inventory) => Event::Inventory(inventory),
+                ShardStoreEvent::Fetched(id, bytes) => Event::Fetched(id, bytes),
+                ShardStoreEvent::Inventory(inventory) => Event::Inventory(inventory),
             }));
         };
-        self.context.keeper.get_or_init(|| Keeper::start(config, on_event));
+        self.context.shard_store.get_or_init(|| ShardStore::start(config, on_event));
     }
 
-    fn keeper(&self) -> &Keeper {
-        self.context.keeper.get().expect("`Joined` comes before any other use of the folder")
+    fn shard_store(&self) -> &ShardStore {
+        self.context.shard_store.get().expect("`Joined` comes before any other use of the folder")
     }
 
-    fn record(&mut self, mark: Mark, record: &Record) {
+    fn record(&mut self, log_id: LogId, record: &Record) {
         if matches!(record, Record::Restored { .. }) {
             self.context.hooks.reach(Moment::Restore);
         }
-        records::write(&self.history, mark, record, |peer| self.inbound.name_of(peer));
+        records::write(&self.history, log_id, record, |peer| self.inbound.name_of(peer));
     }
 }
 
@@ -241,7 +244,7 @@ impl Shortcut {
         driver.handle(Event::Done(done));
         driver.serve_inspections();
         if driver.wake_at() < alarm_at {
-            // If the network thread is gone, it has left an ending on the desk.
+            // If the network thread is gone, it has left an ending on the task queue.
             let _ = driver.local.send(Local::Event(Event::Wake));
         }
         Ok(())

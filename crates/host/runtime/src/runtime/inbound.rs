@@ -9,7 +9,7 @@ use std::{
 
 use spareline_host_core::{Event, MemberId};
 use spareline_net::{Connection, Frame, FrameReader, Greeting, Movers, Outbox, Purpose};
-use spareline_protocol::{Incarnation, Inspected, Peer, Refusal, RunId, Share};
+use spareline_protocol::{Chunk, Incarnation, Inspected, Peer, Refusal, RunId};
 use tokio::{sync::oneshot, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -76,8 +76,8 @@ impl Inbound {
             }
             Purpose::Inspect => drop(tokio::spawn(serve_inspector(context, connection))),
             Purpose::Shards => {
-                if let Some(keeper) = context.keeper.get().cloned() {
-                    tokio::spawn(async move { keeper.serve(connection).await });
+                if let Some(shard_store) = context.shard_store.get().cloned() {
+                    tokio::spawn(async move { shard_store.serve(connection).await });
                 }
             }
             // The listener refuses these, which are for coordinators.
@@ -144,7 +144,7 @@ async fn read_member(context: Context, member: MemberId, mut reader: FrameReader
 
 async fn serve_inspector(context: Context, mut connection: Connection) -> io::Result<()> {
     loop {
-        let chunk: Share = timeout(INSPECTOR_IDLE_MAX, connection.reader.recv()).await??;
+        let chunk: Chunk = timeout(INSPECTOR_IDLE_MAX, connection.reader.recv()).await??;
         let (reply, answer) = oneshot::channel();
         context.send(Input::Inspect(Inspection { chunk, reply })).await;
         match answer.await {

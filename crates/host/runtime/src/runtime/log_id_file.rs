@@ -14,17 +14,17 @@ use std::{
 
 use bytes::Buf;
 use spareline_node::Hooks;
-use spareline_protocol::{Mark, Refusal, RunId};
+use spareline_protocol::{LogId, Refusal, RunId};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
-const FILE_NAME: &str = "mark";
+const FILE_NAME: &str = "log_id";
 const RECORD_BYTES: usize = 32;
 
 pub(super) struct LogIdFile {
     file: Arc<File>,
     hooks: Hooks,
-    remembered: Option<(RunId, Mark)>,
+    remembered: Option<(RunId, LogId)>,
     failing: bool,
     sync_wanted: Arc<Notify>,
     _syncer: AbortOnDropHandle<()>,
@@ -55,27 +55,27 @@ impl LogIdFile {
         Ok(Self { file, hooks, remembered, failing: false, sync_wanted, _syncer: syncer })
     }
 
-    pub fn remembered(&self) -> Option<(RunId, Mark)> {
+    pub fn remembered(&self) -> Option<(RunId, LogId)> {
         self.remembered
     }
 
     pub fn join(&mut self, run: RunId) {
         if self.remembered.is_none_or(|(known, _)| known != run) {
-            self.write(run, Mark::default(), true);
+            self.write(run, LogId::default(), true);
         }
     }
 
-    pub fn remember(&mut self, mark: Mark, sync: bool) {
+    pub fn remember(&mut self, log_id: LogId, sync: bool) {
         if let Some((run, _)) = self.remembered {
-            self.write(run, mark, sync);
+            self.write(run, log_id, sync);
         }
     }
 
     /// A failed write is only logged, because a host with a bad disk can still train.
-    fn write(&mut self, run: RunId, mark: Mark, sync: bool) {
-        self.remembered = Some((run, mark));
+    fn write(&mut self, run: RunId, log_id: LogId, sync: bool) {
+        self.remembered = Some((run, log_id));
         let written =
-            self.hooks.check_disk().and_then(|()| self.file.write_all_at(&encode(run, mark), 0));
+            self.hooks.check_disk().and_then(|()| self.file.write_all_at(&encode(run, log_id), 0));
         match &written {
             Ok(()) if sync => self.sync_wanted.notify_one(),
             Err(error) if !self.failing => {
@@ -103,8 +103,8 @@ async fn keep_synced(file: Arc<File>, dir: PathBuf, wanted: Arc<Notify>) {
     }
 }
 
-fn encode(run: RunId, mark: Mark) -> [u8; RECORD_BYTES] {
-    let fields = [run.0, mark.term, mark.index].map(u64::to_le_bytes);
+fn encode(run: RunId, log_id: LogId) -> [u8; RECORD_BYTES] {
+    let fields = [run.0, log_id.term, log_id.index].map(u64::to_le_bytes);
     let checksum = u64::from(crc32fast::hash(fields.as_flattened()));
     let mut record = [0; RECORD_BYTES];
     record[..24].copy_from_slice(fields.as_flattened());
@@ -112,21 +112,21 @@ fn encode(run: RunId, mark: Mark) -> [u8; RECORD_BYTES] {
     record
 }
 
-fn decode(record: [u8; RECORD_BYTES]) -> Option<(RunId, Mark)> {
+fn decode(record: [u8; RECORD_BYTES]) -> Option<(RunId, LogId)> {
     let mut fields = &record[..];
     let run = RunId(fields.get_u64_le());
-    let mark = Mark { term: fields.get_u64_le(), index: fields.get_u64_le() };
-    (encode(run, mark) == record).then_some((run, mark))
+    let log_id = LogId { term: fields.get_u64_le(), index: fields.get_u64_le() };
+    (encode(run, log_id) == record).then_some((run, log_id))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const MARK: Mark = Mark { term: 3, index: 70 };
+    const MARK: LogId = LogId { term: 3, index: 70 };
 
     #[tokio::test]
-    async fn the_mark_outlives_a_restart_and_a_rejoin() {
+    async fn the_log_id_outlives_a_restart_and_a_rejoin() {
         let dir = tempfile::tempdir().unwrap();
         let open = || LogIdFile::open(dir.path(), Hooks::default()).unwrap();
         let mut file = open();

@@ -38,7 +38,8 @@ use self::{
     trainer::Trainer,
 };
 use crate::{
-    desk::Desk, error::no_resources, options::Options, progress::Progress, snapshotter::Snapshotter,
+    error::no_resources, options::Options, progress::Progress, snapshotter::Snapshotter,
+    task_queue::TaskQueue,
 };
 
 /// While this many inputs wait, the connections are not read.
@@ -50,7 +51,7 @@ pub(crate) struct Setup {
     pub options: Options,
     pub model: Model,
     pub snapshotter: Arc<dyn Snapshotter>,
-    pub desk: Arc<Desk>,
+    pub task_queue: Arc<TaskQueue>,
     pub progress: Progress,
     pub local: UnboundedSender<Local>,
     pub local_inbox: UnboundedReceiver<Local>,
@@ -72,7 +73,7 @@ pub(crate) struct Runtime {
 
 impl Runtime {
     pub async fn start(setup: Setup) -> Result<Self, Refusal> {
-        let Setup { options, model, snapshotter, desk, progress, local, local_inbox } = setup;
+        let Setup { options, model, snapshotter, task_queue, progress, local, local_inbox } = setup;
         let credentials = options.credentials.as_deref();
         let security = Security::from_flags(credentials, Role::Host, options.insecure_network)?;
         let network = Network::new(&options.name, security);
@@ -89,17 +90,18 @@ impl Runtime {
         let folder = Folder::open(&options.dir, spareline_node::Owner::Host)?;
         let history = History::open(options.history.as_deref())?;
         if options.leave_on_sigterm {
-            leave_on_sigterm(local.clone(), desk.clone()).map_err(no_resources)?;
+            leave_on_sigterm(local.clone(), task_queue.clone()).map_err(no_resources)?;
         }
         let hooks = Hooks::connect(options.hooks.as_deref(), &options.name, Some(peer)).await?;
         network.obey(&hooks);
         let log_id_file = LogIdFile::open(folder.path(), hooks.clone())?;
 
-        let Options { name, domain, run_name, wish, last_step, coordinators, .. } = options;
+        let Options { name, domain, run_name, placement_hint, last_step, coordinators, .. } =
+            options;
         tracing::info!(name, domain, %address, "looking for the leader");
-        let identity = Identity { name, domain, run_name, peer, wish, last_step };
+        let identity = Identity { name, domain, run_name, peer, placement_hint, last_step };
         let (inputs, inbox) = mpsc::channel(INBOX_MAX);
-        let context = Context { network, hooks, peer, run, keeper: Arc::default(), inputs };
+        let context = Context { network, hooks, peer, run, shard_store: Arc::default(), inputs };
         let driver = Driver {
             machine: Machine::new(Config { identity, model, remembered: log_id_file.remembered() }),
             started: Instant::now(),
@@ -107,10 +109,10 @@ impl Runtime {
             routes: Routes::new(context.clone(), coordinators),
             peers: Peers::new(context.clone(), options.lane_threads),
             inbound: Inbound::new(context.clone()),
-            trainer: Trainer::new(desk.clone(), progress, snapshotter, local.clone()),
+            trainer: Trainer::new(task_queue.clone(), progress, snapshotter, local.clone()),
             context,
             local,
-            desk,
+            task_queue,
             history,
             log_id_file,
             folder,
@@ -162,14 +164,17 @@ fn lock(driver: &Mutex<Driver>) -> MutexGuard<'_, Driver> {
     driver.lock().expect("a state machine that has panicked on another thread must not go on")
 }
 
-fn leave_on_sigterm(local: UnboundedSender<Local>, desk: Arc<Desk>) -> std::io::Result<()> {
+fn leave_on_sigterm(
+    local: UnboundedSender<Local>,
+    task_queue: Arc<TaskQueue>,
+) -> std::io::Result<()> {
     let mut sigterm = signal(SignalKind::terminate())?;
     tokio::spawn(async move {
         sigterm.recv().await;
         tracing::info!("asked to stop: handing over to a spare first (a second signal skips that)");
         let _ = local.send(Local::Event(Event::Leave));
         sigterm.recv().await;
-        desk.end(Ending::Relieved);
+        task_queue.end(Ending::Relieved);
     });
     Ok(())
 }

@@ -2,11 +2,11 @@
 
 use spareline_host_core::Record;
 use spareline_node::{Event, History};
-use spareline_protocol::{Incarnation, Mark, Slot};
+use spareline_protocol::{Incarnation, LogId, Slot};
 
 pub(super) fn write(
     history: &History,
-    mark: Mark,
+    log_id: LogId,
     record: &Record,
     name_of: impl FnOnce(Incarnation) -> String,
 ) {
@@ -34,5 +34,5 @@ pub(super) fn write(
             Event::Rejected { from: &name, step, why }
         }
     };
-    history.record(mark.index, event);
+    history.record(log_id.index, event);
 }

@@ -127,7 +127,7 @@ impl Routes {
         });
         let relay = self.relay.zip(self.context.run.get()).map(|(relay, &run)| {
             let call = Introduction { run, from: self.context.peer, to: relay.incarnation };
-            (Route::Captain(relay), (relay.address.to_string(), Purpose::Relay(call)))
+            (Route::Relay(relay), (relay.address.to_string(), Purpose::Relay(call)))
         });
         coordinators.filter(|(route, _)| !self.aliases.contains(route)).chain(relay).collect()
     }

@@ -11,15 +11,17 @@ use std::{
 
 use anyhow::{bail, ensure};
 use spareline_host_core::{Event, Snapshot, SnapshotId, Task, TaskProgress};
-use spareline_protocol::{Ending, Inspected, Share, StateId};
+use spareline_protocol::{Chunk, Ending, Inspected, StateId};
 use spareline_store::{
-    keeper::Draft,
+    shard_store::Draft,
     snapshot::{Label, Sink, in_memory},
 };
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::context::{Inspection, Local};
-use crate::{desk::Desk, error::no_resources, progress::Progress, snapshotter::Snapshotter};
+use crate::{
+    error::no_resources, progress::Progress, snapshotter::Snapshotter, task_queue::TaskQueue,
+};
 
 const INSPECTIONS_MAX: usize = 16;
 
@@ -27,7 +29,7 @@ const INSPECTIONS_MAX: usize = 16;
 type Order = Box<dyn FnOnce(&dyn Snapshotter) -> Local + Send>;
 
 pub(super) struct Trainer {
-    desk: Arc<Desk>,
+    task_queue: Arc<TaskQueue>,
     progress: Progress,
     last_sample: TaskProgress,
     snapshotter: Arc<dyn Snapshotter>,
@@ -44,13 +46,13 @@ pub(super) struct Trainer {
 
 impl Trainer {
     pub fn new(
-        desk: Arc<Desk>,
+        task_queue: Arc<TaskQueue>,
         progress: Progress,
         snapshotter: Arc<dyn Snapshotter>,
         local: UnboundedSender<Local>,
     ) -> Self {
         Self {
-            desk,
+            task_queue,
             progress,
             last_sample: TaskProgress::default(),
             snapshotter,
@@ -72,7 +74,7 @@ impl Trainer {
         if self.is_changing && self.is_inspected {
             self.deferred = Some((task, false));
         } else {
-            self.desk.assign(task, false);
+            self.task_queue.assign(task, false);
         }
     }
 
@@ -86,7 +88,7 @@ impl Trainer {
     pub fn cancel(&mut self) {
         match &mut self.deferred {
             Some((_, cancelled)) => *cancelled = true,
-            None => self.desk.cancel(),
+            None => self.task_queue.cancel(),
         }
     }
 
@@ -94,11 +96,11 @@ impl Trainer {
         self.is_changing = false;
     }
 
-    pub fn snapshot(&mut self, id: SnapshotId, chunk: Share) {
+    pub fn snapshot(&mut self, id: SnapshotId, chunk: Chunk) {
         self.order(Box::new(move |state| Local::Event(Event::Snapshot(id, whole(state, chunk)))));
     }
 
-    pub fn save(&mut self, id: SnapshotId, chunk: Share, mut draft: Draft) {
+    pub fn save(&mut self, id: SnapshotId, chunk: Chunk, mut draft: Draft) {
         self.order(Box::new(move |state| {
             let is_copied = copy(state, chunk, &mut draft).map(|label| draft.finish(label)).is_ok();
             Local::Event(Event::Saved(id, is_copied))
@@ -114,7 +116,7 @@ impl Trainer {
     pub fn inspected(&mut self) {
         self.is_inspected = false;
         if let Some((task, cancelled)) = self.deferred.take() {
-            self.desk.assign(task, cancelled);
+            self.task_queue.assign(task, cancelled);
         }
     }
 
@@ -147,7 +149,7 @@ impl Trainer {
             if let Err(error) =
                 std::thread::Builder::new().name("spareline-copy".into()).spawn(work)
             {
-                self.desk.end(Ending::Failed(no_resources(error)));
+                self.task_queue.end(Ending::Failed(no_resources(error)));
             }
             orders
         });
@@ -156,11 +158,11 @@ impl Trainer {
     }
 }
 
-fn whole(state: &dyn Snapshotter, chunk: Share) -> Option<Snapshot> {
+fn whole(state: &dyn Snapshotter, chunk: Chunk) -> Option<Snapshot> {
     in_memory(|sink| copy(state, chunk, sink)).ok()
 }
 
-fn copy(state: &dyn Snapshotter, chunk: Share, sink: &mut dyn Sink) -> anyhow::Result<Label> {
+fn copy(state: &dyn Snapshotter, chunk: Chunk, sink: &mut dyn Sink) -> anyhow::Result<Label> {
     // The chunk was named by a peer or an operator.
     ensure!(chunk.index < chunk.of, "there is no such chunk");
     // A panic is caught, because an unanswered order would hold up the next update forever.

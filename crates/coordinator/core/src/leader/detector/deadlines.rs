@@ -11,7 +11,7 @@ use spareline_protocol::{Activity, Blocker, GroupId, GroupSet, HostId, HostPhase
 use super::{Severity, Suspicion};
 use crate::{
     leader::{View, copies::Copies, timing::median},
-    ledger::{Cause, Evidence},
+    run_state::{Cause, Evidence},
 };
 
 /// A host may take this many times as long as its peers over any phase other than `Compute`.
@@ -58,7 +58,7 @@ impl Deadline {
                 (None, timeouts.catch_up + step + margin)
             }
             HostPhase::Idle | HostPhase::Resync | HostPhase::Reduce => (None, step + margin),
-            HostPhase::Snapshot => (None, step + margin + (step / 2).max(view.patience)),
+            HostPhase::Snapshot => (None, step + margin + (step / 2).max(view.heartbeat_timeout)),
             // The quickest peer counts, as so large a factor would multiply any delay of the others.
             HostPhase::Init => {
                 let times: Vec<_> = peer_times.collect();
@@ -91,27 +91,29 @@ impl Deadline {
 
 /// Finds the participants that keep the step from finishing.
 pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
-    let (ledger, step) = (view.ledger, view.timing().step.get());
+    let (run_state, step) = (view.run_state, view.timing().step.get());
     // A replay may have fewer batches than groups, and a group without one is no measure.
-    let working: GroupSet = ledger.round().parts().map(|(_, by)| by).collect();
+    let working: GroupSet = run_state.round().parts().map(|(_, by)| by).collect();
     let time = |host| {
         view.activity(host).times.get(HostPhase::Compute).filter(|_| view.has_gradient(host))
     };
     let finished = working.iter().filter(|&group| view.has_gradients(group));
-    let times: Vec<_> = finished.filter_map(|it| view.crew(it).filter_map(time).max()).collect();
-    let hosts = || working.iter().flat_map(|group| view.crew(group));
+    let times: Vec<_> = finished.filter_map(|it| view.members(it).filter_map(time).max()).collect();
+    let hosts = || working.iter().flat_map(|group| view.members(group));
     let compute = median(times.iter().copied()).or_else(|| median(hosts().filter_map(time)));
     let is_blocked = |host| view.activity(host).waits_for == Some(Blocker::Collective);
     let is_comparable = compute.is_some() || !step.is_zero() && hosts().any(is_blocked);
 
-    for group in ledger.roster().iter() {
-        out.extend(view.crew(group).filter_map(|host| check_abort(view, host, view.patience)));
+    for group in run_state.participants().iter() {
+        out.extend(
+            view.members(group).filter_map(|host| check_abort(view, host, view.heartbeat_timeout)),
+        );
         if is_comparable {
             let margin = margin(view, group, compute, times.len(), working.len());
             let is_pending =
                 |&it: &_| !view.has_gradient(it) || view.activity(it).phase == HostPhase::GradNorm;
             let ranks = view
-                .crew(group)
+                .members(group)
                 .filter(is_pending)
                 .map(|it| Deadline::new(view, it, compute, margin));
             out.extend(check_group(view, ranks, Severity::Blocking, Cause::Late));
@@ -119,7 +121,7 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     }
     // A lone group has no peer to be compared with. If it cannot apply the last step, only a
     // restore can help, and that needs the run to pause. The first update may be compiling.
-    if ledger.roster().len() == 1 && !ledger.step_time().is_zero() {
+    if run_state.participants().len() == 1 && !run_state.step_time().is_zero() {
         out.extend(view.workers().filter_map(|(_, host)| check_last_copy(view, host)));
     }
 }
@@ -133,48 +135,56 @@ fn margin(
     finished: usize,
     total: usize,
 ) -> Duration {
-    let (ledger, timing, timeouts) = (view.ledger, view.timing(), view.timeouts());
+    let (run_state, timing, timeouts) = (view.run_state, view.timing(), view.timeouts());
     let step = timing.step.get().max(compute.unwrap_or_default());
     let spread = timing.spread.largest().map(|most| (most * 3 / 2).max(timing.spread.get() * 3));
     let long = match finished {
         // Every group may be running code that the script has not declared.
         0 if compute.is_none() && total > 1 => return timeouts.user_code,
         0 => return timeouts.no_peers + step * 10,
-        _ if finished * 2 < total => view.patience * 2 + (step * 3).min(timeouts.late_max),
-        _ => spread.map_or(step, |it| it.max(step / 2)).min(timeouts.late_max).max(view.patience),
+        _ if finished * 2 < total => view.heartbeat_timeout * 2 + (step * 3).min(timeouts.late_max),
+        _ => spread
+            .map_or(step, |it| it.max(step / 2))
+            .min(timeouts.late_max)
+            .max(view.heartbeat_timeout),
     };
-    let is_settled = ledger.steps().groups(ledger.position()).is_some_and(|it| it.contains(group));
+    let is_settled =
+        run_state.steps().groups(run_state.position()).is_some_and(|it| it.contains(group));
     let mut margin = long;
     if let Some(spread) = spread.filter(|_| finished * 4 >= total * 3 && is_settled) {
         // An evicted group misses about two steps, so waiting for it is worth that much.
         let worth = (step * 2 / total as u32).max(spread);
         // The report that shows the lateness may take one heartbeat interval more.
-        let floor = timing.blocking_timeout.saturating_sub(ledger.spec().heartbeat());
+        let floor = timing.blocking_timeout.saturating_sub(run_state.spec().heartbeat());
         margin = margin.min(worth.max(step / 4).max(floor));
         // A host that was never at fault keeps its slot when it is evicted for lateness.
-        if finished + 1 == total && view.crew(group).all(|host| view.failures(host) == 0) {
+        if finished + 1 == total && view.members(group).all(|host| view.failures(host) == 0) {
             margin = margin.min(worth.max(step / 8).max(timing.grace(group)));
         }
     }
     // Hosts that replace each other within one step get longer each time, until one finishes.
     let retries = (timing.admissions + timing.redos).saturating_sub(1);
     let doubled = margin * (1 << retries.min(DOUBLINGS_MAX));
-    doubled.min(timeouts.late_max).max(margin) + timeouts.first_step * ledger.is_loading().into()
+    doubled.min(timeouts.late_max).max(margin) + timeouts.first_step * run_state.is_loading().into()
 }
 
 /// Finds the hosts that keep a group outside the run from returning, and replacements that stall.
 pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
-    let seating = view.ledger.seating();
+    let assignments = view.run_state.assignments();
     let stall = view.timeouts().stall + view.timing().step.get() * 2;
     // A host that was evicted for lateness is most likely stuck in the task that made it late.
-    let was_late = |host| matches!(seating.host(host).blamed, Some(Cause::Late | Cause::Hung));
+    let was_late = |host| matches!(assignments.host(host).blamed, Some(Cause::Late | Cause::Hung));
     let deadline = |host| match view.activity(host).phase {
-        HostPhase::Update if was_late(host) => Deadline::new(view, host, None, view.patience),
+        HostPhase::Update if was_late(host) => {
+            Deadline::new(view, host, None, view.heartbeat_timeout)
+        }
         _ => Deadline::new(view, host, None, backed_off(view, host, stall)),
     };
     let absent = view.absent_groups();
-    let hosts =
-        absent.clone().flat_map(|it| view.crew(it)).chain(seating.understudies().values().copied());
+    let hosts = absent
+        .clone()
+        .flat_map(|it| view.members(it))
+        .chain(assignments.replacements().values().copied());
     let mut stalled = Vec::new();
     for host in hosts.filter(|&host| view.is_alive(host)) {
         let activity = view.activity(host);
@@ -185,15 +195,19 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
                 stalled.extend(check_abort(
                     view,
                     host,
-                    if is_worth_it { stall } else { view.patience },
+                    if is_worth_it { stall } else { view.heartbeat_timeout },
                 ));
             }
             HostPhase::Idle | HostPhase::Compute | HostPhase::Reduce if view.is_current(host) => {}
-            phase if phase != HostPhase::Rendezvous && activity.elapsed > view.patience => {
+            phase
+                if phase != HostPhase::Rendezvous && activity.elapsed > view.heartbeat_timeout =>
+            {
                 let it = deadline(host);
                 let usual = it.peers_took.filter(|_| phase == HostPhase::Init);
-                let race =
-                    usual.map(|took| Deadline { limit: took * PEER_FACTOR + view.patience, ..it });
+                let race = usual.map(|took| Deadline {
+                    limit: took * PEER_FACTOR + view.heartbeat_timeout,
+                    ..it
+                });
                 stalled
                     .extend(it.is_missed().then(|| it.suspicion(Severity::Failed, Cause::Hung, 0)));
                 out.extend(
@@ -204,15 +218,18 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
             _ => {}
         }
     }
-    for group in absent.filter(|&group| view.crew(group).any(|host| view.is_in_rendezvous(host))) {
-        let version = Some(seating.crew_version(group));
-        let ranks = view.crew(group).filter(|&host| view.session(host).report.warm_for != version);
+    for group in absent.filter(|&group| view.members(group).any(|host| view.is_in_rendezvous(host)))
+    {
+        let version = Some(assignments.group_version(group));
+        let ranks =
+            view.members(group).filter(|&host| view.session(host).report.ready_for != version);
         stalled.extend(check_group(view, ranks.map(deadline), Severity::Failed, Cause::Hung));
     }
     // Replacing a host achieves nothing unless its successor can get the state from another.
     let copies = LazyCell::new(|| Copies::of(view));
-    let has_source =
-        |host| seating.host(host).role.place().is_some_and(|it| copies.has_other(it.rank, host));
+    let has_source = |host| {
+        assignments.host(host).role.place().is_some_and(|it| copies.has_other(it.rank, host))
+    };
     out.extend(stalled.into_iter().filter(|it| has_source(it.fault.host)));
 }
 
@@ -231,7 +248,7 @@ fn check_group(
 ) -> Vec<Suspicion> {
     // A rank that has just finished may be the one that kept the others waiting until now.
     let is_just_released = |&Deadline { host, activity, limit, .. }: &Deadline| {
-        let mut group = view.group(host).into_iter().flat_map(|group| view.crew(group));
+        let mut group = view.group(host).into_iter().flat_map(|group| view.members(group));
         activity.elapsed.saturating_sub(activity.blocked) <= limit
             && group
                 .any(|mate| view.session(host).heard_at < view.session(mate).finished_at + limit)
@@ -269,7 +286,7 @@ fn guilt(view: View, rank: &Deadline) -> impl Ord + use<> {
         elapsed.saturating_sub(blocked) > rank.limit,
         Reverse(u64::from(collectives) * 1_000_000 / u64::from(expected)),
         // Without any sign, the rank that has been there longest goes, so that each gets its turn.
-        Reverse(view.session(rank.host).seated_at),
+        Reverse(view.session(rank.host).assigned_at),
     )
 }
 
@@ -289,12 +306,12 @@ fn check_abort(view: View, host: HostId, limit: Duration) -> Option<Suspicion> {
 /// out. Its state then no longer counts as a copy that could prevent a restore.
 pub fn check_last_copy(view: View, host: HostId) -> Option<Suspicion> {
     let (activity, limit) =
-        (view.activity(host), view.timeouts().outage + view.ledger.step_time() * 3);
+        (view.activity(host), view.timeouts().outage + view.run_state.step_time() * 3);
     let is_waiting = activity.waits_for == Some(Blocker::Peers)
         || matches!(activity.phase, HostPhase::Idle | HostPhase::UserCode);
     let is_stuck =
         activity.cancelled_for.map_or(!is_waiting && activity.elapsed > limit, |it| it > limit);
-    let is_behind = view.holding(host).is_some_and(|held| held.step < view.ledger.position());
+    let is_behind = view.holding(host).is_some_and(|held| held.step < view.run_state.position());
     let deadline = Deadline { host, activity, limit, peers_took: None };
     (is_stuck && is_behind).then(|| deadline.suspicion(Severity::Failed, Cause::Hung, 0))
 }
@@ -303,13 +320,17 @@ pub fn check_last_copy(view: View, host: HostId) -> Option<Suspicion> {
 pub fn is_busy(view: View, host: HostId) -> bool {
     let Activity { phase, elapsed, .. } = view.session(host).report.activity;
     let times = view.workers().filter_map(|(_, it)| view.activity(it).times.get(phase));
-    phase != HostPhase::Idle && elapsed > view.patience + median(times).unwrap_or_default()
+    phase != HostPhase::Idle && elapsed > view.heartbeat_timeout + median(times).unwrap_or_default()
 }
 
 /// What the hosts with the same rank in the other groups have reported.
 fn lane<'a>(view: View<'a>, host: HostId) -> impl Iterator<Item = &'a Activity> {
-    let seating = view.ledger.seating();
-    let lane =
-        seating.host(host).role.place().into_iter().flat_map(|it| seating.lane_hosts(it.rank));
+    let assignments = view.run_state.assignments();
+    let lane = assignments
+        .host(host)
+        .role
+        .place()
+        .into_iter()
+        .flat_map(|it| assignments.lane_hosts(it.rank));
     lane.filter(move |&peer| peer != host).map(move |peer| &view.session(peer).report.activity)
 }

@@ -7,7 +7,7 @@ use spareline_protocol::{Activity, Blocker, HostId, HostPhase, TroubleKind};
 use super::{Severity, Suspicion};
 use crate::{
     leader::View,
-    ledger::{Cause, Evidence, FaultRecord},
+    run_state::{Cause, Evidence, FaultRecord},
 };
 
 /// Pairs of hosts, each pair in both orders.
@@ -15,10 +15,10 @@ type Links = BTreeSet<(HostId, HostId)>;
 
 /// Suspects as few hosts as will leave no broken link that a step or a collective needs.
 pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
-    let (ledger, timing) = (view.ledger, view.timing());
+    let (run_state, timing) = (view.run_state, view.timing());
     // A trainer that reduces gradients itself, as over NCCL, can fail without naming a peer. It is
     // suspected if it fails again after the reduction was redone.
-    if timing.redos > 0 && view.now >= timing.round_began_at + view.patience * 2 {
+    if timing.redos > 0 && view.now >= timing.round_began_at + view.heartbeat_timeout * 2 {
         let (cause, evidence) = (Cause::TrainerFailed, Evidence::GaveUp { redos: timing.redos });
         let quitters = view.workers().filter(|&(_, host)| has_given_up(view, host));
         out.extend(
@@ -28,11 +28,12 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
 
     let (mut needed, mut known) = broken_links(view);
     // If the wrong end of a link was evicted, the other end turns up in a second broken link.
-    let age =
-        |after: u64| timing.step.get().mul_f64(ledger.committed().0.saturating_sub(after) as f64);
+    let age = |after: u64| {
+        timing.step.get().mul_f64(run_state.committed().0.saturating_sub(after) as f64)
+    };
     let recent =
         |it: &&FaultRecord| !needed.is_empty() && age(it.after.0) < view.timeouts().link_memory;
-    for record in ledger.faults().iter().rev().take_while(recent) {
+    for record in run_state.faults().iter().rev().take_while(recent) {
         if let Evidence::BrokenLink { peer, .. } = record.fault.evidence {
             known.extend([(record.fault.host, peer), (peer, record.fault.host)]);
         }
@@ -40,7 +41,7 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     let mut counts = BTreeMap::<HostId, u32>::new();
     known.union(&needed).for_each(|&(end, _)| *counts.entry(end).or_default() += 1);
     let guilt = |&(host, _): &(HostId, HostId)| {
-        let mut group = view.group(host).into_iter().flat_map(|group| view.crew(group));
+        let mut group = view.group(host).into_iter().flat_map(|group| view.members(group));
         // A group that does not hear the leader, or still owes its gradient, is no loss.
         let is_deaf = group.clone().any(|mate| view.session(mate).report.deaf);
         let is_unfinished = group.any(|mate| !view.has_gradient(mate));
@@ -49,7 +50,7 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     };
     while let Some((host, peer)) = needed.iter().copied().max_by_key(guilt) {
         needed.retain(|&(a, b)| ![view.group(a), view.group(b)].contains(&view.group(host)));
-        let peer_slot = ledger.seating().host(peer).slot();
+        let peer_slot = run_state.assignments().host(peer).slot();
         let evidence = Evidence::BrokenLink { peer, peer_slot, broken_links: counts[&host] };
         let severity = if view.participates(host) { Severity::Blocking } else { Severity::Failed };
         out.push(Suspicion::new(severity, host, Cause::Unreachable, evidence));
@@ -60,22 +61,22 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
 /// shown. Only hosts that the leader hears count, because a silent host explains itself.
 fn broken_links(view: View) -> (Links, Links) {
     let is_heard = |&host: &HostId| {
-        view.is_alive(host) && view.session(host).silent_for(view.now) < view.patience / 2
+        view.is_alive(host) && view.session(host).silent_for(view.now) < view.heartbeat_timeout / 2
     };
-    let find = |&peer| view.ledger.seating().incarnated(peer).filter(is_heard);
+    let find = |&peer| view.run_state.assignments().incarnated(peer).filter(is_heard);
     let (mut needed, mut known) = (Links::new(), Links::new());
-    for host in view.ledger.spec().group_ids().flat_map(|it| view.crew(it)).filter(is_heard) {
+    for host in view.run_state.spec().group_ids().flat_map(|it| view.members(it)).filter(is_heard) {
         let (activity, unanswered) = (view.activity(host), &view.session(host).report.unanswered);
         for (peer, silence) in unanswered.iter().filter_map(|(it, time)| Some((find(it)?, *time))) {
             let is_needed = activity.waits_for == Some(Blocker::Collective)
                 && view.group(peer) == view.group(host)
-                && silence > view.start_up_allowance().max(view.patience * 2);
+                && silence > view.start_up_allowance().max(view.heartbeat_timeout * 2);
             if is_needed { &mut needed } else { &mut known }.extend([(host, peer), (peer, host)]);
         }
         // A complaint counts once the host has waited long enough for the pings to show more.
         if let Some(TroubleKind::Unreachable { peers }) = view.trouble(host)
             && view.participates(host)
-            && activity.elapsed >= view.start_up_allowance().max(view.patience)
+            && activity.elapsed >= view.start_up_allowance().max(view.heartbeat_timeout)
         {
             let peers = peers.iter().filter_map(find).filter(|&peer| view.participates(peer));
             needed.extend(peers.flat_map(|peer| [(host, peer), (peer, host)]));
@@ -95,7 +96,7 @@ pub fn is_reduction_stalled(view: View) -> bool {
     // A reduction that has failed can be redone soon. One that may just be slow gets longer.
     let usual = timing.step.get().saturating_sub(timing.slowest.get());
     let limit = match view.workers().any(|(_, host)| has_given_up(view, host)) {
-        true => view.patience * (2 << timing.redos.min(2)),
+        true => view.heartbeat_timeout * (2 << timing.redos.min(2)),
         false => (view.timeouts().reduce + usual * 3) * (1 << timing.redos.min(8)),
     };
     let is_stalled = |host| {

@@ -17,7 +17,7 @@ pub(super) use self::{
     stragglers::Stragglers,
 };
 use super::{Presence, View};
-use crate::ledger::{Cause, Evidence, Fault};
+use crate::run_state::{Cause, Evidence, Fault};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Suspicion {
@@ -49,8 +49,8 @@ impl Suspicion {
 
 pub(super) fn detect(view: View, stragglers: &Stragglers) -> Vec<Suspicion> {
     let mut suspicions = Vec::new();
-    for group in view.ledger.spec().group_ids() {
-        let mut found: Vec<_> = view.crew(group).filter_map(|it| check_host(view, it)).collect();
+    for group in view.run_state.spec().group_ids() {
+        let mut found: Vec<_> = view.members(group).filter_map(|it| check_host(view, it)).collect();
         // When a host dies, the collectives of its group break, and hosts that it relayed fall
         // silent. Those hosts are not at fault.
         if found.iter().any(|it| it.fault.cause == Cause::Closed) {
@@ -69,8 +69,8 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
     let (session, timing, participates) =
         (view.session(host), view.timing(), view.participates(host));
     let is_group_alive =
-        || view.group(host).is_some_and(|it| view.crew(it).all(|h| view.is_alive(h)));
-    let is_any_finite = || view.ledger.spec().group_ids().any(|group| view.has_gradients(group));
+        || view.group(host).is_some_and(|it| view.members(it).all(|h| view.is_alive(h)));
+    let is_any_finite = || view.run_state.spec().group_ids().any(|group| view.has_gradients(group));
     let fact = match (view.presence(host), view.trouble(host)) {
         (Presence::Closed, _) if participates => Some(Cause::Closed),
         (Presence::Alive, Some(TroubleKind::Corrupt)) => Some(Cause::Corrupt),
@@ -93,8 +93,11 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
 
     // Until the step is overdue, waiting for a silent participant costs nothing, so it gets longer.
     let is_overdue = view.now >= timing.step_began_at + timing.step.get();
-    let limits =
-        if is_overdue { [view.patience, timing.blocking_timeout] } else { [view.patience * 2; 2] };
+    let limits = if is_overdue {
+        [view.heartbeat_timeout, timing.blocking_timeout]
+    } else {
+        [view.heartbeat_timeout * 2; 2]
+    };
     let observed = session.silent_for(view.now);
     for (severity, limit) in [Severity::Failed, Severity::Blocking].into_iter().zip(limits) {
         let limit = limit.max(view.start_up_allowance());
@@ -109,7 +112,7 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
     }
 
     let (severity, limit) = match participates {
-        true => (Severity::Blocking, view.patience),
+        true => (Severity::Blocking, view.heartbeat_timeout),
         false => (Severity::Failed, view.timeouts().stall),
     };
     let observed = session.heard_at.saturating_sub(session.hearing_at);

@@ -11,7 +11,7 @@ use crate::{
         ballot::Ballot,
         timing::{TimingStats, median},
     },
-    ledger::{Cause, Evidence, Ledger},
+    run_state::{Cause, Evidence, RunState},
 };
 
 /// A straggler is slow in this many steps in a row.
@@ -32,12 +32,13 @@ struct Streak {
 
 impl Stragglers {
     /// Records the times in a complete ballot, here and in `timing`.
-    pub fn record(&mut self, ledger: &Ledger, ballot: &Ballot, timing: &mut TimingStats) {
+    pub fn record(&mut self, run_state: &RunState, ballot: &Ballot, timing: &mut TimingStats) {
         // A replay deals out work unevenly.
-        if ledger.position() < ledger.committed() {
+        if run_state.position() < run_state.committed() {
             return;
         }
-        let groups: Vec<_> = ledger.roster().iter().filter_map(|it| ballot.slowest(it)).collect();
+        let groups: Vec<_> =
+            run_state.participants().iter().filter_map(|it| ballot.slowest(it)).collect();
         let times = groups.iter().map(|&(_, took)| took);
         let peers_took = median(times.clone()).unwrap_or_default();
         let longest = times.max().unwrap_or_default();
@@ -48,8 +49,9 @@ impl Stragglers {
         let step = timing.step.get().saturating_sub(timing.spread.get()).max(peers_took);
         let pays_from = step / (groups.len() as u32 - 1).max(1);
         let limit =
-            peers_took + pays_from.max(peers_took / 4).max(ledger.spec().timeouts.straggler_min);
-        let senders: Vec<_> = ledger.spec().ranks().filter_map(|it| ballot.laggard(it)).collect();
+            peers_took + pays_from.max(peers_took / 4).max(run_state.spec().timeouts.straggler_min);
+        let senders: Vec<_> =
+            run_state.spec().ranks().filter_map(|it| ballot.laggard(it)).collect();
         let earlier = std::mem::take(&mut self.0);
         for (slot, computed) in groups {
             // A slow link delays the step as a slow processor does, but only receivers can see it.
@@ -59,7 +61,7 @@ impl Stragglers {
             // Where ranks wait for each other, the slowest rank makes them all send late.
             let slowest = if computed > limit { slot } else { last_sent.0 };
             let took = computed.max(last_sent.1);
-            let group_version = ledger.seating().crew_version(slot.group);
+            let group_version = run_state.assignments().group_version(slot.group);
             let streak = earlier.get(&slot.group).filter(|it| it.group_version == group_version);
             let steps = 1 + streak.map_or(0, |streak| streak.steps);
             if took > limit {
@@ -70,11 +72,13 @@ impl Stragglers {
     }
 
     pub fn suspicions(&self, view: View) -> Vec<Suspicion> {
-        let seating = view.ledger.seating();
-        let is_current = |it: &&Streak| it.group_version == seating.crew_version(it.slowest.group);
+        let assignments = view.run_state.assignments();
+        let is_current =
+            |it: &&Streak| it.group_version == assignments.group_version(it.slowest.group);
         let streaks = self.0.values().filter(is_current).filter(|it| it.steps >= SLOW_STEPS_MIN);
         let suspect = |streak: &Streak| {
-            let host = seating.holder(streak.slowest).filter(|&host| view.participates(host))?;
+            let host =
+                assignments.holder(streak.slowest).filter(|&host| view.participates(host))?;
             Some(Suspicion::new(Severity::Slow, host, Cause::Slow, streak.evidence))
         };
         streaks.filter_map(suspect).collect()

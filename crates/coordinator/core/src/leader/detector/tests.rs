@@ -15,7 +15,7 @@ use crate::{
         ballot::Ballot,
         testing::{Cluster, NOW, ms},
     },
-    ledger::Cause::{
+    run_state::Cause::{
         self, Closed, Corrupt, Deaf, FellBehind, Hung, Late, Silent, TrainerFailed, Unreachable,
     },
 };
@@ -60,21 +60,21 @@ fn unanswered(cluster: &mut Cluster, slot: &str, peers: &[&str], millis: u64) {
 
 /// Records steps in which g1r1 takes this long, of which some is excused, and its group waits for it.
 fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
-    let Cluster { ledger, leader } = cluster;
-    let mut ballot = Ballot::new(ledger);
-    for slot in ledger.spec().slots() {
+    let Cluster { run_state, leader } = cluster;
+    let mut ballot = Ballot::new(run_state);
+    for slot in run_state.spec().slots() {
         let (took, excused, blocked) = match (slot.group, slot.rank.0) {
             (GroupId(1), 1) => (took_ms, excused_ms, 0),
             (GroupId(1), _) => (took_ms + 1, 0, took_ms - 1000),
             _ => (1000, 0, 0),
         };
         let [took, excused, blocked] = [took, excused, blocked].map(ms);
-        let (epoch, step, digest) = (ledger.epoch(), Step(2), Digest(0));
+        let (generation, step, digest) = (run_state.generation(), Step(2), Digest(0));
         let (norm_squared, loss, waited) = (0.0, None, None);
         ballot.cast(
             slot,
             Vote {
-                epoch,
+                generation,
                 step,
                 digest,
                 norm_squared,
@@ -87,7 +87,8 @@ fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
             },
         );
     }
-    (0..count).for_each(|_| leader.stragglers.record(ledger, &ballot, &mut leader.sessions.timing));
+    (0..count)
+        .for_each(|_| leader.stragglers.record(run_state, &ballot, &mut leader.sessions.timing));
 }
 
 #[test]
@@ -168,7 +169,7 @@ fn the_rank_that_the_others_wait_for_is_named() {
             |c| { in_collectives(c, Compute, 2000, [(true, 5); 3]); c.session("g1r0").report.activity.blocked = ms(10) },
             &[("g1r0", Late, Blocking)]),
         ("without any sign, the one that was assigned first",
-            |c| { in_collectives(c, Compute, 2000, [(true, 5); 3]); ["g1r1", "g1r2"].iter().for_each(|it| c.session(it).seated_at = NOW) },
+            |c| { in_collectives(c, Compute, 2000, [(true, 5); 3]); ["g1r1", "g1r2"].iter().for_each(|it| c.session(it).assigned_at = NOW) },
             &[("g1r0", Late, Blocking)]),
         ("a deadlock is ended even at the quorum",
             |c| { let it = c.doing("g1r1", Compute, 8000); (it.waits_for, it.blocked) = (Some(Blocker::Collective), ms(7500)) },
@@ -255,11 +256,11 @@ fn a_straggler_is_slow_in_five_steps_in_a_row() {
 fn a_reduction_is_redone_later_each_time() {
     for (stalled_ms, redos, is_stalled) in [(6900, 0, false), (7100, 0, true), (7100, 1, false)] {
         let mut cluster = Cluster::new();
-        let Cluster { ledger, leader } = &mut cluster;
+        let Cluster { run_state, leader } = &mut cluster;
         (leader.sessions.timing.round_began_at, leader.sessions.timing.redos) =
             (NOW - ms(60_000), redos);
         leader.sessions.all.iter_mut().for_each(|it| it.report.activity.elapsed = ms(stalled_ms));
-        assert_eq!(is_reduction_stalled(leader.view(NOW, ledger)), is_stalled);
+        assert_eq!(is_reduction_stalled(leader.view(NOW, run_state)), is_stalled);
     }
 }
 

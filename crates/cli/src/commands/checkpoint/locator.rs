@@ -1,0 +1,203 @@
+//! Finding checkpoints, in a live run or in a store, and getting at their shards.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use spareline_coordinator::status::{Condition, Detail};
+use spareline_net::Network;
+use spareline_protocol::{HostId, Origin, Refusal, RunId, Shard, Step};
+use spareline_store::{Pace, Store, fetch_remote};
+
+use crate::options;
+
+/// Where to look.
+#[derive(clap::Args)]
+pub struct Place {
+    #[command(flatten)]
+    cluster: options::Cluster,
+    /// Read this folder or s3:// URL alone, without asking a run
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    /// The run in the store, by name or by id, if it has several
+    #[arg(long, value_name = "RUN")]
+    run: Option<String>,
+}
+
+/// The complete checkpoints that were found.
+#[derive(Default)]
+pub struct Locator {
+    /// By run, oldest first.
+    pub checkpoints: Vec<Found>,
+    /// Manifests that are there, but cannot be read.
+    pub unreadable: Vec<String>,
+    pub store: Option<Store>,
+    /// Set for a live run.
+    pub network: Option<Network>,
+}
+
+pub struct Found {
+    pub run: RunId,
+    pub run_name: String,
+    pub origin: Option<Origin>,
+    pub step: Step,
+    pub ranks: u32,
+    pub on_disks: bool,
+    pub in_store: bool,
+    pub shards: Vec<(Shard, Vec<Holder>)>,
+}
+
+pub struct Holder {
+    pub name: String,
+    /// `None` while it is down.
+    pub address: Option<SocketAddr>,
+}
+
+impl Found {
+    pub fn size_bytes(&self) -> u64 {
+        self.shards.iter().map(|(shard, _)| shard.size_bytes).sum()
+    }
+}
+
+impl Place {
+    pub async fn search(&self) -> anyhow::Result<Locator> {
+        let mut locator = match &self.store {
+            Some(location) => Locator::of_store(location).await?,
+            None if self.cluster.config.is_none() && self.cluster.coordinators.is_empty() => {
+                let hint =
+                    "pass --store URL, or --config FILE or --coordinators A,B,C for a live run";
+                bail!(Refusal::new("there is nowhere to look for checkpoints", hint))
+            }
+            None => self.search_run().await?,
+        };
+        locator.keep_run(self.run.as_deref());
+        Ok(locator)
+    }
+
+    async fn search_run(&self) -> anyhow::Result<Locator> {
+        let spec = self.cluster.resolve()?.run;
+        let location = spec.as_ref().and_then(|spec| spec.store.as_deref());
+        match (Locator::of_run(&self.cluster).await, location) {
+            (Ok(locator), location) => {
+                // The hosts' folder may not be mounted here, and the disks may be enough.
+                Ok(Locator { store: location.and_then(|at| Store::open(at).ok()), ..locator })
+            }
+            (Err(error), Some(location)) if error.downcast_ref::<Refusal>().is_none() => {
+                eprintln!("the run does not answer: reading only its store, {location}");
+                let mut locator = Locator::of_store(location).await?;
+                locator.keep_run(spec.as_ref().map(|spec| spec.name.as_str()));
+                Ok(locator)
+            }
+            (Err(error), _) => Err(error),
+        }
+    }
+}
+
+impl Locator {
+    pub async fn of_store(location: &str) -> anyhow::Result<Self> {
+        let (store, mut locator) = (Store::open(location)?, Self::default());
+        let context = || format!("cannot read the store {location}");
+        for run in store.runs().await.with_context(context)? {
+            for step in store.steps(run).await.with_context(context)? {
+                match store.manifest(run, step).await {
+                    Ok(manifest) => locator.checkpoints.push(Found {
+                        run,
+                        run_name: manifest.run_name,
+                        origin: manifest.origin,
+                        step,
+                        ranks: manifest.ranks,
+                        on_disks: false,
+                        in_store: true,
+                        shards: manifest.shards.into_iter().map(|shard| (shard, vec![])).collect(),
+                    }),
+                    Err(error) if store.is_published(run, step).await.with_context(context)? => {
+                        locator.unreadable.push(error.to_string());
+                    }
+                    // An upload that is under way, or was torn.
+                    Err(_) => {}
+                }
+            }
+        }
+        Ok(Self { store: Some(store), ..locator })
+    }
+
+    async fn of_run(cluster: &options::Cluster) -> anyhow::Result<Self> {
+        let client = cluster.client()?;
+        let (catalog, status) = (client.catalog().await?, client.status(Detail::Hosts).await?);
+        let run = status.run_id.as_deref().and_then(|id| u64::from_str_radix(id, 16).ok());
+        let holder = |host: &HostId| match status.hosts.get(host.index()) {
+            Some(host) => Holder {
+                name: host.name.clone(),
+                address: host
+                    .address
+                    .filter(|_| !matches!(host.condition, Condition::Down | Condition::Left)),
+            },
+            None => Holder { name: host.to_string(), address: None },
+        };
+        let checkpoints = catalog.iter().map(|checkpoint| Found {
+            run: RunId(run.unwrap_or_default()),
+            run_name: status.run.clone(),
+            origin: None,
+            step: checkpoint.step,
+            ranks: status.hosts_per_group,
+            on_disks: checkpoint.on_disks,
+            in_store: checkpoint.in_store,
+            shards: (checkpoint.shards.iter())
+                .map(|placed| {
+                    let holders = placed.holders.iter().filter(|_| checkpoint.on_disks);
+                    (placed.shard, holders.map(holder).collect())
+                })
+                .collect(),
+        });
+        let network = Some(cluster.network()?);
+        Ok(Self { checkpoints: checkpoints.collect(), network, ..Self::default() })
+    }
+
+    pub fn keep_run(&mut self, run: Option<&str>) {
+        if let Some(run) = run {
+            self.checkpoints.retain(|found| found.run_name == run || found.run.to_string() == run);
+        }
+    }
+
+    /// The checkpoint of this step, or the newest. It never guesses between runs.
+    pub fn pick(&self, step: Option<u64>, run_flag: &str) -> Result<&Found, Refusal> {
+        for why in &self.unreadable {
+            eprintln!("warning: {why}");
+        }
+        let runs = self.checkpoints.chunk_by(|a, b| a.run == b.run);
+        let runs: Vec<_> = runs.map(|of| format!("{} ({})", of[0].run, of[0].run_name)).collect();
+        if runs.len() > 1 {
+            let cause = format!("the store has checkpoints of several runs: {}", runs.join(", "));
+            return Err(Refusal::new(cause, format!("choose one with {run_flag} ID")));
+        }
+        let mut newest_first = self.checkpoints.iter().rev();
+        newest_first.find(|found| step.is_none_or(|step| found.step.0 == step)).ok_or_else(|| {
+            let of_step = step.map(|step| format!(" of step {step}")).unwrap_or_default();
+            Refusal::new(
+                format!("there is no complete checkpoint{of_step}"),
+                "`spareline checkpoint list` shows what there is; `checkpoint save` makes one",
+            )
+        })
+    }
+
+    /// The verified bytes of a shard, from a host or else from the store.
+    pub async fn read(&self, found: &Found, nth: usize) -> anyhow::Result<Bytes> {
+        let (shard, holders) = &found.shards[nth];
+        let addresses: Vec<_> = holders.iter().filter_map(|holder| holder.address).collect();
+        let from_hosts = match &self.network {
+            Some(network) => fetch_remote(network, shard, &addresses).await,
+            None => Err(std::io::Error::other("no host has it")),
+        };
+        match (from_hosts, self.store.as_ref().filter(|_| found.in_store)) {
+            (Err(_), Some(store)) => {
+                Ok(store.download(found.run, shard, &Pace::unlimited()).await?)
+            }
+            (from_hosts, _) => Ok(from_hosts?),
+        }
+    }
+}
+
+pub fn describe(shard: &Shard) -> String {
+    let (chunk, rank) = (shard.id.chunk, shard.id.rank);
+    format!("step {}, {rank}, share {} of {}", shard.id.step, chunk.index + 1, chunk.of)
+}

@@ -1,0 +1,167 @@
+//! The jobs that shard stores have been given, and the store's budget that some of them draw on.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{
+    CheckpointCommand, HostId, Job, JobId, Now, Outcome, STORE_PART_BYTES, Shard, StorageTask,
+};
+
+use super::{ClusterView, Order};
+use crate::run_state::Tier;
+
+/// Transfers to and from the store that the whole cluster has open at once.
+const TRANSFERS_MAX: usize = 64;
+/// A job is given up when it takes this long, beside the time that its bytes may need.
+const OVERDUE_AFTER: Duration = Duration::from_secs(60);
+/// The rate that is expected of a transfer that has no limit.
+const CRAWL_BYTES_PER_S: u64 = 4 << 20;
+
+pub struct Jobs {
+    next: JobId,
+    open: BTreeMap<HostId, BTreeMap<JobId, Open>>,
+    /// Hosts whose list differs from the one they last heard.
+    unsent: BTreeSet<HostId>,
+}
+
+struct Open {
+    job: Job,
+    deadline: Now,
+    outcome: Option<Outcome>,
+}
+
+/// A job that is over.
+pub struct Ended {
+    pub host: HostId,
+    pub job: Job,
+    /// `None` if its host went away.
+    pub outcome: Option<Outcome>,
+}
+
+impl Jobs {
+    pub fn new(term: u64) -> Self {
+        let next = JobId { term, serial: 0 };
+        Self { next, open: BTreeMap::new(), unsent: BTreeSet::new() }
+    }
+
+    pub fn assign(&mut self, now: Now, host: HostId, job: Job) {
+        let (size_bytes, bytes_per_s) = match &job {
+            Job::Copy(source) => (source.shard.size_bytes, 0),
+            Job::Upload { shard, bytes_per_s } | Job::Download { shard, bytes_per_s } => {
+                (shard.size_bytes, *bytes_per_s)
+            }
+            _ => (0, 0),
+        };
+        let slowest = if bytes_per_s == 0 { u64::MAX } else { bytes_per_s.div_ceil(4) };
+        let allowed_s = (size_bytes / slowest.min(CRAWL_BYTES_PER_S)).min(u32::MAX.into());
+        let deadline = now + OVERDUE_AFTER + Duration::from_secs(allowed_s);
+        self.next.serial += 1;
+        self.open.entry(host).or_default().insert(self.next, Open { job, deadline, outcome: None });
+        self.unsent.insert(host);
+    }
+
+    pub fn cancel(&mut self, mut unwanted: impl FnMut(HostId, &Job) -> bool) {
+        self.open.retain(|&host, jobs| {
+            let before = jobs.len();
+            jobs.retain(|_, open| !unwanted(host, &open.job));
+            if jobs.len() < before {
+                self.unsent.insert(host);
+            }
+            !jobs.is_empty()
+        });
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (HostId, &Job)> {
+        self.open.iter().flat_map(|(&host, jobs)| jobs.values().map(move |open| (host, &open.job)))
+    }
+
+    pub fn count_on(&self, host: HostId) -> usize {
+        self.open.get(&host).map_or(0, BTreeMap::len)
+    }
+
+    pub fn resend(&mut self, host: HostId) {
+        if self.open.contains_key(&host) {
+            self.unsent.insert(host);
+        }
+    }
+
+    pub fn on_progress(&mut self, host: HostId, progress: Vec<(JobId, Option<Outcome>)>) {
+        for (job_id, outcome) in progress {
+            match self.open.get_mut(&host).and_then(|jobs| jobs.get_mut(&job_id)) {
+                Some(open) => open.outcome = outcome.or(open.outcome.take()),
+                // An earlier leader's upload would spend a budget that is being handed out again.
+                None if outcome.is_none() => _ = self.unsent.insert(host),
+                None => {}
+            }
+        }
+    }
+
+    pub fn take_ended(&mut self, now: Now, cluster_view: &ClusterView) -> Vec<Ended> {
+        let mut ended = Vec::new();
+        self.open.retain(|&host, jobs| {
+            let alive = cluster_view.is_alive(host);
+            let is_over = |open: &Open| open.outcome.is_some() || !alive || now >= open.deadline;
+            for (_, Open { job, outcome, .. }) in jobs.extract_if(.., |_, open| is_over(open)) {
+                if outcome.is_none() {
+                    self.unsent.insert(host);
+                }
+                let overdue = || alive.then(|| Outcome::Failed("it took too long".into()));
+                ended.push(Ended { host, job, outcome: outcome.or_else(overdue) });
+            }
+            !jobs.is_empty()
+        });
+        ended
+    }
+
+    pub fn send(&mut self, cluster_view: &ClusterView, orders: &mut Vec<Order>) {
+        for host in self.unsent.extract_if(.., |&host| cluster_view.is_alive(host)) {
+            let jobs = self.open.get(&host).into_iter().flatten();
+            let list = jobs.map(|(&job_id, open)| (job_id, open.job.clone())).collect();
+            let in_store = cluster_view.catalog.steps_in(Tier::Store);
+            orders.push(Order::Tell(
+                host,
+                CheckpointCommand::StorageTask(StorageTask::Jobs { jobs: list, in_store }),
+            ));
+        }
+    }
+
+    /// The shards that are on their way to or from the store, each with its rate.
+    pub fn transfers(&self) -> impl Iterator<Item = (&Shard, u64)> {
+        self.iter().filter_map(|(_, job)| match job {
+            Job::Upload { shard, bytes_per_s } | Job::Download { shard, bytes_per_s } => {
+                Some((shard, *bytes_per_s))
+            }
+            _ => None,
+        })
+    }
+
+    /// How many of `waiting` transfers may begin, and at what rate each.
+    ///
+    /// A transfer keeps its rate to the end, so that no message is needed to stay in the budget.
+    /// What is unspent goes to those that begin, so the last few shards of a checkpoint go fast.
+    pub fn allowance(&self, cluster_view: &ClusterView, waiting: &[Shard]) -> (usize, u64) {
+        let (open, spent) =
+            self.transfers().fold((0, 0), |(open, spent), (_, rate)| (open + 1, spent + rate));
+        let free = waiting.len().min(TRANSFERS_MAX.saturating_sub(open));
+        let budget = cluster_view.spec.store_mbit.saturating_mul(125_000);
+        if budget == 0 {
+            return (free, 0);
+        }
+        // Each transfer gets at least a request a second. So all their first requests together
+        // are about a second of the budget, and none is so slow that the checkpoint waits for it.
+        let largest = waiting.iter().map(|shard| shard.size_bytes).max().unwrap_or(0);
+        let mut rate_min =
+            largest.min(STORE_PART_BYTES).clamp(budget / TRANSFERS_MAX as u64, budget);
+        if cluster_view.spec.link_mbit > 0 {
+            // A host could not use more beside its gradients.
+            rate_min = rate_min.min(cluster_view.spec.link_mbit.saturating_mul(125_000) / 4);
+        }
+        let unspent = budget.saturating_sub(spent);
+        match free.min((unspent / rate_min) as usize) {
+            0 => (0, 0),
+            count => (count, unspent / count as u64),
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Telling each host where the shards of its slice are, while a checkpoint is chosen or loading.
+
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+
+use spareline_protocol::{
+    CheckpointCommand, HostId, Job, Now, Peer, Rank, RestoreId, Shard, Source, Step,
+};
+
+use super::{CheckpointManager, ClusterView, HostView, Order};
+use crate::run_state::{Checkpoint, Placed};
+
+/// What has been said in the present restore.
+#[derive(Default)]
+pub struct Directions {
+    /// The restore and the checkpoint that they are for.
+    target: Option<(RestoreId, Step)>,
+    lanes: BTreeMap<Rank, Lane>,
+}
+
+/// Each shard of a slice, with the hosts to ask for it.
+type Holders = Vec<(Shard, Vec<(HostId, Peer)>)>;
+
+#[derive(Default)]
+struct Lane {
+    holders: Holders,
+    told: BTreeSet<HostId>,
+}
+
+impl Directions {
+    pub fn forget(&mut self, host: HostId) {
+        self.lanes.values_mut().for_each(|lane| _ = lane.told.remove(&host));
+    }
+
+    fn aim(&mut self, restore: RestoreId, step: Step) {
+        if self.target.replace((restore, step)) != Some((restore, step)) {
+            self.lanes.clear();
+        }
+    }
+
+    /// Tells the hosts that need a state what they have not been told.
+    fn give(&mut self, restore: RestoreId, cluster_view: &ClusterView, orders: &mut Vec<Order>) {
+        for (host, view) in cluster_view.living() {
+            let rank = view.place().filter(|_| view.needs_state).map(|slot| slot.rank);
+            let Some(lane) = rank.and_then(|rank| self.lanes.get_mut(&rank)) else {
+                continue;
+            };
+            if lane.told.insert(host) {
+                let sources = lane.holders.iter().map(|(shard, holders)| Source {
+                    shard: *shard,
+                    holders: nearest_first(cluster_view, host, view, holders),
+                });
+                orders.push(Order::Tell(
+                    host,
+                    CheckpointCommand::Load { restore, sources: sources.collect() },
+                ));
+                // A host remembers only its last directions, and may yet return to a former rank.
+                let others = self.lanes.iter_mut().filter(|(other, _)| Some(**other) != rank);
+                others.for_each(|(_, lane)| _ = lane.told.remove(&host));
+            }
+        }
+    }
+}
+
+impl CheckpointManager {
+    pub(super) fn tend_load(
+        &mut self,
+        now: Now,
+        cluster_view: &ClusterView,
+        orders: &mut Vec<Order>,
+    ) {
+        let Some(checkpoint) = cluster_view.loading.and_then(|step| cluster_view.catalog.get(step))
+        else {
+            return;
+        };
+        // If the leader has turned to an older checkpoint, downloads of this one would cancel those.
+        let expected = self.inquiry.as_ref().and_then(|inquiry| inquiry.expected);
+        if checkpoint.in_store && expected.is_none_or(|step| step == checkpoint.step) {
+            self.download(now, cluster_view, &self.missing_for_restore(cluster_view, checkpoint));
+        }
+        self.directions.aim(cluster_view.restore, checkpoint.step);
+        for (rank, shards) in by_rank(checkpoint) {
+            let holders = find(cluster_view, shards, |placed| {
+                self.stock.sources(cluster_view, &placed.shard)
+            });
+            let lane = self.directions.lanes.entry(rank).or_default();
+            if lane.holders != holders {
+                *lane = Lane { holders, told: BTreeSet::new() };
+            }
+        }
+        self.directions.give(cluster_view.restore, cluster_view, orders);
+    }
+
+    /// Lets hosts begin on the checkpoint that is likely to be chosen, while its holders check it.
+    pub(super) fn give_head_start(&mut self, cluster_view: &ClusterView, orders: &mut Vec<Order>) {
+        let expected = self.inquiry.as_ref().filter(|_| cluster_view.loading.is_none());
+        let Some(checkpoint) =
+            expected.and_then(|inquiry| cluster_view.catalog.get(inquiry.expected?))
+        else {
+            return;
+        };
+        let restore = RestoreId(cluster_view.restore.0 + 1);
+        self.directions.aim(restore, checkpoint.step);
+        let likely = |placed: &Placed| {
+            let checking =
+                self.stock.silent(cluster_view, placed).filter(|&host| cluster_view.is_alive(host));
+            self.stock.sources(cluster_view, &placed.shard).into_iter().chain(checking).collect()
+        };
+        // After a blackout holders change by the moment. A lane is told once, when all of its shards
+        // have one; the restore itself then corrects that.
+        for (rank, shards) in by_rank(checkpoint) {
+            if let Entry::Vacant(lane) = self.directions.lanes.entry(rank) {
+                let holders = find(cluster_view, shards, likely);
+                if holders.iter().all(|(_, hosts)| !hosts.is_empty()) {
+                    lane.insert(Lane { holders, told: BTreeSet::new() });
+                }
+            }
+        }
+        self.directions.give(restore, cluster_view, orders);
+    }
+
+    /// One host reads each missing shard from the store, and then serves it like any holder.
+    pub(super) fn download(&mut self, now: Now, cluster_view: &ClusterView, missing: &[&Placed]) {
+        let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| *shard).collect();
+        let waiting = missing.iter().filter(|placed| {
+            !moving.contains(&placed.shard)
+                && !self.damaged_in_store.contains(&placed.shard.id)
+                && self.expected_back(cluster_view, placed).is_empty()
+        });
+        let waiting: Vec<_> = waiting.map(|placed| placed.shard).collect();
+        let Some(step) = waiting.first().map(|shard| shard.id.step) else { return };
+        if !self.store.may_try(now) {
+            return;
+        }
+        // The run stands still for this, so it gets the whole budget.
+        self.jobs.cancel(|_, job| match job {
+            Job::Download { shard, .. } => shard.id.step != step,
+            _ => matches!(job, Job::Upload { .. }),
+        });
+        let (count, bytes_per_s) = self.jobs.allowance(cluster_view, &waiting);
+        for shard in waiting.into_iter().take(count) {
+            // A full disk is no obstacle: the shard store then serves the shard from memory.
+            let able = cluster_view.living().filter(|&(host, _)| self.stock.has_reported(host));
+            // A host of the shard's own lane needs the bytes anyway.
+            let best = able.min_by_key(|&(host, view)| {
+                let elsewhere = view.slot.is_none_or(|slot| slot.rank != shard.id.rank);
+                let load = self.jobs.count_on(host) + self.stock.count_in_memory(host);
+                let is_slow = self.stock.is_quarantined(now, host) && self.stock.can_write(host);
+                (self.store.has_failed_lately(now, host), is_slow, elsewhere, load)
+            });
+            if let Some((host, _)) = best {
+                self.jobs.assign(now, host, Job::Download { shard, bytes_per_s });
+            }
+        }
+    }
+}
+
+fn by_rank(checkpoint: &Checkpoint) -> impl Iterator<Item = (Rank, &[Placed])> {
+    let lanes = checkpoint.shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank);
+    lanes.map(|shards| (shards[0].shard.id.rank, shards))
+}
+
+fn find(
+    cluster_view: &ClusterView,
+    shards: &[Placed],
+    hosts_of: impl Fn(&Placed) -> Vec<HostId>,
+) -> Holders {
+    let holders_of = |placed: &Placed| {
+        let hosts = hosts_of(placed);
+        (placed.shard, hosts.iter().copied().zip(cluster_view.peers(&hosts)).collect())
+    };
+    shards.iter().map(holders_of).collect()
+}
+
+/// The host itself, then its domain. Equally near holders take turns, to share the load.
+fn nearest_first(
+    cluster_view: &ClusterView,
+    host: HostId,
+    view: &HostView,
+    holders: &[(HostId, Peer)],
+) -> Vec<Peer> {
+    let mut holders = holders.to_vec();
+    let turn = view.slot.map_or(0, |slot| slot.group.index());
+    let first = turn.checked_rem(holders.len()).unwrap_or(0);
+    holders.rotate_left(first);
+    holders.sort_by_key(|&(holder, _)| {
+        (holder != host, cluster_view.host(holder).is_none_or(|other| other.domain != view.domain))
+    });
+    holders.into_iter().map(|(_, peer)| peer).collect()
+}

@@ -1,0 +1,182 @@
+//! Shard stores and a store without files, for simulations. The caller decides when each job happens.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spareline_protocol::{
+    CheckpointId, Inventory, Job, JobId, Outcome, Shard, ShardId, Source, Step, StorageTask,
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct ModelStore {
+    pub shards: BTreeSet<Shard>,
+    pub manifests: BTreeSet<Step>,
+    /// Which checkpoint each of the manifests is of.
+    pub published: BTreeMap<Step, CheckpointId>,
+    pub is_down: bool,
+    /// It answers, but shows nothing, as a mount point does before the mount.
+    pub is_absent: bool,
+}
+
+impl ModelStore {
+    /// Whether it has a checkpoint of this step that is none of these.
+    fn has_other_than(&self, step: Step, known: &[CheckpointId]) -> bool {
+        self.manifests.contains(&step)
+            && self.published.get(&step).is_none_or(|id| !known.contains(id))
+    }
+
+    fn shows_any(&self, listed: &[Step]) -> bool {
+        !self.is_absent
+            && (listed.is_empty()
+                || self.manifests.iter().any(|it| listed.contains(it) || Some(it) > listed.last()))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ModelShardStore {
+    pub shards: BTreeMap<ShardId, Shard>,
+    /// Listed as sound until they are read.
+    pub rotten: BTreeSet<ShardId>,
+    pub is_full: bool,
+    pub in_memory: BTreeSet<Shard>,
+    pub set_aside: Vec<Shard>,
+    in_store: Vec<Step>,
+    has_failed_write: bool,
+    damaged_count: u64,
+    jobs: BTreeMap<JobId, (Job, Option<Outcome>)>,
+}
+
+impl ModelShardStore {
+    /// The shard store of the host's next life, on the same disk.
+    #[must_use]
+    pub fn restarted(mut self) -> Self {
+        self.scrub();
+        let Self { shards, is_full, set_aside, .. } = self;
+        Self { shards, is_full, set_aside, ..Self::default() }
+    }
+
+    pub fn scrub(&mut self) {
+        self.verify(|_| true);
+    }
+
+    pub fn has_sound(&self, shard: &Shard) -> bool {
+        self.shards.get(&shard.id) == Some(shard) && !self.rotten.contains(&shard.id)
+    }
+
+    pub fn can_serve(&self, shard: &Shard) -> bool {
+        self.has_sound(shard) || self.in_memory.contains(shard)
+    }
+
+    pub fn store(&mut self, shard: Shard) -> Outcome {
+        self.has_failed_write = self.is_full;
+        if self.is_full {
+            return Outcome::Failed("the disk is full".into());
+        }
+        self.rotten.remove(&shard.id);
+        self.shards.insert(shard.id, shard);
+        Outcome::Done
+    }
+
+    pub fn storage_task(&mut self, storage_task: StorageTask) {
+        match storage_task {
+            StorageTask::Jobs { jobs, in_store } => {
+                self.in_store = in_store;
+                let mut before = std::mem::take(&mut self.jobs);
+                let keep = |(job_id, job)| (job_id, before.remove(&job_id).unwrap_or((job, None)));
+                self.jobs = jobs.into_iter().map(keep).collect();
+            }
+            StorageTask::Remove(ids) => self.shards.retain(|id, _| !ids.contains(id)),
+            StorageTask::SetAside(ids) => {
+                self.set_aside.extend(ids.iter().filter_map(|id| self.shards.remove(id)));
+            }
+            StorageTask::FreeMemory => self.in_memory.clear(),
+            StorageTask::TakeStock => {}
+        }
+    }
+
+    pub fn open_jobs(&self) -> impl Iterator<Item = (JobId, &Job)> {
+        let open = self.jobs.iter().filter(|(_, (_, outcome))| outcome.is_none());
+        open.map(|(&job_id, (job, _))| (job_id, job))
+    }
+
+    /// Does one job. `can_fetch` says whether some holder of a source would give sound bytes.
+    pub fn work(
+        &mut self,
+        job_id: JobId,
+        store: &mut ModelStore,
+        can_fetch: impl FnOnce(&Source) -> bool,
+    ) {
+        let Some((job, None)) = self.jobs.get(&job_id).cloned() else { return };
+        let outcome = match &job {
+            Job::Copy(source) if can_fetch(source) => self.store(source.shard),
+            Job::Copy(_) => Outcome::Failed("no holder gave it".into()),
+            Job::Verify(step) => self.verify(|id| id.step == *step),
+            _ if store.is_down => Outcome::StoreFailed("it refuses requests".into()),
+            _ if !store.shows_any(&self.in_store) => Outcome::StoreFailed("it is absent".into()),
+            Job::Upload { shard, .. } if self.has_sound(shard) => {
+                store.shards.insert(*shard);
+                Outcome::Done
+            }
+            Job::Upload { shard, .. } => {
+                self.verify(|id| id == shard.id);
+                Outcome::Failed("cannot read the shard".into())
+            }
+            Job::Download { shard, .. } if store.shards.contains(shard) => {
+                if self.store(*shard) != Outcome::Done {
+                    self.in_memory.retain(|other| other.id.step == shard.id.step);
+                    self.in_memory.insert(*shard);
+                }
+                Outcome::Done
+            }
+            Job::Publish { manifest, retired }
+                if store
+                    .has_other_than(manifest.step, &[retired, &[manifest.id()][..]].concat()) =>
+            {
+                Outcome::Occupied
+            }
+            Job::Publish { manifest, .. }
+                if manifest.shards.iter().all(|s| store.shards.contains(s)) =>
+            {
+                store.manifests.insert(manifest.step);
+                store.published.insert(manifest.step, manifest.id());
+                Outcome::Done
+            }
+            Job::Download { .. } | Job::Publish { .. } => {
+                Outcome::Damaged("a shard is missing".into())
+            }
+            Job::Sweep { keep, retired } => {
+                let unknown = store.manifests.iter().copied();
+                let unknown: Vec<_> =
+                    unknown.filter(|&step| store.has_other_than(step, retired)).collect();
+                let stays = |step: &Step| {
+                    keep.contains(step) || Some(step) > keep.last() || unknown.contains(step)
+                };
+                store.manifests.retain(stays);
+                store.shards.retain(|shard| stays(&shard.id.step));
+                Outcome::Done
+            }
+        };
+        self.jobs.insert(job_id, (job, Some(outcome)));
+    }
+
+    fn verify(&mut self, is_read: impl Fn(ShardId) -> bool) -> Outcome {
+        for id in self.rotten.extract_if(.., |&id| is_read(id)) {
+            self.damaged_count += u64::from(self.shards.remove(&id).is_some());
+        }
+        Outcome::Done
+    }
+
+    pub fn inventory(&self) -> Inventory {
+        Inventory {
+            shards: self.shards.values().copied().collect(),
+            jobs: self
+                .jobs
+                .iter()
+                .map(|(&job_id, (_, outcome))| (job_id, outcome.clone()))
+                .collect(),
+            disk_trouble: (self.is_full && self.has_failed_write).then(|| "it is full".into()),
+            in_memory: self.in_memory.iter().copied().collect(),
+            damaged_count: self.damaged_count,
+            store_marks: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Catalog entries on their way into the log.
+
+use std::time::Duration;
+
+use spareline_protocol::{Now, Step};
+
+use super::{ClusterView, Order};
+use crate::run_state::{CatalogEntry, Tier, are_apart};
+
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
+
+/// Once proposed, an entry may commit at any time. So it is never withdrawn, only repeated until
+/// the catalog shows it, and meanwhile decisions must hold either way.
+#[derive(Default)]
+pub struct Proposals {
+    pending: Vec<(CatalogEntry, Now)>,
+}
+
+impl Proposals {
+    pub fn add(&mut self, entry: CatalogEntry) {
+        if !self.entries().any(|pending| *pending == entry) {
+            self.pending.push((entry, Now::ZERO));
+        }
+    }
+
+    /// Drops the entries that the run state has applied, or will refuse.
+    pub fn settle(&mut self, cluster_view: &ClusterView) {
+        let catalog = cluster_view.catalog;
+        self.pending.retain(|(entry, _)| match *entry {
+            CatalogEntry::Complete { step, ref shards, .. } => {
+                let hosts =
+                    cluster_view.hosts.iter().map(|it| (it.domain, it.place().map(|at| at.rank)));
+                catalog.get(step).is_none()
+                    && are_apart(shards, cluster_view.spec.hosts_per_group, &Vec::from_iter(hosts))
+            }
+            CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.in_store),
+            CatalogEntry::Retire { step, tier } => catalog.get(step).is_some_and(|c| c.is_in(tier)),
+            CatalogEntry::Moved { step, ref holders } => catalog.get(step).is_some_and(|c| {
+                holders.iter().any(|(id, now)| c.shard(*id).is_some_and(|was| was.holders != *now))
+            }),
+        });
+    }
+
+    pub fn send(&mut self, now: Now, orders: &mut Vec<Order>) {
+        for (entry, due) in self.pending.iter_mut().filter(|(_, due)| now >= *due) {
+            *due = now + REPEAT_AFTER;
+            orders.push(Order::Propose(entry.clone()));
+        }
+    }
+
+    fn entries(&self) -> impl Iterator<Item = &CatalogEntry> {
+        self.pending.iter().map(|(entry, _)| entry)
+    }
+
+    pub fn completing(&self) -> impl Iterator<Item = Step> {
+        self.entries().filter_map(|entry| match entry {
+            CatalogEntry::Complete { step, .. } => Some(*step),
+            _ => None,
+        })
+    }
+
+    pub fn is_completing(&self, step: Step) -> bool {
+        self.completing().any(|completing| completing == step)
+    }
+
+    pub fn is_publishing(&self) -> bool {
+        self.entries().any(|entry| matches!(entry, CatalogEntry::Durable { .. }))
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.entries().any(|entry| matches!(entry, CatalogEntry::Moved { .. }))
+    }
+
+    pub fn is_retiring(&self, step: Step, tier: Tier) -> bool {
+        self.entries().any(|entry| *entry == CatalogEntry::Retire { step, tier })
+    }
+
+    /// Whether the answer to "what is the newest checkpoint?" may be about to change.
+    pub fn is_unsettled(&self) -> bool {
+        self.entries().any(|entry| !matches!(entry, CatalogEntry::Moved { .. }))
+    }
+}

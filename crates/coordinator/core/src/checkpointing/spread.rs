@@ -1,0 +1,97 @@
+//! Where the two copies of a shard may be, and whose turn it is to take one.
+
+use std::collections::VecDeque;
+
+use spareline_protocol::{HostId, Now};
+
+use super::{ClusterView, stock::Stock};
+
+/// How far apart this cluster can keep two copies. It goes by every host that ever joined, so
+/// that an outage delays a checkpoint and does not weaken it.
+#[derive(Clone, Copy)]
+pub struct Distance {
+    domains: bool,
+    ranks: bool,
+}
+
+impl Distance {
+    pub fn of(cluster_view: &ClusterView) -> Self {
+        Self {
+            domains: cluster_view.hosts.windows(2).any(|pair| pair[0].domain != pair[1].domain),
+            ranks: cluster_view.spec.hosts_per_group > 1,
+        }
+    }
+
+    /// The hosts of a domain fail together, and a restore is needed just when those of a rank have.
+    fn is_between(self, cluster_view: &ClusterView, one: HostId, other: HostId) -> bool {
+        let (Some(a), Some(b)) = (cluster_view.host(one), cluster_view.host(other)) else {
+            return false;
+        };
+        let same_rank = a.rank().is_some() && a.rank() == b.rank();
+        one != other && !(self.domains && a.domain == b.domain) && !(self.ranks && same_rank)
+    }
+
+    /// Those of `holders` that make a shard safe, if any do.
+    pub fn pair(self, cluster_view: &ClusterView, holders: &[HostId]) -> Option<Vec<HostId>> {
+        #[cfg(feature = "sabotage")]
+        if crate::sabotage::Safeguard::SecondCopy.is_removed() {
+            return holders.first().map(|&only| vec![only]);
+        }
+        let mut pairs = holders.iter().flat_map(|&a| holders.iter().map(move |&b| [a, b]));
+        pairs.find(|&[a, b]| self.is_between(cluster_view, a, b)).map(Vec::from)
+    }
+}
+
+/// Hands out copies in turn, so that every disk gets about as many.
+#[derive(Default)]
+pub struct Rota {
+    queue: VecDeque<HostId>,
+}
+
+impl Rota {
+    /// The host that has waited longest among those far enough from one of `holders`.
+    ///
+    /// A spare comes after the assigned hosts, since it may yet take the rank of the other copy.
+    /// Quarantined hosts come last.
+    pub fn next(
+        &mut self,
+        now: Now,
+        cluster_view: &ClusterView,
+        stock: &Stock,
+        distance: Distance,
+        holders: &[HostId],
+    ) -> Option<HostId> {
+        self.queue
+            .extend((self.queue.len()..cluster_view.hosts.len()).map(|index| HostId(index as u32)));
+        let fits = |host: HostId| {
+            cluster_view.is_alive(host)
+                && holders.iter().any(|&holder| distance.is_between(cluster_view, holder, host))
+                && !holders.contains(&host)
+                && stock.has_reported(host)
+                && stock.can_write(host)
+        };
+        let is_assigned = |host| cluster_view.host(host).is_some_and(|view| view.slot.is_some());
+        let mut best = None;
+        let mut passed = Vec::new();
+        while let Some(host) = self.queue.pop_front() {
+            let drawbacks = (stock.is_quarantined(now, host), !is_assigned(host));
+            if fits(host) && best.is_none_or(|(least, _)| drawbacks < least) {
+                best = Some((drawbacks, host));
+            }
+            passed.push(host);
+            if best.is_some_and(|(least, _)| least == (false, false)) {
+                break;
+            }
+        }
+        let chosen = best.map(|(_, host)| host);
+        // Those who were merely too near keep their turn. The others would clog the front.
+        for host in passed.into_iter().rev() {
+            if Some(host) != chosen && cluster_view.is_alive(host) && is_assigned(host) {
+                self.queue.push_front(host);
+            } else {
+                self.queue.push_back(host);
+            }
+        }
+        chosen
+    }
+}

@@ -1,0 +1,153 @@
+//! Which host has which shard, as the shard stores have reported it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{HostId, Inventory, Now, Shard, ShardId, Step};
+
+use super::ClusterView;
+use crate::run_state::Placed;
+
+/// How long a host that failed or lagged is passed over while others can do the work.
+const QUARANTINED_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Stock {
+    /// Only hosts that have reported in their present session.
+    disks: BTreeMap<HostId, Disk>,
+    holders: BTreeMap<Shard, Vec<HostId>>,
+    /// Downloads that are in a host's memory only. They serve a restore, and count as no copy.
+    in_memory: BTreeMap<Shard, Vec<HostId>>,
+    troubles: BTreeMap<HostId, String>,
+    quarantined_until: BTreeMap<HostId, Now>,
+    /// Rises with each inventory, and with each that is forgotten.
+    pub version: u64,
+}
+
+struct Disk {
+    shards: BTreeSet<Shard>,
+    in_memory: Vec<Shard>,
+    damaged_count: u64,
+}
+
+impl Stock {
+    /// Returns whether the host has found more damage since its last inventory.
+    pub fn update(&mut self, host: HostId, inventory: &Inventory) -> bool {
+        let damaged_before = self.disks.get(&host).map_or(0, |disk| disk.damaged_count);
+        self.forget(host);
+        let shards: BTreeSet<_> = inventory.shards.iter().copied().collect();
+        for shard in &shards {
+            let holders = self.holders.entry(*shard).or_default();
+            holders.insert(holders.partition_point(|&other| other < host), host);
+        }
+        let in_memory = inventory.in_memory.clone();
+        in_memory.iter().for_each(|shard| self.in_memory.entry(*shard).or_default().push(host));
+        self.disks.insert(host, Disk { shards, in_memory, damaged_count: inventory.damaged_count });
+        if let Some(trouble) = &inventory.disk_trouble {
+            self.troubles.insert(host, trouble.clone());
+        }
+        inventory.damaged_count > damaged_before
+    }
+
+    pub fn forget(&mut self, host: HostId) {
+        self.version += 1;
+        self.troubles.remove(&host);
+        let Some(disk) = self.disks.remove(&host) else { return };
+        disk.shards.iter().for_each(|shard| unlist(&mut self.holders, host, shard));
+        disk.in_memory.iter().for_each(|shard| unlist(&mut self.in_memory, host, shard));
+    }
+
+    /// Strikes out the shards that are in memory, and returns the hosts that have any.
+    pub fn take_in_memory(&mut self) -> BTreeSet<HostId> {
+        std::mem::take(&mut self.in_memory).into_values().flatten().collect()
+    }
+
+    pub fn count_in_memory(&self, host: HostId) -> usize {
+        self.disks.get(&host).map_or(0, |disk| disk.in_memory.len())
+    }
+
+    pub fn newest_step(&self) -> Option<Step> {
+        self.holders.keys().next_back().map(|shard| shard.id.step)
+    }
+
+    /// Strikes out every shard that `unwanted` names, and returns them by host.
+    pub fn take_unwanted(
+        &mut self,
+        cluster_view: &ClusterView,
+        unwanted: impl Fn(&Shard) -> bool,
+    ) -> BTreeMap<HostId, Vec<ShardId>> {
+        let mut taken = BTreeMap::<_, Vec<_>>::new();
+        let shards: Vec<_> = self.holders.keys().copied().filter(unwanted).collect();
+        for shard in shards {
+            for host in self.holders(cluster_view, &shard) {
+                unlist(&mut self.holders, host, &shard);
+                self.disks.entry(host).and_modify(|disk| _ = disk.shards.remove(&shard));
+                taken.entry(host).or_default().push(shard.id);
+            }
+        }
+        taken
+    }
+
+    pub fn has_reported(&self, host: HostId) -> bool {
+        self.disks.contains_key(&host)
+    }
+
+    pub fn find(&self, host: HostId, id: ShardId) -> Option<Shard> {
+        self.disks.get(&host)?.shards.iter().find(|shard| shard.id == id).copied()
+    }
+
+    /// The live hosts that report this very file, in ascending order.
+    pub fn holders(&self, cluster_view: &ClusterView, shard: &Shard) -> Vec<HostId> {
+        let listed = self.holders.get(shard).into_iter().flatten().copied();
+        listed.filter(|&host| cluster_view.is_alive(host)).collect()
+    }
+
+    /// The live hosts that a restore can get this shard from.
+    pub fn sources(&self, cluster_view: &ClusterView, shard: &Shard) -> Vec<HostId> {
+        let listed = self.holders.get(shard).into_iter().chain(self.in_memory.get(shard));
+        listed.flatten().copied().filter(|&host| cluster_view.is_alive(host)).collect()
+    }
+
+    pub fn is_held(&self, cluster_view: &ClusterView, shard: &Shard) -> bool {
+        self.holders
+            .get(shard)
+            .is_some_and(|hosts| hosts.iter().any(|&host| cluster_view.is_alive(host)))
+    }
+
+    /// The recorded holders that have not been able to say whether they still have the shard.
+    pub fn silent<'a>(
+        &'a self,
+        cluster_view: &'a ClusterView,
+        placed: &'a Placed,
+    ) -> impl Iterator<Item = HostId> + 'a {
+        let recorded = placed.holders.iter().copied();
+        recorded.filter(|&host| !(cluster_view.is_alive(host) && self.has_reported(host)))
+    }
+
+    pub fn troubles(&self) -> &BTreeMap<HostId, String> {
+        &self.troubles
+    }
+
+    pub fn can_write(&self, host: HostId) -> bool {
+        !self.troubles.contains_key(&host)
+    }
+
+    pub fn bench(&mut self, now: Now, host: HostId) {
+        self.quarantined_until.insert(host, now + QUARANTINED_FOR);
+    }
+
+    pub fn is_quarantined(&self, now: Now, host: HostId) -> bool {
+        self.quarantined_until.get(&host).is_some_and(|&until| now < until)
+    }
+}
+
+fn unlist(lists: &mut BTreeMap<Shard, Vec<HostId>>, host: HostId, shard: &Shard) {
+    if let Some(hosts) = lists.get_mut(shard) {
+        hosts.retain(|&other| other != host);
+        if hosts.is_empty() {
+            lists.remove(shard);
+        }
+    }
+}

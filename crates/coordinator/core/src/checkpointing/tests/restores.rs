@@ -1,0 +1,334 @@
+use proptest::prelude::*;
+use spareline_protocol::{Origin, RunId, Step};
+
+use super::rig::Rig;
+use crate::{checkpointing::CheckpointManager, run_state::Tier};
+
+/// Four groups of three, at step 25: 10 is in both tiers, and 20 on the disks alone.
+fn rig() -> Rig {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(19);
+    rig.store.is_down = true;
+    rig.run_to(25);
+    rig
+}
+
+fn holders_of_first_shard(rig: &Rig, step: u64) -> Vec<usize> {
+    rig.first_shard(step).holders.iter().map(|host| host.index()).collect()
+}
+
+#[test]
+fn a_lane_lost_with_its_disks_restores_the_newest_at_once() {
+    let mut rig = rig();
+    rig.kill([1, 4, 7, 10]);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+    rig.load(20);
+}
+
+#[test]
+fn before_the_first_checkpoint_it_is_the_seed() {
+    let mut rig = Rig::new(2, 2);
+    rig.run_to(10);
+    rig.kill([0, 2]);
+    assert_eq!(rig.choose(5), Some((0, 0)));
+    rig.wait(1);
+    assert_eq!(rig.complete, [], "a save must not complete behind the choice's back");
+}
+
+#[test]
+fn a_blackout_of_any_length_waits_for_the_disks() {
+    let mut rig = rig();
+    rig.kill(0..12);
+    assert_eq!(rig.choose(300), None);
+    rig.restart(0..3, true);
+    assert_eq!(rig.choose(5), None);
+    rig.restart(3..12, true);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+#[test]
+fn empty_disks_restore_from_the_store_reading_each_shard_once() {
+    let mut rig = rig();
+    rig.kill(0..12);
+    assert_eq!(rig.choose(2), None);
+    rig.store.is_down = false;
+    rig.restart(0..12, false);
+    assert_eq!(rig.choose(5), Some((10, 0)));
+    rig.load(10);
+    assert_eq!(rig.downloads.len(), 12);
+    rig.run_to(29);
+    assert_eq!(rig.durable, [10, 20], "the replay saves the lost step again");
+    rig.catalog.get(Step(20)).unwrap().shards.iter().for_each(|placed| rig.check_copies(placed));
+}
+
+#[test]
+fn a_lost_step_that_the_replay_cuts_into_other_shards_is_replaced() {
+    let mut rig = rig();
+    rig.store.is_down = false;
+    rig.restart(0..12, false);
+    rig.kill(9..12);
+    assert_eq!(rig.choose(15).map(|(step, _)| step), Some(10));
+    rig.load(10);
+    rig.run_to(29);
+    assert_eq!(rig.complete, [10, 20, 20]);
+    assert_eq!(rig.catalog.get(Step(20)).unwrap().shards.len(), 9);
+}
+
+#[test]
+fn absent_holders_get_ten_seconds_or_what_the_replay_would_cost() {
+    for (every_steps, waited_s) in [(10, 10), (100, 20)] {
+        let mut rig = Rig::new(4, 3);
+        rig.spec.checkpoint_every_steps = every_steps;
+        rig.run_to(2 * every_steps - 1);
+        rig.store.is_down = true;
+        rig.run_to(2 * every_steps + 5);
+        rig.kill(holders_of_first_shard(&rig, 2 * every_steps));
+        rig.store.is_down = false;
+        assert_eq!(rig.choose(60), Some((every_steps, waited_s)));
+    }
+}
+
+#[test]
+fn damage_that_nobody_has_noticed_does_not_mislead_the_choice() {
+    let mut rig = rig();
+    let id = rig.first_shard(20).shard.id;
+    for host in holders_of_first_shard(&rig, 20) {
+        rig.shard_stores[host].rotten.insert(id);
+    }
+    assert_eq!(rig.choose(5), Some((10, 0)));
+    assert!(rig.warnings().contains(&"checkpoint 20 could not be had for a restore".into()));
+}
+
+#[test]
+fn hosts_get_a_head_start_while_the_holders_are_still_reading() {
+    let mut rig = rig();
+    rig.restart(0..12, true);
+    rig.hosts.iter_mut().for_each(|view| view.needs_state = true);
+    rig.stuck = (0..12).collect();
+    assert_eq!(rig.choose(5), None);
+    assert_eq!(rig.sources.len(), 12);
+    for source in rig.sources.values().flatten() {
+        assert!(source.shard.id.step == Step(20) && rig.can_fetch(source));
+    }
+}
+
+#[test]
+fn a_store_that_stays_down_or_lacks_a_shard_leaves_the_seed() {
+    for (is_down, waited_s) in [(true, 120), (false, 0)] {
+        let mut rig = rig();
+        rig.store.is_down = is_down;
+        rig.store.shards.pop_first();
+        rig.restart(0..12, false);
+        assert_eq!(rig.choose(200), Some((0, waited_s)));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_is_lost_while_loading_gives_way_to_an_older_one() {
+    let mut rig = rig();
+    rig.load(20);
+    rig.loading = Some(Step(20));
+    rig.hosts.iter_mut().for_each(|view| view.needs_state = true);
+    assert_eq!(rig.ask(CheckpointManager::choose_restore), Some(Step(20)));
+    rig.store.is_down = false;
+    rig.restart(holders_of_first_shard(&rig, 20), false);
+    assert_eq!(rig.choose(5), Some((10, 0)));
+}
+
+#[test]
+fn downloads_for_a_lost_checkpoint_do_not_displace_those_for_the_one_before() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(29);
+    rig.load(20);
+    rig.loading = Some(Step(20));
+    rig.store.shards.remove(&rig.first_shard(20).shard);
+    rig.restart(0..12, false);
+    rig.hosts.iter_mut().for_each(|view| view.needs_state = true);
+    // These downloads of 20 stay open, so that there is always one to ask for again.
+    rig.stuck = vec![1, 2];
+    rig.wait(1);
+    assert_eq!(rig.choose(1), None);
+    let open_jobs = |rig: &Rig| -> Vec<_> {
+        rig.shard_stores
+            .iter()
+            .flat_map(|shard_store| shard_store.open_jobs())
+            .map(|(job_id, _)| job_id)
+            .collect()
+    };
+    rig.stuck = (0..12).collect();
+    assert_eq!(rig.choose(1), None);
+    let before = open_jobs(&rig);
+    assert_eq!(rig.choose(1), None);
+    assert_eq!(open_jobs(&rig), before);
+    rig.stuck.clear();
+    assert_eq!(rig.choose(5), Some((10, 0)));
+}
+
+#[derive(Clone, Debug)]
+enum Fault {
+    Steps(u64),
+    Kill(usize),
+    Restart(usize, bool),
+    Full(usize, bool),
+    Rot(usize),
+    StoreDown(bool),
+    StoreAbsent(bool),
+    FailOver,
+    Blackout,
+}
+
+fn fault() -> impl Strategy<Value = Fault> {
+    prop_oneof![
+        6 => (1..12u64).prop_map(Fault::Steps),
+        2 => (0..12usize).prop_map(Fault::Kill),
+        3 => (0..12usize, any::<bool>()).prop_map(|(host, kept)| Fault::Restart(host, kept)),
+        1 => (0..12usize, any::<bool>()).prop_map(|(host, full)| Fault::Full(host, full)),
+        1 => (0..12usize).prop_map(Fault::Rot),
+        1 => any::<bool>().prop_map(Fault::StoreDown),
+        1 => any::<bool>().prop_map(Fault::StoreAbsent),
+        1 => Just(Fault::FailOver),
+        1 => Just(Fault::Blackout),
+    ]
+}
+
+/// Everything comes back sound. The choice must be the newest checkpoint that can be had.
+fn blackout(rig: &mut Rig) {
+    rig.fail_over();
+    (rig.store.is_down, rig.store.is_absent) = (false, false);
+    rig.restart(0..12, true);
+    let newest = rig.catalog.iter().rev().find(|checkpoint| {
+        checkpoint.shards.iter().all(|placed| {
+            rig.shard_stores.iter().any(|shard_store| shard_store.has_sound(&placed.shard))
+                || (checkpoint.in_store && rig.store.shards.contains(&placed.shard))
+        })
+    });
+    let newest = newest.map_or(0, |checkpoint| checkpoint.step.0);
+    assert!(newest >= rig.durable.iter().copied().max().unwrap_or(0));
+    assert_eq!(rig.choose(9).map(|(step, _)| step), Some(newest));
+    rig.load(newest);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(200))]
+    #[test]
+    fn any_faults_leave_the_run_restorable_and_it_heals(
+        faults in prop::collection::vec(fault(), 1..60),
+    ) {
+        let mut rig = Rig::new(4, 3);
+        rig.spec.store_mbit = 100;
+        for fault in faults {
+            match fault {
+                Fault::Steps(count) => rig.run_to(rig.position.0 + count),
+                Fault::Kill(host) => rig.kill([host]),
+                Fault::Restart(host, kept) => rig.restart([host], kept),
+                Fault::Full(host, full) => rig.shard_stores[host].is_full = full,
+                Fault::Rot(host) => {
+                    let shard_store = &mut rig.shard_stores[host];
+                    shard_store.rotten.extend(shard_store.shards.keys().next_back());
+                }
+                Fault::StoreDown(down) => rig.store.is_down = down,
+                Fault::StoreAbsent(absent) => rig.store.is_absent = absent,
+                Fault::FailOver => rig.fail_over(),
+                Fault::Blackout => blackout(&mut rig),
+            }
+        }
+        blackout(&mut rig);
+        rig.shard_stores.iter_mut().for_each(|shard_store| shard_store.is_full = false);
+        let last = (rig.position.0 / 10 + 8) * 10;
+        rig.run_to(last + 9);
+        prop_assert_eq!(rig.durable.last(), Some(&last));
+        let passed = rig.steps_on_disks().into_iter().filter(|&step| step <= last);
+        prop_assert_eq!(passed.collect::<Vec<_>>(), [last - 10, last]);
+    }
+}
+
+/// Moves the first shard of a checkpoint from its recorded holders to the disk of another host.
+fn leave_only_an_unrecorded_copy(rig: &mut Rig, step: u64) -> usize {
+    let (shard, recorded) = (rig.first_shard(step).shard, holders_of_first_shard(rig, step));
+    let other = (0..12).find(|host| !recorded.contains(host)).unwrap();
+    rig.shard_stores[other].store(shard);
+    recorded.into_iter().for_each(|host| _ = rig.shard_stores[host].shards.remove(&shard.id));
+    other
+}
+
+#[test]
+fn a_checkpoint_is_kept_while_a_host_that_the_log_does_not_name_is_away_with_a_shard() {
+    let mut rig = rig();
+    let other = leave_only_an_unrecorded_copy(&mut rig, 20);
+    rig.kill([other]);
+    rig.paused = true;
+    rig.spec.checkpoint_every_steps = 0;
+    rig.wait(30);
+    rig.restart([other], true);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+#[test]
+fn a_checkpoint_that_a_restore_passed_over_serves_the_next_restore_once_its_shard_is_back() {
+    let mut rig = rig();
+    let other = leave_only_an_unrecorded_copy(&mut rig, 20);
+    rig.kill([other]);
+    rig.store.is_down = false;
+    assert_eq!(rig.choose(5), Some((10, 0)));
+    rig.load(10);
+    rig.run_to(15);
+    rig.restart([other], true);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+/// Checkpoints 10 and 20 are in the store, which is absent. Every host has an empty disk.
+fn with_absent_store() -> Rig {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(29);
+    rig.store.is_absent = true;
+    rig.restart(0..12, false);
+    rig
+}
+
+#[test]
+fn a_store_that_comes_late_is_waited_for() {
+    let mut rig = with_absent_store();
+    assert_eq!(rig.choose(100), None);
+    let wait = rig.checkpoint_manager.store_wait().unwrap();
+    assert_eq!((wait.step, wait.fallback), (Step(20), Step(0)));
+    rig.store.is_absent = false;
+    assert_eq!(rig.choose(5), Some((20, 0)));
+    assert_eq!(rig.checkpoint_manager.store_wait(), None);
+}
+
+#[test]
+fn an_absent_store_is_waited_for_as_long_as_the_replay_would_take_and_nothing_is_retired() {
+    let mut rig = Rig::new(2, 2);
+    rig.spec.checkpoint_every_steps = 500;
+    rig.run_to(1009);
+    rig.store.is_absent = true;
+    rig.restart(0..4, false);
+    assert_eq!(rig.choose(300), Some((0, 200)));
+    rig.load(0);
+    rig.run_to(20);
+    assert_eq!(rig.catalog.steps_in(Tier::Store), [Step(500), Step(1000)]);
+}
+
+#[test]
+fn a_run_that_began_from_another_saves_at_once_and_never_gives_up_on_its_store() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.origin = Some(Origin { store: "other".into(), run: RunId(2), step: Step(7) });
+    rig.run_to(9);
+    assert_eq!(rig.durable, [1]);
+    rig.store.is_absent = true;
+    rig.restart(0..12, false);
+    assert_eq!(rig.choose(600), None);
+    assert_eq!(rig.checkpoint_manager.store_wait().unwrap().time_left, None);
+}
+
+#[test]
+fn full_disks_restore_from_the_store_and_then_free_their_memory() {
+    let mut rig = with_absent_store();
+    rig.store.is_absent = false;
+    rig.shard_stores.iter_mut().for_each(|shard_store| shard_store.is_full = true);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+    assert!(rig.shard_stores.iter().all(|shard_store| shard_store.in_memory.len() == 1));
+    rig.load(20);
+    rig.run_to(22);
+    assert!(rig.shard_stores.iter().all(|shard_store| shard_store.in_memory.is_empty()));
+}

@@ -1,0 +1,338 @@
+//! A cluster of model shard stores around a checkpoint manager, which checks the promises at every tick.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{
+    CheckpointCommand, Digest, DomainId, HostId, Incarnation, Job, JobId, Now, Peer, RestoreId,
+    RunId, RunSpec, Shard, ShardId, Source, Step,
+};
+
+use crate::{
+    checkpointing::*,
+    run_state::{Catalog, CatalogChange, CatalogEntry, Placed},
+};
+
+pub const TICK: Duration = Duration::from_millis(50);
+const TICKS_PER_STEP: u32 = 4;
+pub const SHARD_BYTES: u64 = 1 << 20;
+
+pub struct Rig {
+    pub spec: RunSpec,
+    pub parameters: u64,
+    pub now: Now,
+    pub position: Step,
+    pub committed: Step,
+    pub paused: bool,
+    pub loading: Option<Step>,
+    pub hosts: Vec<HostView>,
+    pub shard_stores: Vec<ModelShardStore>,
+    pub store: ModelStore,
+    pub catalog: Catalog,
+    pub checkpoint_manager: CheckpointManager,
+    /// Hosts whose shard stores finish nothing.
+    pub stuck: Vec<usize>,
+    /// Hosts whose snapshots hold a flipped bit.
+    pub flipped: Vec<usize>,
+    pub loses_proposals: bool,
+    pub complete: Vec<u64>,
+    pub durable: Vec<u64>,
+    pub downloads: Vec<ShardId>,
+    pub sources: BTreeMap<HostId, Vec<Source>>,
+    restore: RestoreId,
+    snapshots: Vec<(usize, ShardId)>,
+    proposed: Vec<CatalogEntry>,
+    due: BTreeMap<JobId, Now>,
+}
+
+impl Rig {
+    /// Each group is one domain, with no spares.
+    pub fn new(groups: u32, ranks: u32) -> Self {
+        let spec = RunSpec {
+            groups,
+            hosts_per_group: ranks,
+            hosts_per_domain: ranks,
+            checkpoint_every_steps: 10,
+            store: Some("store".into()),
+            ..RunSpec::default()
+        };
+        let view = |(nth, slot): (u64, spareline_protocol::Slot)| HostView {
+            peer: Peer {
+                incarnation: Incarnation(nth),
+                address: ([127, 0, 0, 1], nth as u16).into(),
+                trainer_port: 0,
+            },
+            domain: DomainId(slot.group.0),
+            slot: Some(slot),
+            alive: true,
+            absent_for: Duration::ZERO,
+            current: true,
+            relieves: None,
+            state_rank: None,
+            needs_state: false,
+            unsaved: None,
+        };
+        Self {
+            hosts: (0..).zip(spec.slots()).map(view).collect(),
+            shard_stores: vec![ModelShardStore::default(); spec.slot_count()],
+            spec,
+            parameters: 1 << 30,
+            now: Now::ZERO,
+            position: Step(0),
+            committed: Step(0),
+            paused: false,
+            loading: None,
+            store: ModelStore::default(),
+            catalog: Catalog::default(),
+            checkpoint_manager: CheckpointManager::new(Now::ZERO, 0),
+            stuck: Vec::new(),
+            flipped: Vec::new(),
+            loses_proposals: false,
+            complete: Vec::new(),
+            durable: Vec::new(),
+            downloads: Vec::new(),
+            sources: BTreeMap::new(),
+            restore: RestoreId(0),
+            snapshots: Vec::new(),
+            proposed: Vec::new(),
+            due: BTreeMap::new(),
+        }
+    }
+
+    pub fn ask<T>(
+        &mut self,
+        question: impl FnOnce(&mut CheckpointManager, Now, &ClusterView) -> T,
+    ) -> T {
+        let logged = vec![Digest(1); self.spec.hosts_per_group as usize];
+        let (position, paused) = (self.position, self.paused);
+        let cluster_view = ClusterView {
+            log_id: Default::default(),
+            spec: &self.spec,
+            run: RunId(1),
+            parameters: self.parameters,
+            catalog: &self.catalog,
+            restore: self.restore,
+            position,
+            committed: self.committed,
+            loading: self.loading,
+            paused,
+            step_time: TICK * TICKS_PER_STEP,
+            hosts: &self.hosts,
+            digests: &|step| (step < position || paused).then_some(&logged[..]),
+            step_log: &|_| Vec::new(),
+        };
+        question(&mut self.checkpoint_manager, self.now, &cluster_view)
+    }
+
+    pub fn run_to(&mut self, step: u64) {
+        self.paused = false;
+        while self.position < Step(step) {
+            self.position = self.position.next();
+            self.committed = self.committed.max(self.position);
+            let orders = self.ask(CheckpointManager::on_step);
+            self.obey(orders);
+            (0..TICKS_PER_STEP).for_each(|_| self.tick());
+        }
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        let until = self.now + Duration::from_secs(seconds);
+        while self.now < until {
+            self.tick();
+        }
+    }
+
+    pub fn warnings(&self) -> Vec<String> {
+        self.checkpoint_manager.warnings(|host| host.to_string())
+    }
+
+    pub fn tick(&mut self) {
+        self.now += TICK;
+        for entry in std::mem::take(&mut self.proposed) {
+            self.commit(entry);
+        }
+        for (host, id) in std::mem::take(&mut self.snapshots) {
+            let digest =
+                Digest(u64::from(id.chunk.index == 0) + u64::from(self.flipped.contains(&host)));
+            let size_bytes = SHARD_BYTES;
+            let shard = Shard { id, start: 0, stop: 0, size_bytes, digest, checksum: [0; 32] };
+            if self.hosts[host].alive && !self.stuck.contains(&host) {
+                self.shard_stores[host].store(shard);
+            }
+        }
+        for host in 0..self.hosts.len() {
+            if self.hosts[host].alive {
+                self.work(host);
+                let inventory = self.shard_stores[host].inventory();
+                self.checkpoint_manager.on_inventory(self.now, HostId(host as u32), inventory);
+            } else {
+                self.hosts[host].absent_for += TICK;
+            }
+        }
+        let orders = self.ask(CheckpointManager::poll);
+        self.obey(orders);
+        self.check_budget();
+    }
+
+    fn work(&mut self, host: usize) {
+        let jobs = self.shard_stores[host].open_jobs().filter(|_| !self.stuck.contains(&host));
+        for (job_id, job) in jobs.map(|(job_id, job)| (job_id, job.clone())).collect::<Vec<_>>() {
+            let rate = rate_of(&job).filter(|&rate| rate > 0 && !self.store.is_down);
+            let takes = Duration::from_millis(rate.map_or(0, |rate| SHARD_BYTES * 1000 / rate));
+            if self.now < *self.due.entry(job_id).or_insert(self.now + takes) {
+                continue;
+            }
+            let can_fetch = matches!(&job, Job::Copy(source) if self.can_fetch(source));
+            if let (Job::Download { shard, .. }, false) = (job, self.store.is_down) {
+                self.downloads.push(shard.id);
+            }
+            self.shard_stores[host].work(job_id, &mut self.store, |_| can_fetch);
+        }
+    }
+
+    pub fn can_fetch(&self, source: &Source) -> bool {
+        self.hosts.iter().zip(&self.shard_stores).any(|(view, shard_store)| {
+            view.alive
+                && source.holders.contains(&view.peer)
+                && shard_store.can_serve(&source.shard)
+        })
+    }
+
+    fn obey(&mut self, orders: Vec<Order>) {
+        for order in orders {
+            match order {
+                Order::Propose(_) if self.loses_proposals => {}
+                Order::Propose(entry) => {
+                    self.check(&entry);
+                    self.proposed.push(entry);
+                }
+                Order::Tell(host, CheckpointCommand::Save(id)) => {
+                    self.snapshots.push((host.index(), id))
+                }
+                Order::Tell(host, CheckpointCommand::StorageTask(storage_task)) => {
+                    self.shard_stores[host.index()].storage_task(storage_task)
+                }
+                Order::Tell(host, CheckpointCommand::Load { sources, .. }) => {
+                    self.sources.insert(host, sources);
+                }
+            }
+        }
+    }
+
+    fn check(&self, entry: &CatalogEntry) {
+        match entry {
+            CatalogEntry::Complete { shards, .. } => {
+                let total: u64 = shards.iter().map(|placed| placed.shard.digest.0).sum();
+                assert_eq!(total, u64::from(self.spec.hosts_per_group), "{entry:?}");
+                shards.iter().for_each(|placed| self.check_copies(placed));
+            }
+            CatalogEntry::Durable { step } => assert!(self.store.manifests.contains(step)),
+            CatalogEntry::Moved { .. } | CatalogEntry::Retire { .. } => {}
+        }
+    }
+
+    pub fn check_copies(&self, Placed { shard, holders }: &Placed) {
+        assert_eq!(holders.len(), self.hosts.len().min(2));
+        assert!(
+            holders
+                .iter()
+                .all(|host| self.shard_stores[host.index()].shards.contains_key(&shard.id))
+        );
+        if let [a, b] = holders[..] {
+            let [a, b] = [a, b].map(|host| self.hosts[host.index()].slot.unwrap());
+            assert!(a.group != b.group || self.spec.groups == 1, "{a} and {b} share a domain");
+            assert!(a.rank != b.rank || self.spec.hosts_per_group == 1, "{a} and {b} share a rank");
+        }
+    }
+
+    fn check_budget(&self) {
+        let living = self.shard_stores.iter().zip(&self.hosts).filter(|(_, view)| view.alive);
+        let jobs = living.flat_map(|(shard_store, _)| shard_store.open_jobs());
+        let rates: Vec<_> = jobs.filter_map(|(_, job)| rate_of(job)).collect();
+        assert!(rates.len() <= 64);
+        assert!(rates.iter().sum::<u64>() <= self.spec.store_mbit * 125_000, "{rates:?}");
+        assert!(self.spec.store_mbit == 0 || !rates.contains(&0));
+    }
+
+    fn commit(&mut self, entry: CatalogEntry) {
+        match self.catalog.apply(entry) {
+            Some(CatalogChange::Complete { step, .. }) => self.complete.push(step.0),
+            Some(CatalogChange::Durable { step }) => self.durable.push(step.0),
+            None => {}
+        }
+    }
+
+    pub fn fail_over(&mut self) {
+        for entry in std::mem::take(&mut self.proposed) {
+            self.commit(entry);
+        }
+        self.now += TICK;
+        self.checkpoint_manager = CheckpointManager::new(self.now, self.now.as_nanos() as u64);
+    }
+
+    pub fn kill(&mut self, hosts: impl IntoIterator<Item = usize>) {
+        hosts.into_iter().for_each(|host| self.hosts[host].alive = false);
+    }
+
+    pub fn restart(&mut self, hosts: impl IntoIterator<Item = usize>, keeps_disk: bool) {
+        for host in hosts {
+            let view = &mut self.hosts[host];
+            (view.alive, view.absent_for) = (true, Duration::ZERO);
+            view.peer.incarnation.0 += 1 << 32;
+            let before = std::mem::take(&mut self.shard_stores[host]);
+            if keeps_disk {
+                self.shard_stores[host] = before.restarted();
+            }
+            self.checkpoint_manager.on_welcome(HostId(host as u32));
+        }
+    }
+
+    /// Asks for up to `seconds`. Returns the answer, and the whole seconds that it took.
+    pub fn choose(&mut self, seconds: u64) -> Option<(u64, u64)> {
+        let began = self.now;
+        self.paused = true;
+        while self.now < began + Duration::from_secs(seconds) {
+            if let Some(step) = self.ask(CheckpointManager::choose_restore) {
+                return Some((step.0, (self.now - began).as_secs()));
+            }
+            self.tick();
+        }
+        None
+    }
+
+    /// Logs the restore, and checks that every live host is told where to find its whole slice.
+    pub fn load(&mut self, step: u64) {
+        (self.loading, self.position) = (Some(Step(step)), Step(step));
+        self.restore.0 += 1;
+        self.sources.clear();
+        self.hosts.iter_mut().for_each(|view| view.needs_state = true);
+        self.tick();
+        for (host, view) in (0..).map(HostId).zip(&self.hosts).filter(|(_, v)| v.alive && step > 0)
+        {
+            let sources = &self.sources[&host];
+            assert_eq!(sources.len() as u32, sources[0].shard.id.chunk.of);
+            for source in sources {
+                let ShardId { step: of, rank, .. } = source.shard.id;
+                assert_eq!((of.0, rank), (step, view.slot.unwrap().rank));
+                assert!(self.can_fetch(source), "{host} cannot get {source:?}");
+            }
+        }
+        self.loading = None;
+        self.hosts.iter_mut().for_each(|view| view.needs_state = false);
+    }
+
+    pub fn steps_on_disks(&self) -> Vec<u64> {
+        let ids = self.shard_stores.iter().flat_map(|shard_store| shard_store.shards.keys());
+        Vec::from_iter(ids.map(|id| id.step.0).collect::<std::collections::BTreeSet<_>>())
+    }
+
+    pub fn first_shard(&self, step: u64) -> Placed {
+        self.catalog.get(Step(step)).unwrap().shards[0].clone()
+    }
+}
+
+fn rate_of(job: &Job) -> Option<u64> {
+    match job {
+        Job::Upload { bytes_per_s, .. } | Job::Download { bytes_per_s, .. } => Some(*bytes_per_s),
+        _ => None,
+    }
+}

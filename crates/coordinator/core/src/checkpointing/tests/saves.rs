@@ -1,0 +1,264 @@
+use spareline_protocol::{HostId, Rank, Slot, Step};
+
+use super::rig::Rig;
+use crate::run_state::Tier;
+
+#[test]
+fn every_shape_saves_on_time_and_keeps_two_in_each_tier() {
+    for (groups, ranks) in [(1, 3), (2, 1), (2, 2), (5, 3), (48, 4)] {
+        let mut rig = Rig::new(groups, ranks);
+        rig.run_to(58);
+        assert_eq!(rig.complete, [10, 20, 30, 40, 50], "{groups} × {ranks}");
+        assert_eq!(rig.durable, rig.complete);
+        assert_eq!(rig.steps_on_disks(), [40, 50]);
+        assert_eq!(Vec::from_iter(rig.store.manifests.clone()), [Step(40), Step(50)]);
+        assert_eq!(rig.warnings(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_lone_host_completes_no_checkpoint_and_says_why() {
+    let mut rig = Rig::new(1, 1);
+    rig.run_to(25);
+    assert!(rig.complete.is_empty());
+    assert_eq!(rig.warnings(), ["a checkpoint needs two hosts; add a spare"]);
+}
+
+#[test]
+fn the_work_is_even_and_a_tiny_model_is_not_cut_up() {
+    let mut rig = Rig::new(12, 4);
+    rig.run_to(15);
+    let counts: Vec<_> =
+        rig.shard_stores.iter().map(|shard_store| shard_store.shards.len()).collect();
+    assert!(counts.iter().all(|count| (1..=3).contains(count)), "{counts:?}");
+    assert_eq!(counts.iter().sum::<usize>(), 2 * 48);
+
+    rig.parameters = 1000;
+    rig.run_to(25);
+    assert_eq!(rig.catalog.get(Step(20)).unwrap().shards.len(), 4);
+}
+
+#[test]
+fn a_full_disk_costs_one_step_once() {
+    let mut rig = Rig::new(4, 2);
+    rig.shard_stores[3].is_full = true;
+    rig.run_to(35);
+    assert_eq!(rig.complete, [11, 20, 30]);
+    assert_eq!(rig.steps_on_disks(), [20, 30]);
+    assert_eq!(rig.warnings(), ["h3 cannot write to its disk: it is full"]);
+}
+
+#[test]
+fn a_host_that_dies_mid_save_costs_one_step() {
+    let mut rig = Rig::new(4, 2);
+    rig.stuck.push(5);
+    rig.run_to(10);
+    rig.kill([5]);
+    rig.run_to(25);
+    assert_eq!(rig.complete, [11, 20]);
+}
+
+#[test]
+fn a_stuck_host_is_left_out_within_seconds() {
+    let mut rig = Rig::new(4, 2);
+    rig.stuck.push(5);
+    rig.run_to(45);
+    assert_eq!(rig.complete, [22, 30, 40]);
+}
+
+#[test]
+fn a_snapshot_that_differs_from_the_log_never_completes() {
+    let mut rig = Rig::new(4, 2);
+    rig.flipped.push(2);
+    rig.run_to(14);
+    assert_eq!(rig.complete, []);
+    assert!(rig.warnings()[0].contains("do not match the logged digest"));
+    rig.flipped.clear();
+    rig.run_to(19);
+    assert_eq!(rig.complete, [15]);
+}
+
+#[test]
+fn with_one_domain_left_nothing_is_called_complete() {
+    let mut rig = Rig::new(2, 2);
+    rig.kill([2, 3]);
+    rig.run_to(35);
+    assert_eq!(rig.complete, []);
+    rig.restart([2, 3], false);
+    rig.run_to(39);
+    assert_eq!(rig.complete, [10, 37]);
+}
+
+#[test]
+fn lost_and_damaged_copies_are_made_again() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(15);
+    rig.kill([11]);
+    let id = rig.first_shard(10).shard.id;
+    let holder = rig.first_shard(10).holders[0];
+    rig.shard_stores[holder.index()].rotten.insert(id);
+    rig.shard_stores[holder.index()].scrub();
+    rig.wait(3);
+    for placed in rig.catalog.get(Step(10)).unwrap().shards.iter() {
+        rig.check_copies(placed);
+        assert!(placed.holders.iter().all(|host| rig.hosts[host.index()].alive));
+    }
+    assert_eq!(rig.warnings(), [format!("{holder} found a damaged shard on its disk")]);
+}
+
+#[test]
+fn a_slow_store_finishes_what_it_began_and_then_skips() {
+    let mut rig = Rig::new(4, 2);
+    // Eight shards of 1 MiB take 4.8 s at the least, which is 24 steps.
+    rig.spec.store_mbit = 14;
+    rig.run_to(100);
+    assert_eq!(rig.complete.len(), 9);
+    assert_eq!(rig.durable, [10, 30, 60]);
+    assert!(rig.steps_on_disks().len() <= 4);
+}
+
+#[test]
+fn a_new_leader_neither_doubles_the_budget_nor_keeps_a_torn_save() {
+    let mut rig = Rig::new(20, 4);
+    rig.spec.store_mbit = 200;
+    rig.run_to(20);
+    rig.fail_over();
+    rig.run_to(29);
+    assert_eq!(rig.complete, [10, 21]);
+    assert_eq!(rig.steps_on_disks(), [10, 21]);
+}
+
+#[test]
+fn a_store_that_is_down_shows_and_then_gets_the_newest() {
+    let mut rig = Rig::new(3, 2);
+    rig.store.is_down = true;
+    rig.run_to(55);
+    assert_eq!(rig.warnings(), ["the store is failing: it refuses requests"]);
+    assert_eq!(rig.steps_on_disks(), [40, 50]);
+    rig.store.is_down = false;
+    rig.wait(2);
+    assert_eq!(rig.durable, [50]);
+    assert_eq!(rig.warnings(), [""; 0]);
+}
+
+#[test]
+fn lost_proposals_are_made_again() {
+    let mut rig = Rig::new(3, 2);
+    rig.loses_proposals = true;
+    rig.run_to(15);
+    rig.loses_proposals = false;
+    rig.wait(2);
+    assert_eq!(rig.catalog.newest_in(Tier::Store), Some(Step(10)));
+}
+
+#[test]
+fn a_clean_stop_saves_the_last_step_despite_a_stuck_host() {
+    let mut rig = Rig::new(3, 2);
+    rig.spec.checkpoint_every_steps = 0;
+    rig.run_to(17);
+    (rig.paused, rig.stuck) = (true, vec![3]);
+    assert!(
+        !rig.ask(|checkpoint_manager, _, cluster_view| checkpoint_manager.is_saved(cluster_view))
+    );
+    rig.checkpoint_manager.request_save();
+    rig.wait(5);
+    assert!(
+        rig.ask(|checkpoint_manager, _, cluster_view| checkpoint_manager.is_saved(cluster_view))
+    );
+    assert_eq!(rig.complete, [17]);
+}
+
+#[test]
+fn the_last_readable_checkpoint_stays_however_many_newer_ones_are_out_of_reach() {
+    let mut rig = Rig::new(4, 3);
+    rig.spec.store = None;
+    rig.run_to(15);
+    // Each new checkpoint loses a shard as soon as it is complete, and is therefore saved again.
+    for next in 16..=35 {
+        rig.run_to(next);
+        for step in rig.complete.clone().into_iter().skip(1) {
+            let id = rig.first_shard(step).shard.id;
+            rig.shard_stores.iter_mut().for_each(|shard_store| _ = shard_store.shards.remove(&id));
+        }
+    }
+    assert!(rig.complete.len() >= 5);
+    assert_eq!(rig.choose(5), Some((10, 0)));
+}
+
+#[test]
+fn a_change_of_assignment_that_brings_two_copies_into_one_rank_is_repaired() {
+    // A run that is held right after a restore stays in its loading phase.
+    for loading in [None, Some(Step(10))] {
+        let mut rig = Rig::new(4, 3);
+        rig.run_to(15);
+        (rig.paused, rig.loading) = (true, loading);
+        let [a, b] = rig.first_shard(10).holders[..].try_into().unwrap();
+        move_into_rank_of(&mut rig, a, b);
+        rig.wait(1);
+        rig.catalog.get(Step(10)).unwrap().shards.iter().for_each(|it| rig.check_copies(it));
+    }
+}
+
+/// Swaps the slots of two hosts of one group.
+fn move_into_rank_of(rig: &mut Rig, mover: HostId, other: HostId) {
+    let from = rig.hosts[mover.index()].slot.unwrap();
+    let to = Slot { rank: rig.hosts[other.index()].slot.unwrap().rank, ..from };
+    rig.hosts[rig.spec.slot_index(to)].slot = Some(from);
+    rig.hosts[mover.index()].slot = Some(to);
+}
+
+#[test]
+fn a_checkpoint_that_a_change_of_assignment_overtakes_is_saved_again() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(10);
+    rig.loses_proposals = true;
+    rig.run_to(11);
+    let shard = *rig.shard_stores[0].shards.values().next().unwrap();
+    let holders = (0..12).filter(|&host| rig.shard_stores[host as usize].has_sound(&shard));
+    let [a, b] = holders.map(HostId).collect::<Vec<_>>().try_into().unwrap();
+    move_into_rank_of(&mut rig, a, b);
+    rig.loses_proposals = false;
+    rig.run_to(19);
+    assert_eq!(rig.complete, [12]);
+}
+
+#[test]
+fn an_unassigned_host_takes_no_copy_for_the_rank_whose_state_it_still_has() {
+    let mut rig = Rig::new(2, 2);
+    // Of the other domain, g1r1 is dead, and the former g1r0 is a spare.
+    rig.kill([3]);
+    (rig.hosts[2].slot, rig.hosts[2].state_rank) = (None, Some(Rank(0)));
+    rig.run_to(15);
+    assert!(rig.shard_stores[2].shards.keys().all(|id| id.rank == Rank(1)));
+    assert_eq!(rig.complete, []);
+}
+
+#[test]
+fn a_log_that_has_lost_its_end_destroys_no_checkpoint_of_the_lost_steps() {
+    let mut rig = Rig::new(3, 2);
+    rig.run_to(19);
+    let old_catalog = rig.catalog.clone();
+    rig.store.is_down = true;
+    rig.run_to(29);
+    rig.store.is_down = false;
+    rig.wait(2);
+    let lost = rig.catalog.get(Step(20)).unwrap().clone();
+
+    rig.fail_over();
+    (rig.catalog, rig.position, rig.committed) = (old_catalog, Step(15), Step(15));
+    // The steps that are committed again even give the same bytes.
+    rig.wait(1);
+    rig.run_to(59);
+    assert_eq!(rig.store.published[&Step(20)], lost.id());
+    assert_eq!(Vec::from_iter(rig.store.manifests.clone()), [20, 40, 50].map(Step));
+    for placed in lost.shards.iter() {
+        assert!(rig.store.shards.contains(&placed.shard));
+        assert!(
+            placed
+                .holders
+                .iter()
+                .all(|it| rig.shard_stores[it.index()].set_aside.contains(&placed.shard))
+        );
+    }
+    assert_eq!(rig.steps_on_disks(), [40, 50]);
+}

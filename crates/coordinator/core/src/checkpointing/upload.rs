@@ -1,0 +1,228 @@
+//! Feeding the store from the disks, one checkpoint at a time.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, Refusal, ShardId, Step};
+
+use super::{
+    CheckpointManager, ClusterView,
+    retention::{self, Candidate},
+};
+use crate::run_state::{CatalogEntry, Checkpoint, Tier};
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// It may be one host that cannot reach the store, so for this long others are asked first.
+const HOST_AVOIDED_FOR: Duration = Duration::from_secs(5);
+
+pub struct Upload {
+    pub step: Step,
+    sent: BTreeSet<ShardId>,
+}
+
+/// How the store has been answering.
+#[derive(Default)]
+pub struct StoreHealth {
+    pub trouble: Option<String>,
+    retry_at: Now,
+    /// Picks the host for the next attempt, since it may be one host that cannot reach the store.
+    failure_count: usize,
+    failed_at: BTreeMap<HostId, Now>,
+}
+
+impl StoreHealth {
+    pub fn note(&mut self, now: Now, host: HostId, outcome: &Outcome) {
+        match outcome {
+            Outcome::Done => self.trouble = None,
+            Outcome::Damaged(_) | Outcome::Occupied => {}
+            Outcome::StoreFailed(why) | Outcome::Failed(why) => {
+                self.trouble = Some(why.clone());
+                self.retry_at = now + RETRY_AFTER;
+                self.failure_count += 1;
+                self.failed_at.insert(host, now);
+            }
+        }
+    }
+
+    pub fn has_failed_lately(&self, now: Now, host: HostId) -> bool {
+        self.failed_at.get(&host).is_some_and(|&at| now < at + HOST_AVOIDED_FOR)
+    }
+
+    pub fn may_try(&self, now: Now) -> bool {
+        now >= self.retry_at
+    }
+}
+
+impl CheckpointManager {
+    pub(super) fn tend_upload(&mut self, now: Now, cluster_view: &ClusterView) {
+        if cluster_view.spec.store.is_none()
+            || self.is_reading_back(cluster_view)
+            || !self.store.may_try(now)
+        {
+            return;
+        }
+        self.retire_from_store(now, cluster_view);
+        let Some(checkpoint) = self.choose_upload(cluster_view) else { return };
+        let Some(upload) = &self.upload else { return };
+        let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| shard.id).collect();
+        let unsent = checkpoint.shards.iter().map(|placed| placed.shard);
+        let unsent: Vec<_> = unsent.filter(|shard| !upload.sent.contains(&shard.id)).collect();
+        if unsent.is_empty() {
+            if !self.jobs.iter().any(|(_, job)| matches!(job, Job::Publish { .. })) {
+                let manifest = Box::new(manifest(cluster_view, checkpoint));
+                let retired =
+                    cluster_view.catalog.retired().filter(|id| id.step == manifest.step).collect();
+                self.run_errand(now, cluster_view, Job::Publish { manifest, retired });
+            }
+            return;
+        }
+        let ready = |shard: &_| self.stock.is_held(cluster_view, shard);
+        let waiting: Vec<_> = unsent
+            .into_iter()
+            .filter(|shard| !moving.contains(&shard.id) && ready(shard))
+            .collect();
+        let (count, bytes_per_s) = self.jobs.allowance(cluster_view, &waiting);
+        for shard in waiting.into_iter().take(count) {
+            let load =
+                |&host: &HostId| (self.stock.is_quarantined(now, host), self.jobs.count_on(host));
+            let mut holders = self.stock.holders(cluster_view, &shard);
+            let first = self.store.failure_count % holders.len();
+            holders.rotate_left(first);
+            if let Some(host) = holders.into_iter().min_by_key(load) {
+                self.jobs.assign(now, host, Job::Upload { shard, bytes_per_s });
+            }
+        }
+    }
+
+    /// Finishes the upload that has begun, and then skips to the newest checkpoint.
+    ///
+    /// A queue would fall ever further behind a slow store, and always dropping the old upload
+    /// for the new would never finish one.
+    fn choose_upload<'a>(&mut self, cluster_view: &ClusterView<'a>) -> Option<&'a Checkpoint> {
+        if self.proposals.is_publishing() {
+            return None;
+        }
+        let newest_durable = cluster_view.catalog.newest_in(Tier::Store);
+        let is_candidate = |checkpoint: &&Checkpoint| {
+            Some(checkpoint.step) > newest_durable
+                && !self.occupied.contains(&checkpoint.step)
+                && !self.proposals.is_retiring(checkpoint.step, Tier::Disks)
+        };
+        let mut candidates = cluster_view.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
+        let begun = self.upload.as_ref().and_then(|upload| {
+            let checkpoint = cluster_view.catalog.get(upload.step).filter(is_candidate)?;
+            let mut unsent =
+                checkpoint.shards.iter().filter(|p| !upload.sent.contains(&p.shard.id));
+            let can_finish = unsent.all(|placed| self.stock.is_held(cluster_view, &placed.shard));
+            let under_way = !upload.sent.is_empty() || self.jobs.transfers().next().is_some();
+            Some((checkpoint, can_finish && under_way))
+        });
+        let chosen = match begun {
+            Some((checkpoint, true)) => Some(checkpoint),
+            _ => candidates
+                .find(|checkpoint| self.is_on_live_disks(cluster_view, checkpoint))
+                .filter(|newest| begun.is_none_or(|(begun, _)| newest.step > begun.step))
+                .or(begun.map(|(checkpoint, _)| checkpoint)),
+        };
+        let step = chosen.map(|checkpoint| checkpoint.step);
+        if step != self.upload.as_ref().map(|upload| upload.step) {
+            self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. } | Job::Publish { .. }));
+            self.upload = step.map(|step| Upload { step, sent: BTreeSet::new() });
+        }
+        chosen
+    }
+
+    pub(super) fn on_uploaded(&mut self, now: Now, id: ShardId) {
+        if let Some(upload) = self.upload.as_mut().filter(|upload| upload.step == id.step) {
+            upload.sent.insert(id);
+            let reached = (id.step, upload.sent.len());
+            if reached > self.upload_record.0 {
+                self.upload_record = (reached, now);
+            }
+        }
+    }
+
+    /// An operator cannot give up the checkpoints of a store that is working.
+    pub fn may_forget_store(&self) -> Result<(), Refusal> {
+        self.store.trouble.as_ref().map(drop).ok_or_else(|| {
+            Refusal::new(
+                "the leader has not seen the store fail, so its checkpoints are kept",
+                "`spareline checkpoint save --durable` tries the store",
+            )
+        })
+    }
+
+    /// When an upload last got further than any before it. Sending the same shards again does not
+    /// count, so a stop cannot wait for ever on a store that loses them.
+    pub fn upload_progressed_at(&self) -> Now {
+        self.upload_record.1
+    }
+
+    pub(super) fn on_published(&mut self, now: Now, step: Step, outcome: &Outcome) {
+        match outcome {
+            Outcome::Done => self.proposals.add(CatalogEntry::Durable { step }),
+            // The store has lost a shard since. Those that it still has are not sent twice.
+            Outcome::Damaged(why) => {
+                self.store.retry_at = now + RETRY_AFTER * 10;
+                self.report(now, format!("{why}; do all hosts see the same store?"));
+            }
+            Outcome::Occupied => {
+                self.occupied.insert(step);
+                self.wanted = self.wanted.max(Some(step.next()));
+                self.report(now, format!("the store has a checkpoint of step {step} that this log does not know; it is \
+                         kept, and a later step is uploaded instead"));
+            }
+            Outcome::StoreFailed(_) | Outcome::Failed(_) => return,
+        }
+        self.upload = None;
+    }
+
+    fn retire_from_store(&mut self, now: Now, cluster_view: &ClusterView) {
+        let keep = cluster_view.catalog.steps_in(Tier::Store);
+        let candidate = |&step| Candidate {
+            step,
+            is_readable: true,
+            is_in_use: self.last_loaded == Some(step),
+        };
+        for step in retention::expired(&Vec::from_iter(keep.iter().map(candidate))) {
+            self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Store });
+        }
+        let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
+        // The sweep does not wait for pending entries: with frequent saves, there always are some.
+        if keep != self.swept && !sweeping {
+            self.run_errand(
+                now,
+                cluster_view,
+                Job::Sweep { keep, retired: cluster_view.catalog.retired().collect() },
+            );
+        }
+    }
+
+    /// Gives a job that needs only the store to some live host.
+    fn run_errand(&mut self, now: Now, cluster_view: &ClusterView, job: Job) {
+        let able = cluster_view.living().map(|(host, _)| host);
+        let able: Vec<_> = able.filter(|&host| self.stock.has_reported(host)).collect();
+        if let Some(turn) = self.store.failure_count.checked_rem(able.len()) {
+            self.jobs.assign(now, able[turn], job);
+        }
+    }
+}
+
+fn manifest(cluster_view: &ClusterView, checkpoint: &Checkpoint) -> Manifest {
+    Manifest {
+        run: cluster_view.run,
+        run_name: cluster_view.spec.name.clone(),
+        origin: cluster_view.spec.origin.clone(),
+        log_id: cluster_view.log_id,
+        step: checkpoint.step,
+        saved_in_term: checkpoint.term,
+        seed: cluster_view.spec.seed,
+        groups: cluster_view.spec.groups,
+        ranks: cluster_view.spec.hosts_per_group,
+        parameters: cluster_view.parameters,
+        shards: checkpoint.shards.iter().map(|placed| placed.shard).collect(),
+        step_log: (cluster_view.step_log)(checkpoint.step),
+    }
+}

@@ -1,0 +1,288 @@
+//! How each entry changes the run state.
+
+use spareline_protocol::{
+    Ending, GroupId, GroupSet, HostId, Identity, LogId, Slot, Step, StepRecord,
+};
+
+use super::{
+    CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership, Placed, Role, RunState,
+    VoteResult,
+};
+use crate::placement::Move;
+
+/// A host that has missed more steps than this resyncs.
+const RECENT_STEPS_MAX: usize = 64;
+const FAULTS_KEPT_MAX: usize = 256;
+
+impl RunState {
+    /// Applies the next entry of the log. One that was overtaken by another changes nothing.
+    pub fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
+        assert!(log_id.index > self.log_id.index, "entries are applied once, in order");
+        self.log_id = log_id;
+        let mut changes = Vec::new();
+        let out = &mut changes;
+        match entry {
+            Entry::Join { hosts, model } => {
+                self.model = self.model.take().or(model);
+                hosts.into_iter().for_each(|identity| self.join(identity, out));
+            }
+            Entry::Reconfigure { generation, membership } if generation == self.generation => {
+                self.change_membership(membership, out)
+            }
+            Entry::Commit { vote_result, membership } if self.admits(&vote_result) => {
+                self.settle(vote_result, out);
+                self.change_membership(membership, out);
+            }
+            Entry::Seal { step, digests } if step == self.position => {
+                self.steps.note_digests(step, &digests);
+            }
+            Entry::Restore { step } if step <= self.committed() => self.fall_back(step, out),
+            Entry::Loaded => {
+                self.loading = false;
+                self.set_participants(self.participants.clone(), true, out);
+            }
+            // A change of slot, or the first host of a second domain, can overtake the entry.
+            Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
+            Entry::ForgetStore => self.catalog.forget_store(),
+            Entry::Catalog(entry) => out.extend(self.catalog.apply(entry).map(Change::Catalog)),
+            Entry::Drain(host) => self.assignments.drain(host),
+            Entry::LastStep(step) => {
+                self.last_step = Some(step);
+                self.set_participants(self.participants.clone(), false, out);
+            }
+            Entry::Hold { after, then_stop } => {
+                self.hold = Some(Hold { after, then_stop });
+                self.set_participants(self.participants.clone(), false, out);
+            }
+            Entry::Finish(step) if step == self.committed() => {
+                (self.finishing, self.stops_outdated_until) = (true, step);
+                self.set_participants(GroupSet::default(), true, out);
+            }
+            Entry::Amend(wanted) => self.spec = self.spec.amended(&wanted),
+            Entry::End(ending) => self.end(ending, out),
+            Entry::Resume => {
+                if let Some(ending) = self.ending.take() {
+                    self.last_step = None;
+                    self.finishing &= !matches!(ending, Ending::Finished(_));
+                }
+                self.hold = None;
+                out.push(Change::Resumed);
+            }
+            Entry::Begin { .. }
+            | Entry::Reconfigure { .. }
+            | Entry::Commit { .. }
+            | Entry::Seal { .. }
+            | Entry::Finish(_)
+            | Entry::Restore { .. } => {}
+        }
+        changes
+    }
+
+    /// The rule behind the first promise: only the round in flight can commit.
+    fn admits(&self, vote_result: &VoteResult) -> bool {
+        vote_result.generation == self.generation
+            && vote_result.step == self.position.next()
+            && !self.participants.is_empty()
+            && (self.spec.accept_divergence || !self.contradicts(vote_result))
+    }
+
+    fn are_apart(&self, shards: &[Placed]) -> bool {
+        let hosts =
+            self.assignments.hosts().map(|(_, it)| (it.domain, it.role.place().map(|at| at.rank)));
+        super::are_apart(shards, self.spec.hosts_per_group, &Vec::from_iter(hosts))
+    }
+
+    fn contradicts(&self, vote_result: &VoteResult) -> bool {
+        self.steps.digests(self.position).is_some_and(|logged| logged != vote_result.digests)
+    }
+
+    fn settle(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
+        if self.contradicts(&vote_result) {
+            // Whatever was logged or saved from here on describes a state that is no more.
+            self.steps.forget_digests_from(self.position);
+            self.catalog.forget_after(self.position.previous());
+            self.diverged.push(self.position);
+            out.push(Change::Diverged { step: self.position });
+        }
+        let VoteResult { generation, step, digests, norm_squared, loss, step_time } = vote_result;
+        self.steps.note_digests(self.position, &digests);
+        self.steps.forget_digests_before(self.catalog.oldest_step().unwrap_or_default());
+
+        let participants = self.participants.clone();
+        let groups = if let Some(logged) = self.steps.groups(step) {
+            out.push(Change::Replayed { step });
+            logged.clone()
+        } else {
+            self.steps.append(step, &participants);
+            out.push(Change::Committed { step, groups: participants.clone(), loss });
+            participants.clone()
+        };
+        for absent in self.spec.group_ids().filter(|&group| !groups.contains(group)) {
+            self.absences[absent.index()] += 1;
+        }
+        (self.position, self.loading, self.loss, self.step_time) = (step, false, loss, step_time);
+
+        if self.recent.len() == RECENT_STEPS_MAX {
+            self.recent.pop_front();
+        }
+        let restore = self.restore;
+        let record =
+            StepRecord { restore, step, generation, participants, groups, digests, norm_squared };
+        self.recent.push_back(record);
+    }
+
+    fn join(&mut self, identity: Identity, out: &mut Vec<Change>) {
+        self.last_step = identity.last_step.or(self.last_step);
+        let host = self.assignments.join(identity, self.log_id.index);
+        out.push(Change::Joined(host));
+        // A new process has no state, whatever the one before it had.
+        let mut participants = self.participants.clone();
+        if let Some(slot) = self.assignments.host(host).slot() {
+            participants.remove(slot.group);
+        }
+        self.set_participants(participants, false, out);
+    }
+
+    fn change_membership(&mut self, membership: Membership, out: &mut Vec<Change>) {
+        let Membership { participants, redo, faults, cut_off, moves, replacements, dismissed } =
+            membership;
+        let index = self.log_id.index;
+        for fault in faults {
+            let slot = self.assignments.host(fault.host).slot();
+            let group = slot.map(|slot| slot.group);
+            self.assignments.blame(fault, self.position);
+            self.remember(fault);
+            if let Some(group) = group {
+                self.assignments.renew_group(group, index);
+            }
+            let fenced = group.filter(|&group| {
+                self.participants.contains(group) && !participants.contains(group)
+            });
+            out.push(Change::Fault { fault, slot, fenced });
+        }
+        if !cut_off.is_empty() {
+            out.push(Change::Outage { groups: cut_off });
+        }
+        let relieves = moves.iter().any(|Move { slot, .. }| participants.contains(slot.group));
+        self.set_participants(participants, redo || relieves, out);
+        for Move { host, slot } in moves {
+            self.assign(host, slot, out);
+        }
+        for (slot, host) in replacements {
+            if let Some(&former) = self.assignments.replacements().get(&slot) {
+                self.release(former, out);
+            }
+            if let Some(host) = host {
+                self.assignments.cast(host, Role::Replacement(slot), index);
+                out.push(Change::Replacement { host, slot });
+            }
+        }
+        for host in dismissed {
+            self.assignments.cast(host, Role::Dismissed, index);
+            out.push(Change::Dismissed(host));
+        }
+        let is_whole = |group| self.assignments.members(group).iter().all(Option::is_some);
+        assert!(
+            self.participants.iter().all(is_whole),
+            "only whole groups are among the participants"
+        );
+    }
+
+    fn remember(&mut self, fault: Fault) {
+        let number = 1 + self.faults.back().map_or(0, |last| last.number);
+        let slot = self.assignments.host(fault.host).role.place();
+        if self.faults.len() == FAULTS_KEPT_MAX {
+            self.faults.pop_front();
+        }
+        self.faults.push_back(FaultRecord { number, after: self.committed(), slot, fault });
+    }
+
+    fn assign(&mut self, host: HostId, slot: Slot, out: &mut Vec<Change>) {
+        if let Some(former) = self.assignments.holder(slot) {
+            self.release(former, out);
+        }
+        self.assignments.cast(
+            host,
+            Role::Assigned { slot, since: self.generation },
+            self.log_id.index,
+        );
+        out.push(Change::Assigned { host, slot: Some(slot) });
+    }
+
+    fn release(&mut self, host: HostId, out: &mut Vec<Change>) {
+        self.assignments.cast(host, Role::Spare, self.log_id.index);
+        out.push(Change::Assigned { host, slot: None });
+    }
+
+    /// The rule behind the last promise: a participant set below quorum is no participant set at all.
+    fn set_participants(&mut self, mut participants: GroupSet, redo: bool, out: &mut Vec<Change>) {
+        if participants.len() < self.spec.min_groups as usize
+            || self.is_held()
+            || self.ending.is_some()
+        {
+            participants = GroupSet::default();
+        }
+        if participants == self.participants && !redo {
+            return;
+        }
+        let (left, entered) =
+            (self.participants.without(&participants), participants.without(&self.participants));
+        entered.iter().for_each(|group| self.clear_blame(group));
+        // Through a pause, groups keep their gradients. Once the run moves on without one, its
+        // hosts break off their work.
+        if !participants.is_empty() {
+            let before = &self.participants_before_pause;
+            // In a replay, the parts of absent groups are dealt out anew. The hosts of a group may
+            // have begun on different ones, by the rounds that each has heard of.
+            let logged =
+                self.steps.groups(self.position.next()).filter(|_| *before != participants);
+            let is_dealt_anew = logged.is_some_and(|logged| {
+                [before, &participants]
+                    .iter()
+                    .any(|participants| !logged.without(participants).is_empty())
+            });
+            let interrupted =
+                if is_dealt_anew { before.clone() } else { before.without(&participants) };
+            for group in interrupted.iter() {
+                self.assignments.renew_group(group, self.log_id.index);
+            }
+            (self.participants_before_pause, self.gathering) = (participants.clone(), false);
+        }
+        self.generation.0 += 1;
+        self.participants = participants.clone();
+        out.push(Change::Participants { generation: self.generation, participants, left, entered });
+    }
+
+    fn clear_blame(&mut self, group: GroupId) {
+        for host in self.assignments.members(group).to_vec().into_iter().flatten() {
+            self.assignments.clear_blame(host);
+        }
+    }
+
+    fn fall_back(&mut self, step: Step, out: &mut Vec<Change>) {
+        self.restore.0 += 1;
+        self.restored_from = step;
+        self.stops_outdated_until = self.stops_outdated_until.max(self.committed().previous());
+        (self.position, self.loading) = (step, true);
+        self.absences = self.steps.absences(step, self.absences.len());
+        self.recent.clear();
+        self.participants_before_pause = GroupSet::default();
+        for group in self.spec.group_ids() {
+            self.assignments.renew_group(group, self.log_id.index);
+        }
+        out.push(Change::Restore { id: self.restore, step });
+        self.set_participants(GroupSet::default(), true, out);
+    }
+
+    fn end(&mut self, ending: Ending, out: &mut Vec<Change>) {
+        self.ending = Some(ending.clone());
+        self.last_ending = Some(ending.clone());
+        self.gathering = true;
+        self.set_participants(GroupSet::default(), false, out);
+        let count = self.assignments.hosts().len() as u32;
+        for host in (0..count).map(HostId) {
+            self.assignments.cast(host, Role::Dismissed, self.log_id.index);
+        }
+        out.push(Change::Ended(ending));
+    }
+}

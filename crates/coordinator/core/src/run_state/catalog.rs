@@ -1,0 +1,206 @@
+//! The run state's record of complete checkpoints.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{CheckpointId, DomainId, HostId, Rank, Shard, ShardId, Step};
+
+/// A sweep follows within moments. A checkpoint that no sweep has removed after this many further
+/// retirements stays in the store.
+const RETIRED_MAX: usize = 256;
+
+/// Every checkpoint that a restore may use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    checkpoints: BTreeMap<Step, Checkpoint>,
+    /// Oldest first. Only these may be removed from the store.
+    retired: VecDeque<CheckpointId>,
+}
+
+/// The whole state after one step, in at least one [`Tier`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub step: Step,
+    /// The Raft term in which it was saved.
+    pub term: u64,
+    /// In the order of their ids. Shared, as a large run has thousands and the run state is cloned.
+    pub shards: Arc<Vec<Placed>>,
+    pub on_disks: bool,
+    pub in_store: bool,
+}
+
+/// A shard, and the hosts that were last recorded as having it on disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placed {
+    pub shard: Shard,
+    pub holders: Vec<HostId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Tier {
+    Disks,
+    Store,
+}
+
+/// A change to the catalog, as the log holds it. Applying one twice changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatalogEntry {
+    /// The manifest of a checkpoint whose copies are all durable.
+    Complete { step: Step, term: u64, shards: Vec<Placed> },
+    /// The store has the checkpoint's shards and manifest.
+    Durable { step: Step },
+    /// Copies were made again, on other hosts.
+    Moved { step: Step, holders: Vec<(ShardId, Vec<HostId>)> },
+    /// No file is removed before the log holds this, so the catalog never lists what was cleared.
+    Retire { step: Step, tier: Tier },
+}
+
+/// What a coordinator writes in its history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CatalogChange {
+    Complete { step: Step, shards: Arc<Vec<Placed>> },
+    Durable { step: Step },
+}
+
+impl Catalog {
+    pub fn apply(&mut self, entry: CatalogEntry) -> Option<CatalogChange> {
+        match entry {
+            CatalogEntry::Complete { step, term, mut shards } => {
+                let of_step = shards.iter().all(|placed| placed.shard.id.step == step);
+                if shards.is_empty() || !of_step || self.checkpoints.contains_key(&step) {
+                    return None;
+                }
+                shards.sort_by_key(|placed| placed.shard.id);
+                let shards = Arc::new(shards);
+                let checkpoint = Checkpoint {
+                    step,
+                    term,
+                    shards: shards.clone(),
+                    on_disks: true,
+                    in_store: false,
+                };
+                self.checkpoints.insert(step, checkpoint);
+                Some(CatalogChange::Complete { step, shards })
+            }
+            CatalogEntry::Durable { step } => {
+                let checkpoint = self.checkpoints.get_mut(&step)?;
+                let was_durable = std::mem::replace(&mut checkpoint.in_store, true);
+                (!was_durable).then_some(CatalogChange::Durable { step })
+            }
+            CatalogEntry::Moved { step, holders } => {
+                let shards = Arc::make_mut(&mut self.checkpoints.get_mut(&step)?.shards);
+                for (id, holders) in holders {
+                    if let Ok(at) = shards.binary_search_by_key(&id, |placed| placed.shard.id) {
+                        shards[at].holders = holders;
+                    }
+                }
+                None
+            }
+            CatalogEntry::Retire { step, tier } => {
+                let checkpoint = self.checkpoints.get_mut(&step)?;
+                match tier {
+                    Tier::Disks => checkpoint.on_disks = false,
+                    Tier::Store => checkpoint.in_store = false,
+                }
+                // An upload may have finished without the log hearing of it.
+                let swept = (!checkpoint.in_store).then(|| checkpoint.id());
+                if !checkpoint.on_disks && !checkpoint.in_store {
+                    self.checkpoints.remove(&step);
+                }
+                swept.into_iter().for_each(|id| self.note_retired(id));
+                None
+            }
+        }
+    }
+
+    /// Drops the checkpoints that a diverged replay has made false.
+    pub fn forget_after(&mut self, step: Step) {
+        for checkpoint in self.checkpoints.split_off(&step.next()).values() {
+            self.note_retired(checkpoint.id());
+        }
+    }
+
+    pub(super) fn forget_store(&mut self) {
+        for step in self.steps_in(Tier::Store) {
+            self.apply(CatalogEntry::Retire { step, tier: Tier::Store });
+        }
+    }
+
+    fn note_retired(&mut self, id: CheckpointId) {
+        self.retired.retain(|&earlier| earlier != id);
+        if self.retired.len() == RETIRED_MAX {
+            self.retired.pop_front();
+        }
+        self.retired.push_back(id);
+    }
+
+    /// The checkpoints that the log has lately retired, and no longer wants in the store.
+    pub fn retired(&self) -> impl Iterator<Item = CheckpointId> {
+        self.retired.iter().copied()
+    }
+
+    /// Oldest first.
+    pub fn steps_in(&self, tier: Tier) -> Vec<Step> {
+        self.in_tier(tier).map(|checkpoint| checkpoint.step).collect()
+    }
+
+    pub fn oldest_step(&self) -> Option<Step> {
+        self.checkpoints.keys().next().copied()
+    }
+
+    pub fn newest_in(&self, tier: Tier) -> Option<Step> {
+        self.in_tier(tier).next_back().map(|checkpoint| checkpoint.step)
+    }
+
+    pub fn get(&self, step: Step) -> Option<&Checkpoint> {
+        self.checkpoints.get(&step)
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Checkpoint> {
+        self.checkpoints.values()
+    }
+
+    /// Oldest first.
+    pub fn in_tier(&self, tier: Tier) -> impl DoubleEndedIterator<Item = &Checkpoint> {
+        self.iter().filter(move |checkpoint| checkpoint.is_in(tier))
+    }
+}
+
+/// Whether each shard's two holders are in different domains and ranks, as far as the cluster has
+/// several. `hosts` gives the domain and the rank of every host, by id.
+pub fn are_apart(shards: &[Placed], ranks: u32, hosts: &[(DomainId, Option<Rank>)]) -> bool {
+    let has_domains = hosts.iter().any(|(domain, _)| *domain != hosts[0].0);
+    shards.iter().all(|placed| {
+        let [a, b] = placed.holders[..] else { return true };
+        let ((a_domain, a_rank), (b_domain, b_rank)) = (hosts[a.index()], hosts[b.index()]);
+        (!has_domains || a_domain != b_domain)
+            && (ranks == 1 || a_rank.is_none() || a_rank != b_rank)
+    })
+}
+
+impl Checkpoint {
+    pub fn id(&self) -> CheckpointId {
+        CheckpointId { step: self.step, term: self.term }
+    }
+
+    pub fn is_in(&self, tier: Tier) -> bool {
+        match tier {
+            Tier::Disks => self.on_disks,
+            Tier::Store => self.in_store,
+        }
+    }
+
+    /// Of one copy.
+    pub fn size_bytes(&self) -> u64 {
+        self.shards.iter().map(|placed| placed.shard.size_bytes).sum()
+    }
+
+    pub fn shard(&self, id: ShardId) -> Option<&Placed> {
+        let at = self.shards.binary_search_by_key(&id, |placed| placed.shard.id).ok()?;
+        Some(&self.shards[at])
+    }
+}

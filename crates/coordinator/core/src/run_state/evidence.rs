@@ -1,0 +1,170 @@
+//! Why a host was blamed: the rule that fired, what it measured, and the limit that applied.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{HostId, HostPhase, Slot, Step};
+
+/// Why a host's group cannot take part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    Closed,
+    Silent,
+    /// The host missed one deadline, which may only have been a hiccup.
+    Late,
+    Hung,
+    Slow,
+    Unreachable,
+    Deaf,
+    Corrupt,
+    NonFinite,
+    /// The same batch gave a non-finite gradient on another host before.
+    BadBatch,
+    TrainerFailed,
+    FellBehind,
+}
+
+impl Cause {
+    /// Whether evicting the host's group does nothing to end the fault.
+    pub fn is_lasting(self) -> bool {
+        matches!(self, Self::Hung | Self::Unreachable | Self::Deaf)
+    }
+
+    /// Whether only another costly attempt would show that the fault is still there. A crash or an
+    /// outage, by contrast, is over when the host returns.
+    pub fn may_persist_unseen(self) -> bool {
+        matches!(
+            self,
+            Self::Slow | Self::Unreachable | Self::Deaf | Self::NonFinite | Self::BadBatch
+        )
+    }
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Closed => "its connection closed",
+            Self::Silent => "it went silent",
+            Self::Hung => "its work did not finish",
+            Self::Late => "it was far behind its peers",
+            Self::Slow => "it was slow step after step",
+            Self::Unreachable => "its lane could not reach it",
+            Self::Deaf => "it did not hear the leader",
+            Self::Corrupt => "its state was corrupt",
+            Self::NonFinite => "its gradient was not finite",
+            Self::BadBatch => "its batch gives a non-finite gradient on any host",
+            Self::TrainerFailed => "its trainer gave up",
+            Self::FellBehind => "it fell behind",
+        })
+    }
+}
+
+/// A fault as the run state remembers it for operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultRecord {
+    /// Counts the run's faults, from 1.
+    pub number: u64,
+    /// The last step that was committed before the fault.
+    pub after: Step,
+    /// The slot that the host held, or was about to take over.
+    pub slot: Option<Slot>,
+    pub fault: super::Fault,
+}
+
+/// The measurements behind a [`Fault`](super::Fault). The log keeps them for operators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// The cause is a fact that needed no measuring, such as a closed connection.
+    #[default]
+    Reported,
+    /// The leader got no heartbeat from the host.
+    Silent { observed: Duration, limit: Duration },
+    /// The host's heartbeats said that it did not hear the leader.
+    Deaf { observed: Duration, limit: Duration },
+    /// The host was in one phase for too long, while `ranks_waiting` ranks of its group were
+    /// blocked in a collective.
+    Overdue {
+        phase: HostPhase,
+        observed: Duration,
+        limit: Duration,
+        peers_took: Option<Duration>,
+        ranks_waiting: u32,
+    },
+    /// The trainer did not return from a task that it was told to abort.
+    NotAborted { phase: HostPhase, observed: Duration, limit: Duration },
+    /// The host's gradient was late in several steps in a row. The times are the last step's.
+    Straggler { steps: u32, took: Duration, limit: Duration, peers_took: Duration },
+    /// The host and `peer` could not reach each other, and the host was in this many such pairs.
+    BrokenLink { peer: HostId, peer_slot: Option<Slot>, broken_links: u32 },
+    /// The trainer's own gradient reduction failed again after it had been redone.
+    GaveUp { redos: u32 },
+}
+
+impl Evidence {
+    /// Says why the host was blamed, as in "in update for 4.2 s, limit 1.1 s, its peers took 0.3 s".
+    pub fn explain(self, cause: Cause) -> String {
+        let over = |observed, limit| format!("{}, limit {}", Seconds(observed), Seconds(limit));
+        let peers = |took| format!(", its peers took {}", Seconds(took));
+        match self {
+            Self::Reported => cause.to_string(),
+            Self::Silent { observed, limit } => {
+                format!("no heartbeat for {}", over(observed, limit))
+            }
+            Self::Deaf { observed, limit } => {
+                format!("could not hear the leader for {}", over(observed, limit))
+            }
+            Self::Overdue { phase, observed, limit, peers_took, ranks_waiting } => {
+                let doing = match phase {
+                    HostPhase::Idle => "idle".into(),
+                    HostPhase::Resync => "without progress in resync".into(),
+                    phase => format!("in {phase}"),
+                };
+                let waiting = match ranks_waiting {
+                    0 => String::new(),
+                    1 => ", 1 other rank was blocked in a collective".into(),
+                    ranks => format!(", {ranks} other ranks were blocked in collectives"),
+                };
+                let peers = peers_took.map(peers).unwrap_or_default();
+                format!("{doing} for {}{peers}{waiting}", over(observed, limit))
+            }
+            Self::NotAborted { phase, observed, limit } => {
+                format!("still in {phase} after being told to abort for {}", over(observed, limit))
+            }
+            Self::Straggler { steps, took, limit, peers_took } => {
+                format!(
+                    "slow in {steps} steps in a row, took {}{}",
+                    over(took, limit),
+                    peers(peers_took)
+                )
+            }
+            Self::BrokenLink { peer_slot, broken_links, .. } => {
+                let peer = peer_slot.map_or("a peer".into(), |slot| slot.to_string());
+                match broken_links.saturating_sub(1) {
+                    0 => format!("its link to {peer} was broken"),
+                    more => format!("its links to {peer} and {more} more were broken"),
+                }
+            }
+            Self::GaveUp { redos } => {
+                format!(
+                    "its gradient reduction failed on attempt {}, while most others' did not",
+                    redos + 1
+                )
+            }
+        }
+    }
+}
+
+/// Shows a duration in seconds, with the digits that matter at its size.
+struct Seconds(Duration);
+
+impl fmt::Display for Seconds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let digits = match self.0.as_millis() {
+            0..1_000 => 3,
+            1_000..10_000 => 2,
+            _ => 1,
+        };
+        let number = format!("{:.digits$}", self.0.as_secs_f64());
+        write!(f, "{} s", number.trim_end_matches('0').trim_end_matches('.'))
+    }
+}

@@ -1,0 +1,121 @@
+use spareline_protocol::{Chunk, Shard, ShardId};
+
+use super::*;
+
+fn placed(step: u64, rank: u32, holders: [u32; 2]) -> Placed {
+    let id = ShardId { step: Step(step), rank: Rank(rank), chunk: Chunk { index: 0, of: 1 } };
+    let shard =
+        Shard { id, start: 0, stop: 1, size_bytes: 10, digest: Digest(0), checksum: [1; 32] };
+    Placed { shard, holders: holders.map(HostId).into() }
+}
+
+fn complete(step: u64) -> CatalogEntry {
+    let shards = vec![placed(step, 1, [0, 1]), placed(step, 0, [0, 1])];
+    CatalogEntry::Complete { step: Step(step), term: 1, shards }
+}
+
+fn in_both_tiers(steps: &[u64]) -> Catalog {
+    let mut catalog = Catalog::default();
+    for &step in steps {
+        assert!(catalog.apply(complete(step)).is_some());
+        assert!(catalog.apply(CatalogEntry::Durable { step: Step(step) }).is_some());
+    }
+    catalog
+}
+
+fn retired(catalog: &Catalog) -> Vec<u64> {
+    catalog.retired().map(|id| id.step.0).collect()
+}
+
+#[test]
+fn an_entry_that_is_repeated_or_malformed_changes_nothing() {
+    let mut catalog = in_both_tiers(&[10]);
+    for entry in [
+        complete(10),
+        CatalogEntry::Durable { step: Step(10) },
+        CatalogEntry::Durable { step: Step(20) },
+        CatalogEntry::Complete { step: Step(20), term: 1, shards: Vec::new() },
+        CatalogEntry::Complete { step: Step(20), term: 1, shards: vec![placed(21, 0, [0, 1])] },
+    ] {
+        assert_eq!(catalog.apply(entry), None);
+        assert_eq!(catalog, in_both_tiers(&[10]));
+    }
+}
+
+#[test]
+fn a_move_changes_the_holders_of_one_shard() {
+    let (mut catalog, moved) = (in_both_tiers(&[10]), placed(10, 1, [2, 3]));
+    let holders = vec![(moved.shard.id, moved.holders.clone())];
+    catalog.apply(CatalogEntry::Moved { step: Step(10), holders });
+    let checkpoint = catalog.get(Step(10)).unwrap();
+    assert_eq!(checkpoint.shard(moved.shard.id), Some(&moved));
+    assert_eq!(*checkpoint.shards, [placed(10, 0, [0, 1]), moved]);
+    assert_eq!(checkpoint.size_bytes(), 20);
+}
+
+#[test]
+fn a_checkpoint_may_be_swept_only_once_it_has_left_the_store() {
+    let mut catalog = in_both_tiers(&[10, 20, 30]);
+    catalog.apply(CatalogEntry::Retire { step: Step(10), tier: Tier::Disks });
+    assert_eq!((retired(&catalog), catalog.oldest_step()), (vec![], Some(Step(10))));
+    catalog.apply(CatalogEntry::Retire { step: Step(30), tier: Tier::Store });
+    assert_eq!(catalog.steps_in(Tier::Disks), [Step(20), Step(30)]);
+    assert_eq!(catalog.newest_in(Tier::Store), Some(Step(20)));
+    catalog.apply(CatalogEntry::Retire { step: Step(10), tier: Tier::Store });
+    catalog.apply(CatalogEntry::Retire { step: Step(30), tier: Tier::Disks });
+    assert_eq!((retired(&catalog), catalog.iter().count()), (vec![10, 30], 1));
+}
+
+#[test]
+fn the_list_of_retired_checkpoints_is_bounded() {
+    let mut catalog = in_both_tiers(&Vec::from_iter(1..=300));
+    catalog.forget_after(Step(0));
+    assert_eq!(retired(&catalog), Vec::from_iter(45..=300));
+}
+
+#[test]
+fn forgetting_the_store_leaves_the_disks() {
+    let mut run_state = training(false);
+    run_state.catalog = in_both_tiers(&[10, 20]);
+    append(&mut run_state, Entry::ForgetStore);
+    assert_eq!(run_state.catalog().steps_in(Tier::Store), []);
+    assert_eq!(run_state.catalog().steps_in(Tier::Disks), [Step(10), Step(20)]);
+}
+
+#[test]
+fn a_checkpoint_with_both_copies_of_a_shard_in_one_rank_or_domain_is_refused() {
+    // Hosts 0 and 2 have rank 0, hosts 1 and 3 have rank 1, and 4 and 5 are spares. Each two
+    // share a domain.
+    for (holders, is_taken) in [([0, 2], false), ([0, 3], true), ([0, 4], true), ([4, 5], false)] {
+        let mut run_state = assigned_slots::two_by_two();
+        let shards = vec![placed(1, 0, [1, 2]), placed(1, 1, holders)];
+        append(
+            &mut run_state,
+            Entry::Catalog(CatalogEntry::Complete { step: Step(1), term: 1, shards }),
+        );
+        assert_eq!(run_state.catalog().get(Step(1)).is_some(), is_taken, "{holders:?}");
+    }
+    let mut one_rank = training(false);
+    assert_eq!(append(&mut one_rank, Entry::Catalog(complete(1))).len(), 1);
+}
+
+#[test]
+fn a_divergence_retires_the_checkpoints_from_that_step_on() {
+    let mut run_state = training(true);
+    (10..14).for_each(|digest| drop(step(&mut run_state, digest)));
+    run_state.catalog = in_both_tiers(&[1, 2, 3]);
+    append(&mut run_state, Entry::Restore { step: Step(1) });
+    reconfigure(&mut run_state, &[0, 1, 2]);
+    [11, 666].into_iter().for_each(|digest| drop(step(&mut run_state, digest)));
+    assert_eq!(run_state.catalog().steps_in(Tier::Store), [Step(1)]);
+    assert_eq!(retired(run_state.catalog()), [2, 3]);
+}
+
+#[test]
+fn digests_are_kept_from_the_oldest_checkpoint_on() {
+    let mut run_state = training(false);
+    run_state.catalog = in_both_tiers(&[2]);
+    (10..14).for_each(|digest| drop(step(&mut run_state, digest)));
+    let digests = [1, 2, 3].map(|step| run_state.steps().digests(Step(step)));
+    assert_eq!(digests, [None, Some(&[Digest(12)][..]), Some(&[Digest(13)][..])]);
+}

@@ -1,0 +1,45 @@
+use super::*;
+
+#[test]
+fn a_membership_from_an_earlier_generation_is_ignored() {
+    let mut run_state = training(false);
+    let stale = Entry::Reconfigure {
+        generation: run_state.generation(),
+        membership: Membership::default(),
+    };
+    reconfigure(&mut run_state, &[0, 1]);
+    assert!(append(&mut run_state, stale).is_empty());
+}
+
+#[test]
+fn a_seal_logs_the_digests_of_the_present_step_only() {
+    let mut run_state = training(false);
+    step(&mut run_state, 10);
+    for (step, digest) in [(1, 11), (2, 12)] {
+        append(&mut run_state, Entry::Seal { step: Step(step), digests: vec![Digest(digest)] });
+    }
+    let digests = [1, 2].map(|step| run_state.steps().digests(Step(step)));
+    assert_eq!(digests, [Some(&[Digest(11)][..]), None]);
+}
+
+#[test]
+fn a_commit_records_its_loss_and_its_time() {
+    let mut run_state = training(false);
+    let Entry::Commit { mut vote_result, membership } = commit(&run_state, 0) else {
+        unreachable!()
+    };
+    (vote_result.loss, vote_result.step_time) = (Some(2.5), Duration::from_secs(3));
+    append(&mut run_state, Entry::Commit { vote_result, membership });
+    assert_eq!((run_state.loss(), run_state.step_time()), (Some(2.5), Duration::from_secs(3)));
+}
+
+#[test]
+fn a_long_run_keeps_a_bounded_number_of_records_and_digests() {
+    let mut run_state = training(false);
+    (0..10_002).for_each(|digest| drop(step(&mut run_state, digest)));
+    let since = |step| -> Vec<_> {
+        run_state.records_since((RestoreId(0), Step(step))).iter().map(|it| it.step.0).collect()
+    };
+    assert_eq!((since(10_000), since(0).len()), (vec![10_001, 10_002], 64));
+    assert_eq!([1, 2].map(|step| run_state.steps().digests(Step(step)).is_some()), [false, true]);
+}

@@ -1,0 +1,74 @@
+//! The operators' questions and commands that wait for an answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spareline_coordinator_core::coordinator::CommandId;
+use spareline_protocol::{Refusal, RefusalKind};
+use tokio::{sync::oneshot, time::Instant};
+
+use crate::{admin::messages::Reply, status::Detail};
+
+pub type Query = (Question, oneshot::Sender<Reply>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Question {
+    Status(Detail),
+    Log,
+    Catalog,
+}
+
+#[derive(Default)]
+pub struct AdminHandler {
+    pub waiting: Vec<Query>,
+    pub inquiry: Option<Inquiry>,
+    pub rest_until: Option<Instant>,
+    pub commands: BTreeMap<CommandId, oneshot::Sender<Reply>>,
+    commands_issued: u64,
+}
+
+pub struct Inquiry {
+    /// Random, so that an echo meant for an earlier process cannot count.
+    pub probe: u64,
+    /// The term that this coordinator led in when the inquiry began.
+    pub term: Option<u64>,
+    pub until: Instant,
+    pub vouchers: BTreeSet<usize>,
+    pub queries: Vec<Query>,
+}
+
+impl AdminHandler {
+    pub fn wake_at(&self) -> Option<Instant> {
+        match &self.inquiry {
+            Some(inquiry) => Some(inquiry.until),
+            None if self.waiting.is_empty() => None,
+            None => Some(self.rest_until.unwrap_or_else(Instant::now)),
+        }
+    }
+
+    pub fn hear(&mut self, peer: usize, probe: u64, term: Option<u64>) {
+        if let Some(inquiry) = &mut self.inquiry
+            && (inquiry.probe, inquiry.term) == (probe, term)
+        {
+            inquiry.vouchers.insert(peer);
+        }
+    }
+
+    pub fn next_command_id(&mut self) -> CommandId {
+        self.commands_issued += 1;
+        CommandId(self.commands_issued)
+    }
+
+    /// A command that fails because its leader was deposed is worth trying on the next.
+    pub fn settle(&mut self, id: CommandId, outcome: Result<(), Refusal>) {
+        let reply = match outcome {
+            Ok(()) => Reply::Done,
+            Err(refusal) if refusal.kind == RefusalKind::NotLeader => Reply::NotLeader,
+            Err(refusal) => Reply::Refused(refusal),
+        };
+        self.commands.remove(&id).map(|asker| asker.send(reply));
+    }
+
+    pub fn forget_commands(&mut self) {
+        self.commands.clear();
+    }
+}

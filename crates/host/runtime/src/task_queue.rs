@@ -1,0 +1,135 @@
+//! Where the runtime leaves things for the trainer's thread.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use spareline_host_core::{GroupMembers, Task};
+use spareline_protocol::Ending;
+
+/// What a trainer is to do next.
+#[derive(Debug)]
+pub enum Next {
+    /// Must be answered with [`Host::finish`](crate::Host::finish), even if it is cancelled.
+    Task(Task),
+    /// Nothing came within the timeout.
+    Idle,
+    /// There will be no more tasks.
+    End(Ending),
+}
+
+#[derive(Default)]
+pub(crate) struct TaskQueue {
+    tray: Mutex<Tray>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct Tray {
+    task: Option<Task>,
+    /// Of the latest task, whether or not the trainer has taken it.
+    cancelled: bool,
+    ending: Option<Ending>,
+    group: Option<GroupMembers>,
+}
+
+impl Tray {
+    fn is_cancelled(&self) -> bool {
+        self.cancelled || self.ending.is_some()
+    }
+}
+
+impl TaskQueue {
+    pub fn assign(&self, task: Task, cancelled: bool) {
+        self.change(|tray| {
+            assert!(tray.task.is_none(), "a trainer gets one task at a time");
+            tray.task = Some(task);
+            tray.cancelled = cancelled;
+        });
+    }
+
+    pub fn cancel(&self) {
+        self.change(|tray| tray.cancelled = true);
+    }
+
+    /// The first ending stands.
+    pub fn end(&self, ending: Ending) {
+        self.change(|tray| tray.ending = tray.ending.take().or(Some(ending)));
+    }
+
+    pub fn ending(&self) -> Option<Ending> {
+        self.tray.lock().ending.clone()
+    }
+
+    pub fn group(&self) -> Option<GroupMembers> {
+        self.tray.lock().group.clone()
+    }
+
+    /// The list of a group's hosts changes only with its version, so it is not compared.
+    pub fn show_group(&self, group: Option<&GroupMembers>) {
+        let key = |group: &GroupMembers| (group.slot, group.version);
+        let mut tray = self.tray.lock();
+        if tray.group.as_ref().map(key) != group.map(key) {
+            tray.group = group.cloned();
+        }
+    }
+
+    pub fn next(&self, timeout: Duration) -> Next {
+        let mut tray = self.wait(timeout, |tray| tray.task.is_some() || tray.ending.is_some());
+        match tray.ending.clone() {
+            Some(ending) => Next::End(ending),
+            None => tray.task.take().map_or(Next::Idle, Next::Task),
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Tray)) {
+        change(&mut self.tray.lock());
+        self.changed.notify_all();
+    }
+
+    fn wait(&self, timeout: Duration, done: impl Fn(&Tray) -> bool) -> MutexGuard<'_, Tray> {
+        let mut tray = self.tray.lock();
+        self.changed.wait_while_for(&mut tray, |tray| !done(tray), timeout);
+        tray
+    }
+}
+
+/// Says whether the task in hand is still wanted. One token serves for all tasks, on any thread.
+#[derive(Clone, Default)]
+pub struct Cancel(pub(crate) Arc<TaskQueue>);
+
+impl Cancel {
+    pub fn is_cancelled(&self) -> bool {
+        self.0.tray.lock().is_cancelled()
+    }
+
+    /// Sleeps for the duration or until the task is cancelled, and returns whether it was.
+    pub fn sleep(&self, duration: Duration) -> bool {
+        self.0.wait(duration, Tray::is_cancelled).is_cancelled()
+    }
+
+    /// Whether the host has ended, and not just this task.
+    pub fn is_final(&self) -> bool {
+        self.0.tray.lock().ending.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancellation_wakes_a_sleeper_and_spares_the_next_task() {
+        let cancel = Cancel::default();
+        let task_queue = cancel.0.clone();
+        task_queue.assign(Task::Seed, false);
+        assert!(matches!(task_queue.next(Duration::MAX), Next::Task(Task::Seed)));
+        std::thread::scope(|scope| {
+            scope.spawn(|| task_queue.cancel());
+            assert!(cancel.sleep(Duration::MAX));
+        });
+        task_queue.assign(Task::Digest, false);
+        assert!(!cancel.is_cancelled());
+        task_queue.end(Ending::Relieved);
+        assert!(matches!(task_queue.next(Duration::ZERO), Next::End(Ending::Relieved)));
+    }
+}

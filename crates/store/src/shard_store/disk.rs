@@ -1,0 +1,292 @@
+//! The shard store's files: writing them durably, reading them back, and noticing when they go bad.
+
+use std::{
+    fs::{self, File},
+    io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use spareline_node::{Event, Moment, write_atomically};
+use spareline_protocol::{Shard, ShardId};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    ShardStore,
+    direct::{self, Via},
+    name,
+    partial::Partial,
+};
+use crate::blocking;
+
+/// The most that one reader takes before others get a turn. The allocator would map a larger
+/// buffer afresh each time.
+const READ_BYTES_MAX: u64 = 1 << 20;
+const SCRUB_BYTES_PER_S: f64 = 32e6;
+const SCRUB_REST: Duration = Duration::from_millis(1500);
+/// The folder for shards that the log does not know. The shard store never looks into it.
+const SET_ASIDE: &str = "set-aside";
+const TEST_WRITE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Arrival {
+    Saved,
+    Copied,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    Now,
+    /// As `Now`, unless a load has checked the shard since the shard store started.
+    Start,
+    Scrub,
+}
+
+impl ShardStore {
+    fn path_of(&self, shard: &Shard) -> PathBuf {
+        self.0.folder.join(name::file_name(shard))
+    }
+
+    /// The work runs to its end, and keeps the turn until then, even if the caller is cancelled.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        turn: &Arc<tokio::sync::Mutex<()>>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let (shard_store, turn) = (self.clone(), turn.clone().lock_owned().await);
+        blocking(move || {
+            let _turn = turn;
+            work(&shard_store)
+        })
+        .await
+    }
+
+    /// Makes a file durable as this shard, and then lists it. An error is this disk's.
+    pub(super) async fn keep(
+        &self,
+        shard: Shard,
+        partial: io::Result<Partial>,
+        arrival: Arrival,
+    ) -> io::Result<()> {
+        self.in_turn(&self.0.writing, move |shard_store| {
+            let persist = || {
+                let partial = partial?;
+                shard_store.0.config.hooks.check_disk()?;
+                partial.persist(&shard_store.path_of(&shard))
+            };
+            persist().inspect_err(|error| shard_store.report_trouble(shard.id, error))?;
+            shard_store.record_stored(&shard);
+            if arrival == Arrival::Saved {
+                shard_store.0.config.hooks.reach(Moment::Checkpoint);
+            }
+            let replaced = shard_store.change(|state| {
+                state.disk_trouble = None;
+                state.shards.insert(shard.id, shard)
+            });
+            replaced.iter().for_each(|replaced| shard_store.unlink(replaced));
+            Ok(())
+        })
+        .await
+    }
+
+    pub(super) fn report_trouble(&self, id: ShardId, error: &io::Error) {
+        tracing::warn!(?id, %error, "cannot write a checkpoint shard");
+        self.change(|state| state.disk_trouble = Some(error.to_string()));
+    }
+
+    fn record_stored(&self, shard: &Shard) {
+        let Shard { id: ShardId { step, .. }, start, stop, .. } = *shard;
+        let event = Event::Stored { step, start, stop, path: &self.path_of(shard) };
+        self.0.config.history.record(self.0.log_index.load(Relaxed), event);
+    }
+
+    /// Takes shards out of the inventory at once, and has `dispose` deal with their files later.
+    pub(super) fn unlist(&self, ids: &[ShardId], dispose: fn(&Self, &Shard)) {
+        let removed: Vec<_> =
+            self.change(|state| ids.iter().filter_map(|id| state.shards.remove(id)).collect());
+        let shard_store = self.clone();
+        let dispose_all =
+            move |shard_store: &Self| removed.iter().for_each(|shard| dispose(shard_store, shard));
+        tokio::spawn(async move { shard_store.in_turn(&shard_store.0.writing, dispose_all).await });
+    }
+
+    /// Needs the writing turn. It spares a shard that was written again in the meantime.
+    pub(super) fn set_aside(&self, shard: &Shard) {
+        if self.has(shard) {
+            return;
+        }
+        let folder = self.0.folder.join(SET_ASIDE);
+        let moved = fs::create_dir_all(&folder)
+            .and_then(|()| fs::rename(self.path_of(shard), folder.join(name::file_name(shard))));
+        match moved {
+            Ok(()) => {
+                tracing::warn!(id = ?shard.id, to = %folder.display(), "set aside a shard that the log does not know")
+            }
+            Err(error) => tracing::warn!(id = ?shard.id, %error, "cannot set a shard aside"),
+        }
+    }
+
+    /// Needs the writing turn. It spares a shard that was written again in the meantime.
+    pub(super) fn unlink(&self, shard: &Shard) {
+        if !self.has(shard)
+            && let Err(error) = fs::remove_file(self.path_of(shard))
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(id = ?shard.id, %error, "cannot remove a checkpoint shard");
+        }
+    }
+
+    /// Up to [`READ_BYTES_MAX`] from `offset` on, given to `then` on the reading thread.
+    pub(super) async fn read_part<T: Send + 'static>(
+        &self,
+        shard: Shard,
+        offset: u64,
+        via: Via,
+        then: impl FnOnce(Bytes) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        self.read_range(shard, offset..shard.size_bytes.min(offset + READ_BYTES_MAX), via, then)
+            .await
+    }
+
+    pub(super) async fn read_range<T: Send + 'static>(
+        &self,
+        shard: Shard,
+        range: Range<u64>,
+        via: Via,
+        then: impl FnOnce(Bytes) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        self.in_turn(&self.0.reading, move |shard_store| {
+            direct::read(&shard_store.open(&shard)?, shard.size_bytes, range, via).map(then)
+        })
+        .await
+    }
+
+    pub(super) fn open(&self, shard: &Shard) -> io::Result<File> {
+        let file = File::open(self.path_of(shard))?;
+        if file.metadata()?.len() != shard.size_bytes {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "its size has changed"));
+        }
+        Ok(file)
+    }
+
+    async fn read_back(&self, shard: Shard, urgency: Urgency) -> io::Result<()> {
+        let via = if urgency == Urgency::Start { Via::first_reading(&shard) } else { Via::Cache };
+        let mut hasher = Box::new(blake3::Hasher::new());
+        while hasher.count() < shard.size_bytes {
+            if urgency == Urgency::Start && self.0.loaded.lock().await.contains(&shard) {
+                return Ok(());
+            }
+            let offset = hasher.count();
+            let hash = move |bytes: Bytes| {
+                hasher.update(&bytes);
+                hasher
+            };
+            hasher = self.read_part(shard, offset, via, hash).await?;
+            if urgency == Urgency::Scrub {
+                let read_bytes = (hasher.count() - offset) as f64;
+                sleep(Duration::from_secs_f64(read_bytes / SCRUB_BYTES_PER_S)).await;
+            }
+        }
+        if hasher.finalize() == shard.checksum {
+            return Ok(());
+        }
+        Err(io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"))
+    }
+
+    /// Reads a shard back and removes it if it is damaged. Returns whether it is still listed.
+    pub(super) async fn check(&self, shard: Shard, urgency: Urgency) -> bool {
+        if self.has(&shard)
+            && let Err(error) = self.read_back(shard, urgency).await
+            && is_damage(&error)
+            && self.has(&shard)
+        {
+            self.condemn(shard, &error).await;
+        }
+        self.has(&shard)
+    }
+
+    async fn condemn(&self, shard: Shard, error: &io::Error) {
+        tracing::warn!(path = %self.path_of(&shard).display(), %error, "removing a damaged shard");
+        let ShardId { step, rank, .. } = shard.id;
+        let fields = serde_json::json!({"step": step, "rank": rank, "why": error.to_string()});
+        self.0.config.history.note(self.0.log_index.load(Relaxed), "damaged", fields);
+        self.change(|state| {
+            state.damaged_count += 1;
+            state.shards.retain(|_, listed| *listed != shard);
+        });
+        self.in_turn(&self.0.writing, move |shard_store| shard_store.unlink(&shard)).await;
+    }
+
+    pub(super) async fn watch_disk(self) {
+        self.take_stock().await;
+        loop {
+            sleep(SCRUB_REST).await;
+            if self.0.state.lock().disk_trouble.is_some() {
+                self.in_turn(&self.0.writing, Self::try_writing).await;
+            }
+            let shards: Vec<_> = self.0.state.lock().shards.values().rev().copied().collect();
+            for shard in shards {
+                self.check(shard, Urgency::Scrub).await;
+            }
+        }
+    }
+
+    /// Nobody gives work to a host with a full disk, so it has to find out for itself.
+    fn try_writing(&self) {
+        let path = self.0.folder.join("test.partial");
+        let write = |()| write_atomically(&path, &vec![0; TEST_WRITE_BYTES]);
+        if self.prepare_folder().and_then(write).is_ok() {
+            let _ = fs::remove_file(path);
+            self.change(|state| state.disk_trouble = None);
+        }
+    }
+
+    async fn take_stock(&self) {
+        let began = Instant::now();
+        let found = self.in_turn(&self.0.writing, |shard_store| {
+            drop(shard_store.sweep_once());
+            let found = scan(&shard_store.0.folder).unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot list the checkpoint shards on this disk");
+                Vec::new()
+            });
+            for &shard in &found {
+                let replaced = shard_store.change(|state| state.shards.insert(shard.id, shard));
+                replaced.iter().for_each(|replaced| shard_store.unlink(replaced));
+            }
+            found
+        });
+        for shard in found.await {
+            // The last life may have ended between the rename and its line in the history.
+            if self.check(shard, Urgency::Start).await {
+                self.record_stored(&shard);
+            }
+        }
+        let trusted_until = Some(Instant::now() + began.elapsed());
+        self.change(|state| (state.has_taken_stock, state.trusted_until) = (true, trusted_until));
+    }
+}
+
+/// Lists the shards in a folder. Other files are left alone.
+fn scan(folder: &Path) -> io::Result<Vec<Shard>> {
+    let mut shards = Vec::new();
+    if !folder.exists() {
+        return Ok(shards);
+    }
+    for entry in fs::read_dir(folder)? {
+        shards.extend(entry?.file_name().to_str().and_then(name::parse));
+    }
+    // The last life may also have ended between a rename and the sync of its folder.
+    File::open(folder)?.sync_all()?;
+    Ok(shards)
+}
+
+/// Running out of memory or of file handles says nothing about a shard, and must not cost one.
+fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, IsADirectory, NotFound, PermissionDenied, UnexpectedEof};
+    const EIO: i32 = 5;
+    matches!(error.kind(), InvalidData | IsADirectory | NotFound | PermissionDenied | UnexpectedEof)
+        || error.raw_os_error() == Some(EIO)
+}

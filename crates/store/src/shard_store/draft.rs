@@ -1,0 +1,179 @@
+//! This host's own shard, from the trainer's state to the disk.
+//!
+//! ```text
+//! the snapshots' thread ──► blocks that wait in memory ──► a disk thread: checksum, write, sync
+//! ```
+//!
+//! The next update waits for the snapshot, and must never wait for a disk. So the snapshot lets
+//! the disk catch up only while it has time to spare, and from then on takes the memory it needs.
+
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
+};
+
+use parking_lot::{Condvar, Mutex};
+use spareline_host_core::SaveBudget;
+use spareline_protocol::{Shard, ShardId};
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    task::AbortHandle,
+};
+
+use super::{ShardStore, disk::Arrival, partial::Partial};
+use crate::{
+    blocking,
+    snapshot::{Label, Sink},
+};
+
+/// Blocks go to the disk's thread this many at a time.
+const BATCH_BLOCKS_MAX: usize = 16;
+
+/// The blocks of all of a host's drafts that wait for its disk.
+#[derive(Default)]
+pub(super) struct Spool {
+    waiting_bytes: Mutex<usize>,
+    shrunk: Condvar,
+    /// The tasks that write the drafts, oldest first.
+    writers: Mutex<Vec<AbortHandle>>,
+}
+
+/// Counts as waiting for as long as it exists.
+struct Block(Vec<u8>, Arc<Spool>);
+
+impl AsRef<[u8]> for Block {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        let size_bytes = std::mem::take(&mut self.0).len();
+        *self.1.waiting_bytes.lock() -= size_bytes;
+        self.1.shrunk.notify_all();
+    }
+}
+
+enum Item {
+    Block(Block),
+    End(Label),
+}
+
+/// Takes a snapshot on any thread, and has it stored. If it is dropped unfinished, nothing is.
+pub struct Draft {
+    shard_store: ShardStore,
+    id: ShardId,
+    /// It holds one snapshot at most.
+    items: UnboundedSender<Item>,
+    /// The last block, which the trainer may still be reading for its digest.
+    last: Option<Block>,
+    writer: AbortHandle,
+    room_bytes: usize,
+    patient_until: Instant,
+}
+
+impl ShardStore {
+    /// Begins a shard of this host's own state. Success and failure both show in the inventory.
+    pub fn draft(&self, id: ShardId, save_budget: SaveBudget) -> Draft {
+        let (items, queue) = unbounded_channel();
+        let writer = tokio::spawn(self.clone().write_draft(id, queue)).abort_handle();
+        let mut writers = self.0.spool.writers.lock();
+        writers.retain(|writer| !writer.is_finished());
+        writers.push(writer.clone());
+        let (room_bytes, patient_until) =
+            (save_budget.room_bytes, Instant::now() + save_budget.time);
+        Draft {
+            shard_store: self.clone(),
+            id,
+            items,
+            last: None,
+            writer,
+            room_bytes,
+            patient_until,
+        }
+    }
+
+    async fn write_draft(self, id: ShardId, queue: UnboundedReceiver<Item>) {
+        match self.write_blocks(id, queue).await {
+            // A replay passes a step again whose save was torn. Its copies may be counted on.
+            Ok(Some((shard, _))) if self.find(id).is_some_and(|it| it.digest == shard.digest) => {}
+            Ok(Some((shard, partial))) => drop(self.keep(shard, Ok(partial), Arrival::Saved).await),
+            Ok(None) => {}
+            Err(error) => self.report_trouble(id, &error),
+        }
+    }
+
+    /// `None` if the draft was not finished.
+    async fn write_blocks(
+        &self,
+        id: ShardId,
+        mut queue: UnboundedReceiver<Item>,
+    ) -> io::Result<Option<(Shard, Partial)>> {
+        let shard_store = self.clone();
+        let mut partial = blocking(move || shard_store.create_partial()).await?;
+        let mut items = Vec::new();
+        while queue.recv_many(&mut items, BATCH_BLOCKS_MAX).await > 0 {
+            let (mut blocks, mut label) = (Vec::new(), None);
+            for item in items.drain(..) {
+                match item {
+                    Item::Block(block) => blocks.push(block),
+                    Item::End(end) => label = Some(end),
+                }
+            }
+            partial = blocking(move || partial.append(&blocks)).await?;
+            if let Some(Label { start, stop, digest }) = label {
+                let (size_bytes, checksum) = (partial.size_bytes(), partial.checksum());
+                return Ok(Some((
+                    Shard { id, start, stop, size_bytes, digest, checksum },
+                    partial,
+                )));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Draft {
+    pub fn finish(mut self, label: Label) {
+        let ShardStore(shard_store) = &self.shard_store;
+        let fields = serde_json::json!({"step": self.id.step});
+        shard_store.config.history.note(shard_store.log_index.load(Relaxed), "snapshot", fields);
+        self.pass_on_last();
+        self.send(Item::End(label));
+    }
+
+    /// If the writer has gone, the inventory says why, or a newer draft has taken its place.
+    fn send(&self, item: Item) {
+        let _ = self.items.send(item);
+    }
+
+    fn pass_on_last(&mut self) {
+        if let Some(block) = self.last.take() {
+            self.send(Item::Block(block));
+        }
+    }
+
+    fn make_room(&self, size_bytes: usize) {
+        let spool = &self.shard_store.0.spool;
+        let is_full = |waiting_bytes: &mut usize| *waiting_bytes + size_bytes > self.room_bytes;
+        if is_full(&mut spool.waiting_bytes.lock()) {
+            // The leader asks for a newer save only when the last one is torn or overdue.
+            let writers = spool.writers.lock();
+            let own = writers.iter().position(|writer| writer.id() == self.writer.id());
+            writers[..own.unwrap_or(0)].iter().for_each(AbortHandle::abort);
+        }
+        let mut waiting_bytes = spool.waiting_bytes.lock();
+        spool.shrunk.wait_while_until(&mut waiting_bytes, is_full, self.patient_until);
+        *waiting_bytes += size_bytes;
+    }
+}
+
+impl Sink for Draft {
+    fn append(&mut self, block: &[u8]) -> io::Result<&[u8]> {
+        self.pass_on_last();
+        self.make_room(block.len());
+        Ok(&self.last.insert(Block(block.to_vec(), self.shard_store.0.spool.clone())).0)
+    }
+}

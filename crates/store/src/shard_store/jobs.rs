@@ -1,0 +1,170 @@
+//! Carrying out the leader's list of jobs.
+
+use std::sync::Arc;
+
+use futures_util::TryFutureExt;
+use spareline_protocol::{Job, JobId, Outcome, Shard, Source, Step};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    ShardStore,
+    disk::{Arrival, Urgency},
+};
+use crate::{Pace, Store, StoreError, blocking};
+
+pub(super) struct Assigned {
+    job: Job,
+    _task: AbortOnDropHandle<()>,
+    outcome: Option<Outcome>,
+}
+
+impl Assigned {
+    pub fn outcome(&self) -> Option<Outcome> {
+        self.outcome.clone()
+    }
+}
+
+impl From<StoreError> for Outcome {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Damaged(why) => Self::Damaged(why),
+            StoreError::Occupied(_) => Self::Occupied,
+            StoreError::Unavailable(why) => Self::StoreFailed(why),
+        }
+    }
+}
+
+fn failed(error: std::io::Error) -> Outcome {
+    Outcome::Failed(error.to_string())
+}
+
+impl ShardStore {
+    pub(super) fn replace_jobs(&self, jobs: Vec<(JobId, Job)>, in_store: Vec<Step>) {
+        self.change(|state| {
+            state.in_store = in_store;
+            let mut before = std::mem::take(&mut state.jobs);
+            for (job_id, job) in jobs {
+                let known = before.remove(&job_id).filter(|known| known.job == job);
+                state.jobs.insert(job_id, known.unwrap_or_else(|| self.begin(job_id, job)));
+            }
+        });
+    }
+
+    fn begin(&self, job_id: JobId, job: Job) -> Assigned {
+        let (shard_store, work) = (self.clone(), job.clone());
+        let task = tokio::spawn(async move {
+            let outcome = shard_store.run(work).await.err().unwrap_or(Outcome::Done);
+            if outcome != Outcome::Done {
+                tracing::debug!(?outcome, "a checkpoint job failed");
+            }
+            shard_store.change(|state| {
+                state.jobs.entry(job_id).and_modify(|job| job.outcome = Some(outcome));
+            });
+        });
+        Assigned { job, _task: AbortOnDropHandle::new(task), outcome: None }
+    }
+
+    async fn run(&self, job: Job) -> Result<(), Outcome> {
+        let run = self.0.config.run;
+        match job {
+            Job::Copy(source) => self.copy(source).await,
+            Job::Verify(step) => self.verify(step).await,
+            Job::Upload { shard, bytes_per_s } => self.upload(shard, bytes_per_s).await,
+            Job::Download { shard, bytes_per_s } => self.download(shard, bytes_per_s).await,
+            Job::Publish { manifest, retired } => {
+                self.reported_store().await?.publish(&manifest, &retired).await?;
+                // The store may have been unmounted in the meantime.
+                self.present_store().await.map(drop)
+            }
+            Job::Sweep { keep, retired } => {
+                Ok(self.reported_store().await?.sweep(run, &keep, &retired).await?)
+            }
+        }
+    }
+
+    async fn copy(&self, source: Source) -> Result<(), Outcome> {
+        let _turn = self.0.fetches.acquire().await;
+        if self.has(&source.shard) {
+            return Ok(());
+        }
+        self.copy_in(&source).await.map_err(failed)
+    }
+
+    /// What it finds shows in the inventory.
+    async fn verify(&self, step: Step) -> Result<(), Outcome> {
+        if self.0.state.lock().trusted_until.is_some_and(|until| Instant::now() < until) {
+            return Ok(());
+        }
+        let shards: Vec<_> = self.0.state.lock().shards.values().copied().collect();
+        for shard in shards.into_iter().filter(|shard| shard.id.step == step) {
+            self.check(shard, Urgency::Now).await;
+        }
+        Ok(())
+    }
+
+    async fn upload(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
+        let (run, store) = (self.0.config.run, self.present_store().await?);
+        // An earlier leader may have got this far. But if there is a manifest, the checkpoint may
+        // have been retired because this very object is damaged.
+        if store.has(run, &shard).await? && !store.is_published(run, shard.id.step).await? {
+            return Ok(());
+        }
+        let pace = Pace::at(bytes_per_s).over(self.0.config.network.clone());
+        let hasher = Arc::default();
+        let read = |range| self.read_out(shard, range, Arc::clone(&hasher)).map_err(failed);
+        store.upload(run, &shard, read, &pace).await
+    }
+
+    async fn download(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
+        let (run, pace) = (self.0.config.run, Pace::at(bytes_per_s));
+        // What the store lacks is damage only if the store was there both before and after.
+        let downloaded = self.present_store().await?.download(run, &shard, &pace).await;
+        if downloaded.is_err() {
+            self.reported_store().await?;
+        }
+        let bytes = downloaded?;
+        let (shard_store, blocks) = (self.clone(), [bytes.clone()]);
+        let write = move || shard_store.create_partial()?.append(&blocks);
+        if self.keep(shard, blocking(write).await, Arrival::Copied).await.is_err() {
+            self.change(|state| {
+                state.in_memory.retain(|other, _| other.id.step == shard.id.step);
+                state.in_memory.insert(shard, bytes);
+            });
+        }
+        Ok(())
+    }
+
+    /// The store, once its manifests' marks have been reported. That comes before a manifest is written
+    /// or removed, and before a shard is called damaged, because the cause may be a log that has lost
+    /// its end. If a log ID shows that, the leader stops the run.
+    async fn reported_store(&self) -> Result<&Store, Outcome> {
+        let store = self.present_store().await?;
+        match self.0.manifests.lock().await.read(store, self.0.config.run).await {
+            Ok(run) => self.change(|state| {
+                state.store_marks = run.into_iter().flat_map(|run| run.log_ids).collect();
+            }),
+            Err(error @ StoreError::Unavailable(_)) => return Err(error.into()),
+            // A damaged manifest proves nothing.
+            Err(_) => {}
+        }
+        Ok(store)
+    }
+
+    /// The store, once it has shown that it is the one that the log knows.
+    async fn present_store(&self) -> Result<&Store, Outcome> {
+        let (store, listed) = (self.durable().await?, self.0.state.lock().in_store.clone());
+        store.check_present(self.0.config.run, &listed).await?;
+        Ok(store)
+    }
+
+    async fn durable(&self) -> Result<&Store, Outcome> {
+        let open = async {
+            let location = self.0.config.store.clone().ok_or("the run has no store")?;
+            // `spareline init` has made the folder, so one that is missing is absent and not new.
+            let store = blocking(move || Store::open(&location)).await;
+            Ok(store.map_err(|refusal| refusal.cause)?.obeying(self.0.config.hooks.clone()))
+        };
+        self.0.store.get_or_try_init(|| open).await.map_err(Outcome::StoreFailed)
+    }
+}

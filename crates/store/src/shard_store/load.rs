@@ -1,0 +1,88 @@
+//! Bringing a whole shard into memory, for a restore.
+//!
+//! A shard store that has just started is reading its shards back. A load makes the same check of the
+//! same bytes, so it takes the disk over, and its verdict stands for both.
+
+use std::{io, sync::Arc};
+
+use bytes::{Bytes, BytesMut};
+use futures_util::{StreamExt, stream};
+use spareline_protocol::{Shard, Source};
+
+use super::{
+    ShardStore, ShardStoreEvent,
+    direct::{self, Via},
+    disk::Urgency,
+};
+use crate::{blocking, fetch_remote};
+
+/// A thread is given up after this much, since other hosts are loading from this disk too.
+const PART_BYTES: usize = 8 << 20;
+/// One part's pages are faulted in while the disk fills another's, and a third is hashed.
+const PARTS_IN_FLIGHT: usize = 3;
+
+impl ShardStore {
+    /// Gets a shard's bytes, from this disk if it can. Answers with [`ShardStoreEvent::Fetched`].
+    pub fn fetch(&self, source: Source) {
+        let shard_store = self.clone();
+        tokio::spawn(async move {
+            let _turn = shard_store.0.fetches.acquire().await;
+            let Source { shard, holders } = source;
+            let holders: Vec<_> = holders.iter().map(|peer| peer.address).collect();
+            let fetched = match shard_store.load(shard).await {
+                Some(bytes) => Ok(bytes),
+                None => fetch_remote(&shard_store.0.config.network, &shard, &holders).await,
+            };
+            let id = shard.id;
+            let bytes = fetched.inspect_err(|error| tracing::warn!(?id, %error, "no shard")).ok();
+            (shard_store.0.on_event)(ShardStoreEvent::Fetched(id, bytes));
+        });
+    }
+
+    /// The verified bytes, if this host has them.
+    async fn load(&self, shard: Shard) -> Option<Bytes> {
+        if !self.has(&shard) {
+            return self.in_memory(&shard);
+        }
+        // One shard at a time, so that the trainer can install it while the next is read.
+        let mut loaded = self.0.loaded.lock().await;
+        let bytes = self.read_whole(shard).await.ok().flatten();
+        if bytes.is_some() && !self.0.state.lock().has_taken_stock {
+            loaded.insert(shard);
+        }
+        drop(loaded);
+        if bytes.is_none() {
+            self.check(shard, Urgency::Now).await;
+        }
+        bytes
+    }
+
+    async fn read_whole(&self, shard: Shard) -> io::Result<Option<Bytes>> {
+        let shard_store = self.clone();
+        let file = Arc::new(blocking(move || shard_store.open(&shard)).await?);
+        let mut room = direct::room_for(&file, shard.size_bytes, Via::first_reading(&shard))?;
+        let mut whole = room.split_to(0);
+        let reads = (0..shard.size_bytes).step_by(PART_BYTES).map(move |offset| {
+            let (file, mut part) = (file.clone(), room.split_to(room.len().min(PART_BYTES)));
+            let wanted_bytes = (shard.size_bytes - offset).min(part.len() as u64) as usize;
+            blocking(move || {
+                direct::fill(&file, &mut part, offset, wanted_bytes)?;
+                part.truncate(wanted_bytes);
+                io::Result::Ok(part)
+            })
+        });
+        let mut parts = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
+        let mut hasher = Box::new(blake3::Hasher::new());
+        while let Some(part) = parts.next().await {
+            let part: BytesMut = part?;
+            (hasher, whole) = blocking(move || {
+                hasher.update(&part);
+                // The parts are neighbours, so nothing is copied.
+                whole.unsplit(part);
+                (hasher, whole)
+            })
+            .await;
+        }
+        Ok((hasher.finalize() == shard.checksum).then(|| whole.freeze()))
+    }
+}

@@ -1,0 +1,96 @@
+//! A shard's file while it is written, be it this host's own, a second copy or a download.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use parking_lot::MutexGuard;
+use tempfile::NamedTempFile;
+use tokio::runtime::Handle;
+
+use super::ShardStore;
+
+/// A file that is removed when it is dropped, unless it has become a shard.
+pub(super) struct Partial {
+    /// `None` once it has.
+    file: Option<NamedTempFile>,
+    hasher: blake3::Hasher,
+}
+
+impl ShardStore {
+    /// Removes the half-written files of the last life, before this one has begun any.
+    pub(super) fn sweep_once(&self) -> MutexGuard<'_, bool> {
+        let mut is_swept = self.0.is_swept.lock();
+        if !std::mem::replace(&mut *is_swept, true) {
+            let paths = fs::read_dir(&self.0.folder).into_iter().flatten().flatten();
+            for path in paths.map(|entry| entry.path()) {
+                if path.extension().is_some_and(|extension| extension == "partial") {
+                    let _ = fs::remove_file(path);
+                }
+            }
+        }
+        is_swept
+    }
+
+    pub(super) fn prepare_folder(&self) -> io::Result<()> {
+        self.0.config.hooks.check_disk()?;
+        // No other thread may find the folder there before it is durable.
+        let _alone = self.sweep_once();
+        if !self.0.folder.exists() {
+            fs::create_dir_all(&self.0.folder)?;
+            // A power cut can take a new folder, and with it every synced file inside.
+            for parent in self.0.folder.ancestors().skip(1).take(2) {
+                File::open(parent)?.sync_all()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn create_partial(&self) -> io::Result<Partial> {
+        self.prepare_folder()?;
+        let mut builder = tempfile::Builder::new();
+        // As for any other file, the umask decides.
+        builder.suffix(".partial").permissions(Permissions::from_mode(0o666));
+        let file = Some(builder.tempfile_in(&self.0.folder)?);
+        Ok(Partial { file, hasher: blake3::Hasher::new() })
+    }
+}
+
+impl Partial {
+    pub fn append(mut self, blocks: &[impl AsRef<[u8]>]) -> io::Result<Self> {
+        let file = self.file.as_mut().expect("it is not a shard yet");
+        for block in blocks {
+            self.hasher.update(block.as_ref());
+            file.write_all(block.as_ref())?;
+        }
+        Ok(self)
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.hasher.count()
+    }
+
+    pub fn checksum(&self) -> [u8; 32] {
+        self.hasher.finalize().into()
+    }
+
+    /// When this returns, the file is at `path` and outlives a power cut.
+    pub fn persist(mut self, path: &Path) -> io::Result<()> {
+        let file = self.file.take().expect("it is not a shard yet");
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(path.parent().expect("a shard is in a folder"))?.sync_all()
+    }
+}
+
+impl Drop for Partial {
+    /// Removing a large file takes a while, and the network's thread may be the one that drops it.
+    fn drop(&mut self) {
+        if let (Some(file), Ok(runtime)) = (self.file.take(), Handle::try_current()) {
+            runtime.spawn_blocking(move || drop(file));
+        }
+    }
+}

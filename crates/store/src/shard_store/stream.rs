@@ -1,0 +1,79 @@
+//! Shards that only pass through: from a holder to this disk, and from this disk to the store.
+//!
+//! A shard can be as large as a gradient, which a host has no memory to spare for. So these move
+//! a part at a time, and are hashed on the way.
+
+use std::{io, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use spareline_protocol::{Shard, Source};
+
+use super::{
+    ShardStore,
+    direct::Via,
+    disk::{Arrival, Urgency},
+    partial::Partial,
+};
+use crate::{
+    blocking,
+    transfer::{Incoming, from_holders},
+};
+
+impl ShardStore {
+    /// Makes a durable copy of a shard, from the first holder that has a sound one.
+    pub(super) async fn copy_in(&self, source: &Source) -> io::Result<()> {
+        let holders: Vec<_> = source.holders.iter().map(|peer| peer.address).collect();
+        let attempt = |holder, silence_max| self.receive(source.shard, holder, silence_max);
+        // Trouble with this disk is no reason to try the next holder.
+        let partial = from_holders(&holders, attempt).await?;
+        self.keep(source.shard, partial, Arrival::Copied).await
+    }
+
+    /// The outer error is the holder's, the inner one this disk's.
+    async fn receive(
+        &self,
+        shard: Shard,
+        holder: SocketAddr,
+        silence_max: Duration,
+    ) -> io::Result<io::Result<Partial>> {
+        let mut incoming =
+            Incoming::open(&self.0.config.network, shard, holder, silence_max).await?;
+        let shard_store = self.clone();
+        let mut partial = blocking(move || shard_store.create_partial()).await;
+        let mut frames = incoming.frames().await?;
+        while let Ok(unfinished) = partial {
+            if frames.is_empty() {
+                let is_sound = unfinished.checksum() == shard.checksum;
+                return if is_sound { Ok(Ok(unfinished)) } else { Err(incoming.denounce()) };
+            }
+            let writing = blocking(move || unfinished.append(&frames));
+            let (written, next) = tokio::join!(writing, incoming.frames());
+            (partial, frames) = (written, next?);
+        }
+        Ok(partial)
+    }
+
+    /// Reads the next range of a shard. The last one comes only if the whole file is sound.
+    pub(super) async fn read_out(
+        &self,
+        shard: Shard,
+        range: Range<u64>,
+        hasher: Arc<Mutex<blake3::Hasher>>,
+    ) -> io::Result<Bytes> {
+        let is_last = range.end == shard.size_bytes;
+        let hash = move |bytes: Bytes| {
+            let mut hasher = hasher.lock();
+            hasher.update(&bytes);
+            if is_last && hasher.finalize() != shard.checksum {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "the shard is damaged"));
+            }
+            Ok(bytes)
+        };
+        let read = self.read_range(shard, range, Via::Cache, hash).await.flatten();
+        if read.is_err() {
+            self.check(shard, Urgency::Now).await;
+        }
+        read
+    }
+}

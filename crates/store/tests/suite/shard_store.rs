@@ -1,0 +1,358 @@
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use spareline_host_core::SaveBudget;
+use spareline_net::{Network, Role, Security};
+use spareline_node::{History, Hooks};
+use spareline_protocol::{
+    Incarnation, Inventory, Job, JobId, Outcome, Peer, Shard, Source, Step, StorageTask,
+};
+use spareline_store::{
+    ShardStore, ShardStoreEvent, Store,
+    shard_store::{Config, Draft},
+    snapshot::{BLOCK_BYTES, Label, Sink},
+};
+use tempfile::tempdir;
+use tokio::{sync::mpsc, time::timeout};
+
+use crate::{RUN, manifest, shard};
+
+/// A shard store with a port, as a host has it.
+pub struct Host {
+    pub shard_store: ShardStore,
+    peer: Peer,
+    dir: PathBuf,
+    events: mpsc::UnboundedReceiver<ShardStoreEvent>,
+    job_ids: u64,
+    in_store: Vec<Step>,
+}
+
+impl Host {
+    pub fn start(dir: &Path, store: Option<&Path>) -> Self {
+        let network = Network::new("host", Security::Loopback);
+        let listening = network.listen(([127, 0, 0, 1], 0).into(), Role::Host, |_| Ok(()));
+        let mut listener = listening.unwrap();
+        let address = listener.local_address();
+        let config = Config {
+            run: RUN,
+            store: store.map(|store| store.display().to_string()),
+            dir: dir.to_owned(),
+            network,
+            history: History::open(Some(&dir.join("history.jsonl"))).unwrap(),
+            hooks: Hooks::default(),
+        };
+        let (sender, events) = mpsc::unbounded_channel();
+        let shard_store = ShardStore::start(config, move |event| drop(sender.send(event)));
+        let server = shard_store.clone();
+        tokio::spawn(async move {
+            loop {
+                let (server, connection) = (server.clone(), listener.accept().await);
+                tokio::spawn(async move { server.serve(connection).await });
+            }
+        });
+        let peer = Peer { incarnation: Incarnation(0), address, trainer_port: 0 };
+        Self { shard_store, peer, dir: dir.to_owned(), events, job_ids: 0, in_store: Vec::new() }
+    }
+
+    async fn next(&mut self) -> ShardStoreEvent {
+        timeout(Duration::from_secs(60), self.events.recv()).await.expect("no news").unwrap()
+    }
+
+    pub async fn until(&mut self, holds: impl Fn(&Inventory) -> bool) -> Inventory {
+        loop {
+            match self.next().await {
+                ShardStoreEvent::Inventory(inventory) if holds(&inventory) => return inventory,
+                _ => {}
+            }
+        }
+    }
+
+    fn store(&self, Shard { id, start, stop, digest, .. }: Shard, bytes: &[u8]) {
+        let mut draft =
+            self.shard_store.draft(id, SaveBudget { room_bytes: usize::MAX, time: Duration::ZERO });
+        fill(&mut draft, bytes);
+        draft.finish(Label { start, stop, digest });
+    }
+
+    pub async fn save(&mut self, step: u64, size_bytes: usize) -> (Shard, Bytes) {
+        let (shard, snapshot) = shard(step, size_bytes);
+        self.store(shard, &snapshot.bytes);
+        self.until(|inventory| inventory.shards.contains(&shard)).await;
+        (shard, snapshot.bytes)
+    }
+
+    async fn run(&mut self, job: Job) -> Outcome {
+        self.job_ids += 1;
+        let job_id = JobId { term: 0, serial: self.job_ids };
+        self.shard_store.storage_task(StorageTask::Jobs {
+            jobs: vec![(job_id, job)],
+            in_store: self.in_store.clone(),
+        });
+        let is_over = |job: &(_, Option<_>)| job.0 == job_id && job.1.is_some();
+        self.until(|inventory| inventory.jobs.iter().any(is_over)).await.jobs.remove(0).1.unwrap()
+    }
+
+    async fn fetch(&mut self, shard: Shard, holders: &[Peer]) -> Option<Bytes> {
+        self.shard_store.fetch(Source { shard, holders: holders.to_vec() });
+        loop {
+            if let ShardStoreEvent::Fetched(_, bytes) = self.next().await {
+                return bytes;
+            }
+        }
+    }
+
+    pub fn files(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.dir.join("shards").join(RUN.to_string()));
+        entries.into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    fn corrupt(&self) {
+        let path = &self.files()[0];
+        let mut bytes = fs::read(path).unwrap();
+        bytes[17] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+fn fill(draft: &mut Draft, bytes: &[u8]) {
+    bytes.chunks(BLOCK_BYTES).for_each(|block| assert!(draft.append(block).unwrap() == block));
+}
+
+/// On this runtime the disk gets nothing until the test awaits, as if it were stuck.
+#[tokio::test]
+async fn a_stuck_disk_holds_up_no_snapshot_and_a_newer_one_takes_the_memory_of_the_last() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let save_budget = SaveBudget { room_bytes: 2 * BLOCK_BYTES, time: Duration::from_millis(10) };
+    let [_, newer] = [5, 6].map(|step| {
+        let (shard @ Shard { id, start, stop, digest, .. }, snapshot) = shard(step, 9_000_001);
+        let mut draft = host.shard_store.draft(id, save_budget);
+        fill(&mut draft, &snapshot.bytes);
+        draft.finish(Label { start, stop, digest });
+        shard
+    });
+    assert_eq!(host.until(|inventory| !inventory.shards.is_empty()).await.shards, [newer]);
+    assert_eq!(host.files().len(), 1);
+}
+
+#[tokio::test]
+async fn a_snapshot_with_time_to_spare_keeps_pace_with_the_disk() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let [mut a, mut b] = dirs.each_ref().map(|dir| Host::start(dir.path(), None));
+    let (shard @ Shard { id, start, stop, digest, .. }, snapshot) = shard(5, 40_000_001);
+    let mut draft =
+        a.shard_store.draft(id, SaveBudget { room_bytes: 1 << 20, time: Duration::from_secs(600) });
+    let bytes = snapshot.bytes.clone();
+    let filled = tokio::task::spawn_blocking(move || {
+        fill(&mut draft, &bytes);
+        draft
+    });
+    let draft = filled.await.unwrap();
+    assert!(fs::metadata(&a.files()[0]).unwrap().len() > 36_000_000);
+    draft.finish(Label { start, stop, digest });
+    a.until(|inventory| inventory.shards == [shard]).await;
+
+    assert_eq!(b.run(Job::Copy(Source { shard, holders: vec![a.peer] })).await, Outcome::Done);
+    assert!(b.fetch(shard, &[]).await == Some(snapshot.bytes));
+}
+
+#[tokio::test]
+async fn a_draft_that_is_dropped_is_not_listed() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let (torn, snapshot) = shard(5, 1000);
+    let save_budget = SaveBudget { room_bytes: usize::MAX, time: Duration::ZERO };
+    fill(&mut host.shard_store.draft(torn.id, save_budget), &snapshot.bytes);
+    let (whole, _) = host.save(6, 1000).await;
+    host.shard_store.storage_task(StorageTask::TakeStock);
+    assert_eq!(host.until(|_| true).await.shards, [whole]);
+}
+
+#[tokio::test]
+async fn a_shard_is_copied_and_a_damaged_holder_is_passed_over() {
+    let dirs = [(); 3].map(|()| tempdir().unwrap());
+    let [mut a, mut b, mut c] = dirs.each_ref().map(|dir| Host::start(dir.path(), None));
+    let (shard, bytes) = a.save(5, 9_000_001).await;
+    assert_eq!(b.run(Job::Copy(Source { shard, holders: vec![a.peer] })).await, Outcome::Done);
+
+    a.corrupt();
+    assert_eq!(c.fetch(shard, &[a.peer, b.peer]).await, Some(bytes.clone()));
+    assert_eq!(a.until(|inventory| inventory.damaged_count == 1).await.shards, []);
+    assert_eq!(b.fetch(shard, &[]).await, Some(bytes));
+    assert_eq!(c.fetch(shard, &[a.peer]).await, None);
+}
+
+#[tokio::test]
+async fn a_load_beside_the_first_reading_vouches_only_for_a_sound_shard() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let mut first = Host::start(dirs[0].path(), None);
+    let (sound, bytes) = first.save(5, 25_000_001).await;
+    let (damaged, _) = first.save(6, 25_000_001).await;
+    let folder = dirs[1].path().join("shards").join(RUN.to_string());
+    fs::create_dir_all(&folder).unwrap();
+    for path in first.files() {
+        let mut content = fs::read(&path).unwrap();
+        content[25_000_000] ^= u8::from(content != bytes);
+        fs::write(folder.join(path.file_name().unwrap()), content).unwrap();
+    }
+
+    let mut restarted = Host::start(dirs[1].path(), None);
+    // Until the folder has been listed, there is nothing to load.
+    let loaded = loop {
+        assert_eq!(restarted.fetch(damaged, &[]).await, None);
+        if let Some(loaded) = restarted.fetch(sound, &[]).await {
+            break loaded;
+        }
+    };
+    assert!(loaded == bytes);
+    restarted.shard_store.storage_task(StorageTask::TakeStock);
+    assert_eq!(restarted.until(|_| true).await.shards, [sound]);
+}
+
+#[tokio::test]
+async fn a_silent_holder_is_passed_over() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let [mut a, mut b] = dirs.each_ref().map(|dir| Host::start(dir.path(), None));
+    let (shard, bytes) = a.save(5, 1000).await;
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let paused = Peer { address: paused.local_addr().unwrap(), ..a.peer };
+    assert_eq!(b.fetch(shard, &[paused, a.peer]).await, Some(bytes));
+}
+
+#[tokio::test]
+async fn the_scrub_finds_damage_that_nobody_reads() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    host.save(5, 1000).await;
+    host.corrupt();
+    assert_eq!(host.until(|inventory| inventory.damaged_count == 1).await.shards, []);
+}
+
+#[tokio::test]
+async fn a_disk_that_takes_no_writes_is_reported_until_it_does() {
+    let dir = tempdir().unwrap();
+    fs::write(dir.path().join("shards"), "in the way").unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let (shard, snapshot) = shard(5, 1000);
+    host.store(shard, &snapshot.bytes);
+    assert_eq!(host.until(|inventory| inventory.disk_trouble.is_some()).await.shards, []);
+    fs::remove_file(dir.path().join("shards")).unwrap();
+    host.until(|inventory| inventory.disk_trouble.is_none()).await;
+    assert_eq!(host.files(), [] as [PathBuf; 0]);
+}
+
+#[tokio::test]
+async fn a_shard_goes_through_the_store_to_an_empty_disk() {
+    let dirs = [(); 3].map(|()| tempdir().unwrap());
+    let store = dirs[2].path().join("not yet there");
+    fs::create_dir(dirs[2].path().join("lost+found")).unwrap();
+    let [mut a, mut b] = [0, 1].map(|nth| Host::start(dirs[nth].path(), Some(&store)));
+    let (shard, bytes) = a.save(5, 1000).await;
+    let (publish, bytes_per_s) = (publish(shard), 0);
+
+    // A host never makes the store's folder, not even for the first checkpoint.
+    assert!(matches!(a.run(Job::Upload { shard, bytes_per_s }).await, Outcome::StoreFailed(_)));
+    fs::create_dir(&store).unwrap();
+    assert!(matches!(b.run(publish.clone()).await, Outcome::Damaged(_)));
+    assert!(matches!(b.run(Job::Download { shard, bytes_per_s }).await, Outcome::Damaged(_)));
+    assert_eq!(a.run(Job::Upload { shard, bytes_per_s }).await, Outcome::Done);
+    assert_eq!(b.run(publish).await, Outcome::Done);
+    assert_eq!(b.run(Job::Download { shard, bytes_per_s }).await, Outcome::Done);
+    assert_eq!(b.fetch(shard, &[]).await, Some(bytes));
+}
+
+#[tokio::test]
+async fn a_job_that_is_no_longer_listed_stops() {
+    let [dir, store] = [(); 2].map(|()| tempdir().unwrap());
+    let mut host = Host::start(dir.path(), Some(store.path()));
+    let (shard, _) = host.save(5, 9_000_000).await;
+    let upload = Job::Upload { shard, bytes_per_s: 18_000_000 };
+    host.shard_store.storage_task(StorageTask::Jobs {
+        jobs: vec![(JobId::default(), upload)],
+        in_store: Vec::new(),
+    });
+    assert_eq!(host.run(Job::Verify(Step(5))).await, Outcome::Done);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let store = Store::open(store.path().to_str().unwrap()).unwrap();
+    assert!(!store.has(RUN, &shard).await.unwrap());
+}
+
+fn publish(shard: Shard) -> Job {
+    Job::Publish { manifest: Box::new(manifest(shard)), retired: Vec::new() }
+}
+
+/// Saves a step and puts it in the store, as the log then says.
+async fn make_durable(host: &mut Host, step: u64) -> (Shard, Bytes) {
+    let (shard, bytes) = host.save(step, 600_000).await;
+    assert_eq!(host.run(Job::Upload { shard, bytes_per_s: 0 }).await, Outcome::Done);
+    assert_eq!(host.run(publish(shard)).await, Outcome::Done);
+    host.in_store.push(shard.id.step);
+    (shard, bytes)
+}
+
+#[tokio::test]
+async fn an_absent_store_is_neither_called_damaged_nor_written_to() {
+    let [dir, mounts] = [(); 2].map(|()| tempdir().unwrap());
+    let [store, away] = ["store", "away"].map(|name| mounts.path().join(name));
+    fs::create_dir(&store).unwrap();
+    let mut host = Host::start(dir.path(), Some(&store));
+    let ((old, _), (new, _)) = (make_durable(&mut host, 5).await, host.save(6, 1000).await);
+    let download = Job::Download { shard: old, bytes_per_s: 0 };
+    fs::rename(&store, &away).unwrap();
+    // First the folder is missing, and then it is an empty mount point.
+    for _ in 0..2 {
+        for job in [download.clone(), Job::Upload { shard: new, bytes_per_s: 0 }, publish(new)] {
+            assert!(matches!(host.run(job).await, Outcome::StoreFailed(_)));
+        }
+        assert_eq!(fs::read_dir(&store).into_iter().flatten().count(), 0);
+        fs::create_dir_all(&store).unwrap();
+    }
+    fs::rename(&away, &store).unwrap();
+    assert_eq!(host.run(download).await, Outcome::Done);
+}
+
+#[tokio::test]
+async fn a_damaged_object_is_replaced_when_its_step_is_uploaded_again() {
+    let [dir, store] = [(); 2].map(|()| tempdir().unwrap());
+    let mut host = Host::start(dir.path(), Some(store.path()));
+    let (shard, bytes) = make_durable(&mut host, 5).await;
+    let folder = store.path().join(format!("{RUN}/step-000000000005"));
+    let object = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
+    fs::write(object, vec![0; bytes.len()]).unwrap();
+    let download = Job::Download { shard, bytes_per_s: 0 };
+    assert!(matches!(host.run(download.clone()).await, Outcome::Damaged(_)));
+    assert_eq!(host.run(Job::Upload { shard, bytes_per_s: 0 }).await, Outcome::Done);
+    assert_eq!(host.run(download).await, Outcome::Done);
+}
+
+#[tokio::test]
+async fn a_download_that_the_disk_refuses_is_served_from_memory() {
+    let [first, second, third, store] = [(); 4].map(|()| tempdir().unwrap());
+    fs::write(second.path().join("shards"), "in the way").unwrap();
+    let [mut writer, mut full, mut reader] =
+        [&first, &second, &third].map(|dir| Host::start(dir.path(), Some(store.path())));
+    let (shard, bytes) = make_durable(&mut writer, 5).await;
+    assert_eq!(full.run(Job::Download { shard, bytes_per_s: 0 }).await, Outcome::Done);
+    assert_eq!(full.fetch(shard, &[]).await, Some(bytes.clone()));
+    assert_eq!(reader.fetch(shard, &[full.peer]).await, Some(bytes));
+    full.shard_store.storage_task(StorageTask::TakeStock);
+    assert_eq!(full.until(|inventory| inventory.in_memory == [shard]).await.shards, []);
+    full.shard_store.storage_task(StorageTask::FreeMemory);
+    full.until(|inventory| inventory.in_memory.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_shard_that_is_set_aside_outlives_a_new_save_of_its_step() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let (shard, bytes) = host.save(5, 1000).await;
+    let path = host.files().remove(0);
+    let aside = path.with_file_name("set-aside").join(path.file_name().unwrap());
+    host.shard_store.storage_task(StorageTask::SetAside(vec![shard.id]));
+    host.save(5, 2000).await;
+    assert_eq!(fs::read(aside).unwrap(), bytes);
+}

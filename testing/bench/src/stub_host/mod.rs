@@ -1,0 +1,146 @@
+//! A host without gradients, a folder or threads, so that thousands fit into one process.
+//!
+//! Its decisions are those of the real [`Host`], and its connections are real ones. Only the
+//! trainer is a stand-in.
+
+mod dial;
+mod tally;
+pub mod trainer;
+mod wires;
+
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+
+use spareline_host_core::{Config, Done, Effect, Event, Host};
+use spareline_net::{Listener, Network, Role, Security};
+use spareline_protocol::{Identity, Incarnation, Inventory, Model, Peer, PlacementHint, Refusal};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+pub use self::tally::{SharedTally, StepTimes, Tally};
+use self::{trainer::Trainer, wires::Wires};
+
+const INBOX_MAX: usize = 64;
+
+/// What tells one stub host from another.
+pub struct Casting {
+    pub name: String,
+    pub domain: String,
+    pub placement_hint: PlacementHint,
+    pub listen: SocketAddr,
+    /// How long until it starts, which also sets the phase of its heartbeats.
+    pub delay: Duration,
+}
+
+/// What the stub hosts of one process share.
+#[derive(Clone)]
+pub struct Stage {
+    pub coordinators: Vec<String>,
+    pub compute: Duration,
+    /// How long a member waits between reading a commit and acting on it. On a shared thread, its
+    /// work would else stand between a thousand others and their sockets.
+    pub courtesy: Duration,
+    pub tally: SharedTally,
+}
+
+struct StubHost {
+    host: Host,
+    started: Instant,
+    pending: VecDeque<Event>,
+    wires: Wires,
+    trainer: Trainer,
+    /// The answer to the running task, and when it is due.
+    answer: Option<(Instant, Done)>,
+    tally: SharedTally,
+    me: Incarnation,
+    delay: Duration,
+}
+
+pub fn start(casting: Casting, stage: &Stage) -> Result<AbortOnDropHandle<()>, Refusal> {
+    let Casting { name, domain, placement_hint, listen, delay } = casting;
+    let network = Network::new(&name, Security::Loopback);
+    let listener = network.listen(listen, Role::Host, |_| Ok(()))?;
+    let (me, address) = (Incarnation(rand::random()), listener.local_address());
+    let peer = Peer { incarnation: me, address, trainer_port: 0 };
+    let identity = Identity { name, domain, run_name: None, peer, placement_hint, last_step: None };
+    let (inputs, inbox) = mpsc::channel(INBOX_MAX);
+    let stub_host = StubHost {
+        host: Host::new(Config { identity, model: Model::default(), remembered: None }),
+        started: Instant::now(),
+        pending: VecDeque::new(),
+        wires: Wires::new(network, peer, stage.clone(), inputs),
+        trainer: Trainer::new(stage.compute),
+        answer: None,
+        tally: stage.tally.clone(),
+        me,
+        delay,
+    };
+    Ok(AbortOnDropHandle::new(tokio::spawn(stub_host.run(listener, inbox))))
+}
+
+impl StubHost {
+    async fn run(mut self, mut listener: Listener, mut inbox: mpsc::Receiver<wires::Input>) {
+        tokio::time::sleep(self.delay).await;
+        let mut alarm = std::pin::pin!(sleep_until(self.started));
+        loop {
+            let event = tokio::select! {
+                biased;
+                Some(input) = inbox.recv() => self.wires.hear(input),
+                () = &mut alarm => {
+                    let answer = self.answer.take_if(|(due, _)| *due <= Instant::now());
+                    Some(answer.map_or(Event::Wake, |(_, done)| Event::Done(done)))
+                }
+                connection = listener.accept() => {
+                    self.wires.admit(connection);
+                    None
+                }
+            };
+            self.pending.extend(event);
+            while let Some(event) = self.pending.pop_front() {
+                for effect in self.host.handle(self.started.elapsed(), event) {
+                    self.carry_out(effect);
+                }
+            }
+            let wake_at = self.started + self.host.wake_at();
+            let wake_at = self.answer.as_ref().map_or(wake_at, |(due, _)| wake_at.min(*due));
+            if alarm.deadline() != wake_at || alarm.is_elapsed() {
+                alarm.as_mut().reset(wake_at);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Dial { coordinators, relay } => self.wires.keep(coordinators, relay),
+            Effect::Up(route, up) => {
+                self.tally.lock().note_sent(self.me, &up);
+                self.wires.send_up(route, &up);
+            }
+            Effect::ToMembers(members, down) => self.wires.send_down(&members, &down),
+            Effect::CloseMember(member) => self.wires.close_member(member),
+            Effect::ToPeer { peer, message, payload } => {
+                self.wires.send_across(peer, &message, payload);
+            }
+            Effect::Joined(run, _) => {
+                self.wires.run = run;
+                self.pending.push_back(Event::Inventory(Inventory::default()));
+            }
+            Effect::Task(task) => match self.trainer.perform(task) {
+                (Duration::ZERO, done) => self.pending.push_back(Event::Done(done)),
+                (takes, done) => self.answer = Some((Instant::now() + takes, done)),
+            },
+            Effect::Cancel => {
+                self.pending.extend(self.answer.take().map(|_| Event::Done(Done::Failed)));
+            }
+            Effect::Snapshot(id, _) => {
+                self.pending.push_back(Event::Snapshot(id, Some(self.trainer.snapshot())));
+            }
+            Effect::Save(id, ..) => self.pending.push_back(Event::Saved(id, true)),
+            Effect::Record(_, record) => self.tally.lock().note_record(&record),
+            // A stub host has no disk and no gradients, and lives until it is dropped.
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What the stub hosts have seen, by the wall clock, which the processes of one machine share.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use spareline_coordinator::admin::Span;
+use spareline_host_core::{Record, Route};
+use spareline_node::unix_seconds;
+use spareline_protocol::{Digest, Down, Incarnation, Notice, Request, Step, Up};
+
+use super::trainer::replay;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StepTimes {
+    /// When the last host sent its vote.
+    pub voted_t: f64,
+    /// When the last host, spares included, read the commit from its socket.
+    pub told_t: f64,
+    pub told: u32,
+    /// When the last host with a connection of its own to the leader did.
+    pub relays_told_t: f64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub steps: BTreeMap<Step, StepTimes>,
+    /// The newest state that any stub host has.
+    pub state: Option<(Step, Digest)>,
+    pub welcomes: u64,
+    pub welcomed_t: f64,
+    /// Towards coordinators and relays.
+    pub connections: u64,
+    pub failed_dials: u64,
+}
+
+pub type SharedTally = Arc<Mutex<Tally>>;
+
+impl StepTimes {
+    pub fn latency_s(&self) -> f64 {
+        self.told_t - self.voted_t
+    }
+}
+
+impl Tally {
+    pub(super) fn note_sent(&mut self, me: Incarnation, up: &Up) {
+        let Up::Requests(requests) = up else { return };
+        for (from, request) in requests {
+            if let (true, Request::Vote(vote)) = (*from == me, request) {
+                self.steps.entry(vote.step).or_default().voted_t = unix_seconds();
+            }
+        }
+    }
+
+    pub(super) fn note_heard(&mut self, me: Incarnation, route: Route, down: &Down) {
+        match down {
+            Down::To(host, _) if *host != me => {}
+            Down::To(_, Notice::Welcome { .. }) => {
+                (self.welcomes, self.welcomed_t) = (self.welcomes + 1, unix_seconds());
+            }
+            Down::All(Notice::Advance { records, .. }) => {
+                for record in records {
+                    let times = self.steps.entry(record.step).or_default();
+                    (times.told, times.told_t) = (times.told + 1, unix_seconds());
+                    if matches!(route, Route::Coordinator(_)) {
+                        times.relays_told_t = times.told_t;
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn note_record(&mut self, record: &Record) {
+        if let &Record::Applied { step, digest, .. } = record {
+            self.state = self.state.max(Some((step, digest)));
+        }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        for (step, theirs) in other.steps {
+            let ours = self.steps.entry(step).or_default();
+            ours.voted_t = ours.voted_t.max(theirs.voted_t);
+            ours.told_t = ours.told_t.max(theirs.told_t);
+            ours.relays_told_t = ours.relays_told_t.max(theirs.relays_told_t);
+            ours.told += theirs.told;
+        }
+        self.state = self.state.max(other.state);
+        self.welcomes += other.welcomes;
+        self.welcomed_t = self.welcomed_t.max(other.welcomed_t);
+        self.connections += other.connections;
+        self.failed_dials += other.failed_dials;
+    }
+
+    /// Checks that the stub hosts' state is what a replay of the log gives.
+    pub fn check(&self, log: &[Span]) -> Result<()> {
+        let (step, digest) = self.state.context("no host has applied a step")?;
+        ensure!(digest == replay(log, step), "the state at step {step} is not that of the log");
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! What a run must not do without need, though no promise names it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use spareline_coordinator_core::run_state::{Cause, Fault};
+use spareline_protocol::{Ending, GroupSet, LogId, RefusalKind};
+
+use crate::{
+    record::{
+        Expect,
+        verdict::{Breach, Rule},
+    },
+    state::process::Node,
+    time::secs,
+    world::World,
+};
+
+impl World {
+    /// How long after a fault its consequences may still be coming to light.
+    pub(crate) fn settling_time(&self) -> Duration {
+        secs(7) + self.shape.step_time() * 8
+    }
+
+    pub(super) fn check_blame(&mut self, by: Node, Fault { host, cause, .. }: Fault) {
+        self.checker.counts.fences += 1;
+        let name = self.host_name(by, host);
+        self.checker.last_mentioned = self.named(&name);
+        let is_quiet = self.faults.is_empty()
+            && self.checker.troubled_at.is_none_or(|at| self.now > at + self.settling_time());
+        // A flipped bit can lie low in a spare for any length of time.
+        let is_latent = cause == Cause::Corrupt
+            && self.named(&name).is_some_and(|node| self.hosts[node.0].trainer.was_flipped);
+        if is_quiet && !is_latent || self.checker.expect == Expect::NoLoss {
+            self.breach(Rule::NeedlessBlame, format!("{name} is blamed without a fault: {cause}"));
+        }
+    }
+
+    /// A generation that begins other than with a commit makes hosts redo a round.
+    pub(super) fn check_participants(&mut self, log_id: LogId, left: &GroupSet) {
+        if self.checker.expect == Expect::NoLoss
+            && (log_id != self.checker.settled_by || !left.is_empty())
+        {
+            self.breach(Rule::Drain, format!("a round is redone or lacks a group: {left:?}"));
+        }
+    }
+
+    pub(crate) fn check_ending(&mut self, node: Node, ending: &Ending) {
+        self.trace_story(|world| format!("{} ends: {ending:?}", world.name(node)));
+        let Ending::Failed(refusal) = ending else { return };
+        let is_excused = match refusal.kind {
+            RefusalKind::NonFinite => {
+                self.checker.has_seen_nans && self.checker.expect == Expect::Anything
+            }
+            RefusalKind::OtherRun => self.hosts[node.0].is_stray,
+            RefusalKind::LogBehind | RefusalKind::Replaced => self.checker.log.was_over_budget(),
+            _ => false,
+        };
+        if !is_excused {
+            self.breach(Rule::NeedlessBlame, format!("a host is sent away: {}", refusal.cause));
+        }
+    }
+
+    /// To be called when the cluster has recovered.
+    pub(crate) fn check_bounds(&mut self) -> Result<(), Breach> {
+        let catalog = self.run_state().map_or(0, |run_state| run_state.catalog().iter().count());
+        let logs = self.coordinators.iter().map(|coordinator| coordinator.disk.entries.len());
+        let steps_on_disk = self.hosts.iter().map(|host| {
+            BTreeSet::from_iter(host.disk.shard_store.shards.keys().map(|id| id.step)).len()
+        });
+        let sizes = [
+            ("checkpoints in the catalog", catalog, 10),
+            ("steps on one disk", steps_on_disk.max().unwrap_or(0), 16),
+            (
+                "entries in a log",
+                logs.max().unwrap_or(0),
+                self.shape.snapshot_every_entries as usize + 200,
+            ),
+        ];
+        for (what, size, most) in sizes {
+            if size > most {
+                self.breach(Rule::Bounds, format!("there are {size} {what}"));
+            }
+        }
+        self.verdict()
+    }
+}

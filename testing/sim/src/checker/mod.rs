@@ -1,0 +1,100 @@
+//! Checks what nodes do against the promises, by a replay of the log that is the judge's own.
+
+mod checkpoints;
+mod conduct;
+mod log;
+mod steps;
+mod store;
+
+use spareline_coordinator_core::run_state::{CatalogChange, Change};
+use spareline_protocol::{LogId, Step};
+
+use crate::{
+    record::verdict::{Breach, Rule},
+    state::{fault::Fault, process::Node},
+    world::World,
+};
+
+impl World {
+    pub(crate) fn breach(&mut self, rule: Rule, what: String) {
+        if rule.outlasts_a_fork() || !self.checker.log.has_forked() {
+            self.checker.breach.get_or_insert(Breach { rule, at: self.now, what });
+        }
+    }
+
+    pub(crate) fn verdict(&self) -> Result<(), Breach> {
+        self.checker.breach.clone().map_or(Ok(()), Err)
+    }
+
+    /// The last step that any coordinator has seen committed.
+    pub fn committed(&self) -> Step {
+        self.checker.committed()
+    }
+
+    /// A fault begins or ends.
+    pub(crate) fn check_fault(&mut self, fault: &Fault) {
+        self.checker.troubled_at = Some(self.now);
+        fault.victims().into_iter().for_each(|node| self.processes[node.0].calm_since = self.now);
+        match *fault {
+            Fault::StoreDown | Fault::StoreAbsent => {
+                self.checker.store_troubled_at = Some(self.now)
+            }
+            Fault::Flip(_) | Fault::Flaky(_) => self.checker.steps_since_loss = 0,
+            Fault::Nan(_) => self.checker.has_seen_nans = true,
+            _ => {}
+        }
+    }
+
+    pub(crate) fn check_election(&mut self, node: Node) {
+        self.trace_story(|_| "a new leader takes office".into());
+        self.trace_event(|world| format!("{} leads", world.name(node)));
+        self.checker.elected_at = self.now;
+        self.checker.counts.elections += 1;
+        self.checker.moments += 1;
+    }
+
+    /// Every coordinator reports every change, and some again after a restart.
+    pub(crate) fn check_change(&mut self, by: Node, log_id: LogId, change: &Change) {
+        self.check_entry(log_id, change);
+        if let Change::Committed { step, groups, .. } = change
+            && self.checker.log.is_replayed(log_id)
+        {
+            self.check_commit(log_id, *step, groups);
+        }
+        let (life, (latest, first)) = (self.process(by).life, self.checker.latest);
+        if log_id < latest || log_id == latest && life != first {
+            return;
+        }
+        self.checker.latest = (log_id, life);
+        self.trace_change(by, change);
+        if self.checker.log.has_forked() {
+            return;
+        }
+        self.checker.moments += 1;
+        match *change {
+            Change::Committed { step, .. } | Change::Replayed { step } => {
+                self.check_spread();
+                self.check_round(by, log_id, step);
+                self.check_catalog(by);
+            }
+            Change::Participants { ref left, .. } => self.check_participants(log_id, left),
+            Change::Fault { fault, .. } => self.check_blame(by, fault),
+            Change::Restore { id, step } => {
+                self.check_restore(step);
+                (self.checker.restore, self.checker.position) = (id, step);
+            }
+            Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
+                self.check_holders(by, log_id, shards);
+                self.check_checkpoint(step, shards.iter().map(|placed| placed.shard).collect());
+            }
+            Change::Catalog(CatalogChange::Durable { step }) => self.check_durable(step),
+            Change::Assigned { host, .. } | Change::Replacement { host, .. } => {
+                self.checker.last_mentioned = self.named(&self.host_name(by, host));
+            }
+            Change::Diverged { step } => {
+                self.breach(Rule::Log, format!("the replay of step {step} diverged"));
+            }
+            _ => {}
+        }
+    }
+}

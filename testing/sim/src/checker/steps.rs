@@ -1,0 +1,101 @@
+//! The promises about steps: the first, the fourth and the fifth.
+
+use spareline_host_core::{Record, Task};
+use spareline_protocol::{GroupSet, LogId, Step, StepRecord, Vote};
+
+use crate::{record::verdict::Rule, state::process::Node, world::World};
+
+impl World {
+    pub(super) fn check_commit(&mut self, log_id: LogId, step: Step, groups: &GroupSet) {
+        let checker = &mut self.checker;
+        match checker.replay.entry(step) {
+            Some((first, listed)) if (*first, listed) == (log_id, groups) => return,
+            None if step == checker.replay.last().next() => {}
+            _ => return self.breach(Rule::Log, format!("step {step} is committed a second time")),
+        }
+        checker.replay.push(log_id, groups, self.shape.measures_sum);
+        checker.counts.steps += 1;
+        let is_full = groups.len() == self.shape.spec.groups as usize;
+        checker.full_steps = if is_full { checker.full_steps + 1 } else { 0 };
+        checker.steps_since_loss += u64::from(is_full);
+        if groups.len() < self.shape.spec.min_groups as usize {
+            self.breach(Rule::Quorum, format!("step {step} is committed with only {groups:?}"));
+        }
+        let holders =
+            self.coordinators.iter().filter(|coordinator| coordinator.persisted >= log_id);
+        if holders.count() * 2 <= self.coordinators.len() {
+            self.breach(Rule::Quorum, format!("step {step} is committed without a majority"));
+        }
+    }
+
+    pub(crate) fn check_vote(&mut self, node: Node, vote: &Vote) {
+        if let Some(slot) = self.hosts[node.0].trainer.slot {
+            self.checker.votes.insert((vote.generation, vote.step, slot), vote.digest);
+        }
+    }
+
+    /// A step is settled only if every slot of the participants voted in this round, from the right state.
+    pub(super) fn check_round(&mut self, by: Node, log_id: LogId, step: Step) {
+        let is_replay = self.checker.replay.entry(step).is_some_and(|(first, _)| *first != log_id);
+        self.checker.counts.replayed_steps += u64::from(is_replay);
+        (self.checker.position, self.checker.settled_by) = (step, log_id);
+        self.checker.votes.retain(|&(_, voted, _), _| voted >= step);
+        // The run state may have got further by now, and have let go of the record.
+        let records = self
+            .run_state_of(by)
+            .map(|run_state| run_state.records_since((self.checker.restore, step.previous())));
+        let is_meant =
+            |record: &StepRecord| (record.restore, record.step) == (self.checker.restore, step);
+        let Some(record) = records.into_iter().flatten().find(is_meant) else { return };
+        for group in record.participants.iter() {
+            for slot in self.shape.spec.members(group) {
+                let voted = self.checker.votes.get(&(record.generation, step, slot)).copied();
+                if voted != self.checker.replay.digest(step.previous(), slot.rank) {
+                    self.breach(
+                        Rule::Fence,
+                        format!("step {step} is settled without a sound vote of {slot}"),
+                    );
+                }
+            }
+        }
+    }
+
+    pub(crate) fn check_task(&mut self, node: Node, task: &Task) {
+        if let Task::Apply { step, .. } = *task
+            && step > self.checker.committed()
+            && !self.checker.log.has_forked()
+        {
+            self.breach(
+                Rule::Log,
+                format!("{} applies step {step} before its commit", self.name(node)),
+            );
+        }
+    }
+
+    pub(crate) fn check_record(&mut self, node: Node, heard: LogId, record: &Record) {
+        self.trace_record(node, record);
+        if !self.checker.log.is_replayed(heard) {
+            return;
+        }
+        let (step, slot, digest) = match *record {
+            Record::Applied { step, slot, digest, contributed } => {
+                let is_listed = |(_, groups): &(_, GroupSet)| groups.contains(slot.group);
+                if contributed && !self.checker.replay.entry(step).is_some_and(is_listed) {
+                    self.breach(Rule::Fence, format!("{slot} claims a part in step {step}"));
+                }
+                (step, slot, digest)
+            }
+            Record::Resynced { step, slot, digest, .. }
+            | Record::Restored { step, slot, digest } => {
+                self.checker.counts.resyncs += u64::from(matches!(record, Record::Resynced { .. }));
+                self.checker.moments += 1;
+                (step, slot, digest)
+            }
+            Record::Discarded { .. } | Record::Rejected { .. } => return,
+        };
+        if self.checker.replay.digest(step, slot.rank) != Some(digest) {
+            let name = self.name(node);
+            self.breach(Rule::Log, format!("{name}'s state at step {step} is not the replay's"));
+        }
+    }
+}
