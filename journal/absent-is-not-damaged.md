@@ -114,7 +114,7 @@ Most of the ledger had been tested only through the simulator. We first wrote di
 then ran cargo-mutants 27.1 against those and retention's own tests alone:
 
 ```sh
-cargo mutants -p spareline-coordinator-core -f 'crates/coordinator/core/src/ledger/*.rs' -f crates/coordinator/core/src/archive/retention.rs \
+cargo mutants -p spareline-coordinator-core -f 'crates/coordinator/core/src/run_state/*.rs' -f crates/coordinator/core/src/checkpointing/retention.rs \
     -- --lib -- ledger:: retention::
 ```
 

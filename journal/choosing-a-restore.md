@@ -32,5 +32,5 @@ Hosts with empty memories do not wait for the choice: they take [a head start](a
 host that had downloaded a shard died during the load, after another host of its lane had finished,
 nobody asked again. The search now goes on for as long as a checkpoint is loading.
 
-`crates/coordinator/core/src/archive/tests/restores.rs` has each case, and a property test which demands that
+`crates/coordinator/core/src/checkpointing/tests/restores.rs` has each case, and a property test which demands that
 after any faults the choice is the newest checkpoint whose shards really exist.

@@ -138,7 +138,7 @@ peers of one real replica, message by message. Then 19 of 279 survived, 2 hung, 
 
 Of 11 mutants of the hosts' testimony in `crates/coordinator/core/src/coordinator/mod.rs`, one survived in a needless condition,
 which we removed. Of the four planted bugs that nothing had noticed, three were in the witnesses and the round in
-doubt, which are gone. `a_host_behind_a_captain_stops_the_leader_before_it_is_answered` catches the fourth, a leader
+doubt, which are gone. `a_host_behind_a_relay_stops_the_leader_before_it_is_answered` catches the fourth, a leader
 that ignores a host that has seen more.
 
 ## What is not covered

@@ -148,7 +148,8 @@ fn every_run_and_scenario_in_the_guides_is_sound() {
 
 #[test]
 fn every_path_in_documents_and_code_exists() {
-    let folders = "benchmarks crates deploy docs examples experiments journal python scenarios";
+    let folders =
+        "benchmarks crates deploy docs examples experiments journal python scenarios testing";
     let is_ours = |path: &&str| {
         path.split_once('/').is_some_and(|(top, _)| folders.split(' ').any(|it| it == top))
     };

@@ -63,10 +63,10 @@ fn a_folder_in_use_or_from_another_run_is_refused_and_unharmed() {
     let (ours, mut theirs) = (Cluster::training(), Cluster::training());
     assert!(ours.refusal("host --name h9 --dir h0").contains("in use"));
     theirs.kill(&["h0"]);
-    let log_id = fs::read(theirs.path("h0/mark")).unwrap();
+    let log_id = fs::read(theirs.path("h0/log_id")).unwrap();
     let line = format!("host --name h9 --dir {}", theirs.path("h0").display());
     assert!(ours.refusal(&line).contains("folder is from run"));
-    assert_eq!(fs::read(theirs.path("h0/mark")).unwrap(), log_id);
+    assert_eq!(fs::read(theirs.path("h0/log_id")).unwrap(), log_id);
 }
 
 #[test]

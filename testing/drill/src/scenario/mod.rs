@@ -215,8 +215,9 @@ seconds = 1000
     #[test]
     fn every_bundled_scenario_is_sound() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-        for entry in fs::read_dir(folder).unwrap() {
-            Scenario::read(&entry.unwrap().path()).unwrap();
+        let entries = walkdir::WalkDir::new(folder).into_iter().map(Result::unwrap);
+        for entry in entries.filter(|entry| entry.file_type().is_file()) {
+            Scenario::read(entry.path()).unwrap();
         }
     }
 

@@ -41,11 +41,14 @@ impl View {
     }
 }
 
+/// A tensor, with its entry of [`View::keys`].
+type ViewedTensor = (Tensor<Memory>, Option<(u64, usize)>);
+
 #[pymethods]
 impl View {
     #[new]
     fn new(
-        tensors: Vec<(Tensor<Memory>, Option<(u64, usize)>)>,
+        tensors: Vec<ViewedTensor>,
         metadata: Metadata,
         metadata_digest: u64,
         start: u64,
