@@ -59,7 +59,8 @@ pub struct Image {
 /// One atomic change to an [`Image`]. Its fields take effect in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
-    /// This write empties the log. The driver first keeps a copy of it, for the operator.
+    /// This write drops entries that may have been committed. The driver first keeps a copy of the
+    /// log, for the operator.
     pub set_aside: bool,
     pub state: HardState,
     /// Replaces the snapshot, and deletes the entries up to and including its index.

@@ -101,7 +101,7 @@ impl Disk {
         self.hooks.check_disk()?;
         if write.set_aside {
             let aside = self.folder.join(format!("{FILE}.before-term-{}", write.state.term));
-            tracing::warn!(copied_to = %aside.display(), "the run went on without this log");
+            tracing::warn!(copied_to = %aside.display(), "the run went on without the last entries of this log");
             write_atomically(&aside, &fs::read(self.folder.join(FILE))?)?;
         }
         let transaction = self.database.begin_write()?;

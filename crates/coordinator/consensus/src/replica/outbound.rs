@@ -5,7 +5,9 @@ use raft::{Ready, eraftpb};
 use super::{Replica, Standing};
 use crate::{
     Entry, HardState, Message, Output, ReplicaId, Snapshot, Write,
+    gate::block_of,
     message::{Body, Rpc},
+    outline::Outline,
     peer::Ticket,
 };
 
@@ -48,11 +50,20 @@ impl Replica {
             Some(snapshot) => Some(snapshot.log_id.index + 1),
             None => entries.first().map(|entry| entry.log_id.index),
         };
+        let last = self.image().last();
+        let drops_entries = match &snapshot {
+            Some(snapshot) => !Outline::of_snapshot(snapshot).holds(last),
+            None => truncate_from.is_some_and(|from| from <= last.index),
+        };
+        // Raft overwrites only entries that were never committed, unless too many disks have gone
+        // back. The disk cannot tell, since its commit index lags. But a leader can lack a commit
+        // only after the gate has begun a new block of terms, so a copy is kept in that case.
+        let set_aside = drops_entries && block_of(last.term) < block_of(self.term());
         let install =
             snapshot.clone().map(|Snapshot { log_id, data, .. }| Output::Snapshot { log_id, data });
         let truncate_from = truncate_from.filter(|from| *from <= self.image().last().index);
         self.persist(Write {
-            set_aside: false,
+            set_aside,
             state: self.hard_state(),
             snapshot,
             truncate_from,
