@@ -1,4 +1,5 @@
-//! What a coordinator's runtime does, and its disk.
+//! A model of a coordinator's runtime: it feeds events to the real state machine, and carries out
+//! its effects in order.
 
 use std::time::Duration;
 
@@ -186,7 +187,7 @@ impl World {
         }
     }
 
-    /// Raft expects nothing of its messages, so they get no connections.
+    /// Raft tolerates lost, repeated and reordered messages, so they travel without a connection.
     fn send_to_replica(&mut self, node: Node, to: usize, message: ReplicaMessage) {
         let (from, to) = (node.0 - self.hosts.len(), Node(self.hosts.len() + to));
         let is_noisy = self.is_raft_noisy();
