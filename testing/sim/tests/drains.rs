@@ -24,3 +24,25 @@ fn the_hosts_of_a_lane_do_not_all_leave_on_each_others_word() {
     let dismissals = log.iter().filter(|change| matches!(change, Change::Dismissed(_)));
     assert_eq!(dismissals.count(), 1, "{log:#?}");
 }
+
+#[test]
+fn a_lone_group_that_waits_for_its_replacement_on_a_narrow_link_redoes_no_round() {
+    for mbit in 4..=8 {
+        let mut shape = Shape::plain(1, 1);
+        (shape.ballast_bytes, shape.chunks_max) = (1_100_000, 24);
+        (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(mbit * 125_000), mbit);
+        (shape.spec.checkpoint_every_steps, shape.spec.store) = (1, Some("store".into()));
+        shape.parameters = 1 << 30;
+        let mut world = World::new(shape, 0, Detail::Log);
+        let limit = Duration::from_secs(300);
+        assert_eq!(world.run_until(limit, |world| world.committed() >= Step(3)), Ok(true));
+        world.take_changes();
+        let slot = "g0r0".parse().unwrap();
+        let drained = world.holder(slot).unwrap();
+        world.command(Command::Drain { host: world.name(drained).into() });
+        assert_eq!(world.run_until(limit, |world| world.holder(slot) != Some(drained)), Ok(true));
+        let log = world.take_changes();
+        let generations = log.iter().filter(|change| matches!(change, Change::Participants { .. }));
+        assert!(generations.count() <= 1, "only the handover may begin a generation: {log:#?}");
+    }
+}
