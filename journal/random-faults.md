@@ -21,7 +21,7 @@ A disk is *bad* from the moment it goes back until its coordinator has passed th
 | Bad disks at a time | What the judge demands |
 |---|---|
 | Within the budget | No committed entry is lost. There is no exception. After the faults end, the run returns to full strength. |
-| Beyond it, or one with a single coordinator | Only entries from before that time may be lost. A leader commits nothing that it proposed more than 300 ms after a host or the store showed it a lost entry. No committed entry is erased unless the log is set aside, no lost checkpoint is swept, and the run does not begin again. After `accept-loss` it trains on, and every host's state matches a replay of the new log. |
+| Beyond it, or one with a single coordinator | Only entries from before that time may be lost. A leader commits nothing that it proposed after a host or the store showed it a lost entry. No committed entry is erased unless the log is set aside, no lost checkpoint is swept, and the run does not begin again. After `accept-loss` it trains on, and every host's state matches a replay of the new log. |
 
 The judge takes the product's word that a disk has caught up. That errs on the strict side: a gate that opens too
 early lets the next disk go bad too early, and the loss then counts as within the budget.
@@ -73,6 +73,23 @@ version had a restart during a catch-up and a stray host as kinds of their own. 
 that we could put down to it, and full disks showed once. Each needs a follower that is already behind, and the leader and the hosts out of the way. So a kind
 may now be a short sequence with random choices at each stage, and may wait for the cluster between them (`lose_a_vote`
 and `shift_partition` in `nemesis.rs`). Even so, the stray host takes tens of thousands of seeds.
+
+## On the new rule
+
+The counting gate lost no entry within the budget in any seed. The failures were beyond the budget, or on narrow links,
+at about one seed in 25,000. The first four have staged tests in `testing/sim/tests/old_disks.rs` and `drains.rs`.
+
+| What happened | Cause | Now |
+|---|---|---|
+| A lost commit was overwritten without a copy. | A disk's commit index lags, so its holder took it for an uncommitted entry. | A log is copied before entries from an earlier block of terms are dropped. |
+| A lost checkpoint was swept before the coordinators had read it. | The new branch had saved and retired an identical one, and checkpoints were named by their content. | A checkpoint is named by its step and its term. |
+| With that fixed, the staged test showed that the run still went on. | Coordinators took only the latest manifest as proof, and the new branch had written a later one. | Every manifest is proof. |
+| A drain redid a round. | A lone group delayed its vote for its replacement, and the leader took that for a stall. | A delayed vote is not a stall. |
+| Both copies of a shard were in one domain. | A second domain joined just before the checkpoint was logged. | The ledger ignores that entry, as it does for one rank. |
+
+Another failure was the model's. A flow's turn on a link was 256 KiB, which on a slow link held up pings for
+seconds. A turn now lasts at most 50 ms. The model does not give gradients priority, as the real runtime does when
+`link_mbit` is set, and it does not limit what a host receives.
 
 **One shape is left out.** With links of 2 to 3 Mbit/s that the configuration did not declare, healthy hosts were
 evicted as unreachable: a block of 256 KiB took longer than the timeout. Links below 20 Mbit/s for each group are now

@@ -29,6 +29,14 @@ Two choices paid most. Trainers that compute in *collectives*, as FSDP does, sho
 that the drill's trainer cannot. And tight bounds showed more than the promises did: several bugs below
 were waits of a minute or two, and passed while the bound on a recovery was 150 s.
 
+## A rollback after one group's fault
+
+2027-01-01. Seed 50964894 at commit 4156e9a rolled the run back although two of its four groups were healthy. The
+leader had stopped hearing the hosts. It paused the run, and resumed it 44 ms later with the group that it had heard last.
+That group committed a step alone, one of its trainers failed in the update, and the host dropped the step's sum along
+with its state. No follower could catch up. Now a run resumes only with hosts that have reported since the pause, and a
+host keeps the committed sums when it loses its state. The seed passed with either fix alone, and each has a staged test.
+
 ## The counts
 
 Seeds 0 to 99,999 pass at commit 119e37b. They took 27 minutes of processor time, 16 ms a seed, on a

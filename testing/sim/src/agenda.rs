@@ -1,4 +1,4 @@
-//! What is still to happen, in order.
+//! The queue of future events, ordered by time.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
@@ -6,7 +6,7 @@ use crate::time::Time;
 
 /// Things due at one time happen in the order in which they were added.
 pub struct Agenda<T> {
-    /// When, the serial number, and the place in `items`.
+    /// Each event's time in nanoseconds, its serial number, and its index in `items`.
     due: BinaryHeap<Reverse<(u64, u64, usize)>>,
     items: Vec<Option<T>>,
     free: Vec<usize>,

@@ -64,9 +64,9 @@ fn play(seed: u64, wall_clocks: u64, detail: Detail) -> (Result<Counts, Failure>
 
 #[derive(Debug, Default)]
 pub struct Campaign {
-    /// Of the seeds that passed.
+    /// The sum over the seeds that passed.
     pub counts: Counts,
-    /// By seed.
+    /// Sorted by seed.
     pub failures: Vec<Failure>,
 }
 

@@ -1,4 +1,4 @@
-//! The one source of chance.
+//! The seeded random numbers from which everything in a run is drawn.
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -39,9 +39,9 @@ impl Dice {
         Duration::from_nanos(self.0.random_range(0..=most.as_nanos() as u64))
     }
 
-    /// As likely to fall in one order of magnitude as in another.
+    /// Draws from a log-uniform distribution.
     pub fn between(&mut self, least: Duration, most: Duration) -> Duration {
-        // Whole doublings, since `powf` may round differently from one machine to the next.
+        // This avoids `powf`, which may round differently from one machine to the next.
         let doublings = self.within(0..=(most.as_nanos() / least.as_nanos()).ilog2());
         let floor = least * (1 << doublings);
         floor + self.up_to(floor.min(most - floor))

@@ -21,7 +21,7 @@ pub struct Slice {
 }
 
 impl Slice {
-    /// Memory that nothing has been put in.
+    /// Returns uninitialized state.
     pub fn garbage(shape: &Shape, rank: Rank) -> Self {
         let head = 1 + shape.carried_words;
         Self { rank, words: vec![0xdead_beef; head + shape.floats_of(rank)], head }
@@ -43,7 +43,8 @@ impl Slice {
         self.words.len() - self.head
     }
 
-    /// The floats to add up, then the words to carry.
+    /// Returns the floats that are summed over the groups, then the words that are taken from one
+    /// group.
     pub fn gradient(&self, part: Part) -> Vec<u32> {
         let key = part.batch << 16 | u64::from(part.group.0);
         let parameters = self.words[self.head..].iter().map(|&word| f32::from_bits(word));
@@ -51,7 +52,7 @@ impl Slice {
         summed.chain((1..self.head).map(|index| noise(!key, index))).map(f32::to_bits).collect()
     }
 
-    /// Adds gradients in the order given, and carries the rest from the first.
+    /// Sums the floats in the order given, and takes the remaining words from the first gradient.
     pub fn add_up(&self, gradients: impl Iterator<Item = Vec<u32>>) -> Vec<u32> {
         let sum = gradients.reduce(|mut sum, next| {
             for (sum, next) in sum.iter_mut().zip(next).take(self.float_count()) {
@@ -77,7 +78,7 @@ impl Slice {
         floats.fold(0.0, |total, float| total + float * float)
     }
 
-    /// Like Adam's, the update of every parameter depends on the count of steps in chunk 0.
+    /// As with Adam, the update of every parameter depends on the step count, which is in chunk 0.
     pub fn update(&mut self, sum: &[u32], count: u32, norm_squared: f64) {
         let (summed, carried) = sum.split_at(self.float_count());
         self.words[0] = self.words[0].wrapping_add(1);
@@ -138,7 +139,7 @@ pub fn mix(mut x: u64) -> u64 {
     x ^ x >> 32
 }
 
-/// Between -1 and 1.
+/// Returns a pseudo-random number between -1 and 1.
 fn noise(key: u64, index: usize) -> f32 {
     (mix(key.wrapping_add((index as u64 + 1) << 44)) >> 40) as f32 / (1 << 23) as f32 - 1.0
 }

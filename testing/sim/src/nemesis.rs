@@ -108,7 +108,7 @@ impl World {
         Slot { group, rank: Rank(self.dice.within(0..=self.shape.spec.hosts_per_group - 1)) }
     }
 
-    /// Often the one that something has just happened to, and seldom a spare.
+    /// Picks a host. It prefers assigned hosts, and the host that the log mentioned last.
     fn any_host(&mut self) -> Node {
         let (slot, any) = (self.any_slot(), Node(self.dice.index(self.hosts.len())));
         match self.dice.within(1..=4) {
@@ -202,7 +202,8 @@ impl World {
         nodes.into_iter().map(|node| self.crash(node)).collect()
     }
 
-    /// Leaves the store as the only way back, and may put something in that way.
+    /// Wipes every host, so that only the store has a checkpoint. The hosts' disks may then be
+    /// full, or the store absent.
     fn wipe_hosts(&mut self) -> Vec<Fault> {
         if self.shape.spec.store.is_some() && self.store.manifests.is_empty() {
             self.command(Command::Save);
@@ -338,7 +339,7 @@ impl World {
         vec![self.cut(hosts, vec![coordinator])]
     }
 
-    /// Something that befalls this group alone.
+    /// Draws a fault that affects only this group.
     pub(crate) fn fault_of_group(&mut self, group: GroupId) -> Vec<Fault> {
         let members = self.members_of(group);
         if members.is_empty() {
@@ -362,7 +363,7 @@ impl World {
         }]
     }
 
-    /// Something that befalls one coordinator.
+    /// Draws a fault that affects only one coordinator.
     pub(crate) fn fault_of_coordinator(&mut self) -> Fault {
         let node = self.any_coordinator();
         match self.dice.within(1..=4) {

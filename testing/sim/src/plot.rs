@@ -1,4 +1,4 @@
-//! The course of one seed: a start, some kind of trouble, the healing, and an ending.
+//! The course of one seed: the run starts, faults happen, they end, and the run must recover.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -22,10 +22,11 @@ use crate::{
     world::World,
 };
 
-/// What the third promise allows.
+/// The longest that the failure of one group may stall the run.
 const STALL_MAX: Duration = secs(30);
 const UNTIL_HEALED: Duration = secs(1 << 20);
-/// Beside the steps that it takes. The longest wait in a recovery is the 15 s for an outage.
+/// The time that a recovery may take, not counting its steps. Its longest wait is 15 s, for an
+/// outage.
 const RECOVERY_MAX: Duration = secs(25);
 
 /// What a healed cluster must get to. A new checkpoint includes full strength.
@@ -95,7 +96,8 @@ impl World {
         self.demand("full strength", self.recovery_time(), |world| world.checker.full_steps >= 2)
     }
 
-    /// Anything, at any time. Faults often come just after something has happened.
+    /// Inflicts any faults at any time. Half of them are timed just after an election, a resync or
+    /// a change in the log.
     fn play_storm(&mut self) -> Result<(), Breach> {
         let nemesis = Nemesis::draw(&mut self.dice, self.shape.step_time());
         self.checker.expect = Expect::Anything;
@@ -150,7 +152,8 @@ impl World {
             let steps = if nth + 1 < count { self.dice.within(0..=4) } else { 6 };
             (0..steps).try_for_each(|_| self.demand_step())?;
         }
-        // A hang in building a model shows only by a second host doing better, and both may hang.
+        // A host that hangs while it builds the model is noticed only when a second host finishes
+        // first. If both hang, that takes longer than this test waits.
         let hangs_twice = self.host_nodes().filter(|&node| self.is_hung(node, false)).count() > 1
             && self.hosts.iter().any(|host| host.trainer.is_preparing());
         if self.has_spares_for_faults() && !self.is_state_marooned() && !hangs_twice {
@@ -195,7 +198,7 @@ impl World {
             })
     }
 
-    /// Hosts are relieved by spares, which must cost nothing at all.
+    /// Drains hosts while spares are available. No step may be redone, and no group may miss one.
     fn play_drains(&mut self) -> Result<(), Breach> {
         self.demand_full_strength()?;
         self.checker.expect = Expect::NoLoss;
@@ -221,11 +224,16 @@ impl World {
         })
     }
 
+    /// The tier that a checkpoint reaches last.
+    fn last_tier(&self) -> Tier {
+        if self.shape.spec.store.is_some() { Tier::Store } else { Tier::Disks }
+    }
+
     /// Demands the goal, with an operator's help where the run waits for one.
     fn recover(&mut self, goal: Goal) -> Result<(), Breach> {
         self.trace_event(|_| "HEALED".into());
         let (deadline, healed_at) = (self.now + self.recovery_time(), self.checker.committed());
-        let tier = if self.shape.spec.store.is_some() { Tier::Store } else { Tier::Disks };
+        let tier = self.last_tier();
         self.checker.full_steps = 0;
         while self.now < deadline {
             if let Some(run_state) = self.run_state() {
@@ -273,7 +281,7 @@ impl World {
             && listed.all(|checkpoint| !self.store.manifests.contains(&checkpoint.step))
     }
 
-    /// Leaves the judge time to see that nobody is blamed any more.
+    /// Runs without faults for long enough that the judge would see a healthy host being blamed.
     fn end_in_quiet(&mut self) -> Result<(), Breach> {
         self.run_for(self.settling_time() + secs(3))
     }
@@ -294,7 +302,14 @@ impl World {
         let has_stopped = |world: &Self| {
             working.iter().all(|&(node, life)| life.is_none() || world.process(node).life != life)
         };
-        self.demand("a clean stop", self.recovery_time(), has_stopped)
+        self.demand("a clean stop", self.recovery_time(), has_stopped)?;
+        let saved =
+            self.run_state().and_then(|run_state| run_state.catalog().newest_in(self.last_tier()));
+        let has_ended = self.run_state().is_some_and(|run_state| run_state.ending().is_some());
+        if has_ended && self.hosts.len() > 1 && saved != Some(self.committed()) {
+            self.breach(Rule::Checkpoint, "a clean stop has not saved its last step".into());
+        }
+        self.verdict()
     }
 
     /// The disks of most or all coordinators go back at once, and some hosts restart with them.

@@ -35,7 +35,7 @@ pub struct Shape {
     pub chunk_time: Duration,
     /// The longest that a trainer takes to prepare or to warm up.
     pub warm_time: Duration,
-    /// The least that it takes a group to warm up together, as in forming a process group.
+    /// The least time that a group needs for its rendezvous, as when it forms a process group.
     pub meeting_time: Duration,
 
     /// How many floats the model really has. With fewer than ranks, some slices are empty.
@@ -43,12 +43,12 @@ pub struct Shape {
     pub carried_words: usize,
     /// Padding after the carried words. It makes a gradient so large that hosts keep few sums.
     pub ballast_bytes: usize,
-    /// What the hosts claim, which decides into how many shares a checkpoint is cut.
+    /// The number of parameters that hosts report. It decides how many shards a checkpoint has.
     pub parameters: u64,
     pub chunks_max: u32,
     pub own_exchange: bool,
     pub measures_sum: bool,
-    /// A group computes and warms up in collectives, each of which waits for all of it.
+    /// Whether computing and warming up are collectives, which wait for every host of the group.
     pub has_collectives: bool,
 }
 

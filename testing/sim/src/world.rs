@@ -167,7 +167,8 @@ impl World {
         nodes.filter_map(|(node, coordinator)| Some((node, coordinator.machine.as_ref()?)))
     }
 
-    /// Of those that believe that they lead, the one that has got furthest.
+    /// The leader. If several coordinators believe that they lead, it is the one with the latest
+    /// run state.
     pub fn leader(&self) -> Option<Node> {
         let leading = self.running_coordinators().filter(|(_, machine)| machine.leader().is_some());
         leading

@@ -69,3 +69,18 @@ fn a_host_that_is_busy_with_its_first_connections_is_not_evicted() {
     let log = world.take_changes();
     assert!(!log.iter().any(|change| matches!(change, Change::Fault { .. })), "{log:#?}");
 }
+
+#[test]
+fn gradients_and_checkpoints_queue_on_a_narrow_link() {
+    let steps_in_a_minute = |link_bytes_per_s, checkpoint_every_steps| {
+        let mut shape = Shape { link_bytes_per_s, ballast_bytes: 3_200_000, ..Shape::plain(3, 1) };
+        (shape.spec.checkpoint_every_steps, shape.spares_per_domain) = (checkpoint_every_steps, 0);
+        (shape.spec.store, shape.parameters) = (Some("store".into()), 1 << 30);
+        let mut world = World::new(shape, 0, Detail::Nothing);
+        assert_eq!(world.run_for(LIMIT), Ok(()));
+        world.committed()
+    };
+    let narrow = Some(4_000_000);
+    assert!(steps_in_a_minute(None, 0) > steps_in_a_minute(narrow, 0));
+    assert!(steps_in_a_minute(narrow, 0) > steps_in_a_minute(narrow, 1));
+}

@@ -1,4 +1,4 @@
-//! The second promise, and the restores that rest on it.
+//! Checks that checkpoints are right and have two copies, and that a restore uses the newest one.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::{
     world::World,
 };
 
-/// A node that has been left alone for this long is known to the leader for what it is.
+/// After this long without a fault, the leader must know a node's true condition.
 const CALM_MIN: Duration = secs(4);
 
 impl World {
@@ -104,7 +104,8 @@ impl World {
         if step > Step(0) && !self.checker.checkpoints.contains_key(&step) {
             self.breach(Rule::Checkpoint, format!("step {step} is restored, but was never saved"));
         }
-        // After trouble among the coordinators, the entry may be from long ago.
+        // After a fault among the coordinators, the entry may have been proposed long before it
+        // commits.
         let is_fresh = self.coordinator_nodes().all(|node| self.is_calm(node))
             && self.now > self.checker.elected_at + CALM_MIN
             && !self.is_raft_noisy();
@@ -124,7 +125,7 @@ impl World {
         if is_fresh && self.shape.spec.ranks().all(|rank| self.has_live_copy(rank)) {
             self.breach(Rule::NeedlessRestore, "every slice had a live copy".into());
         }
-        // The votes for one step may have come before the loss.
+        // One step may still commit after a loss, with votes that were cast before it.
         if self.checker.steps_since_loss > 1
             && !self.has(|fault| matches!(fault, Fault::Flaky(_)))
             && !self.shape.spec.ranks().all(|rank| self.has_any_copy(rank))

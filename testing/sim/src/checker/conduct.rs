@@ -1,4 +1,4 @@
-//! What a run must not do without need, though no promise names it.
+//! Checks that the run blames no healthy host, redoes no round without need, and stays bounded.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -16,7 +16,7 @@ use crate::{
 };
 
 impl World {
-    /// How long after a fault its consequences may still be coming to light.
+    /// How long after the end of a fault a host may still be blamed for it.
     pub(crate) fn settling_time(&self) -> Duration {
         secs(7) + self.shape.step_time() * 8
     }
@@ -27,7 +27,7 @@ impl World {
         self.checker.last_mentioned = self.named(&name);
         let is_quiet = self.faults.is_empty()
             && self.checker.troubled_at.is_none_or(|at| self.now > at + self.settling_time());
-        // A flipped bit can lie low in a spare for any length of time.
+        // A flipped bit in a spare can go unnoticed for any length of time.
         let is_latent = cause == Cause::Corrupt
             && self.named(&name).is_some_and(|node| self.hosts[node.0].trainer.was_flipped);
         if is_quiet && !is_latent || self.checker.expect == Expect::NoLoss {
@@ -35,7 +35,7 @@ impl World {
         }
     }
 
-    /// A generation that begins other than with a commit makes hosts redo a round.
+    /// If a generation begins without a commit, the hosts must redo a round.
     pub(super) fn check_participants(&mut self, log_id: LogId, left: &GroupSet) {
         if self.checker.expect == Expect::NoLoss
             && (log_id != self.checker.settled_by || !left.is_empty())

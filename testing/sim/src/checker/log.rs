@@ -7,16 +7,11 @@
 //! - No coordinator erases a committed entry from its disk.
 //! - The run does not begin a second time.
 
-use std::time::Duration;
-
 use spareline_consensus::Write;
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{LastSeen, LogId, Request, Up};
 
-use crate::{record::verdict::Rule, shape::RUN, state::process::Node, time::ms, world::World};
-
-/// A leader may take this long to act on proof that its log is behind.
-const REACTION_TIME: Duration = ms(300);
+use crate::{record::verdict::Rule, shape::RUN, state::process::Node, world::World};
 
 impl World {
     /// The coordinators whose disks have gone back, or are new, and have not caught up since.
@@ -111,9 +106,12 @@ impl World {
         let log = &self.checker.log;
         let proposal = log.proposals.get(&log_id).filter(|_| !log.is_loss_accepted);
         let Some(&(life, proposed_at)) = proposal else { return };
-        let ignored = log.proofs.get(&life).into_iter().flatten().find(|&(&proof, &at)| {
-            at + REACTION_TIME < proposed_at && !log.branches.holds(log_id, proof)
-        });
+        let ignored = log
+            .proofs
+            .get(&life)
+            .into_iter()
+            .flatten()
+            .find(|&(&proof, &at)| at < proposed_at && !log.branches.holds(log_id, proof));
         if let Some((proof, _)) = ignored {
             let what = format!("a leader goes on though it was shown lost entry {}", proof.index);
             self.breach(Rule::Veto, what);

@@ -1,4 +1,5 @@
-//! Checks what nodes do against the promises, by a replay of the log that is the judge's own.
+//! Checks what the nodes do against the promises. The judge replays the log by itself to know the
+//! right state.
 
 mod checkpoints;
 mod conduct;
@@ -31,7 +32,7 @@ impl World {
         self.checker.committed()
     }
 
-    /// A fault begins or ends.
+    /// To be called when a fault begins, and when it ends.
     pub(crate) fn check_fault(&mut self, fault: &Fault) {
         self.checker.troubled_at = Some(self.now);
         fault.victims().into_iter().for_each(|node| self.processes[node.0].calm_since = self.now);
@@ -53,7 +54,8 @@ impl World {
         self.checker.moments += 1;
     }
 
-    /// Every coordinator reports every change, and some again after a restart.
+    /// Every coordinator reports every change, and repeats some after a restart. Most checks look
+    /// only at the first report.
     pub(crate) fn check_change(&mut self, by: Node, log_id: LogId, change: &Change) {
         self.check_entry(log_id, change);
         if let Change::Committed { step, groups, .. } = change

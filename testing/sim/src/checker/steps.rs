@@ -1,4 +1,4 @@
-//! The promises about steps: the first, the fourth and the fifth.
+//! Checks that each step commits once, with a quorum, and with votes from the right state.
 
 use spareline_host_core::{Record, Task};
 use spareline_protocol::{GroupSet, LogId, Step, StepRecord, Vote};
@@ -40,7 +40,7 @@ impl World {
         self.checker.counts.replayed_steps += u64::from(is_replay);
         (self.checker.position, self.checker.settled_by) = (step, log_id);
         self.checker.votes.retain(|&(_, voted, _), _| voted >= step);
-        // The run state may have got further by now, and have let go of the record.
+        // The run state may have applied later entries by now, and have dropped this step's record.
         let records = self
             .run_state_of(by)
             .map(|run_state| run_state.records_since((self.checker.restore, step.previous())));

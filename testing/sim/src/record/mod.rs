@@ -20,7 +20,7 @@ use crate::{
     time::Time,
 };
 
-/// What the faults that are being inflicted may cost.
+/// The most that the current faults are allowed to cost the run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Expect {
     #[default]
@@ -37,7 +37,7 @@ pub struct Checker {
     pub log: LogRecord,
     pub store: StoreRecord,
     pub replay: Replay,
-    /// The latest entry that any coordinator has applied, and the life of the first that did.
+    /// The latest entry that any coordinator has applied, and the process that applied it first.
     pub latest: (LogId, Option<u64>),
     /// The step that the hosts' state is at.
     pub position: Step,
@@ -62,7 +62,7 @@ pub struct Checker {
 
     /// How many of the last steps have had every group.
     pub full_steps: u64,
-    /// Counts the things that make a good moment for a fault.
+    /// Counts elections, resyncs and changes in the log. Faults are often timed just after one.
     pub moments: u64,
     pub last_mentioned: Option<Node>,
     pub restarts_exits: bool,

@@ -7,9 +7,9 @@ use crate::{model::Slice, shape::Shape};
 /// The state after every step, worked out from the step log alone.
 #[derive(Default)]
 pub struct Replay {
-    /// From step 1.
+    /// The log entry and the groups of each step, beginning with step 1.
     log: Vec<(LogId, GroupSet)>,
-    /// From step 0, then by rank.
+    /// The state of each rank after each step, beginning with step 0.
     states: Vec<Vec<Slice>>,
     digests: Vec<Vec<Digest>>,
     /// By group, how many steps list it.

@@ -77,9 +77,9 @@ pub struct Counts {
     pub elections: u64,
     /// Runs in which more disks were bad at once than the run is promised to survive.
     pub runs_over_budget: u64,
-    /// How often such a run then lost entries of which its leader had been shown no proof.
+    /// How often such a run then lost entries, either undetectably or through `accept-loss`.
     pub losses_over_budget: u64,
-    /// Of the time of every event. Two runs that differ at all differ in this.
+    /// A hash of the time of every event, which shows whether two runs took the same course.
     pub fingerprint: u64,
 }
 

@@ -1,4 +1,4 @@
-//! Gradients of a few words that pass for megabytes.
+//! Pads a gradient of a few words to several megabytes, without the cost of filling them.
 
 use std::cell::RefCell;
 
@@ -8,7 +8,7 @@ use bytes::Bytes;
 const BUFFER_BYTES: usize = 4 << 20;
 
 thread_local! {
-    /// Nobody reads ballast, so a buffer is used again without being cleared.
+    /// Nothing reads the padding, so a buffer is reused without being cleared.
     static IDLE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
 }
 

@@ -1,4 +1,5 @@
-//! What can go wrong. Most faults act just by being in force: the rest of the world asks.
+//! Begins and ends faults. Most are only recorded here, and the other models ask which are in
+//! force.
 
 use std::time::Duration;
 
@@ -109,7 +110,7 @@ impl World {
         }
     }
 
-    /// Takes the copies that a disk can be set back to.
+    /// Backs up every disk. [`Disk::Old`](crate::Disk::Old) restores the latest backup.
     pub fn back_up(&mut self) {
         self.trace_event(|_| "every disk is backed up".into());
         self.hosts.iter_mut().for_each(|host| host.back_up());
@@ -172,7 +173,7 @@ impl World {
         self.has_cut(one, other, true) || self.has_cut(other, one, true)
     }
 
-    /// Whether a question would get there, and an answer come back.
+    /// Whether a request would reach `to`, and its reply would get back.
     pub(crate) fn can_talk(&self, from: Node, to: Node) -> bool {
         !(self.is_cut(from, to) || self.is_cut(to, from) || self.process(to).is_paused)
     }

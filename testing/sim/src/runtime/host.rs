@@ -1,4 +1,5 @@
-//! What a host's runtime does, and its disk.
+//! A model of a host's runtime: it feeds events to the real state machine, and carries out its
+//! effects.
 
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use crate::{
 const REDIAL_PEER_AFTER: Duration = ms(50);
 
 impl World {
-    /// A host's port is its number.
+    /// A simulated host's port is its node number.
     pub(crate) fn node_of(peer: Peer) -> Node {
         Node(peer.address.port().into())
     }
@@ -163,7 +164,8 @@ impl World {
             }
             Effect::Remember { log_id, sync } => {
                 let disk = &mut self.hosts[node.0].disk;
-                // The sync runs in the background, and is taken to last until the next.
+                // The sync runs in the background. The model lets it finish only when the next one
+                // begins.
                 if sync {
                     disk.synced = disk.remembered;
                 }

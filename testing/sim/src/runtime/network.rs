@@ -19,7 +19,8 @@ use crate::{
 };
 
 const DIAL_TIME_MAX: Duration = secs(3);
-/// Far more than any fault here lasts long enough to pile up, unless the sender runs wild.
+/// No fault lasts long enough for this many packets to queue, so a longer queue is a bug in the
+/// sender.
 const QUEUED_MAX: usize = 50_000;
 
 impl World {
@@ -46,7 +47,8 @@ impl World {
         self.dice.up_to(self.shape.latency + self.lag(from, to))
     }
 
-    /// Frames can be sent at once, and wait for the connection.
+    /// Opens a connection. Frames may be sent on it at once, and are queued until it is
+    /// established.
     pub(crate) fn dial(&mut self, from: Node, purpose: Purpose, delay: Duration) -> ConnectionId {
         let to = match purpose {
             Purpose::Route(Route::Coordinator(index)) => Node(self.hosts.len() + index),
@@ -180,7 +182,7 @@ impl World {
         (end.is_closed, end.coming) = (true, VecDeque::new());
     }
 
-    /// Closes an end, and loses what it had sent.
+    /// Closes one end, and drops the packets that it had sent but that have not arrived.
     fn abort(&mut self, side: Side) {
         self.end(side.other()).coming.clear();
         self.close(side);
@@ -234,7 +236,7 @@ impl World {
             if self.is_severed(self.node_at(side), self.node_at(side.other())) {
                 self.arm_time_out(side);
             }
-            // The sender has been backing off.
+            // TCP backs off during a cut, so the first packet comes only after a random delay.
             if !self.end(side).is_receiving {
                 let retry_at = self.now + self.dice.up_to(ms(300));
                 self.end(side).coming.iter_mut().take(1).for_each(|next| next.0 = retry_at);

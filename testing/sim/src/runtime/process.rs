@@ -1,4 +1,4 @@
-//! What coordinators and hosts have in common: a life, a clock, and times when they stand still.
+//! Starts, kills and wakes the processes of coordinators and hosts.
 
 use std::time::Duration;
 
@@ -16,7 +16,8 @@ use crate::{
 
 /// No thread is woken sooner than this.
 const WAKE_DELAY: Duration = Duration::from_micros(20);
-/// A machine that asks this often in a row to be woken at once would spin in a real runtime.
+/// A state machine that asks for an immediate wake this often in a row would spin in a real
+/// runtime.
 const SPINS_MAX: u32 = 100;
 
 impl World {
@@ -32,7 +33,7 @@ impl World {
         self.process(node).life.is_some()
     }
 
-    /// Has something happen in the node's present life, if it lasts that long.
+    /// Schedules an event for the node's current process. It is dropped if that process dies first.
     pub(crate) fn after(&mut self, delay: Duration, node: Node, local: Local) {
         if let Some(life) = self.process(node).life {
             self.agenda.add(self.now + delay, Happening::Local { node, life, local });
@@ -56,7 +57,8 @@ impl World {
         if self.is_host(node) { self.start_host(node) } else { self.start_coordinator(node) }
     }
 
-    /// Ends the process. Without power, its peers are not told.
+    /// Ends the process. If the machine loses power, its connections are not closed, and peers time
+    /// out.
     pub(crate) fn kill(&mut self, node: Node, loses_power: bool) {
         if !self.is_up(node) {
             return;
@@ -104,7 +106,7 @@ impl World {
         self.set_alarm(node, Now::ZERO);
     }
 
-    /// Lets a process see what came while it stood still, in no particular order.
+    /// Delivers the events that arrived while the process was paused or syncing, in random order.
     pub(crate) fn catch_up(&mut self, node: Node) {
         for local in std::mem::take(&mut self.processes[node.0].backlog) {
             let delay = self.dice.up_to(WAKE_DELAY);

@@ -1,4 +1,4 @@
-//! When a model shard store does its work, and whom it can reach for that.
+//! Schedules the work of each host's shard store, and decides which other hosts it can reach.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use crate::{
     world::World,
 };
 
-/// What a holder that does not answer costs.
+/// A fetch waits this long for a holder that does not answer.
 const FETCH_TIME_MAX: Duration = secs(3);
 
 impl World {
@@ -93,7 +93,7 @@ impl World {
         if source.holders.first().is_some_and(is_mute) { FETCH_TIME_MAX } else { Duration::ZERO }
     }
 
-    /// A holder that reads a damaged file notices, and removes it.
+    /// Whether some holder can serve the shard. A holder that finds its file damaged removes it.
     fn can_fetch(&mut self, node: Node, source: &Source) -> bool {
         source.holders.iter().any(|&peer| {
             let holder = Self::node_of(peer);

@@ -1,4 +1,4 @@
-//! An account of a run, for people. Keeping one changes nothing in the run.
+//! Writes the trace. Tracing never changes the course of a run.
 
 use std::fmt::{self, Debug};
 
@@ -15,10 +15,10 @@ use crate::{
     world::World,
 };
 
-/// Payloads are of no use to a reader.
+/// Messages are cut off after this many characters, because the rest is usually a payload.
 const MESSAGE_CHARS_MAX: usize = 600;
 
-/// Takes text until it is full, which spares the formatting of megabytes.
+/// A buffer that fails once it is full, so that large payloads are never formatted.
 struct Clipped(String);
 
 impl fmt::Write for Clipped {
@@ -140,7 +140,7 @@ impl World {
         });
     }
 
-    /// What an operator would be shown at this moment.
+    /// Traces the status that an operator would see at this moment.
     pub(crate) fn trace_status(&mut self) {
         self.trace_event(|world| {
             let machines = world.coordinators.iter().flat_map(|coordinator| &coordinator.machine);

@@ -1,4 +1,4 @@
-//! A trainer that takes its time, and that may have to meet others in a collective.
+//! A simulated trainer. Its tasks take time, and some are collectives that wait for other trainers.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::{
     world::World,
 };
 
-/// How often a task that cannot finish looks again.
+/// A task that is blocked checks this often whether it can finish.
 const POLL: Duration = ms(100);
 
 fn changes_state(task: &Task) -> bool {
@@ -93,7 +93,7 @@ impl World {
         }
     }
 
-    /// Those who must all be in this call before any of them can leave it.
+    /// The hosts that must all have entered this collective before any of them can leave it.
     fn company(&self, task: &Task) -> Vec<Peer> {
         match task {
             Task::Rendezvous(members) | Task::Compute { members, .. }

@@ -51,7 +51,7 @@ pub enum Packet {
 pub struct End {
     pub node: Node,
     pub is_closed: bool,
-    /// On their way to this end, each with the time before which it cannot arrive.
+    /// The packets on their way to this end, each with its earliest time of arrival.
     pub coming: VecDeque<(Time, Packet)>,
     /// A `Receive` is on the agenda.
     pub is_receiving: bool,
@@ -61,6 +61,6 @@ pub struct Connection {
     pub purpose: Purpose,
     pub is_established: bool,
     pub dial_until: Time,
-    /// The listener's, then the dialler's.
+    /// The listener's end, then the dialler's.
     pub ends: [End; 2],
 }

@@ -16,7 +16,7 @@ pub struct CoordinatorNode {
     pub machine: Option<Coordinator>,
     /// The connections that have sent a testimony.
     pub links: BTreeSet<ConnectionId>,
-    /// Behind a write that is not synced yet, and beginning with it.
+    /// A write that has not been synced yet, followed by the effects that must wait for it.
     pub effects: VecDeque<Effect>,
     pub disk: Image,
     pub backup: Image,

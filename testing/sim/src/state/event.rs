@@ -1,6 +1,6 @@
 //! The events that the world schedules.
 
-use spareline_coordinator_core::coordinator::{self};
+use spareline_coordinator_core::coordinator;
 use spareline_host_core::{Event, SnapshotId};
 use spareline_protocol::{Chunk, JobId, Shard, ShardId, Source};
 
@@ -23,7 +23,7 @@ pub enum Happening {
     Undo(u64),
 }
 
-/// What happens within one process, and so waits while that is paused.
+/// An event within one process. It is held back while that process is paused.
 pub enum Local {
     Alarm(Time),
     Connect(ConnectionId),

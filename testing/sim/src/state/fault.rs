@@ -49,7 +49,8 @@ pub enum Fault {
         ahead: Duration,
         percent: u32,
     },
-    /// No gradient gets done. A trainer that `is_deaf` does nothing at all, not even give up.
+    /// The trainer never finishes a gradient. If it `is_deaf`, every task hangs, and cancelling has
+    /// no effect.
     Hang {
         node: Node,
         is_deaf: bool,
@@ -80,7 +81,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    /// The nodes without which it would do no harm.
+    /// The nodes that the fault is aimed at. For a cut, that is the smaller side.
     pub(crate) fn targets(&self) -> Vec<Node> {
         match self {
             Self::Cut { from, to, .. } if from.len() < to.len() => from.clone(),
@@ -89,7 +90,7 @@ impl Fault {
         }
     }
 
-    /// The nodes that it may keep from playing their part.
+    /// Every node that the fault may affect. For a cut, that is both sides.
     pub(crate) fn victims(&self) -> Vec<Node> {
         match *self {
             Self::Cut { ref from, ref to, .. } => [from.as_slice(), to].concat(),

@@ -20,7 +20,7 @@ use crate::{
 pub struct HostDisk {
     pub shard_store: ModelShardStore,
     pub remembered: Option<(RunId, LogId)>,
-    /// What a loss of power leaves of `remembered`.
+    /// The value that `remembered` falls back to if the machine loses power.
     pub synced: Option<(RunId, LogId)>,
 }
 
@@ -44,7 +44,7 @@ pub struct HostNode {
     pub is_stray: bool,
     pub trainer: Trainer,
     pub link: Link,
-    /// What it has dialled. `None` for a peer that was lost, and that is dialled on demand.
+    /// Its outgoing connections. `None` marks a lost peer, which is dialled again on demand.
     pub dialled: BTreeMap<Purpose, Option<ConnectionId>>,
     pub has_shard_store: bool,
 }

@@ -44,14 +44,14 @@ pub struct Process {
     /// Its machine is off too, and does not even refuse connections.
     pub is_off: bool,
     pub is_paused: bool,
-    /// It waits for its disk.
+    /// The process is blocked until a write to its disk has been synced.
     pub is_syncing: bool,
     pub clock: Clock,
-    /// Since when it has been up with no fault touching it, provided that none does now.
+    /// When it last started, or a fault that affects it last began or ended.
     pub calm_since: Time,
     pub alarm: Option<Time>,
     pub spins: u32,
-    /// What came while it stood still.
+    /// The events that arrived while it was paused or syncing.
     pub backlog: Vec<Local>,
 }
 

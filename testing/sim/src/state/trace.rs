@@ -10,13 +10,13 @@ use crate::time::Time;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Detail {
     Nothing,
-    /// What the log brings about.
+    /// Changes in the log.
     Log,
-    /// How hosts come by their state and lose it, whom they reject, and who leads.
+    /// Elections, resyncs, discarded state and rejected messages.
     Story,
     /// Faults, commands and starts.
     Events,
-    /// All that any state machine is told.
+    /// Every event that any state machine receives.
     Messages,
 }
 

@@ -10,7 +10,8 @@ pub struct Trainer {
     pub slice: Slice,
     /// The slot that it last warmed up for.
     pub slot: Option<Slot>,
-    /// It has made step 0, and no digest of that yet. Nothing could tell a flip from the seed.
+    /// It has built the initial state but not hashed it yet. A bit that flipped now could not be
+    /// detected.
     pub is_unchecked: bool,
     /// A bit has flipped in this process at some time.
     pub was_flipped: bool,
