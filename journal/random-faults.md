@@ -77,13 +77,14 @@ and `shift_partition` in `nemesis.rs`). Even so, the stray host takes tens of th
 ## On the new rule
 
 The counting gate lost no entry within the budget in any seed. The failures were beyond the budget, or on narrow links,
-at about one seed in 25,000. The first four have staged tests in `testing/sim/tests/old_disks.rs` and `drains.rs`.
+at about one seed in 25,000. Staged tests for most of them are in `testing/sim/tests/old_disks.rs` and `drains.rs`.
 
 | What happened | Cause | Now |
 |---|---|---|
 | A lost commit was overwritten without a copy. | A disk's commit index lags, so its holder took it for an uncommitted entry. | A log is copied before entries from an earlier block of terms are dropped. |
 | A lost checkpoint was swept before the coordinators had read it. | The new branch had saved and retired an identical one, and checkpoints were named by their content. | A checkpoint is named by its step and its term. |
 | With that fixed, the staged test showed that the run still went on. | Coordinators took only the latest manifest as proof, and the new branch had written a later one. | Every manifest is proof. |
+| Another lost manifest was swept unread. | The log knew the checkpoint, but the manifest named a later entry, which was lost. | A manifest names the entry that completed its checkpoint. |
 | A drain redid a round. | A lone group delayed its vote for its replacement, and the leader took that for a stall. | A delayed vote is not a stall. |
 | Both copies of a shard were in one domain. | A second domain joined just before the checkpoint was logged. | The ledger ignores that entry, as it does for one rank. |
 

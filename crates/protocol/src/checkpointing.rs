@@ -148,8 +148,8 @@ pub struct Manifest {
     pub run: RunId,
     pub run_name: String,
     pub origin: Option<Origin>,
-    /// The last log entry that had committed when this was written. A coordinator whose log lacks
-    /// that entry has lost commits.
+    /// The log entry that made the checkpoint complete. A coordinator whose log lacks that entry has
+    /// lost commits. It is no later entry, so that a log can sweep only proof that it agrees with.
     pub log_id: LogId,
     pub step: Step,
     /// See [`CheckpointId::term`].

@@ -13,7 +13,7 @@ use spareline_node::{Hooks, write_atomically};
 use spareline_protocol::{Refusal, RunId, RunSpec};
 
 /// Goes up with every change to what the log holds, be it here, in an entry or in the run state.
-const FORMAT_VERSION: u32 = 7;
+const FORMAT_VERSION: u32 = 8;
 
 const FILE: &str = "log.redb";
 const ROOM_FILE: &str = "room";

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use spareline_protocol::{
-    CheckpointCommand, Digest, DomainId, GroupSet, HostId, LogId, Peer, Rank, RestoreId, RunId,
-    RunSpec, Slot, Step,
+    CheckpointCommand, Digest, DomainId, GroupSet, HostId, Peer, Rank, RestoreId, RunId, RunSpec,
+    Slot, Step,
 };
 
 use crate::run_state::{Catalog, CatalogEntry};
@@ -14,8 +14,6 @@ use crate::run_state::{Catalog, CatalogEntry};
 pub struct ClusterView<'a> {
     pub spec: &'a RunSpec,
     pub run: RunId,
-    /// The last log entry that has been applied.
-    pub log_id: LogId,
     /// The size of the model.
     pub parameters: u64,
     pub catalog: &'a Catalog,

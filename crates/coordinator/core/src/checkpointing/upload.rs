@@ -215,7 +215,7 @@ fn manifest(cluster_view: &ClusterView, checkpoint: &Checkpoint) -> Manifest {
         run: cluster_view.run,
         run_name: cluster_view.spec.name.clone(),
         origin: cluster_view.spec.origin.clone(),
-        log_id: cluster_view.log_id,
+        log_id: checkpoint.log_id,
         step: checkpoint.step,
         saved_in_term: checkpoint.term,
         seed: cluster_view.spec.seed,

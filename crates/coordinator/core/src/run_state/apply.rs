@@ -43,8 +43,10 @@ impl RunState {
             }
             // A change of slot, or the first host of a second domain, can overtake the entry.
             Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
-            Entry::ForgetStore => self.catalog.forget_store(),
-            Entry::Catalog(entry) => out.extend(self.catalog.apply(entry).map(Change::Catalog)),
+            Entry::ForgetStore => self.catalog.forget_store(log_id),
+            Entry::Catalog(entry) => {
+                out.extend(self.catalog.apply(log_id, entry).map(Change::Catalog))
+            }
             Entry::Drain(host) => self.assignments.drain(host),
             Entry::LastStep(step) => {
                 self.last_step = Some(step);

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{CheckpointId, DomainId, HostId, Rank, Shard, ShardId, Step};
+use spareline_protocol::{CheckpointId, DomainId, HostId, LogId, Rank, Shard, ShardId, Step};
 
 /// A sweep follows within moments. A checkpoint that no sweep has removed after this many further
 /// retirements stays in the store.
@@ -26,6 +26,8 @@ pub struct Checkpoint {
     pub step: Step,
     /// The Raft term in which it was saved.
     pub term: u64,
+    /// The log entry that made it complete.
+    pub log_id: LogId,
     /// In the order of their ids. Shared, as a large run has thousands and the run state is cloned.
     pub shards: Arc<Vec<Placed>>,
     pub on_disks: bool,
@@ -66,7 +68,7 @@ pub enum CatalogChange {
 }
 
 impl Catalog {
-    pub fn apply(&mut self, entry: CatalogEntry) -> Option<CatalogChange> {
+    pub fn apply(&mut self, log_id: LogId, entry: CatalogEntry) -> Option<CatalogChange> {
         match entry {
             CatalogEntry::Complete { step, term, mut shards } => {
                 let of_step = shards.iter().all(|placed| placed.shard.id.step == step);
@@ -78,6 +80,7 @@ impl Catalog {
                 let checkpoint = Checkpoint {
                     step,
                     term,
+                    log_id,
                     shards: shards.clone(),
                     on_disks: true,
                     in_store: false,
@@ -123,9 +126,9 @@ impl Catalog {
         }
     }
 
-    pub(super) fn forget_store(&mut self) {
+    pub(super) fn forget_store(&mut self, log_id: LogId) {
         for step in self.steps_in(Tier::Store) {
-            self.apply(CatalogEntry::Retire { step, tier: Tier::Store });
+            self.apply(log_id, CatalogEntry::Retire { step, tier: Tier::Store });
         }
     }
 

@@ -105,7 +105,6 @@ impl Rig {
         let logged = vec![Digest(1); self.spec.hosts_per_group as usize];
         let (position, paused) = (self.position, self.paused);
         let cluster_view = ClusterView {
-            log_id: Default::default(),
             spec: &self.spec,
             run: RunId(1),
             parameters: self.parameters,
@@ -254,7 +253,7 @@ impl Rig {
     }
 
     fn commit(&mut self, entry: CatalogEntry) {
-        match self.catalog.apply(entry) {
+        match self.catalog.apply(Default::default(), entry) {
             Some(CatalogChange::Complete { step, .. }) => self.complete.push(step.0),
             Some(CatalogChange::Durable { step }) => self.durable.push(step.0),
             None => {}

@@ -17,8 +17,10 @@ fn complete(step: u64) -> CatalogEntry {
 fn in_both_tiers(steps: &[u64]) -> Catalog {
     let mut catalog = Catalog::default();
     for &step in steps {
-        assert!(catalog.apply(complete(step)).is_some());
-        assert!(catalog.apply(CatalogEntry::Durable { step: Step(step) }).is_some());
+        assert!(catalog.apply(Default::default(), complete(step)).is_some());
+        assert!(
+            catalog.apply(Default::default(), CatalogEntry::Durable { step: Step(step) }).is_some()
+        );
     }
     catalog
 }
@@ -37,7 +39,7 @@ fn an_entry_that_is_repeated_or_malformed_changes_nothing() {
         CatalogEntry::Complete { step: Step(20), term: 1, shards: Vec::new() },
         CatalogEntry::Complete { step: Step(20), term: 1, shards: vec![placed(21, 0, [0, 1])] },
     ] {
-        assert_eq!(catalog.apply(entry), None);
+        assert_eq!(catalog.apply(Default::default(), entry), None);
         assert_eq!(catalog, in_both_tiers(&[10]));
     }
 }
@@ -46,7 +48,7 @@ fn an_entry_that_is_repeated_or_malformed_changes_nothing() {
 fn a_move_changes_the_holders_of_one_shard() {
     let (mut catalog, moved) = (in_both_tiers(&[10]), placed(10, 1, [2, 3]));
     let holders = vec![(moved.shard.id, moved.holders.clone())];
-    catalog.apply(CatalogEntry::Moved { step: Step(10), holders });
+    catalog.apply(Default::default(), CatalogEntry::Moved { step: Step(10), holders });
     let checkpoint = catalog.get(Step(10)).unwrap();
     assert_eq!(checkpoint.shard(moved.shard.id), Some(&moved));
     assert_eq!(*checkpoint.shards, [placed(10, 0, [0, 1]), moved]);
@@ -56,13 +58,13 @@ fn a_move_changes_the_holders_of_one_shard() {
 #[test]
 fn a_checkpoint_may_be_swept_only_once_it_has_left_the_store() {
     let mut catalog = in_both_tiers(&[10, 20, 30]);
-    catalog.apply(CatalogEntry::Retire { step: Step(10), tier: Tier::Disks });
+    catalog.apply(Default::default(), CatalogEntry::Retire { step: Step(10), tier: Tier::Disks });
     assert_eq!((retired(&catalog), catalog.oldest_step()), (vec![], Some(Step(10))));
-    catalog.apply(CatalogEntry::Retire { step: Step(30), tier: Tier::Store });
+    catalog.apply(Default::default(), CatalogEntry::Retire { step: Step(30), tier: Tier::Store });
     assert_eq!(catalog.steps_in(Tier::Disks), [Step(20), Step(30)]);
     assert_eq!(catalog.newest_in(Tier::Store), Some(Step(20)));
-    catalog.apply(CatalogEntry::Retire { step: Step(10), tier: Tier::Store });
-    catalog.apply(CatalogEntry::Retire { step: Step(30), tier: Tier::Disks });
+    catalog.apply(Default::default(), CatalogEntry::Retire { step: Step(10), tier: Tier::Store });
+    catalog.apply(Default::default(), CatalogEntry::Retire { step: Step(30), tier: Tier::Disks });
     assert_eq!((retired(&catalog), catalog.iter().count()), (vec![10, 30], 1));
 }
 
