@@ -380,6 +380,8 @@ impl World {
             if gated.is_some_and(|why| why.can_be_overridden()) {
                 self.trace_event(|world| format!("operator: accept-loss at {}", world.name(node)));
                 self.checker.log.is_loss_accepted = true;
+                // The outage lasts until now, so only the next leader can blame the hosts that died.
+                self.checker.troubled_at = Some(self.now);
                 self.after(Duration::ZERO, node, Local::Coordinator(Box::new(Event::AcceptLoss)));
             }
         }
