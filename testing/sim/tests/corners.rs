@@ -242,7 +242,7 @@ fn a_commit_that_no_host_heard_and_an_old_disk_forgot_is_waited_for() {
         }
         assert_eq!(world.run_for(Duration::from_secs(29)), Ok(()));
         assert_eq!(world.leader(), None);
-        assert_reaches(&mut world, 6, LIMIT * 2);
+        assert_reaches(&mut world, 6, LIMIT);
         let groups = world.run_state().and_then(|run_state| run_state.steps().groups(Step(4)));
         assert_eq!(groups.map(|groups| groups.len()), Some(3), "{:#?}", story(&mut world));
     }
