@@ -19,10 +19,10 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [What the planner lacked](what-the-planner-lacked.md) | Why it was up to 8 points off a drill. |
 | **The log** | |
 | [The Raft library](raft-library.md) | One without I/O, so that it can be simulated. |
-| [The rejoin gate](rejoin-gate.md) | Raft on disks that forget. |
 | [A run begins only when an operator says so](beginning-a-run.md) | `spareline init`, and the store's veto. |
 | [A damaged log must not open as an older one](a-damaged-log.md) | Why every write is committed twice. |
 | [Count disks, and let hosts only veto](counting-disks.md) | Raft on disks that forget, and its model check. |
+| [Attacking the new gate and its vetoes](attacking-the-gate.md) | Two ways past the store's veto, and what held. |
 | [The rejoin gate](rejoin-gate.md) | The first rule for such disks, which lost commits. |
 | [A round in doubt is committed as it is](a-round-in-doubt.md) | The commit that an old disk forgot, and no host heard of. |
 | [Hosts stay connected to every coordinator](standing-connections.md) | Failover without reconnects, and captains. |
