@@ -13,19 +13,19 @@ the model check leaves out, and stage each candidate on real processes, outside 
 
 ## What broke
 
-**A newer manifest hid the proof of a loss.** Coordinators checked their log against the latest mark
+**A newer manifest hid the proof of a loss.** Coordinators checked their log against the latest log id
 (the Raft term and index) among the store's manifests. That is enough for one log, but a log that has
 gone back continues in a higher term than the one it lost. We restored every coordinator from a backup,
 wiped the hosts, and brought the store back about 50 s after the coordinators. By then they read it
-only every few seconds, and the hosts published a checkpoint first. From then on the latest mark was
+only every few seconds, and the hosts published a checkpoint first. From then on the latest log id was
 one that the log held. With one coordinator and with three, 42 steps were committed twice, and the run
-never stopped. Now every manifest's mark is checked. The same staging pauses, and commits nothing twice.
+never stopped. Now every manifest's log id is checked. The same staging pauses, and commits nothing twice.
 
 **A store that only the hosts can see never vetoed.** Hosts take the store's location from the log,
 and a coordinator takes it from its own configuration and its own mounts. With the same restored
 backups, and coordinators that could not see the store, the hosts reported that the last checkpoint
 was damaged. It had been swept after the backup was made. The run replayed from step 0, and committed
-44 steps twice. Now a host reports the manifests' marks before it publishes, sweeps, or calls a shard
+44 steps twice. Now a host reports the manifests' log ids before it publishes, sweeps, or calls a shard
 damaged. The same staging pauses before the restore. We did not have every host read the manifests
 when it joins, because a large run has thousands of hosts and a manifest lists every shard.
 
@@ -56,9 +56,9 @@ Each row was staged by hand, once for each size that it names.
 
 These we only read, and found sound:
 
-- **A wrong host cannot stop a sound run by accident.** Its mark counts only for its own run, and the
+- **A wrong host cannot stop a sound run by accident.** Its log id counts only for its own run, and the
   file that holds it has a checksum. A host of a *copy* of the run can, and `accept-loss` ends that.
-- **A mark can stand for the log's hash.** Disks that go back together always pass the gate into a new
+- **A log id can stand for the log's hash.** Disks that go back together always pass the gate into a new
   block of terms. Two branches share a term only if they draw the same one of 10⁹ offsets.
 - **Repeating `spareline init`** cannot make an emptied disk count as complete, because every other
   coordinator must answer the new process with an empty log.
@@ -77,7 +77,7 @@ These we only read, and found sound:
 ## Reproducing it
 
 ```sh
-cargo test -p spareline-store a_later_manifest_does_not_hide_the_mark_of_a_lost_one
+cargo test -p spareline-store a_later_manifest_does_not_hide_the_log_id_of_a_lost_one
 cargo test -p spareline-store a_shard_goes_through_the_store_to_an_empty_disk
 cargo test -p spareline-cli a_store_that_only_the_hosts_see_stops_a_leader_whose_log_is_behind
 cargo test -p spareline-cli init_makes_no_new_store_while_hosts_name_an_earlier_run

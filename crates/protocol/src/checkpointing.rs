@@ -139,7 +139,7 @@ pub struct Inventory {
     pub damaged_count: u64,
     /// The [`Manifest::log_id`]s that the store had when this host last looked. The coordinators read
     /// them too, but may not see the store that the hosts see.
-    pub store_marks: Vec<LogId>,
+    pub store_log_ids: Vec<LogId>,
 }
 
 /// Describes a checkpoint in the store. It is written last: shards without one are a torn upload.

@@ -135,14 +135,14 @@ impl ShardStore {
         Ok(())
     }
 
-    /// The store, once its manifests' marks have been reported. That comes before a manifest is written
-    /// or removed, and before a shard is called damaged, because the cause may be a log that has lost
-    /// its end. If a log ID shows that, the leader stops the run.
+    /// The store, once its manifests' log ids have been reported. That comes before a manifest is
+    /// written or removed, and before a shard is called damaged, because the cause may be a log
+    /// that has lost its end. If a log ID shows that, the leader stops the run.
     async fn reported_store(&self) -> Result<&Store, Outcome> {
         let store = self.present_store().await?;
         match self.0.manifests.lock().await.read(store, self.0.config.run).await {
             Ok(run) => self.change(|state| {
-                state.store_marks = run.into_iter().flat_map(|run| run.log_ids).collect();
+                state.store_log_ids = run.into_iter().flat_map(|run| run.log_ids).collect();
             }),
             Err(error @ StoreError::Unavailable(_)) => return Err(error.into()),
             // A damaged manifest proves nothing.

@@ -94,7 +94,7 @@ struct State {
     jobs: BTreeMap<JobId, Assigned>,
     /// The checkpoints that the log lists in the store.
     in_store: Vec<Step>,
-    store_marks: Vec<LogId>,
+    store_log_ids: Vec<LogId>,
     disk_trouble: Option<String>,
     damaged_count: u64,
 }
@@ -164,7 +164,7 @@ impl ShardStore {
                 jobs: state.jobs.iter().map(|(&job_id, job)| (job_id, job.outcome())).collect(),
                 disk_trouble: state.disk_trouble.clone(),
                 damaged_count: state.damaged_count,
-                store_marks: state.store_marks.clone(),
+                store_log_ids: state.store_log_ids.clone(),
             }));
         }
         result

@@ -176,7 +176,7 @@ impl ModelShardStore {
             disk_trouble: (self.is_full && self.has_failed_write).then(|| "it is full".into()),
             in_memory: self.in_memory.iter().copied().collect(),
             damaged_count: self.damaged_count,
-            store_marks: Vec::new(),
+            store_log_ids: Vec::new(),
         }
     }
 }

@@ -199,7 +199,7 @@ impl Coordinator {
                         }
                     }
                     if let Request::Inventory(inventory) = &request {
-                        self.note_store_marks(now, from, &inventory.store_marks);
+                        self.note_store_log_ids(now, from, &inventory.store_log_ids);
                     }
                     let Some((leader, run_state)) = self.leading() else { return };
                     leader.on_request(run_state, link, from, request);
@@ -221,7 +221,7 @@ impl Coordinator {
     }
 
     /// An inventory names no run, so it counts only from a process that this run has admitted.
-    fn note_store_marks(&mut self, now: Now, from: Incarnation, log_ids: &[LogId]) {
+    fn note_store_log_ids(&mut self, now: Now, from: Incarnation, log_ids: &[LogId]) {
         let run_state =
             self.run_state().filter(|run_state| run_state.assignments().incarnated(from).is_some());
         let Some(run) = run_state.map(RunState::run) else { return };
