@@ -95,7 +95,7 @@ groups:
           runbook: docs/RUNBOOK.md#old-checkpoints
 
       - alert: SparelineCoordinatorMissing
-        expr: sum by (run) (spareline_coordinators{standing=~"gated|unreachable"}) > 0
+        expr: sum by (run) (spareline_coordinators{role=~"gated|unreachable"}) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:

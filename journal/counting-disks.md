@@ -136,7 +136,7 @@ peers of one real replica, message by message. Then 19 of 279 survived, 2 hung, 
 | 1 | The clamp on terms in `accept_loss` | It guards only against a host that lies. |
 | 1 | `set_log_aside` leaves the run out of its write | The next write has it, and a crash between them leaves an empty disk. |
 
-Of 11 mutants of the hosts' testimony in `crates/coordinator/core/src/coordinator/mod.rs`, one survived in a needless condition,
+Of 11 mutants of the hosts' testimony in `crates/coordinator/core/src/machine/mod.rs`, one survived in a needless condition,
 which we removed. Of the four planted bugs that nothing had noticed, three were in the witnesses and the round in
 doubt, which are gone. `a_host_behind_a_relay_stops_the_leader_before_it_is_answered` catches the fourth, a leader
 that ignores a host that has seen more.

@@ -11,7 +11,7 @@ tests:
       - {series: 'spareline_leader{run="gpt",instance="c1"}', values: 0x9 1x50}
       - {series: 'spareline_state{run="gpt",instance="c1",state="reduced"}', values: _x10 0x9 1x4 0x35}
       - {series: 'spareline_vacant_slots{run="gpt",instance="c1"}', values: _x10 0x9 1x4 0x35}
-      - {series: 'spareline_coordinators{run="gpt",instance="c1",standing="unreachable"}', values: _x10 1x4 0x45}
+      - {series: 'spareline_coordinators{run="gpt",instance="c1",role="unreachable"}', values: _x10 1x4 0x45}
       - {series: 'spareline_watched_seconds_total{run="gpt",instance="c0"}', values: 0+60x9 stale}
       - {series: 'spareline_watched_seconds_total{run="gpt",instance="c1"}', values: _x10 600+60x50}
       - {series: 'spareline_lost_seconds_total{run="gpt",instance="c0"}', values: 0x9 stale}
@@ -46,7 +46,7 @@ tests:
       - {series: 'spareline_checkpoint_interval_steps{run="unsaved"}', values: 10x30}
       - {series: 'spareline_checkpoint_age_steps{run="unsaved",tier="disks"}', values: 8x30}
       - {series: 'spareline_checkpoint_age_steps{run="unsaved",tier="store"}', values: 0+12x30}
-      - {series: 'spareline_coordinators{run="two",standing="gated"}', values: 1x30}
+      - {series: 'spareline_coordinators{run="two",role="gated"}', values: 1x30}
     promql_expr_test:
       - expr: count by (alertname, run) (ALERTS{alertstate="firing"})
         eval_time: 30m

@@ -91,7 +91,7 @@ def test_hosts_join_under_torchrun_and_answer_ctrl_c(cluster: Cluster):
     command += ["--master-port=0", SCRIPT, cluster.out]
     with subprocess.Popen(command, env=os.environ | settings, stderr=subprocess.PIPE) as torchrun:
         try:
-            cluster.until("it was a spare", lambda: cluster.status()["census"]["spare"])
+            cluster.until("it was a spare", lambda: cluster.status()["host_counts"]["spare"])
             cluster.send(SIGKILL, "h1")
             cluster.until("it had the slot", lambda: cluster.holder(1) != "h1")
             cluster.train(groups=2)

@@ -81,7 +81,7 @@ pub enum StorageTask {
     /// Drop the shards of [`Inventory::in_memory`].
     FreeMemory,
     /// Send the inventory again.
-    TakeStock,
+    SendInventory,
 }
 
 /// Names one attempt at a [`Job`].

@@ -30,12 +30,12 @@ pub enum Up {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Down {
     /// A leader has taken office, and wants a [`Hello`] from everyone behind this connection.
-    Lead {
+    NewLeader {
         term: u64,
         coordinators: Vec<String>,
     },
     /// Proof of life, with the longest silence that is normal in this cluster at present.
-    Beat {
+    Heartbeat {
         heartbeat_timeout: Duration,
     },
     To(Incarnation, Notice),
@@ -123,7 +123,7 @@ pub struct Report {
     /// What the host is doing, for the failure detector.
     pub activity: Activity,
     /// How much of its slice a host without `holding` has gathered, in thousandths.
-    pub gathered_permille: u16,
+    pub received_permille: u16,
     /// The recovery source of the latest piece of a resync.
     pub recovery_source: Option<Incarnation>,
     /// The peers that have not answered its pings, and for how long. A host pings only while it
@@ -266,7 +266,7 @@ pub enum Ending {
     /// The run stopped cleanly after this step.
     Stopped(Step),
     /// The host was drained, and the run goes on without it.
-    Relieved,
+    Drained,
     /// The run cannot go on, or cannot go on with this host.
     Failed(Refusal),
     /// The run stopped cleanly after this step, because its script declared training finished.

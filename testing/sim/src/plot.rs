@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use spareline_coordinator_core::{
-    coordinator::Event,
+    machine::Event,
     run_state::{RunState, Tier},
 };
 use spareline_protocol::{Command, Ending, Step};
@@ -220,7 +220,7 @@ impl World {
         };
         self.host_nodes().all(|node| {
             let life = self.process(node).life.map(spareline_protocol::Incarnation);
-            life.is_some_and(|life| assignments.incarnated(life).is_some())
+            life.is_some_and(|life| assignments.by_incarnation(life).is_some())
         })
     }
 

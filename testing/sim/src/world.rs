@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use spareline_coordinator_core::{
     checkpointing::ModelStore,
-    coordinator::{self, Coordinator},
+    machine::{self, Coordinator},
     run_state::RunState,
 };
 use spareline_protocol::{Command, Shard, Slot};
@@ -195,7 +195,7 @@ impl World {
     pub fn command(&mut self, command: Command) {
         if let Some(leader) = self.leader() {
             self.trace_event(|_| format!("operator: {command:?}"));
-            let event = coordinator::Event::Command(coordinator::CommandId(0), command);
+            let event = machine::Event::Command(machine::CommandId(0), command);
             self.after(Duration::ZERO, leader, Local::Coordinator(Box::new(event)));
         }
     }

@@ -99,7 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         Ending::Stopped(step) | Ending::Finished(step) => {
             tracing::info!(%step, "the run has stopped")
         }
-        Ending::Relieved => tracing::info!("this host has left the run"),
+        Ending::Drained => tracing::info!("this host has left the run"),
         Ending::Failed(refusal) => return Err(refusal.into()),
     }
     Ok(Exit::Success)

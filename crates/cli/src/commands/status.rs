@@ -6,7 +6,7 @@ use std::{
 use console::{Term, measure_text_width, style};
 use spareline_coordinator::{
     admin::{Client, Error},
-    status::{Condition, Detail, HostStatus, State, Status, Tier},
+    status::{Condition, Detail, HostStatus, State, Status, TierStatus},
 };
 
 use crate::{exit::Exit, options, runtime};
@@ -125,10 +125,10 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 8
         status.loss.map(|loss| format!("loss {loss:.5}")),
     ];
     let coordinators =
-        status.coordinators.iter().map(|c| format!("{} {} ({})", c.name, c.standing, c.address));
-    let census = status.census.by_condition().filter(|&(_, count)| count > 0);
-    let census =
-        census.map(|(condition, count)| format!("{count} {condition}")).collect::<Vec<_>>();
+        status.coordinators.iter().map(|c| format!("{} {} ({})", c.name, c.role, c.address));
+    let host_counts = status.host_counts.by_condition().filter(|&(_, count)| count > 0);
+    let host_counts =
+        host_counts.map(|(condition, count)| format!("{count} {condition}")).collect::<Vec<_>>();
     let resyncs = status.resyncs.iter().map(|resync| {
         let from = resync
             .recovery_source
@@ -171,12 +171,16 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 8
         ("resyncs", resyncs.collect()),
         (
             "hosts",
-            (!census.is_empty()).then(|| census.join(", ")).into_iter().chain(hosts).collect(),
+            (!host_counts.is_empty())
+                .then(|| host_counts.join(", "))
+                .into_iter()
+                .chain(hosts)
+                .collect(),
         ),
     ]
 }
 
-fn describe_tier(name: &str, tier: Tier) -> String {
+fn describe_tier(name: &str, tier: TierStatus) -> String {
     match tier.step {
         Some(step) => format!("{name}: step {step}, {} behind", tier.age_steps),
         None => format!("{name}: none yet"),
@@ -185,7 +189,9 @@ fn describe_tier(name: &str, tier: Tier) -> String {
 
 #[cfg(test)]
 mod tests {
-    use spareline_coordinator::status::{Census, CoordinatorStatus, Eviction, Resync, Standing};
+    use spareline_coordinator::status::{
+        CoordinatorRole, CoordinatorStatus, Eviction, HostCounts, Resync,
+    };
     use spareline_protocol::{Generation, GroupId, Step};
 
     use super::*;
@@ -211,13 +217,13 @@ mod tests {
             min_groups: 2,
             participants: vec![GroupId(0), GroupId(1)],
             step_s: Some(0.2),
-            coordinators: vec![CoordinatorStatus { name, address, standing: Standing::Leader }],
-            census: Census {
+            coordinators: vec![CoordinatorStatus { name, address, role: CoordinatorRole::Leader }],
+            host_counts: HostCounts {
                 training: 4,
-                following: 1,
+                standby: 1,
                 resyncing: 1,
                 down: 1,
-                ..Census::default()
+                ..HostCounts::default()
             },
             hosts: vec![HostStatus {
                 name: "h5".into(),
@@ -244,7 +250,7 @@ mod tests {
             }],
             ..Status::default()
         };
-        status.checkpoints.disks = Tier { step: Some(Step(100)), age_steps: 20 };
+        status.checkpoints.disks = TierStatus { step: Some(Step(100)), age_steps: 20 };
         insta::assert_snapshot!(console::strip_ansi_codes(&render(&status, false)), @r"
         reduced: 2 of 3 groups train on, without g2
 
@@ -255,7 +261,7 @@ mod tests {
         checkpoints  disks: step 100, 20 behind
         evictions    after step 118, g2r1 on h5: no heartbeat for 0.8 s, limit 0.7 s
         resyncs      g2r1 on h6: 40% from h1
-        hosts        4 training, 1 following, 1 resyncing, 1 down
+        hosts        4 training, 1 standby, 1 resyncing, 1 down
                      h5 (d2): down; evicted: no heartbeat for 0.8 s, limit 0.7 s
         ");
     }

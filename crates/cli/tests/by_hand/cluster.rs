@@ -10,7 +10,7 @@ use std::{
 };
 
 use rustix::process::{Pid, Signal, kill_process};
-use spareline_coordinator::status::{Standing, State, Status};
+use spareline_coordinator::status::{CoordinatorRole, State, Status};
 use tempfile::TempDir;
 
 use crate::command::{eventually, spareline};
@@ -128,8 +128,8 @@ impl Cluster {
     /// Waits until every coordinator votes and every group has done some more steps.
     pub fn until_whole(&self) -> Status {
         let is_whole = |status: &Status| {
-            let votes = |standing| matches!(standing, Standing::Leader | Standing::Follower);
-            status.state == State::Training && status.coordinators.iter().all(|c| votes(c.standing))
+            let votes = |role| matches!(role, CoordinatorRole::Leader | CoordinatorRole::Follower);
+            status.state == State::Training && status.coordinators.iter().all(|c| votes(c.role))
         };
         let step = self.until("the run is whole", is_whole).step;
         self.until("it trains on", |status| is_whole(status) && status.step.0 > step.0 + 3)

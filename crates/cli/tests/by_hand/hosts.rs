@@ -73,7 +73,7 @@ fn a_folder_in_use_or_from_another_run_is_refused_and_unharmed() {
 fn on_sigterm_a_host_hands_over_and_no_step_lacks_its_group() {
     let mut cluster = Cluster::training();
     cluster.start(&["h3"]);
-    cluster.until("h3 is a spare", |status| status.census.spare == 1);
+    cluster.until("h3 is a spare", |status| status.host_counts.spare == 1);
     cluster.signal("h1", Signal::TERM);
     assert_eq!(cluster.exit_code("h1"), Some(0));
     cluster.until_whole();

@@ -36,7 +36,7 @@ fn every_coordinator_s_page_tells_of_a_fault() {
     for name in COORDINATORS {
         eventually("the page has the leader's status", || {
             let status: Status = serde_json::from_str(&cluster.get(name, "/status")?.1).ok()?;
-            (status.current && status.census.down == 1).then_some(())
+            (status.current && status.host_counts.down == 1).then_some(())
         });
         eventually("the timeline has the incident", || {
             let story: Value = serde_json::from_str(&cluster.get(name, "/timeline")?.1).ok()?;

@@ -38,7 +38,7 @@ fn an_operator_holds_drains_stops_and_starts_again() {
     cluster.run("resume --wait");
 
     cluster.start(&["h3"]);
-    cluster.until("h3 is a spare", |status| status.census.spare == 1);
+    cluster.until("h3 is a spare", |status| status.host_counts.spare == 1);
     cluster.run("drain h1 --wait");
     assert_eq!(cluster.exit_code("h1"), Some(0));
     assert!(cluster.refusal("drain h7").contains("no host `h7`"));
@@ -69,7 +69,7 @@ fn the_commands_of_the_runbook_work_as_written() {
     cluster.start(&["h0", "h1", "gpu-17"]);
     cluster.until_whole();
     cluster.start(&["h3"]);
-    cluster.until("h3 is a spare", |status| status.census.spare == 1);
+    cluster.until("h3 is a spare", |status| status.host_counts.spare == 1);
 
     let lines = include_str!("../../../../docs/RUNBOOK.md").lines();
     let commands = lines.filter_map(|line| line.strip_prefix("spareline ")?.split('#').next());

@@ -1,7 +1,7 @@
 //! The rejoin gate's rule: when a replica that cannot trust its disk may vote again.
 //!
 //! Before it restarted, the replica may have voted and acknowledged entries that its disk no longer
-//! shows. So it asks the others, and counts their answers in a [`Census`]. A commit is on a majority
+//! shows. So it asks the others, and counts their answers in a [`AnswerCounts`]. A commit is on a majority
 //! of the disks. If the replicas that are absent and the disks that may be bad are together fewer
 //! than a majority, then a sound disk with that commit is among the answers.
 //!
@@ -47,13 +47,13 @@ pub(crate) enum DiskState {
 
 /// The answers that a restarted replica has, counting its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Census {
+pub(crate) struct AnswerCounts {
     verified: u8,
     unverified: u8,
     incomplete: u8,
 }
 
-impl Census {
+impl AnswerCounts {
     #[must_use]
     pub fn with(mut self, disk: DiskState) -> Self {
         match disk {
@@ -92,7 +92,8 @@ mod tests {
 
     #[test]
     fn three_of_five_are_a_majority() {
-        let has_majority = |verified| Census { verified, ..Census::default() }.has_majority(5);
+        let has_majority =
+            |verified| AnswerCounts { verified, ..AnswerCounts::default() }.has_majority(5);
         assert!(has_majority(3) && !has_majority(2));
     }
 
@@ -120,9 +121,12 @@ mod tests {
             (5, 2, (0, 5, 0), true),
         ];
         for (replicas, bad_disks_max, (verified, unverified, incomplete), is_enough) in cases {
-            let census = Census { verified, unverified, incomplete };
-            let verdict = census.is_enough(replicas, bad_disks_max);
-            assert_eq!(verdict, is_enough, "{census:?} of {replicas}, with {bad_disks_max} bad");
+            let answer_counts = AnswerCounts { verified, unverified, incomplete };
+            let verdict = answer_counts.is_enough(replicas, bad_disks_max);
+            assert_eq!(
+                verdict, is_enough,
+                "{answer_counts:?} of {replicas}, with {bad_disks_max} bad"
+            );
         }
     }
 }

@@ -33,7 +33,7 @@ pub struct Provenance {
 
 /// One entry of the log. Raft's own have no data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct LogEntry {
     pub log_id: LogId,
     pub data: Vec<u8>,
 }
@@ -53,7 +53,7 @@ pub struct Image {
     pub state: HardState,
     pub snapshot: Snapshot,
     /// The entries after the snapshot, in order.
-    pub entries: Vec<Entry>,
+    pub entries: Vec<LogEntry>,
 }
 
 /// One atomic change to an [`Image`]. Its fields take effect in order.
@@ -67,7 +67,7 @@ pub struct Write {
     pub snapshot: Option<Snapshot>,
     /// Deletes the entries from this index on.
     pub truncate_from: Option<u64>,
-    pub entries: Vec<Entry>,
+    pub entries: Vec<LogEntry>,
 }
 
 impl Write {

@@ -68,7 +68,7 @@ impl Config {
 
 /// Proof that an entry of a run was committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Evidence {
+pub struct CommitEvidence {
     pub run: RunId,
     pub log_id: LogId,
     /// Who says so, for operators: "host h3" or "the store".

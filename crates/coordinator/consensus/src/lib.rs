@@ -18,17 +18,17 @@ mod gate;
 mod image;
 mod io;
 mod message;
-mod outline;
 mod peer;
 mod replica;
 mod status;
 mod storage;
+mod summary;
 #[cfg(test)]
 mod tests;
 
 pub use clock::TICK;
-pub use image::{Entry, HardState, Image, Provenance, Snapshot, Write};
-pub use io::{Config, Declined, Evidence, InitError, Output, ReplicaId};
+pub use image::{HardState, Image, LogEntry, Provenance, Snapshot, Write};
+pub use io::{CommitEvidence, Config, Declined, InitError, Output, ReplicaId};
 pub use message::Message;
 pub use replica::Replica;
-pub use status::{Gated, PeerStatus, Role, Status};
+pub use status::{Gated, PeerStatus, ReplicaRole, ReplicaStatus};

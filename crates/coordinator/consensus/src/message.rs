@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use spareline_protocol::{LogId, RunId};
 
 use crate::{
-    Entry, Evidence, Image, Snapshot,
+    CommitEvidence, Image, LogEntry, Snapshot,
     gate::DiskState,
     image::{COUNTER_MAX, is_log},
-    outline::Outline,
     peer::Ticket,
+    summary::LogSummary,
 };
 
 /// From one replica to another. It may carry a whole snapshot.
@@ -42,10 +42,10 @@ pub(crate) enum Body {
     Superseded,
     /// Asks for a report, and passes on the commits that the sender knows of.
     Ask {
-        survey: u64,
-        commits: Vec<Evidence>,
+        query_round: u64,
+        commits: Vec<CommitEvidence>,
     },
-    Report(Report),
+    GateReport(GateReport),
     Raft {
         term: u64,
         rpc: Rpc,
@@ -54,26 +54,26 @@ pub(crate) enum Body {
 
 /// A replica's answer to [`Body::Ask`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub(crate) struct GateReport {
     /// Repeats the number in the question.
-    pub survey: u64,
+    pub query_round: u64,
     pub run: Option<RunId>,
     pub disk: DiskState,
-    pub log: Outline,
-    pub commits: Vec<Evidence>,
+    pub log: LogSummary,
+    pub commits: Vec<CommitEvidence>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Rpc {
-    Append { before: LogId, entries: Vec<Entry>, commit: u64 },
-    Install(Snapshot),
+    Append { before: LogId, entries: Vec<LogEntry>, commit: u64 },
+    InstallSnapshot(Snapshot),
     Appended { index: u64 },
     Rejected { index: u64, hint: LogId },
     Heartbeat { commit: u64 },
-    Alive,
-    Canvass { pre_vote: bool, log: Outline },
+    HeartbeatResponse,
+    RequestVote { pre_vote: bool, log: LogSummary },
     Vote { pre_vote: bool, granted: bool },
-    TakeOver,
+    TimeoutNow,
 }
 
 impl Message {
@@ -95,7 +95,7 @@ impl Rpc {
             Self::Append { before, entries, .. } => {
                 is_log(*before, entries.iter().map(|entry| entry.log_id), term)
             }
-            Self::Install(Snapshot { log_id, .. }) => {
+            Self::InstallSnapshot(Snapshot { log_id, .. }) => {
                 log_id.index > 0 && is_log(*log_id, std::iter::empty(), term)
             }
             Self::Rejected { hint, .. } => hint.index < COUNTER_MAX,
@@ -107,7 +107,7 @@ impl Rpc {
     pub fn log_ids(&self) -> impl Iterator<Item = LogId> {
         let (first, entries) = match self {
             Self::Append { before, entries, .. } => (Some(*before), entries.as_slice()),
-            Self::Install(snapshot) => (Some(snapshot.log_id), [].as_slice()),
+            Self::InstallSnapshot(snapshot) => (Some(snapshot.log_id), [].as_slice()),
             _ => (None, [].as_slice()),
         };
         first.into_iter().chain(entries.iter().map(|entry| entry.log_id))
@@ -118,25 +118,27 @@ impl Rpc {
         match message.msg_type {
             MessageType::MsgAppend => Self::Append {
                 before: LogId { term: log_term, index },
-                entries: message.entries.iter().map(Entry::from_raft).collect(),
+                entries: message.entries.iter().map(LogEntry::from_raft).collect(),
                 commit,
             },
-            MessageType::MsgSnapshot => Self::Install(Snapshot::from_raft(message.get_snapshot())),
+            MessageType::MsgSnapshot => {
+                Self::InstallSnapshot(Snapshot::from_raft(message.get_snapshot()))
+            }
             MessageType::MsgAppendResponse if reject => {
                 Self::Rejected { index, hint: LogId { term: log_term, index: reject_hint } }
             }
             MessageType::MsgAppendResponse => Self::Appended { index },
             MessageType::MsgHeartbeat => Self::Heartbeat { commit },
-            MessageType::MsgHeartbeatResponse => Self::Alive,
+            MessageType::MsgHeartbeatResponse => Self::HeartbeatResponse,
             kind @ (MessageType::MsgRequestPreVote | MessageType::MsgRequestVote) => {
                 let pre_vote = kind == MessageType::MsgRequestPreVote;
-                Self::Canvass { pre_vote, log: Outline::of(image) }
+                Self::RequestVote { pre_vote, log: LogSummary::of(image) }
             }
             MessageType::MsgRequestPreVoteResponse => {
                 Self::Vote { pre_vote: true, granted: !reject }
             }
             MessageType::MsgRequestVoteResponse => Self::Vote { pre_vote: false, granted: !reject },
-            MessageType::MsgTimeoutNow => Self::TakeOver,
+            MessageType::MsgTimeoutNow => Self::TimeoutNow,
             other => unreachable!("we ask Raft for nothing that sends {other:?}"),
         }
     }
@@ -147,11 +149,11 @@ impl Rpc {
         message.msg_type = match self {
             Self::Append { before, entries, commit } => {
                 (message.log_term, message.index) = (before.term, before.index);
-                message.entries = entries.into_iter().map(Entry::into_raft).collect();
+                message.entries = entries.into_iter().map(LogEntry::into_raft).collect();
                 message.commit = commit;
                 MessageType::MsgAppend
             }
-            Self::Install(snapshot) => {
+            Self::InstallSnapshot(snapshot) => {
                 message.set_snapshot(snapshot.to_raft(replicas));
                 MessageType::MsgSnapshot
             }
@@ -168,8 +170,8 @@ impl Rpc {
                 message.commit = commit;
                 MessageType::MsgHeartbeat
             }
-            Self::Alive => MessageType::MsgHeartbeatResponse,
-            Self::Canvass { pre_vote, log } => {
+            Self::HeartbeatResponse => MessageType::MsgHeartbeatResponse,
+            Self::RequestVote { pre_vote, log } => {
                 (message.log_term, message.index) = (log.last().term, log.last().index);
                 if pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
             }
@@ -181,7 +183,7 @@ impl Rpc {
                 message.reject = !granted;
                 MessageType::MsgRequestVoteResponse
             }
-            Self::TakeOver => MessageType::MsgTimeoutNow,
+            Self::TimeoutNow => MessageType::MsgTimeoutNow,
         };
         message
     }

@@ -17,13 +17,13 @@ use std::{collections::VecDeque, time::Duration};
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Incarnation, Now};
 
-use crate::message::Report;
+use crate::message::GateReport;
 
-const RETIRED_LIVES_MAX: usize = 16;
+const RETIRED_INCARNATIONS_MAX: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ticket {
-    pub life: Incarnation,
+    pub incarnation: Incarnation,
     /// How many of the receiver's lives the issuer has accepted.
     pub serial: u64,
 }
@@ -33,7 +33,7 @@ pub(crate) struct Ticket {
 pub(crate) enum Sender {
     Known,
     /// A later life than any that we knew. It may have forgotten anything.
-    Reborn,
+    Restarted,
     /// The message may be older than our life, or than the sender's present one.
     Unproven,
     /// A life that was replaced. If it still runs, two machines claim one place.
@@ -41,7 +41,7 @@ pub(crate) enum Sender {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Peer {
+pub(crate) struct PeerState {
     serial: u64,
     retired: VecDeque<Incarnation>,
     /// The latest ticket of its present life.
@@ -49,26 +49,30 @@ pub(crate) struct Peer {
     pub heard_at: Option<Now>,
     pub trusted: bool,
     pub stall: Duration,
-    pub report: Option<(Now, Report)>,
+    pub report: Option<(Now, GateReport)>,
     pub snapshot_sent_at: Now,
 }
 
-impl Peer {
-    pub fn issue(&self, my_life: Incarnation) -> Ticket {
-        Ticket { life: my_life, serial: self.serial }
+impl PeerState {
+    pub fn issue(&self, my_incarnation: Incarnation) -> Ticket {
+        Ticket { incarnation: my_incarnation, serial: self.serial }
     }
 
     pub fn identify(
         &mut self,
-        my_life: Incarnation,
+        my_incarnation: Incarnation,
         ticket: Ticket,
         echo: Option<Ticket>,
     ) -> Sender {
-        if self.retired.contains(&ticket.life) {
+        if self.retired.contains(&ticket.incarnation) {
             return Sender::Retired;
         }
-        let Some(echo) = echo.filter(|echo| echo.life == my_life) else { return Sender::Unproven };
-        if let Some(known) = self.ticket.as_mut().filter(|known| known.life == ticket.life) {
+        let Some(echo) = echo.filter(|echo| echo.incarnation == my_incarnation) else {
+            return Sender::Unproven;
+        };
+        if let Some(known) =
+            self.ticket.as_mut().filter(|known| known.incarnation == ticket.incarnation)
+        {
             known.serial = known.serial.max(ticket.serial);
             return Sender::Known;
         }
@@ -78,9 +82,9 @@ impl Peer {
         self.serial += 1;
         self.report = None;
         if let Some(earlier) = self.ticket.replace(ticket) {
-            self.retired.truncate(RETIRED_LIVES_MAX - 1);
-            self.retired.push_front(earlier.life);
+            self.retired.truncate(RETIRED_INCARNATIONS_MAX - 1);
+            self.retired.push_front(earlier.incarnation);
         }
-        Sender::Reborn
+        Sender::Restarted
     }
 }

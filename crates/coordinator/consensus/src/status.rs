@@ -6,22 +6,22 @@ use spareline_protocol::LogId;
 use crate::ReplicaId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Status {
+pub struct ReplicaStatus {
     pub me: ReplicaId,
-    pub role: Role,
+    pub role: ReplicaRole,
     pub leader: Option<ReplicaId>,
     pub term: u64,
     pub commit: LogId,
     pub last: LogId,
     pub snapshot: LogId,
     pub peers: Vec<PeerStatus>,
-    /// Present exactly when the role is [`Role::Gated`].
+    /// Present exactly when the role is [`ReplicaRole::Gated`].
     pub gated: Option<Gated>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Role {
+pub enum ReplicaRole {
     Gated,
     Follower,
     Candidate,

@@ -3,7 +3,7 @@
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use spareline_protocol::LogId;
 
-use crate::{Entry, Image, ReplicaId, Snapshot};
+use crate::{Image, LogEntry, ReplicaId, Snapshot};
 
 /// A copy of the disk in memory. Compaction keeps it small.
 pub(crate) struct ImageStorage {
@@ -13,7 +13,7 @@ pub(crate) struct ImageStorage {
 
 impl ImageStorage {
     /// The entries from index `low` up to, but without, `high`.
-    fn slice(&self, low: u64, high: u64) -> Result<&[Entry], StorageError> {
+    fn slice(&self, low: u64, high: u64) -> Result<&[LogEntry], StorageError> {
         let first = self.image.snapshot.log_id.index + 1;
         let start = low.checked_sub(first).ok_or(StorageError::Compacted)?;
         let range = start as usize..high.saturating_sub(first) as usize;
@@ -74,7 +74,7 @@ fn voters(replicas: u32) -> eraftpb::ConfState {
     eraftpb::ConfState { voters: (1..=u64::from(replicas)).collect(), ..Default::default() }
 }
 
-impl Entry {
+impl LogEntry {
     pub(crate) fn from_raft(entry: &eraftpb::Entry) -> Self {
         Self { log_id: LogId { term: entry.term, index: entry.index }, data: entry.data.to_vec() }
     }

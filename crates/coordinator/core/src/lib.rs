@@ -4,8 +4,8 @@
 //! and the planner all drive the same code.
 
 pub mod checkpointing;
-pub mod coordinator;
 pub mod leader;
+pub mod machine;
 pub mod placement;
 pub mod run_state;
 #[cfg(feature = "sabotage")]

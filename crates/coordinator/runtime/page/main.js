@@ -29,8 +29,8 @@ function drawState(status) {
   }
   byId("warnings").replaceChildren(...status.warnings.map((warning) => html("li", {}, warning)));
   byId("run").textContent = status.run;
-  const coordinator = ({ name, address, standing }) =>
-    html("li", { class: standing, title: address }, `${name} ${standing}`);
+  const coordinator = ({ name, address, role }) =>
+    html("li", { class: role, title: address }, `${name} ${role}`);
   byId("coordinators").replaceChildren(...status.coordinators.map(coordinator));
   byId("source").textContent =
     `As ${status.coordinator} saw it at ${clock(Date.now() / 1000)} · ` +
@@ -56,16 +56,16 @@ function tierTile(label, tier, { checkpoints, step_s }) {
 }
 
 function drawTiles(status, timeline) {
-  const { census, participants, groups, step_s } = status;
+  const { host_counts, participants, groups, step_s } = status;
   const goodput = timeline.goodput === null ? "–" : `${(100 * timeline.goodput).toFixed(1)}%`;
   const loss = status.loss === null ? "" : ` · loss ${status.loss.toPrecision(4)}`;
   const short = participants.length < groups && ["reduced", "paused"].includes(status.state);
-  const vacant = census.vacant_slots && status.state !== "stopped" ? ` · ${counted(census.vacant_slots, "slot")} vacant` : "";
+  const vacant = host_counts.vacant_slots && status.state !== "stopped" ? ` · ${counted(host_counts.vacant_slots, "slot")} vacant` : "";
   byId("tiles").replaceChildren(
     tile("Committed step", count(status.step), step_s ? `${duration(step_s)} a step${loss}` : ""),
     tile("Groups training", `${participants.length} of ${groups}`, `pauses below ${status.min_groups}`, short ? status.state : ""),
     tile("Goodput, at its own pace", goodput, `${duration(timeline.lost_s)} lost in ${duration(timeline.watched_s)}`),
-    tile("Spares ready", count(census.spare), `${counted(census.down, "host")} down${vacant}`, vacant && "warn"),
+    tile("Spares ready", count(host_counts.spare), `${counted(host_counts.down, "host")} down${vacant}`, vacant && "warn"),
     tierTile("Checkpoint age, disks", status.checkpoints.disks, status),
     tierTile("Checkpoint age, store", status.checkpoints.store, status),
   );

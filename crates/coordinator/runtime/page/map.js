@@ -3,7 +3,7 @@
 import { byId, count, html, slotName } from "./dom.js";
 
 const CHIPS_MAX = 24;
-const CONDITIONS = ["training", "following", "resyncing", "loading", "spare", "quarantined", "down", "left"];
+const CONDITIONS = ["training", "standby", "resyncing", "loading", "spare", "quarantined", "down", "left"];
 
 const describe = (host) => `${host.name} in ${host.domain}: ${host.condition}${host.fault ? `, as ${host.fault}` : ""}`;
 
@@ -60,8 +60,8 @@ function pool(hosts) {
 
 function legend(status) {
   const entry = (kind, words) => html("li", {}, html("i", { class: `cell ${kind}` }), words);
-  const present = CONDITIONS.filter((condition) => status.census[condition] > 0);
-  const entries = present.map((kind) => entry(kind, `${count(status.census[kind])} ${kind}`));
+  const present = CONDITIONS.filter((condition) => status.host_counts[condition] > 0);
+  const entries = present.map((kind) => entry(kind, `${count(status.host_counts[kind])} ${kind}`));
   const borrowed = document.querySelectorAll("#groups .borrowed").length;
   return borrowed ? [...entries, entry("training borrowed", `${borrowed} borrowed`)] : entries;
 }
@@ -85,5 +85,5 @@ export function drawMap(status) {
   const unassigned = status.hosts.filter((host) => !host.slot);
   byId("pool-title").textContent = unassigned.length ? "Hosts without a slot, by domain" : "";
   byId("pool").replaceChildren(...pool(unassigned));
-  byId("census").replaceChildren(...legend(status));
+  byId("host_counts").replaceChildren(...legend(status));
 }

@@ -260,7 +260,7 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, redb::Error> {
 
 #[cfg(test)]
 mod tests {
-    use spareline_consensus::{Entry, HardState, Snapshot};
+    use spareline_consensus::{HardState, LogEntry, Snapshot};
     use spareline_protocol::LogId;
 
     use super::*;
@@ -268,7 +268,7 @@ mod tests {
     /// Appends, truncates and compacts. Returns the disk, still open, and what it holds.
     fn fill(folder: &Path) -> (Disk, Image) {
         let entry =
-            |term, index| Entry { log_id: LogId { term, index }, data: vec![index as u8; 900] };
+            |term, index| LogEntry { log_id: LogId { term, index }, data: vec![index as u8; 900] };
         let state = |term, commit| HardState { term, commit, ..HardState::default() };
         let snapshot = Snapshot {
             log_id: LogId { term: 1, index: 4 },
@@ -373,15 +373,15 @@ mod tests {
 
     #[test]
     fn golden_bytes_change_only_with_the_version() {
-        use spareline_coordinator_core::coordinator::{Stamped, State};
+        use spareline_coordinator_core::machine::{ReplicatedState, StampedEntry};
 
         spareline_golden::Golden::new("FORMAT_VERSION", FORMAT_VERSION)
             .with::<Label>("label")
             .with::<HardState>("raft's state")
-            .with::<Entry>("raft's entry")
+            .with::<LogEntry>("raft's entry")
             .with::<Snapshot>("raft's snapshot")
-            .with::<Stamped>("an entry's data")
-            .with::<State>("a snapshot's data")
+            .with::<StampedEntry>("an entry's data")
+            .with::<ReplicatedState>("a snapshot's data")
             .check("golden/log.txt");
     }
 }

@@ -1,15 +1,15 @@
 //! The messages that the coordinator's other tasks send to the decider.
 
 use serde::{Deserialize, Serialize};
-use spareline_coordinator_core::coordinator::{LinkId, ReplicaMessage};
+use spareline_coordinator_core::machine::{LinkId, ReplicaMessage};
 use spareline_net::Outbox;
 use spareline_protocol::{Refusal, Up};
 use spareline_store::StoredRun;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    admin::messages::{Reply, Request},
-    timeline::Story,
+    admin::messages::{AdminRequest, Reply},
+    timeline::TimelineSnapshot,
 };
 
 /// When the inbox holds this many inputs, the readers wait, and TCP then makes the senders wait.
@@ -25,10 +25,10 @@ pub enum Input {
     PeerLink(usize, Result<Outbox, Option<Refusal>>),
     PeerMoved,
     Peer(usize, CoordinatorMessage),
-    Admin(Request, oneshot::Sender<Reply>),
+    Admin(AdminRequest, oneshot::Sender<Reply>),
     /// What the store has of this run.
     Stored(Vec<StoredRun>),
-    Story(oneshot::Sender<Story>),
+    TimelineSnapshot(oneshot::Sender<TimelineSnapshot>),
     Stop,
 }
 

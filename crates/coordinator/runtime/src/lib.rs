@@ -1,6 +1,6 @@
 //! A coordinator's runtime: its disk, its connections, its admin API and its status page.
 //!
-//! Every decision is [`spareline_coordinator_core::coordinator::Coordinator`]'s. A [`Server`] runs one on three
+//! Every decision is [`spareline_coordinator_core::machine::Coordinator`]'s. A [`Server`] runs one on three
 //! threads:
 //!
 //! ```text
@@ -13,13 +13,13 @@
 //! ```
 
 pub mod admin;
-mod chronicle;
-mod decider;
 mod disk;
+mod driver;
 mod http;
 mod inbox;
 mod links;
 mod peers;
+mod recorder;
 #[cfg(test)]
 mod rig;
 mod server;

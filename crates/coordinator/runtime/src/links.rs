@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
-use spareline_coordinator_core::coordinator::LinkId;
+use spareline_coordinator_core::machine::LinkId;
 use spareline_net::{Connection, Frame, Greeting, Movers, Outbox, Purpose};
 use spareline_protocol::{Refusal, RunSpec, Up};
 use tokio::{sync::oneshot, time::timeout};
@@ -23,13 +23,13 @@ const DESCRIPTORS_KEPT: u64 = 1536;
 /// Keeps hosts from taking every descriptor. A large run starts with more hosts at the door than a
 /// process may have sockets, and those that move behind their relays make room for the rest.
 #[derive(Clone)]
-pub struct Doorkeeper {
+pub struct ConnectionLimit {
     /// Each open link holds a clone.
     tickets: Arc<()>,
     links_max: u64,
 }
 
-impl Doorkeeper {
+impl ConnectionLimit {
     pub fn new(open_files_limit: Option<u64>) -> Self {
         let limit = open_files_limit.unwrap_or(u64::MAX);
         Self { tickets: Arc::default(), links_max: limit - DESCRIPTORS_KEPT.min(limit / 4) }
@@ -62,7 +62,7 @@ pub async fn serve(
     connection: Connection,
     inbox: Inbox,
     writers: Arc<Movers>,
-    _ticket: Doorkeeper,
+    _ticket: ConnectionLimit,
 ) {
     let Connection { mut reader, writer, .. } = connection;
     let Ok(last_seen @ Up::LastSeen(_)) = reader.recv().await else { return };
@@ -85,13 +85,13 @@ pub async fn serve(
 }
 
 #[derive(Default)]
-pub struct Links {
+pub struct OpenLinks {
     open: BTreeMap<LinkId, Link>,
     /// Closed from this end, unknown to the coordinator as yet.
     cut: Vec<LinkId>,
 }
 
-impl Links {
+impl OpenLinks {
     pub fn insert(&mut self, id: LinkId, link: Link) {
         self.open.insert(id, link);
     }

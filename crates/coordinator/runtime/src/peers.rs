@@ -30,7 +30,7 @@ pub struct Envelope {
 
 /// The first frame of a connection. The answer is a `Result<(), Refusal>`.
 #[derive(Debug, Serialize, Deserialize)]
-struct Hello {
+struct PeerHello {
     run_name: String,
     run: Option<RunId>,
     coordinators: Vec<String>,
@@ -121,7 +121,7 @@ impl Peers {
     /// Passes on what a peer sends.
     pub async fn serve(self: Arc<Self>, connection: Connection, inbox: Inbox) -> io::Result<()> {
         let Connection { peer_name, mut reader, mut writer, .. } = connection;
-        let hello: Hello = reader.recv().await?;
+        let hello: PeerHello = reader.recv().await?;
         let verdict = self.admit(&peer_name, &hello);
         writer.send(&verdict.clone().map(drop)).await?;
         let Ok(peer) = verdict else { return Ok(()) };
@@ -144,8 +144,8 @@ impl Peers {
         }
     }
 
-    fn hello(&self) -> Hello {
-        Hello {
+    fn hello(&self) -> PeerHello {
+        PeerHello {
             run_name: self.run_name.clone(),
             run: self.run.get().copied(),
             coordinators: self.names.clone(),
@@ -157,7 +157,7 @@ impl Peers {
         run.zip(self.run.get()).is_some_and(|(theirs, ours)| theirs != *ours)
     }
 
-    fn admit(&self, name: &str, hello: &Hello) -> Result<usize, Refusal> {
+    fn admit(&self, name: &str, hello: &PeerHello) -> Result<usize, Refusal> {
         const SAME_FILE: &str = "give every coordinator the same configuration";
         let me = &self.names[self.me];
         if hello.run_name != self.run_name {
@@ -194,7 +194,7 @@ mod tests {
             .with::<Down>("coordinator to host")
             .with::<PeerMessage>("host to host")
             .with::<Inspected>("host to operator")
-            .with::<Hello>("coordinator's hello")
+            .with::<PeerHello>("coordinator's hello")
             .with::<Envelope>("coordinator to coordinator")
             .check("golden/messages.txt");
     }

@@ -11,7 +11,7 @@ use spareline_protocol::{
     Slot,
 };
 
-use crate::timeline::{Story, Timeline};
+use crate::timeline::{Timeline, TimelineSnapshot};
 
 pub struct Rig {
     pub run_state: RunState,
@@ -112,7 +112,7 @@ impl Rig {
         self.reconfigure(Membership { participants, ..Membership::default() });
     }
 
-    pub fn story(&self) -> Story {
-        self.timeline.story(self.t)
+    pub fn snapshot(&self) -> TimelineSnapshot {
+        self.timeline.snapshot(self.t)
     }
 }

@@ -10,7 +10,7 @@ use std::{
     thread,
 };
 
-use spareline_coordinator_core::coordinator::LinkId;
+use spareline_coordinator_core::machine::LinkId;
 use spareline_net::{Listener, Movers, Network, Purpose, Role, Security};
 use spareline_node::{Folder, History, Hooks};
 use spareline_protocol::{Refusal, RunSpec, is_valid_name};
@@ -18,10 +18,10 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     admin,
-    decider::Decider,
+    driver::Driver,
     http::Page,
     inbox::{INBOX_MAX, Inbox, Input},
-    links::{self, Doorkeeper},
+    links::{self, ConnectionLimit},
     peers::Peers,
     store_watch::StoreWatch,
 };
@@ -67,7 +67,7 @@ impl Server {
         let ((ready, started), (end, ended)) = (oneshot::channel(), oneshot::channel());
         let serving = serve(config, inbox.clone(), inputs, ready);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        thread::Builder::new().name("decider".into()).spawn(move || {
+        thread::Builder::new().name("driver".into()).spawn(move || {
             let outcome = runtime.block_on(serving);
             runtime.shutdown_background();
             let _ = end.send(outcome);
@@ -115,16 +115,16 @@ async fn serve(
     let listen = config.listen.map_or_else(|| resolve(&config.coordinators[&config.name]), Ok)?;
     let folder = Folder::open(&config.dir, spareline_node::Owner::Coordinator(&config.name))?;
     spareline_node::raise_open_files_limit();
-    let doorkeeper = Doorkeeper::new(spareline_node::open_files_limit());
-    let at_the_door = doorkeeper.clone();
-    let listener = network.listen(listen, Role::Coordinator, move |it| at_the_door.vet(it))?;
+    let limit = ConnectionLimit::new(spareline_node::open_files_limit());
+    let listener_limit = limit.clone();
+    let listener = network.listen(listen, Role::Coordinator, move |it| listener_limit.vet(it))?;
     let page = config.http.map(|address| Page::bind(address, &network)).transpose()?;
     let history = History::open(config.history.as_deref())?;
     let hooks = Hooks::connect(config.hooks.as_deref(), &config.name, None).await?;
     network.obey(&hooks);
     let writers = Arc::new(links::start_writers(&config.spec));
     let (spec, dir) = (config.spec, folder.path().into());
-    let decider = Decider::new(spec.clone(), dir, peers.clone(), history, hooks.clone())?;
+    let driver = Driver::new(spec.clone(), dir, peers.clone(), history, hooks.clone())?;
     let store = StoreWatch::start(spec, peers.clone(), hooks, inbox.clone()).await?;
 
     let http_address = page.as_ref().map(Page::address);
@@ -132,16 +132,16 @@ async fn serve(
     for peer in peers.others() {
         tokio::spawn(peers.clone().dial(peer, network.clone(), inbox.clone()));
     }
-    tokio::spawn(accept(listener, doorkeeper, writers, peers, inbox));
+    tokio::spawn(accept(listener, limit, writers, peers, inbox));
     let http = http_address.map(tracing::field::display);
     tracing::info!(name = config.name, address = %listen, http, "the coordinator is listening");
     let _ = ready.send(http_address);
-    Ok(tokio::spawn(decider.run(inputs, store)).await.map_err(|_| Error::Crashed)??)
+    Ok(tokio::spawn(driver.run(inputs, store)).await.map_err(|_| Error::Crashed)??)
 }
 
 async fn accept(
     mut listener: Listener,
-    doorkeeper: Doorkeeper,
+    limit: ConnectionLimit,
     writers: Arc<Movers>,
     peers: Arc<Peers>,
     inbox: Inbox,
@@ -150,13 +150,7 @@ async fn accept(
         let (connection, inbox) = (listener.accept().await, inbox.clone());
         match connection.purpose {
             Purpose::Control => {
-                tokio::spawn(links::serve(
-                    id,
-                    connection,
-                    inbox,
-                    writers.clone(),
-                    doorkeeper.clone(),
-                ));
+                tokio::spawn(links::serve(id, connection, inbox, writers.clone(), limit.clone()));
             }
             Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),
             Purpose::Admin => drop(tokio::spawn(admin::serve(connection, inbox))),

@@ -104,7 +104,9 @@ impl Watcher {
         let Some(store) = self.open(Store::open)? else { return Ok(Vec::new()) };
         let runs = match self.peers.run.get() {
             Some(&run) => self.index.read(&store, run).await.map(Vec::from_iter),
-            None => self.read_all(&store).await.map(|(runs, _)| namesakes(&self.spec, runs)),
+            None => {
+                self.read_all(&store).await.map(|(runs, _)| runs_of_same_name(&self.spec, runs))
+            }
         };
         runs.map_err(|error| self.unreadable(&error))
     }
@@ -131,7 +133,7 @@ impl Watcher {
         let Some(store) = opened? else { return Ok(()) };
         let (runs, failure) =
             self.read_all(&store).await.map_err(|error| self.unreadable(&error))?;
-        if let Some(run) = namesakes(&self.spec, runs).first() {
+        if let Some(run) = runs_of_same_name(&self.spec, runs).first() {
             return Err(already_stored(&self.spec, run));
         }
         failure.map_or(Ok(()), |error| Err(self.unreadable(&error)))
@@ -155,7 +157,7 @@ impl Watcher {
 }
 
 /// The runs with this spec's name that no other run, nor the spec itself, continues.
-fn namesakes(spec: &RunSpec, mut runs: Vec<StoredRun>) -> Vec<StoredRun> {
+fn runs_of_same_name(spec: &RunSpec, mut runs: Vec<StoredRun>) -> Vec<StoredRun> {
     let own_origin = spec.origin.as_ref().map(|origin| origin.run);
     let successors = runs.iter().filter(|run| run.name == spec.name);
     let continued: Vec<_> = successors.filter_map(|run| run.origin).chain(own_origin).collect();
@@ -197,7 +199,7 @@ mod tests {
             let origin =
                 origin.map(|id| Origin { store: "s".into(), run: RunId(id), step: Step(5) });
             let spec = RunSpec { name: "gpt".into(), origin, ..RunSpec::default() };
-            namesakes(&spec, runs.to_vec()).iter().map(|run| run.id.0).collect::<Vec<_>>()
+            runs_of_same_name(&spec, runs.to_vec()).iter().map(|run| run.id.0).collect::<Vec<_>>()
         };
         assert_eq!(in_the_way(None), [2]);
         assert_eq!(in_the_way(Some(1)), [2]);

@@ -40,7 +40,7 @@ impl Lifecycle {
     /// No leader is there to release the host, so a host that wants to leave releases itself.
     pub fn on_leader_missing(&mut self) {
         if self.wants_to_leave && self.is_running() {
-            self.stage = Stage::Finishing(Ending::Relieved);
+            self.stage = Stage::Finishing(Ending::Drained);
         }
     }
 
@@ -74,7 +74,7 @@ mod tests {
         lifecycle.request_leave();
         assert!(lifecycle.is_running());
         lifecycle.on_leader_missing();
-        assert_eq!(lifecycle.end(), Some(Ending::Relieved));
+        assert_eq!(lifecycle.end(), Some(Ending::Drained));
     }
 
     #[test]
@@ -84,7 +84,7 @@ mod tests {
         lifecycle.finish(Ending::Stopped(Step(9)));
         lifecycle.on_leader_missing();
         assert_eq!(lifecycle.end(), Some(Ending::Stopped(Step(9))));
-        lifecycle.finish(Ending::Relieved);
+        lifecycle.finish(Ending::Drained);
         assert_eq!(lifecycle.end(), None);
     }
 }

@@ -89,7 +89,7 @@ impl Host {
         self.progress.clone()
     }
 
-    /// Asks the leader to replace this host. Tasks go on until it has, and then end with [`Ending::Relieved`].
+    /// Asks the leader to replace this host. Tasks go on until it has, and then end with [`Ending::Drained`].
     pub fn leave(&self) {
         self.tell(Local::Event(Event::Leave));
     }

@@ -129,7 +129,7 @@ mod tests {
         });
         task_queue.assign(Task::Digest, false);
         assert!(!cancel.is_cancelled());
-        task_queue.end(Ending::Relieved);
-        assert!(matches!(task_queue.next(Duration::ZERO), Next::End(Ending::Relieved)));
+        task_queue.end(Ending::Drained);
+        assert!(matches!(task_queue.next(Duration::ZERO), Next::End(Ending::Drained)));
     }
 }

@@ -137,7 +137,7 @@ impl ShardStore {
             StorageTask::Remove(ids) => self.unlist(&ids, Self::unlink),
             StorageTask::SetAside(ids) => self.unlist(&ids, Self::set_aside),
             StorageTask::FreeMemory => self.change(|state| state.in_memory.clear()),
-            StorageTask::TakeStock => self.change(|_| {}),
+            StorageTask::SendInventory => self.change(|_| {}),
         }
     }
 

@@ -168,7 +168,7 @@ async fn a_draft_that_is_dropped_is_not_listed() {
     let save_budget = SaveBudget { room_bytes: usize::MAX, time: Duration::ZERO };
     fill(&mut host.shard_store.draft(torn.id, save_budget), &snapshot.bytes);
     let (whole, _) = host.save(6, 1000).await;
-    host.shard_store.storage_task(StorageTask::TakeStock);
+    host.shard_store.storage_task(StorageTask::SendInventory);
     assert_eq!(host.until(|_| true).await.shards, [whole]);
 }
 
@@ -209,7 +209,7 @@ async fn a_load_beside_the_first_reading_vouches_only_for_a_sound_shard() {
         }
     };
     assert!(loaded == bytes);
-    restarted.shard_store.storage_task(StorageTask::TakeStock);
+    restarted.shard_store.storage_task(StorageTask::SendInventory);
     assert_eq!(restarted.until(|_| true).await.shards, [sound]);
 }
 
@@ -339,7 +339,7 @@ async fn a_download_that_the_disk_refuses_is_served_from_memory() {
     assert_eq!(full.run(Job::Download { shard, bytes_per_s: 0 }).await, Outcome::Done);
     assert_eq!(full.fetch(shard, &[]).await, Some(bytes.clone()));
     assert_eq!(reader.fetch(shard, &[full.peer]).await, Some(bytes));
-    full.shard_store.storage_task(StorageTask::TakeStock);
+    full.shard_store.storage_task(StorageTask::SendInventory);
     assert_eq!(full.until(|inventory| inventory.in_memory == [shard]).await.shards, []);
     full.shard_store.storage_task(StorageTask::FreeMemory);
     full.until(|inventory| inventory.in_memory.is_empty()).await;

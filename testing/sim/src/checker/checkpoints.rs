@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::{Checkpoint, Placed, RunState, Tier};
+use spareline_coordinator_core::run_state::{Checkpoint, PlacedShard, RunState, Tier};
 use spareline_protocol::{HostId, LogId, Rank, Shard, Step};
 
 use crate::{
@@ -36,17 +36,17 @@ impl World {
     }
 
     /// When a checkpoint becomes complete, the two holders that it names must be apart.
-    pub(super) fn check_holders(&mut self, by: Node, log_id: LogId, shards: &[Placed]) {
+    pub(super) fn check_holders(&mut self, by: Node, log_id: LogId, shards: &[PlacedShard]) {
         let Some(run_state) =
             self.run_state_of(by).filter(|run_state| run_state.log_id() == log_id)
         else {
             return;
         };
-        let is_together = |placed: &&Placed| match placed.holders[..] {
+        let is_together = |placed: &&PlacedShard| match placed.holders[..] {
             [a, b] => !are_apart(run_state, [a, b]),
             _ => false,
         };
-        if let Some(Placed { shard, .. }) = shards.iter().find(is_together) {
+        if let Some(PlacedShard { shard, .. }) = shards.iter().find(is_together) {
             let what = format!("both copies of {:?} are in one rank or domain", shard.id);
             self.breach(Rule::Checkpoint, what);
         }

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use spareline_consensus::{self as consensus, Evidence, Replica, ReplicaId};
-use spareline_coordinator_core::coordinator::{
+use spareline_consensus::{self as consensus, CommitEvidence, Replica, ReplicaId};
+use spareline_coordinator_core::machine::{
     Config, Coordinator, Effect, Event, LinkId, ReplicaMessage,
 };
 use spareline_protocol::{LogId, Now, Up};
@@ -68,8 +68,8 @@ impl World {
         let log_ids = self.checker.store.manifests.values().copied().filter(|_| is_readable);
         for log_id in Vec::from_iter(log_ids) {
             self.check_proof(node, log_id);
-            let evidence = Evidence { run: RUN, log_id, source: "the store".into() };
-            self.tell_coordinator(node, Event::Evidence(evidence));
+            let evidence = CommitEvidence { run: RUN, log_id, source: "the store".into() };
+            self.tell_coordinator(node, Event::CommitEvidence(evidence));
         }
         self.after(READ_STORE_EVERY, node, Local::ReadStore);
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use spareline_coordinator_core::coordinator;
+use spareline_coordinator_core::machine;
 use spareline_host_core as host;
 use spareline_protocol::{Command, LogId, RunId};
 
@@ -91,7 +91,7 @@ impl World {
                 self.set_clock(node, Duration::ZERO, 100)
             }
             Fault::DiskFull(node) => {
-                self.keep_after(Duration::ZERO, node, ShardStoreWork::TakeStock)
+                self.keep_after(Duration::ZERO, node, ShardStoreWork::SendInventory)
             }
             Fault::Slow(node, _) if self.is_host(node) => self.speed_up(node),
             Fault::Hold => self.command(Command::Resume),
@@ -138,7 +138,7 @@ impl World {
             let leave = Errand::Event(Box::new(host::Event::Leave));
             self.after(Duration::ZERO, node, Local::Host(leave));
         } else {
-            let hand_over = Box::new(coordinator::Event::HandOver);
+            let hand_over = Box::new(machine::Event::HandOver);
             self.after(Duration::ZERO, node, Local::Coordinator(hand_over));
             self.after(ms(200), node, Local::Exit);
         }

@@ -40,7 +40,7 @@ impl World {
         let host = &mut self.hosts[node.0];
         host.disk.shard_store = std::mem::take(&mut host.disk.shard_store).restarted();
         host.has_shard_store = true;
-        self.keep_after(Duration::ZERO, node, ShardStoreWork::TakeStock);
+        self.keep_after(Duration::ZERO, node, ShardStoreWork::SendInventory);
     }
 
     pub(super) fn save(&mut self, node: Node, id: SnapshotId, shard: ShardId) {
@@ -85,7 +85,7 @@ impl World {
                 _ => self.keep_after(Duration::ZERO, node, work),
             }
         }
-        self.keep_after(Duration::ZERO, node, ShardStoreWork::TakeStock);
+        self.keep_after(Duration::ZERO, node, ShardStoreWork::SendInventory);
     }
 
     fn fetch_delay(&self, node: Node, source: &Source) -> Duration {
@@ -128,7 +128,7 @@ impl World {
                 job.inspect(|job| self.check_store_job(node, job));
             }
             ShardStoreWork::Scrub => self.hosts[node.0].disk.shard_store.scrub(),
-            ShardStoreWork::TakeStock => {}
+            ShardStoreWork::SendInventory => {}
         }
         let inventory = self.hosts[node.0].disk.shard_store.inventory();
         self.checker.copies.extend(inventory.shards.iter().map(|&shard| (shard, node)));

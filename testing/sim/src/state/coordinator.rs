@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use spareline_consensus::{Image, Write};
-use spareline_coordinator_core::coordinator::{Coordinator, Effect};
+use spareline_coordinator_core::machine::{Coordinator, Effect};
 use spareline_protocol::LogId;
 
 use crate::state::{connection::ConnectionId, fault::Disk};

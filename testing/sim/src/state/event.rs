@@ -1,6 +1,6 @@
 //! The events that the world schedules.
 
-use spareline_coordinator_core::coordinator;
+use spareline_coordinator_core::machine;
 use spareline_host_core::{Event, SnapshotId};
 use spareline_protocol::{Chunk, JobId, Shard, ShardId, Source};
 
@@ -30,7 +30,7 @@ pub enum Local {
     Receive(Side),
     /// The system gives up on a connection whose other end does not answer.
     TimeOut(Side),
-    Coordinator(Box<coordinator::Event>),
+    Coordinator(Box<machine::Event>),
     Synced,
     /// A coordinator's runtime looks at the store, for proof that its log is behind.
     ReadStore,
@@ -55,5 +55,5 @@ pub enum ShardStoreWork {
     Fetch(Source),
     Job(JobId),
     Scrub,
-    TakeStock,
+    SendInventory,
 }

@@ -3,12 +3,12 @@
 use raft::{StateRole, eraftpb::MessageType};
 use spareline_protocol::{LogId, Now};
 
-use super::{Replica, Standing};
+use super::{GateState, Replica};
 use crate::{
     Message, ReplicaId,
     message::{Body, Rpc},
-    outline::Outline,
     peer::Sender,
+    summary::LogSummary,
 };
 
 impl Replica {
@@ -16,7 +16,7 @@ impl Replica {
     pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
         self.clock.advance(now);
         let is_of_another_run = self.run().zip(message.run).is_some_and(|(ours, its)| ours != its);
-        if matches!(self.standing, Standing::Superseded)
+        if matches!(self.gate, GateState::Superseded)
             || is_of_another_run
             || !message.is_well_formed()
             || !self.recognize(from, &message)
@@ -25,7 +25,7 @@ impl Replica {
         }
         // Every message spreads its sender's term, so that a gated replica learns the highest.
         if message.term > self.term() {
-            self.stand_down(message.term);
+            self.step_down(message.term);
         }
         if message.run == self.run() {
             self.provenance.waived_before =
@@ -33,12 +33,12 @@ impl Replica {
         }
         match message.body {
             Body::Challenge | Body::Superseded => {}
-            Body::Ask { survey, commits } => {
+            Body::Ask { query_round, commits } => {
                 commits.into_iter().for_each(|evidence| self.note_evidence(evidence));
                 self.settle();
-                self.send(from, Body::Report(self.report(survey)));
+                self.send(from, Body::GateReport(self.report(query_round)));
             }
-            Body::Report(report) => {
+            Body::GateReport(report) => {
                 report.commits.iter().for_each(|evidence| self.note_evidence(evidence.clone()));
                 if let Some(peer) = self.peers.get_mut(&from) {
                     peer.report = Some((self.clock.now, report));
@@ -52,22 +52,26 @@ impl Replica {
     fn recognize(&mut self, from: ReplicaId, message: &Message) -> bool {
         let Some(peer) = self.peers.get_mut(&from) else { return false };
         if message.body == Body::Superseded {
-            if message.echo.is_some_and(|echo| echo.life == self.life) {
-                self.standing = Standing::Superseded;
-                self.stand_down(self.term());
+            if message.echo.is_some_and(|echo| echo.incarnation == self.incarnation) {
+                self.gate = GateState::Superseded;
+                self.step_down(self.term());
             }
             return false;
         }
-        match peer.identify(self.life, message.ticket, message.echo) {
-            Sender::Retired => self.send_to_life(from, Some(message.ticket), Body::Superseded),
-            Sender::Unproven => self.send_to_life(from, Some(message.ticket), Body::Challenge),
-            sender @ (Sender::Known | Sender::Reborn) => {
+        match peer.identify(self.incarnation, message.ticket, message.echo) {
+            Sender::Retired => {
+                self.send_to_incarnation(from, Some(message.ticket), Body::Superseded)
+            }
+            Sender::Unproven => {
+                self.send_to_incarnation(from, Some(message.ticket), Body::Challenge)
+            }
+            sender @ (Sender::Known | Sender::Restarted) => {
                 peer.heard_at = Some(self.clock.now);
                 peer.trusted = message.trusted;
                 peer.stall = message.stall;
-                if sender == Sender::Reborn {
+                if sender == Sender::Restarted {
                     self.forget_progress(from);
-                    self.begin_survey();
+                    self.begin_query_round();
                 }
                 return true;
             }
@@ -89,19 +93,19 @@ impl Replica {
 
     fn on_rpc(&mut self, from: ReplicaId, term: u64, rpc: Rpc) {
         // Outlines are drawn from the image, which lags behind Raft within a batch of messages.
-        if self.node.snap().is_some() || matches!(rpc, Rpc::Canvass { .. } | Rpc::TakeOver) {
+        if self.node.snap().is_some() || matches!(rpc, Rpc::RequestVote { .. } | Rpc::TimeoutNow) {
             self.settle();
         }
-        if matches!(self.standing, Standing::Closed { .. }) || !self.admits(term, &rpc) {
+        if matches!(self.gate, GateState::Closed { .. }) || !self.admits(term, &rpc) {
             return;
         }
         if term >= self.term() && self.is_from_another_branch(&rpc) {
             self.forked_in = Some(term);
-            self.stand_down(term);
+            self.step_down(term);
             return;
         }
-        if let Rpc::Canvass { pre_vote: true, log } = &rpc {
-            self.give_way(from, log);
+        if let Rpc::RequestVote { pre_vote: true, log } = &rpc {
+            self.yield_to_rival(from, log);
         }
         let compared_to = rpc.log_ids().last();
         let queued = self.node.raft.msgs.len();
@@ -120,27 +124,27 @@ impl Replica {
     fn admits(&self, term: u64, rpc: &Rpc) -> bool {
         let followable = self.forked_in != Some(term);
         match rpc {
-            Rpc::Append { .. } | Rpc::Install(_) => followable,
+            Rpc::Append { .. } | Rpc::InstallSnapshot(_) => followable,
             Rpc::Heartbeat { commit } => followable && *commit <= self.last().index,
             Rpc::Appended { index } | Rpc::Rejected { index, .. } => *index <= self.last().index,
-            Rpc::Canvass { log, .. } => self.may_vote_for(log),
-            Rpc::TakeOver => followable && self.standing == Standing::Trusted && !self.is_vetoed(),
-            Rpc::Alive | Rpc::Vote { .. } => true,
+            Rpc::RequestVote { log, .. } => self.may_vote_for(log),
+            Rpc::TimeoutNow => followable && self.gate == GateState::Trusted && !self.is_vetoed(),
+            Rpc::HeartbeatResponse | Rpc::Vote { .. } => true,
         }
     }
 
-    fn may_vote_for(&self, log: &Outline) -> bool {
+    fn may_vote_for(&self, log: &LogSummary) -> bool {
         let is_below_floor =
-            matches!(self.standing, Standing::CatchingUp { floor } if log.last() < floor);
+            matches!(self.gate, GateState::CatchingUp { floor } if log.last() < floor);
         !is_below_floor && self.known_commits().iter().all(|evidence| log.holds(evidence.log_id))
     }
 
     /// Two replicas that time out together would both win the pre-vote, and split the real one.
-    fn give_way(&mut self, rival: ReplicaId, log: &Outline) {
+    fn yield_to_rival(&mut self, rival: ReplicaId, log: &LogSummary) {
         if self.node.raft.state == StateRole::PreCandidate
             && (log.last(), rival) > (self.last(), self.config.me)
         {
-            self.stand_down(self.term());
+            self.step_down(self.term());
         }
     }
 
@@ -152,8 +156,8 @@ impl Replica {
             false => !self.holds(theirs),
         };
         match rpc {
-            Rpc::Install(snapshot) if snapshot.log_id.index > commit.index => {
-                !Outline::of_snapshot(snapshot).holds(commit)
+            Rpc::InstallSnapshot(snapshot) if snapshot.log_id.index > commit.index => {
+                !LogSummary::of_snapshot(snapshot).holds(commit)
             }
             _ => rpc.log_ids().any(contradicts),
         }

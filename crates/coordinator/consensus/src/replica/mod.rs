@@ -13,14 +13,14 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use spareline_protocol::{Incarnation, LogId, RunId};
 
 use self::{
-    rejoin::{Standing, Survey},
+    rejoin::{GateState, QueryRound},
     timers::Timers,
     veto::Vetoes,
 };
 use crate::{
-    Config, Declined, Evidence, Gated, HardState, Image, Output, PeerStatus, Provenance, ReplicaId,
-    Role, Snapshot, Status, Write, clock::Clock, outline::Outline, peer::Peer,
-    storage::ImageStorage,
+    CommitEvidence, Config, Declined, Gated, HardState, Image, Output, PeerStatus, Provenance,
+    ReplicaId, ReplicaRole, ReplicaStatus, Snapshot, Write, clock::Clock, peer::PeerState,
+    storage::ImageStorage, summary::LogSummary,
 };
 
 const APPEND_BYTES_MAX: u64 = 1 << 20;
@@ -32,12 +32,12 @@ const APPENDS_IN_FLIGHT_MAX: usize = 64;
 pub struct Replica {
     config: Config,
     node: RawNode<ImageStorage>,
-    life: Incarnation,
-    peers: BTreeMap<ReplicaId, Peer>,
-    standing: Standing,
+    incarnation: Incarnation,
+    peers: BTreeMap<ReplicaId, PeerState>,
+    gate: GateState,
     /// Becomes durable in `settle`, as Raft's own state does.
     provenance: Provenance,
-    survey: Survey,
+    query_round: QueryRound,
     vetoes: Vetoes,
     /// An operator lets this process pass the gate with any majority, until the log goes on.
     is_loss_accepted: bool,
@@ -70,16 +70,16 @@ impl Replica {
         }
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
         let others = (0..config.replicas).map(ReplicaId).filter(|id| *id != config.me);
-        let standing = Standing::START;
+        let gate = GateState::START;
         #[cfg(any(test, feature = "sabotage"))]
-        let standing = if config.without_gate { Standing::Trusted } else { standing };
+        let gate = if config.without_gate { GateState::Trusted } else { gate };
         let mut replica = Self {
             provenance: image.state.provenance,
             node: start_raft(&config, image),
-            life: Incarnation(rng.random()),
-            peers: others.map(|id| (id, Peer::default())).collect(),
-            standing,
-            survey: Survey::default(),
+            incarnation: Incarnation(rng.random()),
+            peers: others.map(|id| (id, PeerState::default())).collect(),
+            gate,
+            query_round: QueryRound::default(),
             vetoes: Vetoes::new(),
             is_loss_accepted: false,
             forked_in: None,
@@ -92,7 +92,7 @@ impl Replica {
         };
         if let Provenance { run: Some(run), missing: Some(log_id), .. } = replica.provenance {
             let source = "a note on this coordinator's disk".into();
-            replica.note_evidence(Evidence { run, log_id, source });
+            replica.note_evidence(CommitEvidence { run, log_id, source });
         }
         replica
     }
@@ -125,7 +125,7 @@ impl Replica {
         self.settle();
         if index > self.image().snapshot.log_id.index && index <= self.node.raft.raft_log.applied {
             let log_id = self.log_id_at(index);
-            let term_ends = Outline::of(self.image()).ends_before(log_id);
+            let term_ends = LogSummary::of(self.image()).ends_before(log_id);
             let snapshot = Some(Snapshot { log_id, data, term_ends });
             self.persist(Write { state: self.hard_state(), snapshot, ..Write::default() });
         }
@@ -155,13 +155,13 @@ impl Replica {
 
     /// Why this replica takes no full part, if it does not.
     pub fn gated(&self) -> Option<Gated> {
-        match self.standing {
-            Standing::Superseded => Some(Gated::Superseded),
+        match self.gate {
+            GateState::Superseded => Some(Gated::Superseded),
             _ if let Some(missing) = self.missing_commit() => Some(missing),
             _ if self.is_forked() => Some(Gated::Forked),
-            Standing::Closed(_) => Some(self.why_closed()),
-            Standing::CatchingUp { floor } => Some(Gated::CatchingUp { to: floor }),
-            Standing::Trusted => None,
+            GateState::Closed(_) => Some(self.why_closed()),
+            GateState::CatchingUp { floor } => Some(Gated::CatchingUp { to: floor }),
+            GateState::Trusted => None,
         }
     }
 
@@ -169,13 +169,13 @@ impl Replica {
         ReplicaId::from_raft(self.node.raft.leader_id)
     }
 
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> ReplicaStatus {
         let gated = self.gated();
         let role = match self.node.raft.state {
-            _ if gated.is_some() => Role::Gated,
-            StateRole::Follower => Role::Follower,
-            StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
-            StateRole::Leader => Role::Leader,
+            _ if gated.is_some() => ReplicaRole::Gated,
+            StateRole::Follower => ReplicaRole::Follower,
+            StateRole::PreCandidate | StateRole::Candidate => ReplicaRole::Candidate,
+            StateRole::Leader => ReplicaRole::Leader,
         };
         let peers = self.peers.iter().map(|(&id, peer)| PeerStatus {
             id,
@@ -183,7 +183,7 @@ impl Replica {
             trusted: peer.trusted,
             matched: self.matched(id),
         });
-        Status {
+        ReplicaStatus {
             me: self.config.me,
             role,
             leader: self.leader(),
@@ -225,12 +225,12 @@ impl Replica {
         self.node.raft.state == StateRole::Leader
     }
 
-    fn holds_office(&self) -> bool {
+    fn is_active_leader(&self) -> bool {
         self.is_elected() && self.node.raft.lead_transferee.is_none()
     }
 
     fn is_leading(&self) -> bool {
-        self.holds_office() && self.leading == Some(self.term())
+        self.is_active_leader() && self.leading == Some(self.term())
     }
 
     fn is_forked(&self) -> bool {

@@ -2,13 +2,13 @@
 
 use raft::{Ready, eraftpb};
 
-use super::{Replica, Standing};
+use super::{GateState, Replica};
 use crate::{
-    Entry, HardState, Message, Output, ReplicaId, Snapshot, Write,
+    HardState, LogEntry, Message, Output, ReplicaId, Snapshot, Write,
     gate::block_of,
     message::{Body, Rpc},
-    outline::Outline,
     peer::Ticket,
+    summary::LogSummary,
 };
 
 impl Replica {
@@ -22,21 +22,21 @@ impl Replica {
             let mut ready = self.node.ready();
             // Only a leader has these. Sending first lets its sync overlap its followers'.
             self.send_rpcs(ready.take_messages());
-            self.hand_out(ready.take_committed_entries());
+            self.emit_committed(ready.take_committed_entries());
             if ready.must_sync() {
                 self.save(&ready);
             }
             self.send_rpcs(ready.take_persisted_messages());
             let mut rest = self.node.advance(ready);
             self.send_rpcs(rest.take_messages());
-            self.hand_out(rest.take_committed_entries());
+            self.emit_committed(rest.take_committed_entries());
             self.node.advance_apply();
         }
         if self.provenance != self.image().state.provenance {
             self.persist(Write { state: self.hard_state(), ..Write::default() });
         }
         let applied = self.log_id_at(self.node.raft.raft_log.applied);
-        if self.leading.is_none() && self.holds_office() && applied.term == self.term() {
+        if self.leading.is_none() && self.is_active_leader() && applied.term == self.term() {
             self.leading = Some(self.term());
             self.outputs.push(Output::Leading { term: self.term() });
         }
@@ -45,14 +45,14 @@ impl Replica {
     fn save(&mut self, ready: &Ready) {
         let snapshot = Some(ready.snapshot()).filter(|snapshot| !snapshot.is_empty());
         let snapshot = snapshot.map(Snapshot::from_raft);
-        let entries: Vec<_> = ready.entries().iter().map(Entry::from_raft).collect();
+        let entries: Vec<_> = ready.entries().iter().map(LogEntry::from_raft).collect();
         let truncate_from = match &snapshot {
             Some(snapshot) => Some(snapshot.log_id.index + 1),
             None => entries.first().map(|entry| entry.log_id.index),
         };
         let last = self.image().last();
         let drops_entries = match &snapshot {
-            Some(snapshot) => !Outline::of_snapshot(snapshot).holds(last),
+            Some(snapshot) => !LogSummary::of_snapshot(snapshot).holds(last),
             None => truncate_from.is_some_and(|from| from <= last.index),
         };
         // Raft overwrites only entries that were never committed, unless too many disks have gone
@@ -88,9 +88,9 @@ impl Replica {
         }
     }
 
-    fn hand_out(&mut self, entries: Vec<eraftpb::Entry>) {
+    fn emit_committed(&mut self, entries: Vec<eraftpb::Entry>) {
         for entry in entries.iter().filter(|entry| !entry.data.is_empty()) {
-            let Entry { log_id, data } = Entry::from_raft(entry);
+            let LogEntry { log_id, data } = LogEntry::from_raft(entry);
             self.outputs.push(Output::Committed { log_id, data });
         }
     }
@@ -100,9 +100,9 @@ impl Replica {
             let Some(to) = ReplicaId::from_raft(message.to) else { continue };
             let rpc = Rpc::from_raft(&message, self.image());
             match (&rpc, self.peers.get_mut(&to)) {
-                (Rpc::Install(_), Some(peer)) => peer.snapshot_sent_at = self.clock.now,
+                (Rpc::InstallSnapshot(_), Some(peer)) => peer.snapshot_sent_at = self.clock.now,
                 // The log changed after the campaign began, so the outline would misstate it.
-                (Rpc::Canvass { log, .. }, _)
+                (Rpc::RequestVote { log, .. }, _)
                     if (log.last().term, log.last().index) != (message.log_term, message.index) =>
                 {
                     continue;
@@ -114,17 +114,17 @@ impl Replica {
     }
 
     pub(super) fn send(&mut self, to: ReplicaId, body: Body) {
-        self.send_to_life(to, self.peers[&to].ticket, body);
+        self.send_to_incarnation(to, self.peers[&to].ticket, body);
     }
 
-    pub(super) fn send_to_life(&mut self, to: ReplicaId, echo: Option<Ticket>, body: Body) {
+    pub(super) fn send_to_incarnation(&mut self, to: ReplicaId, echo: Option<Ticket>, body: Body) {
         let message = Message {
-            ticket: self.peers[&to].issue(self.life),
+            ticket: self.peers[&to].issue(self.incarnation),
             echo,
             run: self.run(),
             term: self.term(),
             waived_before: self.provenance.waived_before,
-            trusted: matches!(self.standing, Standing::Trusted),
+            trusted: matches!(self.gate, GateState::Trusted),
             stall: self.clock.stall,
             body,
         };

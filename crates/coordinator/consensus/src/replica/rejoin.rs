@@ -19,9 +19,9 @@ use super::Replica;
 use crate::{
     Gated, InitError, ReplicaId,
     clock::timeout,
-    gate::{Census, DiskState, TERM_OFFSETS, block_of, later_term},
-    message::{Body, Report},
-    outline::Outline,
+    gate::{AnswerCounts, DiskState, TERM_OFFSETS, block_of, later_term},
+    message::{Body, GateReport},
+    summary::LogSummary,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -35,7 +35,7 @@ const WAIT_FOR_HOSTS: Duration = Duration::from_millis(500);
 const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(super) enum GateState {
     /// Takes no part in Raft.
     Closed(Stage),
     /// Follows a leader, and votes only for a log that ends at `floor` or later.
@@ -64,12 +64,12 @@ pub(super) enum Stage {
 /// block. One also begins when a peer restarts. Otherwise the answers could come from more bad disks
 /// than were ever bad at the same time: one answers and catches up, then the next goes bad.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Survey {
+pub(super) struct QueryRound {
     serial: u64,
     block: u64,
 }
 
-impl Standing {
+impl GateState {
     pub const START: Self = Self::Closed(Stage::Asking);
 }
 
@@ -94,21 +94,21 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn report(&self, survey: u64) -> Report {
-        Report {
-            survey,
+    pub(super) fn report(&self, query_round: u64) -> GateReport {
+        GateReport {
+            query_round,
             run: self.run(),
             disk: self.disk_state(),
-            log: Outline::of(self.image()),
+            log: LogSummary::of(self.image()),
             commits: self.known_commits(),
         }
     }
 
     pub(super) fn tick_gate(&mut self) {
-        let has_questions = match self.standing {
-            Standing::Closed(_) | Standing::CatchingUp { .. } => true,
-            Standing::Trusted => self.leader().is_none() || self.is_vetoed(),
-            Standing::Superseded => false,
+        let has_questions = match self.gate {
+            GateState::Closed(_) | GateState::CatchingUp { .. } => true,
+            GateState::Trusted => self.leader().is_none() || self.is_vetoed(),
+            GateState::Superseded => false,
         };
         if has_questions && self.clock.now >= self.timers.ask_at {
             self.ask_all();
@@ -116,89 +116,94 @@ impl Replica {
     }
 
     /// Discards the answers so far, and asks again.
-    pub(super) fn begin_survey(&mut self) {
-        self.survey = Survey { serial: self.survey.serial + 1, block: block_of(self.term()) };
+    pub(super) fn begin_query_round(&mut self) {
+        self.query_round =
+            QueryRound { serial: self.query_round.serial + 1, block: block_of(self.term()) };
         self.ask_all();
     }
 
     fn ask_all(&mut self) {
         self.timers.ask_at = self.clock.now + ASK_EVERY;
         for id in self.peers.keys().copied().collect::<Vec<_>>() {
-            self.send(id, Body::Ask { survey: self.survey.serial, commits: self.known_commits() });
+            self.send(
+                id,
+                Body::Ask { query_round: self.query_round.serial, commits: self.known_commits() },
+            );
         }
     }
 
     /// Moves on as far as the answers allow. Raft must have been settled.
     pub(super) fn try_gate(&mut self) {
-        if let Standing::Closed(stage) = self.standing {
-            if self.survey.block != block_of(self.term()) {
-                self.begin_survey();
+        if let GateState::Closed(stage) = self.gate {
+            if self.query_round.block != block_of(self.term()) {
+                self.begin_query_round();
             }
-            self.standing = self.advance(stage);
+            self.gate = self.advance(stage);
         }
-        if let Standing::CatchingUp { floor } = self.standing {
+        if let GateState::CatchingUp { floor } = self.gate {
             if self.last() >= floor {
-                self.standing = Standing::Trusted;
+                self.gate = GateState::Trusted;
                 self.provenance.is_complete = true;
             } else if self.best_log() < floor {
                 // Whoever held the floor is gone. New answers may be enough without it.
-                self.standing = Standing::START;
-                self.begin_survey();
+                self.gate = GateState::START;
+                self.begin_query_round();
             }
         }
     }
 
-    fn advance(&mut self, stage: Stage) -> Standing {
+    fn advance(&mut self, stage: Stage) -> GateState {
         let replicas = self.config.replicas;
-        let counted = self.census(|report| report.survey == self.survey.serial);
+        let counted = self.answer_counts(|report| report.query_round == self.query_round.serial);
         let since = match stage {
             _ if counted.can_keep_term(replicas) => return self.admit(),
             Stage::Confirming if self.is_enough(counted) => return self.admit(),
-            Stage::Confirming => return Standing::Closed(stage),
-            _ if !self.is_enough(self.census(|_| true)) => return Standing::START,
+            Stage::Confirming => return GateState::Closed(stage),
+            _ if !self.is_enough(self.answer_counts(|_| true)) => return GateState::START,
             Stage::Asking => self.clock.now,
             Stage::Satisfied { since } => since,
         };
         let wait = if counted.absent(replicas) == 0 { WAIT_FOR_HOSTS } else { WAIT_FOR_REPLICAS };
         if self.clock.since(since) < wait || !self.is_enough(counted) {
-            return Standing::Closed(Stage::Satisfied { since });
+            return GateState::Closed(Stage::Satisfied { since });
         }
         self.skip_terms(self.term(), 1);
-        self.begin_survey();
-        Standing::Closed(Stage::Confirming)
+        self.begin_query_round();
+        GateState::Closed(Stage::Confirming)
     }
 
     /// Moves to a random term, `blocks` after the block of `from`.
     pub(super) fn skip_terms(&mut self, from: u64, blocks: u64) {
         let offset = self.rng.random_range(TERM_OFFSETS);
-        self.stand_down(later_term(from, blocks, offset));
+        self.step_down(later_term(from, blocks, offset));
         self.settle();
     }
 
-    fn admit(&mut self) -> Standing {
+    fn admit(&mut self) -> GateState {
         self.provenance.run = self.presumed_run();
         // A vote for ourselves gives up the vote in this term.
         self.node.raft.vote = self.config.me.to_raft();
         self.restart_election_timer();
-        Standing::CatchingUp { floor: self.best_log() }
+        GateState::CatchingUp { floor: self.best_log() }
     }
 
-    fn is_enough(&self, census: Census) -> bool {
+    fn is_enough(&self, answer_counts: AnswerCounts) -> bool {
         let replicas = self.config.replicas;
-        census.is_enough(replicas, self.config.bad_disks_max)
-            || self.is_loss_accepted && census.has_majority(replicas)
+        answer_counts.is_enough(replicas, self.config.bad_disks_max)
+            || self.is_loss_accepted && answer_counts.has_majority(replicas)
     }
 
     /// What a closed gate is waiting for.
     pub(super) fn why_closed(&self) -> Gated {
-        let (replicas, census, absent) =
-            (self.config.replicas, self.census(|_| true), self.absent());
-        let with_replacements = absent.iter().fold(census, |it, _| it.with(DiskState::Incomplete));
-        if self.is_enough(census) || self.clock.now < QUIET_START {
+        let (replicas, answer_counts, absent) =
+            (self.config.replicas, self.answer_counts(|_| true), self.absent());
+        let with_replacements =
+            absent.iter().fold(answer_counts, |it, _| it.with(DiskState::Incomplete));
+        if self.is_enough(answer_counts) || self.clock.now < QUIET_START {
             Gated::Asking
         } else if self.presumed_run().is_none() {
             Gated::NoLog { absent }
-        } else if !census.has_majority(replicas) {
+        } else if !answer_counts.has_majority(replicas) {
             Gated::NoMajority { absent }
         } else if self.is_enough(with_replacements) {
             Gated::TooFewAnswers { absent }
@@ -208,16 +213,16 @@ impl Replica {
     }
 
     fn disk_state(&self) -> DiskState {
-        match self.standing {
+        match self.gate {
             _ if !self.provenance.is_complete => DiskState::Incomplete,
-            Standing::Trusted => DiskState::Verified,
+            GateState::Trusted => DiskState::Verified,
             _ => DiskState::Unverified,
         }
     }
 
-    pub(super) fn census(&self, counts: impl Fn(&Report) -> bool) -> Census {
+    pub(super) fn answer_counts(&self, counts: impl Fn(&GateReport) -> bool) -> AnswerCounts {
         let disks = self.answers().filter(|report| counts(report)).map(|report| report.disk);
-        disks.chain([self.disk_state()]).fold(Census::default(), Census::with)
+        disks.chain([self.disk_state()]).fold(AnswerCounts::default(), AnswerCounts::with)
     }
 
     /// Where the best log in reach ends, which may be our own.
@@ -226,7 +231,7 @@ impl Replica {
     }
 
     /// The recent reports of the replicas that belong to no other run.
-    pub(super) fn answers(&self) -> impl Iterator<Item = &Report> {
+    pub(super) fn answers(&self) -> impl Iterator<Item = &GateReport> {
         let ours = self.presumed_run();
         let reports = self.recent_reports().map(|(_, report)| report);
         reports.filter(move |report| report.run.is_none() || report.run == ours)
@@ -237,7 +242,7 @@ impl Replica {
         self.peers.keys().copied().filter(is_absent).collect()
     }
 
-    fn recent_reports(&self) -> impl Iterator<Item = (ReplicaId, &Report)> {
+    fn recent_reports(&self) -> impl Iterator<Item = (ReplicaId, &GateReport)> {
         self.peers.iter().filter_map(|(&id, peer)| {
             let (at, report) = peer.report.as_ref()?;
             (self.clock.since(*at) < REPORT_LIFETIME * timeout(peer.stall)).then_some((id, report))

@@ -12,11 +12,11 @@ use raft::{
 use rand::RngExt;
 use spareline_protocol::Now;
 
-use super::{Replica, Standing};
+use super::{GateState, Replica};
 use crate::{
     ReplicaId,
     clock::{HEARTBEAT, TICK, timeout},
-    peer::Peer,
+    peer::PeerState,
 };
 
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(3);
@@ -44,10 +44,10 @@ impl Replica {
         self.tick_gate();
         if self.is_elected() {
             self.tick_leader();
-        } else if matches!(self.standing, Standing::Trusted) && self.is_election_due() {
+        } else if matches!(self.gate, GateState::Trusted) && self.is_election_due() {
             self.settle();
             if self.is_vetoed() {
-                return self.stand_down(self.term());
+                return self.step_down(self.term());
             }
             self.restart_election_timer();
             self.node.campaign().expect("a voter may campaign");
@@ -59,7 +59,7 @@ impl Replica {
     pub fn on_hang_up(&mut self, now: Now, peer: ReplicaId) {
         self.clock.advance(now);
         if self.leader() == Some(peer) && self.peers.contains_key(&peer) {
-            self.stand_down(self.term());
+            self.step_down(self.term());
             // All followers learn of it at once, so they take turns instead of drawing lots.
             let earlier =
                 self.peers.keys().filter(|&&other| other != peer && other < self.config.me);
@@ -71,7 +71,7 @@ impl Replica {
     /// When the next [`Replica::tick`] is due.
     pub fn wake_at(&self) -> Now {
         let campaign_at =
-            self.timers.campaign_at.filter(|_| matches!(self.standing, Standing::Trusted));
+            self.timers.campaign_at.filter(|_| matches!(self.gate, GateState::Trusted));
         campaign_at.map_or(Now::MAX, |at| self.clock.when(at)).min(self.timers.tick_at)
     }
 
@@ -85,7 +85,7 @@ impl Replica {
             return;
         }
         if self.node.raft.lead_transferee.is_some() {
-            self.stand_down(self.term());
+            self.step_down(self.term());
         } else {
             self.restart_election_timer();
             let check =
@@ -119,7 +119,7 @@ impl Replica {
         if let Some(leader) = leader {
             return timeout(leader.stall);
         }
-        let heard = |peer: &&Peer| {
+        let heard = |peer: &&PeerState| {
             peer.heard_at.is_some_and(|at| self.clock.since(at) < timeout(peer.stall) * 2)
         };
         let stalls = self.peers.values().filter(heard).map(|peer| peer.stall);
@@ -132,7 +132,7 @@ impl Replica {
         self.timers.jitter = self.rng.random_range(0.0..0.7);
     }
 
-    pub(super) fn stand_down(&mut self, term: u64) {
+    pub(super) fn step_down(&mut self, term: u64) {
         self.node.raft.become_follower(term, INVALID_ID);
         self.restart_election_timer();
     }

@@ -13,10 +13,10 @@ use raft::StateRole;
 use rand::RngExt;
 use spareline_protocol::{Incarnation, LogId, Now, RunId};
 
-use super::{Replica, Standing, start_raft};
+use super::{GateState, Replica, start_raft};
 use crate::{
-    Declined, Evidence, Gated, HardState, Image, Output, Provenance, Snapshot, Write,
-    image::COUNTER_MAX, outline::Outline,
+    CommitEvidence, Declined, Gated, HardState, Image, Output, Provenance, Snapshot, Write,
+    image::COUNTER_MAX, summary::LogSummary,
 };
 
 /// Hosts can hear of a commit before a follower does. By this age, the replicas' reports show it.
@@ -27,11 +27,11 @@ const EVIDENCE_MAX: usize = 256;
 const BLOCKS_GIVEN_UP: u64 = 1_000;
 
 /// For each run and term, the last commit that we were told of and do not have, and since when.
-pub(super) type Vetoes = BTreeMap<(RunId, u64), (Evidence, Now)>;
+pub(super) type Vetoes = BTreeMap<(RunId, u64), (CommitEvidence, Now)>;
 
 impl Replica {
     /// Takes note of an entry that was committed. Evidence from another run is ignored.
-    pub fn note_evidence(&mut self, evidence: Evidence) {
+    pub fn note_evidence(&mut self, evidence: CommitEvidence) {
         let key = (evidence.run, evidence.log_id.term);
         let is_new = self.vetoes.get(&key).is_none_or(|(known, _)| known.log_id < evidence.log_id);
         if !is_new || !self.is_open(&evidence) {
@@ -42,7 +42,7 @@ impl Replica {
             self.vetoes.pop_first();
         }
         if self.node.raft.state != StateRole::Follower && self.is_vetoed() {
-            self.stand_down(self.term());
+            self.step_down(self.term());
         }
     }
 
@@ -52,8 +52,8 @@ impl Replica {
             return log_id.index <= self.last().index && self.log_id_at(log_id.index) == log_id;
         }
         match self.node.snap() {
-            Some(arriving) => Outline::of_snapshot(&Snapshot::from_raft(arriving)),
-            None => Outline::of_snapshot(&self.image().snapshot),
+            Some(arriving) => LogSummary::of_snapshot(&Snapshot::from_raft(arriving)),
+            None => LogSummary::of_snapshot(&self.image().snapshot),
         }
         .holds(log_id)
     }
@@ -73,9 +73,9 @@ impl Replica {
     }
 
     /// The commits that a log must hold to get our vote. Other replicas are told of them too.
-    pub(super) fn known_commits(&self) -> Vec<Evidence> {
+    pub(super) fn known_commits(&self) -> Vec<CommitEvidence> {
         let source = "a coordinator".into();
-        let own = self.run().map(|run| Evidence { run, log_id: self.commit(), source });
+        let own = self.run().map(|run| CommitEvidence { run, log_id: self.commit(), source });
         let told = self.vetoes.values().map(|(evidence, _)| evidence.clone());
         told.chain(own).filter(|evidence| self.is_binding(evidence)).collect()
     }
@@ -88,19 +88,20 @@ impl Replica {
 
     /// The commit that keeps the run paused, if a majority answers and its best log lacks one.
     pub(super) fn missing_commit(&self) -> Option<Gated> {
-        let is_led = self.standing == Standing::Trusted && self.leader().is_some();
-        if is_led || !self.census(|_| true).has_majority(self.config.replicas) {
+        let is_led = self.gate == GateState::Trusted && self.leader().is_some();
+        if is_led || !self.answer_counts(|_| true).has_majority(self.config.replicas) {
             return None;
         }
-        let (best, own) = (self.best_log(), Outline::of(self.image()));
+        let (best, own) = (self.best_log(), LogSummary::of(self.image()));
         let log = self.answers().map(|report| &report.log).find(|log| log.last() == best);
-        let has_settled = |evidence: &Evidence| {
+        let has_settled = |evidence: &CommitEvidence| {
             let told = self.vetoes.get(&(evidence.run, evidence.log_id.term));
             told.is_none_or(|(_, since)| self.clock.since(*since) >= EVIDENCE_SETTLES)
         };
         let missing = self.known_commits().into_iter().filter(has_settled);
         let missing = missing.filter(|evidence| !log.unwrap_or(&own).holds(evidence.log_id));
-        let Evidence { log_id, source, .. } = missing.max_by_key(|evidence| evidence.log_id)?;
+        let CommitEvidence { log_id, source, .. } =
+            missing.max_by_key(|evidence| evidence.log_id)?;
         Some(Gated::EntriesMissing { committed: log_id, shown_by: source, best })
     }
 
@@ -122,21 +123,21 @@ impl Replica {
             return;
         }
         let went_on_without =
-            |log: &Outline| log.last().term >= waived_before && !log.holds(commit);
-        if self.standing != Standing::Superseded
+            |log: &LogSummary| log.last().term >= waived_before && !log.holds(commit);
+        if self.gate != GateState::Superseded
             && self.answers().any(|report| went_on_without(&report.log))
         {
             self.set_log_aside();
         }
     }
 
-    fn is_binding(&self, evidence: &Evidence) -> bool {
+    fn is_binding(&self, evidence: &CommitEvidence) -> bool {
         Some(evidence.run) == self.presumed_run()
             && evidence.log_id.term >= self.provenance.waived_before
     }
 
     /// Whether the evidence may yet matter. An empty disk cannot tell which run is its own.
-    fn is_open(&self, evidence: &Evidence) -> bool {
+    fn is_open(&self, evidence: &CommitEvidence) -> bool {
         let log_id = evidence.log_id;
         let is_covered = || log_id.index <= self.commit().index && self.holds(log_id);
         self.run().is_none() || self.is_binding(evidence) && !is_covered()
@@ -152,9 +153,9 @@ impl Replica {
         image.apply(&write);
         self.outputs.extend([Output::Persist(write), Output::Reset]);
         self.node = start_raft(&self.config, image);
-        self.life = Incarnation(self.rng.random());
-        self.standing = Standing::START;
+        self.incarnation = Incarnation(self.rng.random());
+        self.gate = GateState::START;
         self.forked_in = None;
-        self.begin_survey();
+        self.begin_query_round();
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::checker::{Checker, History};
-use crate::{Config, Image, Message, Output, Replica, ReplicaId, Status};
+use crate::{Config, Image, Message, Output, Replica, ReplicaId, ReplicaStatus};
 
 #[derive(Default)]
 pub struct Machine {
@@ -48,7 +48,7 @@ impl Machine {
 
     pub fn describe(&self) -> String {
         let Some(process) = &self.process else { return "down".into() };
-        let Status { role, term, commit, last, gated, .. } = process.replica.status();
+        let ReplicaStatus { role, term, commit, last, gated, .. } = process.replica.status();
         let [commit, last] =
             [commit, last].map(|log_id| format!("{}/{}", log_id.term, log_id.index));
         let why = gated.map(|why| format!(": {why}")).unwrap_or_default();

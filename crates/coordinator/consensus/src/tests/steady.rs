@@ -1,7 +1,7 @@
 //! A group whose disks are sound. Times are simulated.
 
 use super::world::World;
-use crate::{Declined, Image, ReplicaId, Role};
+use crate::{Declined, Image, ReplicaId, ReplicaRole};
 
 #[test]
 fn an_entry_costs_one_sync_and_followers_hear_of_its_commit_at_once() {
@@ -85,7 +85,7 @@ fn a_leader_hands_over_without_waiting_for_a_timeout() {
     assert_eq!(world.replica(leader).hand_over(Some(id(dead))), Err(Declined::NoSuccessor));
     assert_eq!(world.replica(leader).hand_over(Some(id(successor))), Ok(id(successor)));
     assert!(world.run_until(100, |world| world.leader() == Some(successor)).is_some());
-    assert_eq!(world.replica(leader).status().role, Role::Follower);
+    assert_eq!(world.replica(leader).status().role, ReplicaRole::Follower);
 }
 
 #[test]

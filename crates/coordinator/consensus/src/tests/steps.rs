@@ -9,12 +9,12 @@ use spareline_protocol::{Incarnation, LogId, Now, RunId};
 
 use super::world::RUN;
 use crate::{
-    Config, Entry, Evidence, Gated, HardState, Image, Message, Output, Provenance, Replica,
-    ReplicaId, Role, Snapshot, TICK,
+    CommitEvidence, Config, Gated, HardState, Image, LogEntry, Message, Output, Provenance,
+    Replica, ReplicaId, ReplicaRole, Snapshot, TICK,
     gate::{DiskState, block_of, later_term},
-    message::{Body, Report, Rpc},
-    outline::Outline,
+    message::{Body, GateReport, Rpc},
     peer::Ticket,
+    summary::LogSummary,
 };
 
 /// Replica 0 of five has just restarted, with three entries of term 1, and has met the others.
@@ -25,19 +25,19 @@ struct Script {
     lives: [u64; 5],
     tickets: [Option<Ticket>; 5],
     /// The number in its latest question.
-    survey: u64,
+    query_round: u64,
     sent: Vec<Body>,
 }
 
 fn log(entries: u64) -> Image {
-    let entry = |index| Entry { log_id: LogId { term: 1, index }, data: Vec::new() };
+    let entry = |index| LogEntry { log_id: LogId { term: 1, index }, data: Vec::new() };
     let provenance = Provenance { run: Some(RUN), is_complete: true, ..Provenance::default() };
     let state = HardState { term: 1, vote: None, commit: 1, provenance };
     Image { state, entries: (1..=entries).map(entry).collect(), ..Image::default() }
 }
 
-fn evidence(term: u64, index: u64) -> Evidence {
-    Evidence { run: RUN, log_id: LogId { term, index }, source: "a host".into() }
+fn evidence(term: u64, index: u64) -> CommitEvidence {
+    CommitEvidence { run: RUN, log_id: LogId { term, index }, source: "a host".into() }
 }
 
 impl Script {
@@ -48,7 +48,7 @@ impl Script {
             now: Now::ZERO,
             lives: [0; 5],
             tickets: [None; 5],
-            survey: 0,
+            query_round: 0,
             sent: Vec::new(),
         };
         (1..5).for_each(|peer| script.restart(peer));
@@ -58,7 +58,7 @@ impl Script {
     /// It has passed the gate, where the best log had this many entries.
     fn admitted(best: u64) -> Self {
         let mut script = Self::new(0);
-        script.answer(&[1, 2, 3, 4], script.survey, best);
+        script.answer(&[1, 2, 3, 4], script.query_round, best);
         script
     }
 
@@ -67,7 +67,7 @@ impl Script {
         let mut script = Self::new(seed);
         while script.term() == 1 {
             assert!(script.now < Duration::from_millis(1_200));
-            script.answer(&[1, 2, 3], script.survey, 3);
+            script.answer(&[1, 2, 3], script.query_round, 3);
             script.tick();
         }
         assert!(script.now >= Duration::from_secs(1), "replica 4 gets a second to answer");
@@ -90,8 +90,8 @@ impl Script {
                 Output::Persist(write) => self.disk.apply(&write),
                 Output::Send { to, message } => {
                     self.tickets[to.0 as usize] = Some(message.ticket);
-                    if let Body::Ask { survey, .. } = message.body {
-                        self.survey = survey;
+                    if let Body::Ask { query_round, .. } = message.body {
+                        self.query_round = query_round;
                     }
                     self.sent.push(message.body);
                 }
@@ -102,7 +102,7 @@ impl Script {
 
     fn send_as(&mut self, peer: usize, body: Body, edit: impl FnOnce(&mut Message)) {
         let mut message = Message {
-            ticket: Ticket { life: Incarnation(self.lives[peer]), serial: 0 },
+            ticket: Ticket { incarnation: Incarnation(self.lives[peer]), serial: 0 },
             echo: self.tickets[peer],
             run: Some(RUN),
             term: self.term(),
@@ -126,19 +126,19 @@ impl Script {
         self.send(peer, Body::Challenge);
     }
 
-    fn answer(&mut self, peers: &[usize], survey: u64, entries: u64) {
-        peers.iter().for_each(|&peer| self.answer_with(peer, survey, &log(entries)));
+    fn answer(&mut self, peers: &[usize], query_round: u64, entries: u64) {
+        peers.iter().for_each(|&peer| self.answer_with(peer, query_round, &log(entries)));
     }
 
-    fn answer_with(&mut self, peer: usize, survey: u64, image: &Image) {
-        let (disk, log) = (DiskState::Verified, Outline::of(image));
-        let report = Report { survey, run: Some(RUN), disk, log, commits: Vec::new() };
-        self.send(peer, Body::Report(report));
+    fn answer_with(&mut self, peer: usize, query_round: u64, image: &Image) {
+        let (disk, log) = (DiskState::Verified, LogSummary::of(image));
+        let report = GateReport { query_round, run: Some(RUN), disk, log, commits: Vec::new() };
+        self.send(peer, Body::GateReport(report));
     }
 
     fn votes_for(&mut self, entries: u64, term: u64) -> bool {
         self.sent.clear();
-        let rpc = Rpc::Canvass { pre_vote: false, log: Outline::of(&log(entries)) };
+        let rpc = Rpc::RequestVote { pre_vote: false, log: LogSummary::of(&log(entries)) };
         self.send_as(1, Body::Raft { term, rpc }, |message| message.term = term);
         let granted = Body::Raft { term, rpc: Rpc::Vote { pre_vote: false, granted: true } };
         self.sent.contains(&granted)
@@ -149,10 +149,10 @@ impl Script {
 fn with_a_replica_absent_every_answer_is_given_again_in_a_fresh_term() {
     let mut script = Script::confirming(0);
     assert_eq!(block_of(script.disk.state.term), 1);
-    script.answer(&[1, 2, 3], script.survey - 1, 3);
-    script.answer(&[1, 2], script.survey, 3);
+    script.answer(&[1, 2, 3], script.query_round - 1, 3);
+    script.answer(&[1, 2], script.query_round, 3);
     assert_eq!(script.replica.gated(), Some(Gated::Asking));
-    script.answer(&[3], script.survey, 3);
+    script.answer(&[3], script.query_round, 3);
     assert_eq!(script.replica.gated(), None);
 }
 
@@ -169,7 +169,7 @@ fn a_late_message_from_an_earlier_process_cannot_displace_a_later_one() {
     let issued_before = script.tickets[1];
     script.restart(1);
     script.send_as(1, Body::Challenge, |it| {
-        (it.ticket.life, it.echo, it.term) = (Incarnation(99), issued_before, 9);
+        (it.ticket.incarnation, it.echo, it.term) = (Incarnation(99), issued_before, 9);
     });
     assert_eq!(script.term(), 1);
 }
@@ -187,7 +187,7 @@ fn a_late_snapshot_of_our_own_log_is_no_fork() {
     let mut script = Script::admitted(3);
     script.send(1, Body::Raft { term: 1, rpc: Rpc::Heartbeat { commit: 3 } });
     let snapshot = Snapshot { log_id: LogId { term: 1, index: 2 }, ..Snapshot::default() };
-    script.send(1, Body::Raft { term: 1, rpc: Rpc::Install(snapshot) });
+    script.send(1, Body::Raft { term: 1, rpc: Rpc::InstallSnapshot(snapshot) });
     assert_eq!(script.replica.gated(), None);
 }
 
@@ -195,7 +195,7 @@ fn a_late_snapshot_of_our_own_log_is_no_fork() {
 fn the_term_moves_on_only_with_current_answers() {
     let mut script = Script::new(0);
     for _ in 0..200 {
-        script.answer(&[1, 2, 3], script.survey - 1, 3);
+        script.answer(&[1, 2, 3], script.query_round - 1, 3);
         script.tick();
     }
     assert_eq!(script.term(), 1);
@@ -205,7 +205,7 @@ fn the_term_moves_on_only_with_current_answers() {
 fn the_wait_for_vetoes_begins_when_enough_replicas_answer() {
     let mut script = Script::new(0);
     (0..200).for_each(|_| script.tick());
-    script.answer(&[1, 2, 3], script.survey, 3);
+    script.answer(&[1, 2, 3], script.query_round, 3);
     assert_eq!(script.term(), 1);
 }
 
@@ -213,15 +213,15 @@ fn the_wait_for_vetoes_begins_when_enough_replicas_answer() {
 fn the_answers_so_far_are_discarded_when_a_peer_restarts_or_the_term_enters_another_block() {
     for has_restarted in [false, true] {
         let mut script = Script::confirming(0);
-        script.answer(&[1, 2], script.survey, 3);
+        script.answer(&[1, 2], script.query_round, 3);
         if has_restarted {
             script.restart(3);
         } else {
             script.send_as(3, Body::Challenge, |it| it.term = later_term(it.term, 1, 0));
         }
-        script.answer(&[3], script.survey, 3);
+        script.answer(&[3], script.query_round, 3);
         assert_eq!(script.replica.gated(), Some(Gated::Asking));
-        script.answer(&[1, 2], script.survey, 3);
+        script.answer(&[1, 2], script.query_round, 3);
         assert_eq!(script.replica.gated(), None);
     }
 }
@@ -245,12 +245,12 @@ fn a_log_that_lacks_a_known_commit_gets_no_vote() {
 #[test]
 fn only_a_replica_that_has_caught_up_and_is_not_vetoed_takes_over() {
     for (best, committed, role) in
-        [(3, 3, Role::Candidate), (5, 3, Role::Gated), (3, 4, Role::Follower)]
+        [(3, 3, ReplicaRole::Candidate), (5, 3, ReplicaRole::Gated), (3, 4, ReplicaRole::Follower)]
     {
         let mut script = Script::admitted(best);
         script.replica.note_evidence(evidence(1, committed));
-        script.send(1, Body::Raft { term: 1, rpc: Rpc::TakeOver });
-        let term = if role == Role::Candidate { 2 } else { 1 };
+        script.send(1, Body::Raft { term: 1, rpc: Rpc::TimeoutNow });
+        let term = if role == ReplicaRole::Candidate { 2 } else { 1 };
         assert_eq!((script.replica.status().role, script.term()), (role, term));
     }
 }
@@ -267,8 +267,8 @@ fn messages_of_another_run_or_with_impossible_numbers_change_nothing() {
 #[test]
 fn evidence_is_bounded_and_is_dropped_once_it_is_committed_here() {
     let told = |script: &mut Script| {
-        script.send(1, Body::Ask { survey: 0, commits: Vec::new() });
-        let Some(Body::Report(report)) = script.sent.pop() else { panic!("it always answers") };
+        script.send(1, Body::Ask { query_round: 0, commits: Vec::new() });
+        let Some(Body::GateReport(report)) = script.sent.pop() else { panic!("it always answers") };
         report.commits.len() - 1
     };
     let mut script = Script::admitted(3);
@@ -286,7 +286,7 @@ fn a_loss_can_be_accepted_only_where_a_majority_lacks_the_commit_and_nobody_lead
     script.replica.note_evidence(evidence(later_term(0, 5_000, 0), 9));
     let settle = |script: &mut Script, peers: &[usize]| {
         (0..80).for_each(|_| script.tick());
-        script.answer(peers, script.survey, 3);
+        script.answer(peers, script.query_round, 3);
     };
     settle(&mut script, &[1]);
     assert!(script.replica.accept_loss().is_err());
@@ -306,7 +306,7 @@ fn a_log_that_was_set_aside_leaves_an_incomplete_disk_of_the_same_run() {
     script.send_as(1, Body::Challenge, |it| (it.term, it.waived_before) = (9, 9));
     let mut other_branch = log(1);
     other_branch.entries[0].log_id.term = 9;
-    script.answer_with(1, script.survey, &other_branch);
+    script.answer_with(1, script.query_round, &other_branch);
     let provenance = Provenance { run: Some(RUN), waived_before: 9, ..Provenance::default() };
     assert_eq!((script.disk.last().index, script.disk.state.provenance), (0, provenance));
 }

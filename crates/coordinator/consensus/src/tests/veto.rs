@@ -6,7 +6,7 @@ use super::{
     rejoin::roll_back_the_only_other_copy,
     world::{RUN, World},
 };
-use crate::{Evidence, Gated, Image};
+use crate::{CommitEvidence, Gated, Image};
 
 /// Every disk is set back to a backup. Returns the disks as they were before that.
 fn roll_back_all(replicas: usize, compaction: f64) -> (World, Vec<Image>) {
@@ -50,7 +50,7 @@ fn late_evidence_at_any_replica_stops_a_log_that_has_grown_past_it() {
         assert!(world.replica(told).status().commit.index > log_id.index);
 
         let source = "the store".to_string();
-        world.replica(told).note_evidence(Evidence { run: RUN, log_id, source });
+        world.replica(told).note_evidence(CommitEvidence { run: RUN, log_id, source });
         world.run_until(200, |world| world.leader().is_none()).unwrap();
         let elections = world.checker.elections();
         // The others remember it.
@@ -73,7 +73,7 @@ fn evidence_from_another_run_is_ignored() {
     let log_id = LogId { term: u64::MAX, index: 9 };
     for index in world.all() {
         let source = "a stray host".into();
-        world.replica(index).note_evidence(Evidence { run: RunId(2), log_id, source });
+        world.replica(index).note_evidence(CommitEvidence { run: RunId(2), log_id, source });
     }
     world.expect_progress();
     world.kill(world.leader().unwrap());
@@ -127,7 +127,7 @@ fn an_accepted_loss_stays_accepted_and_the_lost_log_is_set_aside() {
     world.start_all();
     for index in world.all() {
         let source = "a host".into();
-        world.replica(index).note_evidence(Evidence { run: RUN, log_id: lost.0, source });
+        world.replica(index).note_evidence(CommitEvidence { run: RUN, log_id: lost.0, source });
     }
     world.expect_progress();
     assert!(world.processes().all(|process| !process.history.contains(&lost)));

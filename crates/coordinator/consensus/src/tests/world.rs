@@ -11,7 +11,7 @@ use super::{
     checker::Checker,
     machine::{Machine, Process},
 };
-use crate::{Config, Evidence, Gated, Image, Message, Replica, ReplicaId, Role};
+use crate::{CommitEvidence, Config, Gated, Image, Message, Replica, ReplicaId, ReplicaRole};
 use spareline_protocol::RunId;
 
 pub const RUN: RunId = RunId(1);
@@ -243,9 +243,13 @@ impl World {
         }
         if self.checker.hosts_testify {
             let log_id = self.checker.last_acted_on();
-            process.replica.note_evidence(Evidence { run: RUN, log_id, source: "a host".into() });
+            process.replica.note_evidence(CommitEvidence {
+                run: RUN,
+                log_id,
+                source: "a host".into(),
+            });
         }
-        let leads = process.leading && process.replica.status().role == Role::Leader;
+        let leads = process.leading && process.replica.status().role == ReplicaRole::Leader;
         if leads && !self.rng.random_bool(self.weather.deafness) {
             self.checker.announce(process.id, &process.history);
         }

@@ -41,7 +41,7 @@ pub struct HostView {
     pub domain: DomainId,
     pub slot: Option<Slot>,
     /// The slot that it is replacement for. Until a step is settled, it too loads the checkpoint.
-    pub relieves: Option<Slot>,
+    pub replaces: Option<Slot>,
     /// The rank whose state it has in memory. A host keeps that for a while after it is unassigned.
     pub state_rank: Option<Rank>,
     pub alive: bool,
@@ -56,18 +56,18 @@ pub struct HostView {
 }
 
 impl HostView {
-    pub(super) fn place(&self) -> Option<Slot> {
-        self.slot.or(self.relieves)
+    pub(super) fn target_slot(&self) -> Option<Slot> {
+        self.slot.or(self.replaces)
     }
 
     /// The rank that it is in, or is likely to be given.
     pub(super) fn rank(&self) -> Option<Rank> {
-        self.place().map(|slot| slot.rank).or(self.state_rank)
+        self.target_slot().map(|slot| slot.rank).or(self.state_rank)
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Order {
+pub enum CheckpointAction {
     Tell(HostId, CheckpointCommand),
     /// It may be lost or delayed; the checkpoint manager asks again until the catalog shows it.
     Propose(CatalogEntry),

@@ -9,7 +9,7 @@ use spareline_protocol::{
     CheckpointCommand, HostId, Job, JobId, Now, Outcome, STORE_PART_BYTES, Shard, StorageTask,
 };
 
-use super::{ClusterView, Order};
+use super::{CheckpointAction, ClusterView};
 use crate::run_state::Tier;
 
 /// Transfers to and from the store that the whole cluster has open at once.
@@ -17,7 +17,7 @@ const TRANSFERS_MAX: usize = 64;
 /// A job is given up when it takes this long, beside the time that its bytes may need.
 const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 /// The rate that is expected of a transfer that has no limit.
-const CRAWL_BYTES_PER_S: u64 = 4 << 20;
+const SLOWEST_BYTES_PER_S: u64 = 4 << 20;
 
 pub struct Jobs {
     next: JobId,
@@ -55,7 +55,7 @@ impl Jobs {
             _ => (0, 0),
         };
         let slowest = if bytes_per_s == 0 { u64::MAX } else { bytes_per_s.div_ceil(4) };
-        let allowed_s = (size_bytes / slowest.min(CRAWL_BYTES_PER_S)).min(u32::MAX.into());
+        let allowed_s = (size_bytes / slowest.min(SLOWEST_BYTES_PER_S)).min(u32::MAX.into());
         let deadline = now + OVERDUE_AFTER + Duration::from_secs(allowed_s);
         self.next.serial += 1;
         self.open.entry(host).or_default().insert(self.next, Open { job, deadline, outcome: None });
@@ -98,10 +98,10 @@ impl Jobs {
         }
     }
 
-    pub fn take_ended(&mut self, now: Now, cluster_view: &ClusterView) -> Vec<Ended> {
+    pub fn take_ended(&mut self, now: Now, cluster: &ClusterView) -> Vec<Ended> {
         let mut ended = Vec::new();
         self.open.retain(|&host, jobs| {
-            let alive = cluster_view.is_alive(host);
+            let alive = cluster.is_alive(host);
             let is_over = |open: &Open| open.outcome.is_some() || !alive || now >= open.deadline;
             for (_, Open { job, outcome, .. }) in jobs.extract_if(.., |_, open| is_over(open)) {
                 if outcome.is_none() {
@@ -115,12 +115,12 @@ impl Jobs {
         ended
     }
 
-    pub fn send(&mut self, cluster_view: &ClusterView, orders: &mut Vec<Order>) {
-        for host in self.unsent.extract_if(.., |&host| cluster_view.is_alive(host)) {
+    pub fn send(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
+        for host in self.unsent.extract_if(.., |&host| cluster.is_alive(host)) {
             let jobs = self.open.get(&host).into_iter().flatten();
             let list = jobs.map(|(&job_id, open)| (job_id, open.job.clone())).collect();
-            let in_store = cluster_view.catalog.steps_in(Tier::Store);
-            orders.push(Order::Tell(
+            let in_store = cluster.catalog.steps_in(Tier::Store);
+            actions.push(CheckpointAction::Tell(
                 host,
                 CheckpointCommand::StorageTask(StorageTask::Jobs { jobs: list, in_store }),
             ));
@@ -141,11 +141,11 @@ impl Jobs {
     ///
     /// A transfer keeps its rate to the end, so that no message is needed to stay in the budget.
     /// What is unspent goes to those that begin, so the last few shards of a checkpoint go fast.
-    pub fn allowance(&self, cluster_view: &ClusterView, waiting: &[Shard]) -> (usize, u64) {
+    pub fn allowance(&self, cluster: &ClusterView, waiting: &[Shard]) -> (usize, u64) {
         let (open, spent) =
             self.transfers().fold((0, 0), |(open, spent), (_, rate)| (open + 1, spent + rate));
         let free = waiting.len().min(TRANSFERS_MAX.saturating_sub(open));
-        let budget = cluster_view.spec.store_mbit.saturating_mul(125_000);
+        let budget = cluster.spec.store_mbit.saturating_mul(125_000);
         if budget == 0 {
             return (free, 0);
         }
@@ -154,9 +154,9 @@ impl Jobs {
         let largest = waiting.iter().map(|shard| shard.size_bytes).max().unwrap_or(0);
         let mut rate_min =
             largest.min(STORE_PART_BYTES).clamp(budget / TRANSFERS_MAX as u64, budget);
-        if cluster_view.spec.link_mbit > 0 {
+        if cluster.spec.link_mbit > 0 {
             // A host could not use more beside its gradients.
-            rate_min = rate_min.min(cluster_view.spec.link_mbit.saturating_mul(125_000) / 4);
+            rate_min = rate_min.min(cluster.spec.link_mbit.saturating_mul(125_000) / 4);
         }
         let unspent = budget.saturating_sub(spent);
         match free.min((unspent / rate_min) as usize) {

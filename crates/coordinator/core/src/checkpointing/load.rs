@@ -6,50 +6,55 @@ use spareline_protocol::{
     CheckpointCommand, HostId, Job, Now, Peer, Rank, RestoreId, Shard, Source, Step,
 };
 
-use super::{CheckpointManager, ClusterView, HostView, Order};
-use crate::run_state::{Checkpoint, Placed};
+use super::{CheckpointAction, CheckpointManager, ClusterView, HostView};
+use crate::run_state::{Checkpoint, PlacedShard};
 
 /// What has been said in the present restore.
 #[derive(Default)]
-pub struct Directions {
+pub struct LoadPlan {
     /// The restore and the checkpoint that they are for.
     target: Option<(RestoreId, Step)>,
-    lanes: BTreeMap<Rank, Lane>,
+    lanes: BTreeMap<Rank, LaneSources>,
 }
 
 /// Each shard of a slice, with the hosts to ask for it.
 type Holders = Vec<(Shard, Vec<(HostId, Peer)>)>;
 
 #[derive(Default)]
-struct Lane {
+struct LaneSources {
     holders: Holders,
     told: BTreeSet<HostId>,
 }
 
-impl Directions {
+impl LoadPlan {
     pub fn forget(&mut self, host: HostId) {
         self.lanes.values_mut().for_each(|lane| _ = lane.told.remove(&host));
     }
 
-    fn aim(&mut self, restore: RestoreId, step: Step) {
+    fn set_target(&mut self, restore: RestoreId, step: Step) {
         if self.target.replace((restore, step)) != Some((restore, step)) {
             self.lanes.clear();
         }
     }
 
     /// Tells the hosts that need a state what they have not been told.
-    fn give(&mut self, restore: RestoreId, cluster_view: &ClusterView, orders: &mut Vec<Order>) {
-        for (host, view) in cluster_view.living() {
-            let rank = view.place().filter(|_| view.needs_state).map(|slot| slot.rank);
+    fn send(
+        &mut self,
+        restore: RestoreId,
+        cluster: &ClusterView,
+        actions: &mut Vec<CheckpointAction>,
+    ) {
+        for (host, view) in cluster.living() {
+            let rank = view.target_slot().filter(|_| view.needs_state).map(|slot| slot.rank);
             let Some(lane) = rank.and_then(|rank| self.lanes.get_mut(&rank)) else {
                 continue;
             };
             if lane.told.insert(host) {
                 let sources = lane.holders.iter().map(|(shard, holders)| Source {
                     shard: *shard,
-                    holders: nearest_first(cluster_view, host, view, holders),
+                    holders: nearest_first(cluster, host, view, holders),
                 });
-                orders.push(Order::Tell(
+                actions.push(CheckpointAction::Tell(
                     host,
                     CheckpointCommand::Load { restore, sources: sources.collect() },
                 ));
@@ -62,69 +67,66 @@ impl Directions {
 }
 
 impl CheckpointManager {
-    pub(super) fn tend_load(
+    pub(super) fn advance_load(
         &mut self,
         now: Now,
-        cluster_view: &ClusterView,
-        orders: &mut Vec<Order>,
+        cluster: &ClusterView,
+        actions: &mut Vec<CheckpointAction>,
     ) {
-        let Some(checkpoint) = cluster_view.loading.and_then(|step| cluster_view.catalog.get(step))
-        else {
+        let Some(checkpoint) = cluster.loading.and_then(|step| cluster.catalog.get(step)) else {
             return;
         };
         // If the leader has turned to an older checkpoint, downloads of this one would cancel those.
-        let expected = self.inquiry.as_ref().and_then(|inquiry| inquiry.expected);
+        let expected = self.choice.as_ref().and_then(|choice| choice.expected);
         if checkpoint.in_store && expected.is_none_or(|step| step == checkpoint.step) {
-            self.download(now, cluster_view, &self.missing_for_restore(cluster_view, checkpoint));
+            self.download(now, cluster, &self.missing_for_restore(cluster, checkpoint));
         }
-        self.directions.aim(cluster_view.restore, checkpoint.step);
+        self.load_plan.set_target(cluster.restore, checkpoint.step);
         for (rank, shards) in by_rank(checkpoint) {
-            let holders = find(cluster_view, shards, |placed| {
-                self.stock.sources(cluster_view, &placed.shard)
-            });
-            let lane = self.directions.lanes.entry(rank).or_default();
+            let holders =
+                find(cluster, shards, |placed| self.inventories.sources(cluster, &placed.shard));
+            let lane = self.load_plan.lanes.entry(rank).or_default();
             if lane.holders != holders {
-                *lane = Lane { holders, told: BTreeSet::new() };
+                *lane = LaneSources { holders, told: BTreeSet::new() };
             }
         }
-        self.directions.give(cluster_view.restore, cluster_view, orders);
+        self.load_plan.send(cluster.restore, cluster, actions);
     }
 
     /// Lets hosts begin on the checkpoint that is likely to be chosen, while its holders check it.
-    pub(super) fn give_head_start(&mut self, cluster_view: &ClusterView, orders: &mut Vec<Order>) {
-        let expected = self.inquiry.as_ref().filter(|_| cluster_view.loading.is_none());
-        let Some(checkpoint) =
-            expected.and_then(|inquiry| cluster_view.catalog.get(inquiry.expected?))
+    pub(super) fn prefetch(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
+        let expected = self.choice.as_ref().filter(|_| cluster.loading.is_none());
+        let Some(checkpoint) = expected.and_then(|choice| cluster.catalog.get(choice.expected?))
         else {
             return;
         };
-        let restore = RestoreId(cluster_view.restore.0 + 1);
-        self.directions.aim(restore, checkpoint.step);
-        let likely = |placed: &Placed| {
+        let restore = RestoreId(cluster.restore.0 + 1);
+        self.load_plan.set_target(restore, checkpoint.step);
+        let likely = |placed: &PlacedShard| {
             let checking =
-                self.stock.silent(cluster_view, placed).filter(|&host| cluster_view.is_alive(host));
-            self.stock.sources(cluster_view, &placed.shard).into_iter().chain(checking).collect()
+                self.inventories.silent(cluster, placed).filter(|&host| cluster.is_alive(host));
+            self.inventories.sources(cluster, &placed.shard).into_iter().chain(checking).collect()
         };
         // After a blackout holders change by the moment. A lane is told once, when all of its shards
         // have one; the restore itself then corrects that.
         for (rank, shards) in by_rank(checkpoint) {
-            if let Entry::Vacant(lane) = self.directions.lanes.entry(rank) {
-                let holders = find(cluster_view, shards, likely);
+            if let Entry::Vacant(lane) = self.load_plan.lanes.entry(rank) {
+                let holders = find(cluster, shards, likely);
                 if holders.iter().all(|(_, hosts)| !hosts.is_empty()) {
-                    lane.insert(Lane { holders, told: BTreeSet::new() });
+                    lane.insert(LaneSources { holders, told: BTreeSet::new() });
                 }
             }
         }
-        self.directions.give(restore, cluster_view, orders);
+        self.load_plan.send(restore, cluster, actions);
     }
 
     /// One host reads each missing shard from the store, and then serves it like any holder.
-    pub(super) fn download(&mut self, now: Now, cluster_view: &ClusterView, missing: &[&Placed]) {
+    pub(super) fn download(&mut self, now: Now, cluster: &ClusterView, missing: &[&PlacedShard]) {
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| *shard).collect();
         let waiting = missing.iter().filter(|placed| {
             !moving.contains(&placed.shard)
                 && !self.damaged_in_store.contains(&placed.shard.id)
-                && self.expected_back(cluster_view, placed).is_empty()
+                && self.expected_back(cluster, placed).is_empty()
         });
         let waiting: Vec<_> = waiting.map(|placed| placed.shard).collect();
         let Some(step) = waiting.first().map(|shard| shard.id.step) else { return };
@@ -136,15 +138,16 @@ impl CheckpointManager {
             Job::Download { shard, .. } => shard.id.step != step,
             _ => matches!(job, Job::Upload { .. }),
         });
-        let (count, bytes_per_s) = self.jobs.allowance(cluster_view, &waiting);
+        let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
         for shard in waiting.into_iter().take(count) {
             // A full disk is no obstacle: the shard store then serves the shard from memory.
-            let able = cluster_view.living().filter(|&(host, _)| self.stock.has_reported(host));
+            let able = cluster.living().filter(|&(host, _)| self.inventories.has_reported(host));
             // A host of the shard's own lane needs the bytes anyway.
             let best = able.min_by_key(|&(host, view)| {
                 let elsewhere = view.slot.is_none_or(|slot| slot.rank != shard.id.rank);
-                let load = self.jobs.count_on(host) + self.stock.count_in_memory(host);
-                let is_slow = self.stock.is_quarantined(now, host) && self.stock.can_write(host);
+                let load = self.jobs.count_on(host) + self.inventories.count_in_memory(host);
+                let is_slow =
+                    self.inventories.is_quarantined(now, host) && self.inventories.can_write(host);
                 (self.store.has_failed_lately(now, host), is_slow, elsewhere, load)
             });
             if let Some((host, _)) = best {
@@ -154,26 +157,26 @@ impl CheckpointManager {
     }
 }
 
-fn by_rank(checkpoint: &Checkpoint) -> impl Iterator<Item = (Rank, &[Placed])> {
+fn by_rank(checkpoint: &Checkpoint) -> impl Iterator<Item = (Rank, &[PlacedShard])> {
     let lanes = checkpoint.shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank);
     lanes.map(|shards| (shards[0].shard.id.rank, shards))
 }
 
 fn find(
-    cluster_view: &ClusterView,
-    shards: &[Placed],
-    hosts_of: impl Fn(&Placed) -> Vec<HostId>,
+    cluster: &ClusterView,
+    shards: &[PlacedShard],
+    hosts_of: impl Fn(&PlacedShard) -> Vec<HostId>,
 ) -> Holders {
-    let holders_of = |placed: &Placed| {
+    let holders_of = |placed: &PlacedShard| {
         let hosts = hosts_of(placed);
-        (placed.shard, hosts.iter().copied().zip(cluster_view.peers(&hosts)).collect())
+        (placed.shard, hosts.iter().copied().zip(cluster.peers(&hosts)).collect())
     };
     shards.iter().map(holders_of).collect()
 }
 
 /// The host itself, then its domain. Equally near holders take turns, to share the load.
 fn nearest_first(
-    cluster_view: &ClusterView,
+    cluster: &ClusterView,
     host: HostId,
     view: &HostView,
     holders: &[(HostId, Peer)],
@@ -183,7 +186,7 @@ fn nearest_first(
     let first = turn.checked_rem(holders.len()).unwrap_or(0);
     holders.rotate_left(first);
     holders.sort_by_key(|&(holder, _)| {
-        (holder != host, cluster_view.host(holder).is_none_or(|other| other.domain != view.domain))
+        (holder != host, cluster.host(holder).is_none_or(|other| other.domain != view.domain))
     });
     holders.into_iter().map(|(_, peer)| peer).collect()
 }

@@ -5,18 +5,18 @@
 //! starts from the catalog and the shard stores' inventories, and at worst repeats a save.
 
 mod cluster_view;
+mod inventories;
 mod jobs;
 mod load;
+mod maintenance;
 mod model;
 mod proposals;
 mod restore;
 mod retention;
 mod save;
 mod spread;
-mod stock;
 #[cfg(test)]
 mod tests;
-mod upkeep;
 mod upload;
 
 use std::{
@@ -29,24 +29,24 @@ use spareline_protocol::{
 };
 
 pub use self::{
-    cluster_view::{ClusterView, HostView, Order},
+    cluster_view::{CheckpointAction, ClusterView, HostView},
     model::{ModelShardStore, ModelStore},
     restore::StoreWait,
 };
 use self::{
+    inventories::Inventories,
     jobs::{Ended, Jobs},
-    load::Directions,
+    load::LoadPlan,
     proposals::Proposals,
-    restore::Inquiry,
+    restore::RestoreChoice,
     save::Save,
-    spread::Rota,
-    stock::Stock,
+    spread::RoundRobin,
     upload::{StoreHealth, Upload},
 };
 use crate::run_state::Checkpoint;
 
 /// A look walks the shards that are being saved or uploaded, so a larger cluster is looked at less often.
-const LOOK_GAP_PER_HOST: Duration = Duration::from_micros(20);
+const ADVANCE_GAP_PER_HOST: Duration = Duration::from_micros(20);
 const ASK_FOR_INVENTORY_AFTER: Duration = Duration::from_secs(1);
 const INCIDENT_SHOWN_FOR: Duration = Duration::from_secs(300);
 const WARNINGS_OF_A_KIND_MAX: usize = 8;
@@ -54,14 +54,14 @@ const WARNINGS_OF_A_KIND_MAX: usize = 8;
 /// Decides what is saved, copied, uploaded, removed and restored.
 pub struct CheckpointManager {
     term: u64,
-    stock: Stock,
+    inventories: Inventories,
     jobs: Jobs,
     proposals: Proposals,
-    rota: Rota,
+    copy_targets: RoundRobin,
     restore: Option<RestoreId>,
     /// The log's last step, as last seen.
     committed: Option<Step>,
-    last_look: Option<Now>,
+    last_advanced: Option<Now>,
     welcomed: BTreeSet<HostId>,
     unreported: BTreeMap<HostId, Unreported>,
     /// Since when enough hosts have been alive to make a quorum.
@@ -76,9 +76,9 @@ pub struct CheckpointManager {
     /// Paces the attempts of a paused run, which has no next step to wait for.
     retry_at: Now,
     /// Checkpoints that a restore could not use as things stand.
-    out_of_reach: BTreeSet<Step>,
+    unavailable: BTreeSet<Step>,
     /// When the disks were last surveyed, and a fingerprint of what that depended on.
-    last_survey: Option<(Now, u64)>,
+    last_disk_scan: Option<(Now, u64)>,
 
     upload: Option<Upload>,
     store: StoreHealth,
@@ -88,15 +88,15 @@ pub struct CheckpointManager {
     /// Steps for which the store has a checkpoint that the log does not know.
     occupied: BTreeSet<Step>,
 
-    inquiry: Option<Inquiry>,
-    directions: Directions,
+    choice: Option<RestoreChoice>,
+    load_plan: LoadPlan,
     /// Kept in both tiers until a newer one is on the disks, for a fault during the replay.
     last_loaded: Option<Step>,
     store_down_since: Option<Now>,
     damaged_in_store: BTreeSet<ShardId>,
 
     save_trouble: Option<String>,
-    short_of_copies: usize,
+    under_replicated: usize,
     /// Each is said of a host, or of the run.
     incidents: Vec<(Now, (Option<HostId>, String))>,
 }
@@ -111,13 +111,13 @@ impl CheckpointManager {
     pub fn new(now: Now, term: u64) -> Self {
         Self {
             term,
-            stock: Stock::default(),
+            inventories: Inventories::default(),
             jobs: Jobs::new(term),
             proposals: Proposals::default(),
-            rota: Rota::default(),
+            copy_targets: RoundRobin::default(),
             restore: None,
             committed: None,
-            last_look: None,
+            last_advanced: None,
             welcomed: BTreeSet::new(),
             unreported: BTreeMap::new(),
             quorate_since: None,
@@ -126,45 +126,45 @@ impl CheckpointManager {
             wanted: None,
             saves_overtaken: 0,
             retry_at: now,
-            out_of_reach: BTreeSet::new(),
-            last_survey: None,
+            unavailable: BTreeSet::new(),
+            last_disk_scan: None,
             upload: None,
             store: StoreHealth::default(),
             swept: Vec::new(),
             upload_record: ((Step(0), 0), now),
             occupied: BTreeSet::new(),
-            inquiry: None,
-            directions: Directions::default(),
+            choice: None,
+            load_plan: LoadPlan::default(),
             last_loaded: None,
             store_down_since: None,
             damaged_in_store: BTreeSet::new(),
             save_trouble: None,
-            short_of_copies: 0,
+            under_replicated: 0,
             incidents: Vec::new(),
         }
     }
 
     pub fn on_inventory(&mut self, now: Now, host: HostId, inventory: Inventory) {
         self.unreported.remove(&host);
-        if self.stock.update(host, &inventory) {
+        if self.inventories.update(host, &inventory) {
             self.report_of(now, Some(host), "found a damaged shard on its disk".into());
-            self.saves.iter_mut().for_each(|save| save.on_setback(host, "has a damaged disk"));
+            self.saves.iter_mut().for_each(|save| save.on_disk_error(host, "has a damaged disk"));
         }
         if inventory.disk_trouble.is_some() {
             // A disk that is nearly full passes the shard store's small test writes.
-            self.stock.bench(now, host);
+            self.inventories.quarantine(now, host);
             self.saves
                 .iter_mut()
-                .for_each(|save| save.on_setback(host, "cannot write to its disk"));
+                .for_each(|save| save.on_disk_error(host, "cannot write to its disk"));
         }
         self.jobs.on_progress(host, inventory.jobs);
     }
 
     /// The host has a new session, perhaps with a new disk, and may have missed orders.
     pub fn on_welcome(&mut self, host: HostId) {
-        self.stock.forget(host);
+        self.inventories.forget(host);
         self.jobs.resend(host);
-        self.directions.forget(host);
+        self.load_plan.forget(host);
         self.welcomed.insert(host);
     }
 
@@ -174,43 +174,43 @@ impl CheckpointManager {
     }
 
     /// To be called right after a step is announced, while hosts still have its state.
-    pub fn on_step(&mut self, now: Now, cluster_view: &ClusterView) -> Vec<Order> {
-        let mut orders = Vec::new();
-        if let Some(before) = self.committed.filter(|&before| before < cluster_view.committed) {
-            self.set_aside_unknown(now, cluster_view, before, &mut orders);
+    pub fn on_step(&mut self, now: Now, cluster: &ClusterView) -> Vec<CheckpointAction> {
+        let mut actions = Vec::new();
+        if let Some(before) = self.committed.filter(|&before| before < cluster.committed) {
+            self.set_aside_unknown(now, cluster, before, &mut actions);
         }
-        self.follow(now, cluster_view);
-        self.inquiry = None;
+        self.sync_with_log(now, cluster);
+        self.choice = None;
         // A save that is done or torn must not be in the way of this step's.
-        self.tend_saves(now, cluster_view);
-        self.begin_save(now, cluster_view, &mut orders);
-        orders
+        self.advance_saves(now, cluster);
+        self.begin_save(now, cluster, &mut actions);
+        actions
     }
 
     /// To be called every few tens of milliseconds.
-    pub fn poll(&mut self, now: Now, cluster_view: &ClusterView) -> Vec<Order> {
-        self.follow(now, cluster_view);
-        let mut orders = Vec::new();
+    pub fn poll(&mut self, now: Now, cluster: &ClusterView) -> Vec<CheckpointAction> {
+        self.sync_with_log(now, cluster);
+        let mut actions = Vec::new();
         if self
-            .last_look
-            .is_none_or(|last| now >= last + LOOK_GAP_PER_HOST * cluster_view.hosts.len() as u32)
+            .last_advanced
+            .is_none_or(|last| now >= last + ADVANCE_GAP_PER_HOST * cluster.hosts.len() as u32)
         {
-            self.look(now, cluster_view, &mut orders);
-            if cluster_view.paused && now >= self.retry_at {
-                self.begin_save(now, cluster_view, &mut orders);
+            self.advance_all(now, cluster, &mut actions);
+            if cluster.paused && now >= self.retry_at {
+                self.begin_save(now, cluster, &mut actions);
             }
         }
-        orders
+        actions
     }
 
     /// Whether a stop has no save to wait for: the present state is in every tier that it can be.
-    pub fn is_saved(&self, cluster_view: &ClusterView) -> bool {
-        let is_kept = |checkpoint: &Checkpoint| match cluster_view.spec.store {
+    pub fn is_saved(&self, cluster: &ClusterView) -> bool {
+        let is_kept = |checkpoint: &Checkpoint| match cluster.spec.store {
             Some(_) => checkpoint.in_store,
-            None => self.is_on_live_disks(cluster_view, checkpoint),
+            None => self.is_on_live_disks(cluster, checkpoint),
         };
-        let is_pointless = cluster_view.position == Step(0) || !cluster_view.has_two_disks();
-        is_pointless || cluster_view.catalog.get(cluster_view.position).is_some_and(is_kept)
+        let is_pointless = cluster.position == Step(0) || !cluster.has_two_disks();
+        is_pointless || cluster.catalog.get(cluster.position).is_some_and(is_kept)
     }
 
     /// Why the last request to the store failed, unless one has succeeded since.
@@ -221,10 +221,10 @@ impl CheckpointManager {
     /// What an operator should know, a sentence each.
     pub fn warnings(&self, name: impl Fn(HostId) -> String) -> Vec<String> {
         let store = self.store.trouble.iter().map(|why| format!("the store is failing: {why}"));
-        let disks = self.stock.troubles().iter().take(WARNINGS_OF_A_KIND_MAX);
+        let disks = self.inventories.troubles().iter().take(WARNINGS_OF_A_KIND_MAX);
         let disks =
             disks.map(|(host, why)| format!("{} cannot write to its disk: {why}", name(*host)));
-        let short = self.short_of_copies;
+        let short = self.under_replicated;
         let short = (short > 0).then(|| format!("shards that lack a second copy: {short}"));
         let incidents = self.incidents.iter().map(|(_, (host, what))| match host {
             Some(host) => format!("{} {what}", name(*host)),
@@ -241,54 +241,61 @@ impl CheckpointManager {
     }
 
     /// Catches up with what the log has settled.
-    fn follow(&mut self, now: Now, cluster_view: &ClusterView) {
-        self.proposals.settle(cluster_view);
-        self.committed = Some(cluster_view.committed);
-        if self.restore.replace(cluster_view.restore) != Some(cluster_view.restore) {
+    fn sync_with_log(&mut self, now: Now, cluster: &ClusterView) {
+        self.proposals.settle(cluster);
+        self.committed = Some(cluster.committed);
+        if self.restore.replace(cluster.restore) != Some(cluster.restore) {
             self.saves.clear();
-            self.directions = Directions::default();
+            self.load_plan = LoadPlan::default();
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. } | Job::Copy(_)));
         }
-        self.last_loaded = cluster_view.loading.or(self.last_loaded);
-        self.drop_lapsed_inquiry(now, cluster_view);
+        self.last_loaded = cluster.loading.or(self.last_loaded);
+        self.drop_lapsed_choice(now, cluster);
     }
 
-    fn look(&mut self, now: Now, cluster_view: &ClusterView, orders: &mut Vec<Order>) {
-        self.last_look = Some(now);
-        let is_quorate = cluster_view.living().count() >= cluster_view.spec.quorum_hosts();
+    fn advance_all(
+        &mut self,
+        now: Now,
+        cluster: &ClusterView,
+        actions: &mut Vec<CheckpointAction>,
+    ) {
+        self.last_advanced = Some(now);
+        let is_quorate = cluster.living().count() >= cluster.spec.quorum_hosts();
         self.quorate_since = is_quorate.then(|| self.quorate_since.unwrap_or(now));
         self.incidents.retain(|(at, _)| now < *at + INCIDENT_SHOWN_FOR);
-        for ended in self.jobs.take_ended(now, cluster_view) {
+        for ended in self.jobs.take_ended(now, cluster) {
             self.on_ended(now, ended);
         }
-        self.catch_up_sessions(now, cluster_view, orders);
-        self.tend_saves(now, cluster_view);
-        self.give_head_start(cluster_view, orders);
-        self.tend_load(now, cluster_view, orders);
-        self.tidy_after_restore(cluster_view, orders);
-        self.survey(now, cluster_view, orders);
-        self.tend_upload(now, cluster_view);
-        self.jobs.send(cluster_view, orders);
-        self.proposals.send(now, orders);
+        self.catch_up_sessions(now, cluster, actions);
+        self.advance_saves(now, cluster);
+        self.prefetch(cluster, actions);
+        self.advance_load(now, cluster, actions);
+        self.tidy_after_restore(cluster, actions);
+        self.scan_disks(now, cluster, actions);
+        self.advance_upload(now, cluster);
+        self.jobs.send(cluster, actions);
+        self.proposals.send(now, actions);
     }
 
-    fn catch_up_sessions(&mut self, now: Now, cluster_view: &ClusterView, orders: &mut Vec<Order>) {
+    fn catch_up_sessions(
+        &mut self,
+        now: Now,
+        cluster: &ClusterView,
+        actions: &mut Vec<CheckpointAction>,
+    ) {
         for host in std::mem::take(&mut self.welcomed) {
-            let checkpoint_commands =
-                self.saves.iter().filter_map(|save| save.checkpoint_command_of(host));
-            orders.extend(
-                checkpoint_commands.map(|checkpoint_command| Order::Tell(host, checkpoint_command)),
-            );
-            if !self.stock.has_reported(host) {
+            let commands = self.saves.iter().filter_map(|save| save.command_for(host));
+            actions.extend(commands.map(|command| CheckpointAction::Tell(host, command)));
+            if !self.inventories.has_reported(host) {
                 self.unreported.insert(host, Unreported { since: now, last_asked: now });
             }
         }
         for (&host, waiting) in &mut self.unreported {
-            if now >= waiting.last_asked + ASK_FOR_INVENTORY_AFTER && cluster_view.is_alive(host) {
+            if now >= waiting.last_asked + ASK_FOR_INVENTORY_AFTER && cluster.is_alive(host) {
                 waiting.last_asked = now;
-                orders.push(Order::Tell(
+                actions.push(CheckpointAction::Tell(
                     host,
-                    CheckpointCommand::StorageTask(StorageTask::TakeStock),
+                    CheckpointCommand::StorageTask(StorageTask::SendInventory),
                 ));
             }
         }
@@ -297,7 +304,7 @@ impl CheckpointManager {
     fn on_ended(&mut self, now: Now, Ended { host, job, outcome }: Ended) {
         let Some(outcome) = outcome else { return };
         if matches!(outcome, Outcome::Failed(_)) {
-            self.stock.bench(now, host);
+            self.inventories.quarantine(now, host);
         }
         if !matches!(job, Job::Copy(_) | Job::Verify(_)) {
             self.store.note(now, host, &outcome);

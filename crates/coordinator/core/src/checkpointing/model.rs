@@ -89,7 +89,7 @@ impl ModelShardStore {
                 self.set_aside.extend(ids.iter().filter_map(|id| self.shards.remove(id)));
             }
             StorageTask::FreeMemory => self.in_memory.clear(),
-            StorageTask::TakeStock => {}
+            StorageTask::SendInventory => {}
         }
     }
 

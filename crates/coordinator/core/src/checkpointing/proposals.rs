@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use spareline_protocol::{Now, Step};
 
-use super::{ClusterView, Order};
+use super::{CheckpointAction, ClusterView};
 use crate::run_state::{CatalogEntry, Tier, are_apart};
 
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
@@ -24,14 +24,14 @@ impl Proposals {
     }
 
     /// Drops the entries that the run state has applied, or will refuse.
-    pub fn settle(&mut self, cluster_view: &ClusterView) {
-        let catalog = cluster_view.catalog;
+    pub fn settle(&mut self, cluster: &ClusterView) {
+        let catalog = cluster.catalog;
         self.pending.retain(|(entry, _)| match *entry {
             CatalogEntry::Complete { step, ref shards, .. } => {
                 let hosts =
-                    cluster_view.hosts.iter().map(|it| (it.domain, it.place().map(|at| at.rank)));
+                    cluster.hosts.iter().map(|it| (it.domain, it.target_slot().map(|at| at.rank)));
                 catalog.get(step).is_none()
-                    && are_apart(shards, cluster_view.spec.hosts_per_group, &Vec::from_iter(hosts))
+                    && are_apart(shards, cluster.spec.hosts_per_group, &Vec::from_iter(hosts))
             }
             CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.in_store),
             CatalogEntry::Retire { step, tier } => catalog.get(step).is_some_and(|c| c.is_in(tier)),
@@ -41,10 +41,10 @@ impl Proposals {
         });
     }
 
-    pub fn send(&mut self, now: Now, orders: &mut Vec<Order>) {
+    pub fn send(&mut self, now: Now, actions: &mut Vec<CheckpointAction>) {
         for (entry, due) in self.pending.iter_mut().filter(|(_, due)| now >= *due) {
             *due = now + REPEAT_AFTER;
-            orders.push(Order::Propose(entry.clone()));
+            actions.push(CheckpointAction::Propose(entry.clone()));
         }
     }
 

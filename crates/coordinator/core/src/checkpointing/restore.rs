@@ -8,8 +8,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{CheckpointCommand, Job, Now, Outcome, ShardId, Step, StorageTask};
 
-use super::{CheckpointManager, ClusterView, Order};
-use crate::run_state::{CatalogEntry, Checkpoint, Placed, Tier};
+use super::{CheckpointAction, CheckpointManager, ClusterView};
+use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 
 const TIMEOUT_MIN: Duration = Duration::from_secs(10);
 /// The least wait for an absent store when the alternative is step 0. It outlasts a late mount
@@ -18,10 +18,10 @@ const STORE_TIMEOUT_MIN: Duration = Duration::from_secs(120);
 /// A host that is alive is reading its shards back, which takes longer than a reconnect.
 const REPORT_TIMEOUT_FACTOR: u32 = 6;
 /// The leader has dropped the question if it has not asked for this long.
-const QUESTION_LAPSES_AFTER: Duration = Duration::from_secs(3);
+const CHOICE_LAPSES_AFTER: Duration = Duration::from_secs(3);
 
 /// A choice that is being made.
-pub struct Inquiry {
+pub struct RestoreChoice {
     began: Now,
     last_asked: Now,
     /// Checkpoints whose holders have been told to read them back.
@@ -43,7 +43,7 @@ pub struct StoreWait {
 }
 
 #[derive(PartialEq, Eq)]
-enum Prospect {
+enum Availability {
     Usable,
     Undecided,
     Lost,
@@ -54,172 +54,164 @@ impl CheckpointManager {
     ///
     /// While a checkpoint is loading, an answer below it means that it can no longer be had.
     /// The answer may depend on jobs, so [`Self::poll`] must go on meanwhile.
-    pub fn choose_restore(&mut self, now: Now, cluster_view: &ClusterView) -> Option<Step> {
-        self.follow(now, cluster_view);
+    pub fn choose_restore(&mut self, now: Now, cluster: &ClusterView) -> Option<Step> {
+        self.sync_with_log(now, cluster);
         // A save that completed after the choice would make it the wrong one.
         self.saves.clear();
-        let inquiry = Inquiry {
+        let choice = RestoreChoice {
             began: now,
             last_asked: now,
             verified: BTreeSet::new(),
             expected: None,
             store_wait: None,
         };
-        let inquiry = self.inquiry.get_or_insert(inquiry);
-        (inquiry.last_asked, inquiry.store_wait) = (now, None);
+        let choice = self.choice.get_or_insert(choice);
+        (choice.last_asked, choice.store_wait) = (now, None);
         if self.proposals.is_unsettled() {
             return None;
         }
-        let ceiling = cluster_view.loading.unwrap_or(Step(u64::MAX));
-        for checkpoint in cluster_view.catalog.iter().rev().filter(|c| c.step <= ceiling) {
-            self.inquiry.iter_mut().for_each(|it| it.expected = Some(checkpoint.step));
-            match self.prospect(now, cluster_view, checkpoint) {
-                Prospect::Usable => return Some(checkpoint.step),
-                Prospect::Undecided => return None,
-                Prospect::Lost => {
+        let ceiling = cluster.loading.unwrap_or(Step(u64::MAX));
+        for checkpoint in cluster.catalog.iter().rev().filter(|c| c.step <= ceiling) {
+            self.choice.iter_mut().for_each(|it| it.expected = Some(checkpoint.step));
+            match self.availability(now, cluster, checkpoint) {
+                Availability::Usable => return Some(checkpoint.step),
+                Availability::Undecided => return None,
+                Availability::Lost => {
                     let step = checkpoint.step;
                     self.report(now, format!("checkpoint {step} could not be had for a restore"));
                 }
             }
         }
-        self.inquiry.iter_mut().for_each(|it| it.expected = Some(Step(0)));
+        self.choice.iter_mut().for_each(|it| it.expected = Some(Step(0)));
         self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
         Some(Step(0))
     }
 
     pub fn store_wait(&self) -> Option<StoreWait> {
-        self.inquiry.as_ref()?.store_wait
+        self.choice.as_ref()?.store_wait
     }
 
     /// Whether hosts still need checkpoint shards. A run that is held right after a restore takes
     /// no step, so the log goes on calling it loading after every host has its state.
-    pub(super) fn is_reading_back(&self, cluster_view: &ClusterView) -> bool {
-        let has_loaded = cluster_view.loading.is_some()
-            && cluster_view.living().all(|(_, view)| !view.needs_state);
-        self.is_restoring(cluster_view) && !has_loaded
+    pub(super) fn is_reading_back(&self, cluster: &ClusterView) -> bool {
+        let has_loaded =
+            cluster.loading.is_some() && cluster.living().all(|(_, view)| !view.needs_state);
+        self.is_restoring(cluster) && !has_loaded
     }
 
-    pub(super) fn is_restoring(&self, cluster_view: &ClusterView) -> bool {
-        self.inquiry.is_some() || cluster_view.loading.is_some()
+    pub(super) fn is_restoring(&self, cluster: &ClusterView) -> bool {
+        self.choice.is_some() || cluster.loading.is_some()
     }
 
-    pub(super) fn drop_lapsed_inquiry(&mut self, now: Now, cluster_view: &ClusterView) {
-        let lapsed = |inquiry: &mut Inquiry| now > inquiry.last_asked + QUESTION_LAPSES_AFTER;
-        if cluster_view.loading.is_none() {
-            self.inquiry.take_if(lapsed);
+    pub(super) fn drop_lapsed_choice(&mut self, now: Now, cluster: &ClusterView) {
+        let lapsed = |choice: &mut RestoreChoice| now > choice.last_asked + CHOICE_LAPSES_AFTER;
+        if cluster.loading.is_none() {
+            self.choice.take_if(lapsed);
         }
     }
 
-    fn prospect(
+    fn availability(
         &mut self,
         now: Now,
-        cluster_view: &ClusterView,
+        cluster: &ClusterView,
         checkpoint: &Checkpoint,
-    ) -> Prospect {
+    ) -> Availability {
         let step = checkpoint.step;
-        let missing = self.missing_for_restore(cluster_view, checkpoint);
+        let missing = self.missing_for_restore(cluster, checkpoint);
         if missing.is_empty() {
-            return self.verify(now, cluster_view, checkpoint);
+            return self.verify(now, cluster, checkpoint);
         }
-        let fallback = self.fallback(cluster_view, step);
-        let heartbeat_timeout = replay_time(cluster_view, fallback, step).max(TIMEOUT_MIN);
-        let is_damaged = |placed: &&Placed| self.damaged_in_store.contains(&placed.shard.id);
+        let fallback = self.fallback(cluster, step);
+        let wait_limit = replay_time(cluster, fallback, step).max(TIMEOUT_MIN);
+        let is_damaged = |placed: &&PlacedShard| self.damaged_in_store.contains(&placed.shard.id);
         if checkpoint.in_store && !missing.iter().any(is_damaged) {
             // Only a download proves that the store has the bytes, so it comes before the choice.
-            self.download(now, cluster_view, &missing);
-            let Some(down_since) = self.store_down_since else { return Prospect::Undecided };
+            self.download(now, cluster, &missing);
+            let Some(down_since) = self.store_down_since else { return Availability::Undecided };
             let limit = match fallback {
                 // The other run may have cleared that checkpoint away since.
-                Step(0) if cluster_view.spec.origin.is_some() => None,
-                Step(0) => Some(heartbeat_timeout.max(STORE_TIMEOUT_MIN)),
-                _ => Some(heartbeat_timeout),
+                Step(0) if cluster.spec.origin.is_some() => None,
+                Step(0) => Some(wait_limit.max(STORE_TIMEOUT_MIN)),
+                _ => Some(wait_limit),
             };
             // Waiting is free while too few hosts are left to replay anything.
             let limit = limit.filter(|_| self.quorate_since.is_some());
             let time_left = limit.map(|limit| limit.saturating_sub(now.saturating_sub(down_since)));
             if time_left != Some(Duration::ZERO) {
                 let wait = Some(StoreWait { step, fallback, time_left });
-                self.inquiry.iter_mut().for_each(|inquiry| inquiry.store_wait = wait);
-                return Prospect::Undecided;
+                self.choice.iter_mut().for_each(|choice| choice.store_wait = wait);
+                return Availability::Undecided;
             }
         }
-        if missing
-            .iter()
-            .all(|placed| self.may_turn_up(now, cluster_view, placed, heartbeat_timeout))
-        {
-            Prospect::Undecided
+        if missing.iter().all(|placed| self.may_reappear(now, cluster, placed, wait_limit)) {
+            Availability::Undecided
         } else {
-            Prospect::Lost
+            Availability::Lost
         }
     }
 
     /// The shards that no live host has, except those of lanes that have finished loading them.
     pub(super) fn missing_for_restore<'a>(
         &self,
-        cluster_view: &ClusterView,
+        cluster: &ClusterView,
         checkpoint: &'a Checkpoint,
-    ) -> Vec<&'a Placed> {
+    ) -> Vec<&'a PlacedShard> {
         let ranks_where = |needs_state: bool| -> BTreeSet<_> {
-            let hosts = cluster_view.living().filter(|(_, view)| view.needs_state == needs_state);
-            hosts.filter_map(|(_, view)| Some(view.place()?.rank)).collect()
+            let hosts = cluster.living().filter(|(_, view)| view.needs_state == needs_state);
+            hosts.filter_map(|(_, view)| Some(view.target_slot()?.rank)).collect()
         };
-        let is_loading = cluster_view.loading == Some(checkpoint.step);
+        let is_loading = cluster.loading == Some(checkpoint.step);
         let loaded =
             if is_loading { &ranks_where(false) - &ranks_where(true) } else { BTreeSet::new() };
         let needed = checkpoint.shards.iter().filter(|p| !loaded.contains(&p.shard.id.rank));
-        needed.filter(|placed| self.stock.sources(cluster_view, &placed.shard).is_empty()).collect()
+        needed
+            .filter(|placed| self.inventories.sources(cluster, &placed.shard).is_empty())
+            .collect()
     }
 
     /// The newest checkpoint before `step` that seems to be in reach, or step 0.
-    fn fallback(&self, cluster_view: &ClusterView, step: Step) -> Step {
-        let mut older =
-            cluster_view.catalog.iter().rev().filter(|checkpoint| checkpoint.step < step);
+    fn fallback(&self, cluster: &ClusterView, step: Step) -> Step {
+        let mut older = cluster.catalog.iter().rev().filter(|checkpoint| checkpoint.step < step);
         let fallback = older.find(|checkpoint| {
             (checkpoint.in_store && self.store_down_since.is_none())
-                || self.is_on_live_disks(cluster_view, checkpoint)
+                || self.is_on_live_disks(cluster, checkpoint)
         });
         fallback.map_or(Step(0), |checkpoint| checkpoint.step)
     }
 
-    fn may_turn_up(
+    fn may_reappear(
         &self,
         now: Now,
-        cluster_view: &ClusterView,
-        placed: &Placed,
-        heartbeat_timeout: Duration,
+        cluster: &ClusterView,
+        placed: &PlacedShard,
+        wait_limit: Duration,
     ) -> bool {
         // Waiting is free while too few hosts are left to replay anything. After a blackout, the
         // rest get as long to return as if they had only just left.
         let quorate_for = self.quorate_since.map_or(Duration::ZERO, |at| now.saturating_sub(at));
-        self.stock.silent(cluster_view, placed).any(|host| match cluster_view.host(host) {
+        self.inventories.silent(cluster, placed).any(|host| match cluster.host(host) {
             Some(view) if view.alive => {
                 let welcomed = self.unreported.get(&host).map(|waiting| waiting.since);
-                let since = welcomed.or(self.inquiry.as_ref().map(|inquiry| inquiry.began));
-                let limit = heartbeat_timeout.saturating_mul(REPORT_TIMEOUT_FACTOR);
+                let since = welcomed.or(self.choice.as_ref().map(|choice| choice.began));
+                let limit = wait_limit.saturating_mul(REPORT_TIMEOUT_FACTOR);
                 since.is_none_or(|since| now.saturating_sub(since) < limit)
             }
-            Some(view) => view.absent_for < heartbeat_timeout || quorate_for < TIMEOUT_MIN,
+            Some(view) => view.absent_for < wait_limit || quorate_for < TIMEOUT_MIN,
             None => false,
         })
     }
 
     /// Has the holders read their shards back, since damage that the scrub has not reached yet
     /// would otherwise show only halfway through loading. It also fills their page caches.
-    fn verify(
-        &mut self,
-        now: Now,
-        cluster_view: &ClusterView,
-        checkpoint: &Checkpoint,
-    ) -> Prospect {
+    fn verify(&mut self, now: Now, cluster: &ClusterView, checkpoint: &Checkpoint) -> Availability {
         let step = checkpoint.step;
-        let Some(inquiry) = self.inquiry.as_mut().filter(|_| cluster_view.loading != Some(step))
-        else {
-            return Prospect::Usable;
+        let Some(choice) = self.choice.as_mut().filter(|_| cluster.loading != Some(step)) else {
+            return Availability::Usable;
         };
-        if inquiry.verified.insert(step) {
+        if choice.verified.insert(step) {
             let holders = checkpoint.shards.iter();
             let holders: BTreeSet<_> = holders
-                .flat_map(|placed| self.stock.holders(cluster_view, &placed.shard))
+                .flat_map(|placed| self.inventories.holders(cluster, &placed.shard))
                 .collect();
             holders.into_iter().for_each(|host| self.jobs.assign(now, host, Job::Verify(step)));
         }
@@ -227,10 +219,10 @@ impl CheckpointManager {
         let reading = self.jobs.iter().filter(|(_, job)| **job == Job::Verify(step));
         let reading: BTreeSet<_> = reading.map(|(host, _)| host).collect();
         let in_doubt = checkpoint.shards.iter().any(|placed| {
-            let holders = self.stock.sources(cluster_view, &placed.shard);
+            let holders = self.inventories.sources(cluster, &placed.shard);
             !holders.is_empty() && holders.iter().all(|host| reading.contains(host))
         });
-        if in_doubt { Prospect::Undecided } else { Prospect::Usable }
+        if in_doubt { Availability::Undecided } else { Availability::Usable }
     }
 
     pub(super) fn on_downloaded(&mut self, now: Now, id: ShardId, outcome: &Outcome) {
@@ -255,13 +247,17 @@ impl CheckpointManager {
     /// because the restore may have wanted its sound shards.
     pub(super) fn tidy_after_restore(
         &mut self,
-        cluster_view: &ClusterView,
-        orders: &mut Vec<Order>,
+        cluster: &ClusterView,
+        actions: &mut Vec<CheckpointAction>,
     ) {
-        if !self.is_restoring(cluster_view) {
-            let free =
-                |host| Order::Tell(host, CheckpointCommand::StorageTask(StorageTask::FreeMemory));
-            orders.extend(self.stock.take_in_memory().into_iter().map(free));
+        if !self.is_restoring(cluster) {
+            let free = |host| {
+                CheckpointAction::Tell(
+                    host,
+                    CheckpointCommand::StorageTask(StorageTask::FreeMemory),
+                )
+            };
+            actions.extend(self.inventories.take_in_memory().into_iter().map(free));
             self.store_down_since = None;
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
             for ShardId { step, .. } in std::mem::take(&mut self.damaged_in_store) {
@@ -271,6 +267,6 @@ impl CheckpointManager {
     }
 }
 
-fn replay_time(cluster_view: &ClusterView, from: Step, to: Step) -> Duration {
-    cluster_view.step_time.saturating_mul((to.0 - from.0).try_into().unwrap_or(u32::MAX))
+fn replay_time(cluster: &ClusterView, from: Step, to: Step) -> Duration {
+    cluster.step_time.saturating_mul((to.0 - from.0).try_into().unwrap_or(u32::MAX))
 }

@@ -10,7 +10,7 @@ pub const KEPT_PER_TIER: usize = 2;
 
 /// What retention needs to know about one checkpoint in a tier.
 #[derive(Clone, Copy, Debug)]
-pub struct Candidate {
+pub struct TierEntry {
     pub step: Step,
     /// A restore could read every shard from this tier now.
     pub is_readable: bool,
@@ -19,8 +19,8 @@ pub struct Candidate {
 }
 
 /// The checkpoints that have [`KEPT_PER_TIER`] newer readable ones, and are not in use.
-pub fn expired(tier: &[Candidate]) -> Vec<Step> {
-    let is_replaced = |old: &Candidate| {
+pub fn expired(tier: &[TierEntry]) -> Vec<Step> {
+    let is_replaced = |old: &TierEntry| {
         tier.iter().filter(|new| new.step > old.step && new.is_readable).count() >= KEPT_PER_TIER
     };
     tier.iter().filter(|old| is_replaced(old) && !old.is_in_use).map(|old| old.step).collect()
@@ -32,7 +32,7 @@ mod tests {
 
     /// One letter for each checkpoint, from step 0 on: readable, unreadable, or in use.
     fn expired_of(tier: &str) -> Vec<u64> {
-        let candidate = |(step, letter)| Candidate {
+        let candidate = |(step, letter)| TierEntry {
             step: Step(step),
             is_readable: letter != '?',
             is_in_use: letter == 'u',

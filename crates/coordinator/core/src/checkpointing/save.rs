@@ -11,8 +11,8 @@ use spareline_protocol::{
     CheckpointCommand, Chunk, Digest, HostId, Incarnation, Job, Now, Rank, Shard, ShardId, Step,
 };
 
-use super::{CheckpointManager, ClusterView, HostView, Order, spread::Distance};
-use crate::run_state::{CatalogEntry, Placed, Tier};
+use super::{CheckpointAction, CheckpointManager, ClusterView, HostView, spread::Separation};
+use crate::run_state::{CatalogEntry, PlacedShard, Tier};
 
 /// Below this, a chunk costs more in files and messages than spreading it saves.
 const CHUNK_BYTES_MIN: u64 = 256 << 10;
@@ -26,7 +26,7 @@ const STUCK_GRACES: u32 = 30;
 
 pub struct Save {
     pub step: Step,
-    pieces: Vec<Piece>,
+    pieces: Vec<PendingShard>,
     began: Now,
     half_took: Option<Duration>,
     digests: Option<Vec<Digest>>,
@@ -34,40 +34,40 @@ pub struct Save {
     late: bool,
 }
 
-struct Piece {
+struct PendingShard {
     id: ShardId,
     writer: HostId,
     incarnation: Incarnation,
     shard: Option<Shard>,
     /// What has gone wrong with the writer's disk since, if only between two looks.
-    setback: Option<&'static str>,
+    disk_error: Option<&'static str>,
 }
 
 enum Progress {
     Waiting,
-    Complete(Vec<Placed>),
+    Complete(Vec<PlacedShard>),
     Torn(String),
 }
 
 impl Save {
-    pub fn on_setback(&mut self, host: HostId, what: &'static str) {
+    pub fn on_disk_error(&mut self, host: HostId, what: &'static str) {
         let own = self.pieces.iter_mut().filter(|piece| piece.writer == host);
-        own.for_each(|piece| piece.setback = Some(what));
+        own.for_each(|piece| piece.disk_error = Some(what));
     }
 
     /// The order that a host may have missed while it had no session.
-    pub fn checkpoint_command_of(&self, host: HostId) -> Option<CheckpointCommand> {
+    pub fn command_for(&self, host: HostId) -> Option<CheckpointCommand> {
         let piece = self.pieces.iter().find(|piece| piece.writer == host && piece.shard.is_none());
         piece.map(|piece| CheckpointCommand::Save(piece.id))
     }
 }
 
-fn interval_of(cluster_view: &ClusterView, step: Step) -> Option<u64> {
-    step.0.checked_div(cluster_view.spec.checkpoint_every_steps)
+fn interval_of(cluster: &ClusterView, step: Step) -> Option<u64> {
+    step.0.checked_div(cluster.spec.checkpoint_every_steps)
 }
 
 /// A bit that flipped between a host's vote and its snapshot shows here.
-fn check(shards: &[Placed], logged: &[Digest]) -> Result<(), String> {
+fn check(shards: &[PlacedShard], logged: &[Digest]) -> Result<(), String> {
     for lane in shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank) {
         let rank = lane[0].shard.id.rank;
         let sum: Digest = lane.iter().map(|placed| placed.shard.digest).sum();
@@ -83,35 +83,33 @@ impl CheckpointManager {
     pub(super) fn begin_save(
         &mut self,
         now: Now,
-        cluster_view: &ClusterView,
-        orders: &mut Vec<Order>,
+        cluster: &ClusterView,
+        actions: &mut Vec<CheckpointAction>,
     ) {
-        let step = cluster_view.position;
-        if self.is_restoring(cluster_view) {
+        let step = cluster.position;
+        if self.is_restoring(cluster) {
             return;
         }
         if std::mem::take(&mut self.save_requested) {
             self.wanted = Some(step);
         }
-        let is_listed =
-            cluster_view.catalog.get(step).is_some() && !self.out_of_reach.contains(&step);
+        let is_listed = cluster.catalog.get(step).is_some() && !self.unavailable.contains(&step);
         let taken = is_listed || self.is_saving(step);
         // A replay from far back passes steps whose digests the log has let go of. A save of one
         // could never be checked, and would keep every later save waiting.
-        let is_checkable =
-            (cluster_view.digests)(step).or((cluster_view.digests)(step.previous())).is_some();
+        let is_checkable = (cluster.digests)(step).or((cluster.digests)(step.previous())).is_some();
         if taken
             || !is_checkable
-            || !self.is_save_due(cluster_view)
+            || !self.is_save_due(cluster)
             || self.saves.iter().any(|save| !save.late)
         {
             return;
         }
-        if !cluster_view.has_two_disks() {
+        if !cluster.has_two_disks() {
             self.save_trouble = Some("a checkpoint needs two hosts; add a spare".into());
             return;
         }
-        let pieces = match self.choose_writers(now, cluster_view) {
+        let pieces = match self.choose_writers(now, cluster) {
             Ok(pieces) => pieces,
             Err(rank) => {
                 self.save_trouble = Some(format!("no host of {rank} can save a checkpoint"));
@@ -124,8 +122,10 @@ impl CheckpointManager {
             // If every save is slow, one must in the end be left to finish.
             self.saves_overtaken += 1;
         }
-        orders.extend(
-            pieces.iter().map(|piece| Order::Tell(piece.writer, CheckpointCommand::Save(piece.id))),
+        actions.extend(
+            pieces.iter().map(|piece| {
+                CheckpointAction::Tell(piece.writer, CheckpointCommand::Save(piece.id))
+            }),
         );
         let (half_took, digests) = (None, None);
         self.saves.push(Save { step, pieces, began: now, half_took, digests, late: false });
@@ -136,61 +136,61 @@ impl CheckpointManager {
     }
 
     /// Saves fall on multiples of the interval. One that tore leaves the next step due.
-    fn is_save_due(&self, cluster_view: &ClusterView) -> bool {
-        let complete = cluster_view.catalog.iter().map(|checkpoint| checkpoint.step);
+    fn is_save_due(&self, cluster: &ClusterView) -> bool {
+        let complete = cluster.catalog.iter().map(|checkpoint| checkpoint.step);
         let last = complete
-            .filter(|step| !self.out_of_reach.contains(step))
+            .filter(|step| !self.unavailable.contains(step))
             .chain(self.proposals.completing())
-            .filter(|&step| step <= cluster_view.position)
+            .filter(|&step| step <= cluster.position)
             .max()
             .unwrap_or_default();
         // Another run may clear away the checkpoint that this one began from.
-        let first = cluster_view.spec.origin.as_ref().map(|_| Step(1));
+        let first = cluster.spec.origin.as_ref().map(|_| Step(1));
         self.wanted
             .into_iter()
             .chain(first)
-            .any(|wanted| last < wanted && wanted <= cluster_view.position)
-            || interval_of(cluster_view, cluster_view.position) > interval_of(cluster_view, last)
+            .any(|wanted| last < wanted && wanted <= cluster.position)
+            || interval_of(cluster, cluster.position) > interval_of(cluster, last)
     }
 
     /// Cuts each slice among the hosts that have it, or names a lane that has nobody.
-    fn choose_writers(&self, now: Now, cluster_view: &ClusterView) -> Result<Vec<Piece>, Rank> {
-        let mut lanes = vec![Vec::new(); cluster_view.spec.hosts_per_group as usize];
-        for (host, view) in cluster_view.living() {
+    fn choose_writers(&self, now: Now, cluster: &ClusterView) -> Result<Vec<PendingShard>, Rank> {
+        let mut lanes = vec![Vec::new(); cluster.spec.hosts_per_group as usize];
+        for (host, view) in cluster.living() {
             if let Some(lane) = view.slot.and_then(|slot| lanes.get_mut(slot.rank.index()))
                 && view.current
-                && self.stock.can_write(host)
+                && self.inventories.can_write(host)
             {
                 lane.push((host, view.peer.incarnation));
             }
         }
         let slice_bytes =
-            cluster_view.parameters.saturating_mul(BYTES_PER_PARAMETER) / lanes.len() as u64;
+            cluster.parameters.saturating_mul(BYTES_PER_PARAMETER) / lanes.len() as u64;
         let chunks_max = slice_bytes.div_ceil(CHUNK_BYTES_MIN).max(1) as usize;
         let mut pieces = Vec::new();
-        for (rank, mut lane) in cluster_view.spec.ranks().zip(lanes) {
-            let is_sound = |&(host, _): &(HostId, _)| !self.stock.is_quarantined(now, host);
+        for (rank, mut lane) in cluster.spec.ranks().zip(lanes) {
+            let is_sound = |&(host, _): &(HostId, _)| !self.inventories.is_quarantined(now, host);
             if lane.iter().any(is_sound) {
                 lane.retain(is_sound);
             }
             let of = lane.len().min(chunks_max);
             // When few are needed, different lanes and steps call on different groups.
-            let turn = (cluster_view.position.0 as usize).wrapping_add(rank.index() * of);
+            let turn = (cluster.position.0 as usize).wrapping_add(rank.index() * of);
             let first = turn.checked_rem(lane.len()).ok_or(rank)?;
             lane.rotate_left(first);
             pieces.extend((0..of as u32).zip(lane).map(|(index, (writer, incarnation))| {
                 let chunk = Chunk { index, of: of as u32 };
-                let id = ShardId { step: cluster_view.position, rank, chunk };
-                Piece { id, writer, incarnation, shard: None, setback: None }
+                let id = ShardId { step: cluster.position, rank, chunk };
+                PendingShard { id, writer, incarnation, shard: None, disk_error: None }
             }));
         }
         Ok(pieces)
     }
 
-    pub(super) fn tend_saves(&mut self, now: Now, cluster_view: &ClusterView) {
+    pub(super) fn advance_saves(&mut self, now: Now, cluster: &ClusterView) {
         for mut save in std::mem::take(&mut self.saves) {
             let step = save.step;
-            match self.advance(now, cluster_view, &mut save) {
+            match self.advance(now, cluster, &mut save) {
                 Progress::Waiting => self.saves.push(save),
                 Progress::Torn(why) => {
                     self.save_trouble = Some(format!("the save of step {step} failed: {why}"));
@@ -198,8 +198,8 @@ impl CheckpointManager {
                 }
                 // The step was saved before. Unless this save wrote the same files again, the
                 // earlier checkpoint gives way, now that there is one to replace it.
-                Progress::Complete(_) if let Some(listed) = cluster_view.catalog.get(step) => {
-                    if !listed.in_store && !self.is_on_live_disks(cluster_view, listed) {
+                Progress::Complete(_) if let Some(listed) = cluster.catalog.get(step) => {
+                    if !listed.in_store && !self.is_on_live_disks(cluster, listed) {
                         self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
                         self.saves.push(save);
                     }
@@ -213,34 +213,31 @@ impl CheckpointManager {
         }
     }
 
-    fn advance(&mut self, now: Now, cluster_view: &ClusterView, save: &mut Save) -> Progress {
-        save.digests =
-            save.digests.take().or_else(|| (cluster_view.digests)(save.step).map(Vec::from));
-        let distance = Distance::of(cluster_view);
+    fn advance(&mut self, now: Now, cluster: &ClusterView, save: &mut Save) -> Progress {
+        save.digests = save.digests.take().or_else(|| (cluster.digests)(save.step).map(Vec::from));
+        let separation = Separation::of(cluster);
         let copying = self.copying();
         let (mut placed, mut awaited) = (Vec::new(), Vec::new());
         for piece in &mut save.pieces {
             // A file of this name from a torn attempt may be replaced, so look each time.
-            piece.shard = self.stock.find(piece.writer, piece.id).or(piece.shard);
+            piece.shard = self.inventories.find(piece.writer, piece.id).or(piece.shard);
             let holders =
-                piece.shard.map_or(Vec::new(), |shard| self.stock.holders(cluster_view, &shard));
+                piece.shard.map_or(Vec::new(), |shard| self.inventories.holders(cluster, &shard));
             let Some(shard) = piece.shard.filter(|_| !holders.is_empty()) else {
-                if let Some(why) = self.why_hopeless(cluster_view, piece) {
+                if let Some(why) = self.why_failed(cluster, piece) {
                     return Progress::Torn(format!("a host of {} {why}", piece.id.rank));
                 }
                 awaited.push(piece.writer);
                 continue;
             };
-            if let Some(holders) = distance.pair(cluster_view, &holders) {
-                placed.push(Placed { shard, holders });
+            if let Some(holders) = separation.pair(cluster, &holders) {
+                placed.push(PlacedShard { shard, holders });
             } else if let Some(&copier) = copying.get(&shard) {
                 awaited.push(copier);
-            } else if cluster_view.host(piece.writer).and_then(HostView::rank)
-                != Some(piece.id.rank)
-            {
+            } else if cluster.host(piece.writer).and_then(HostView::rank) != Some(piece.id.rank) {
                 // The copy could now go to the rank that the shard was written in.
                 return Progress::Torn(format!("a host of {} left its rank", piece.id.rank));
-            } else if !self.copy(now, cluster_view, distance, shard, &holders) {
+            } else if !self.copy(now, cluster, separation, shard, &holders) {
                 self.save_trouble = Some(format!(
                     "no host in another domain and rank can take a second copy of {}",
                     shard.id.rank
@@ -248,9 +245,9 @@ impl CheckpointManager {
             }
         }
         if placed.len() < save.pieces.len() {
-            self.judge_pace(now, save, placed.len(), &awaited);
+            self.check_lateness(now, save, placed.len(), &awaited);
             let unwritten = save.pieces.iter().any(|piece| piece.shard.is_none());
-            if save.late && unwritten && cluster_view.paused && save.step == cluster_view.position {
+            if save.late && unwritten && cluster.paused && save.step == cluster.position {
                 // No later step is coming to try again with.
                 self.saves_overtaken += 1;
                 return Progress::Torn("a host is too slow".into());
@@ -264,15 +261,15 @@ impl CheckpointManager {
         }
     }
 
-    fn why_hopeless(&self, cluster_view: &ClusterView, piece: &Piece) -> Option<&'static str> {
-        let view = cluster_view.host(piece.writer).filter(|view| view.alive);
+    fn why_failed(&self, cluster: &ClusterView, piece: &PendingShard) -> Option<&'static str> {
+        let view = cluster.host(piece.writer).filter(|view| view.alive);
         if view.is_none_or(|view| view.peer.incarnation != piece.incarnation) {
             Some("went away")
         } else if view.is_some_and(|view| view.unsaved == Some(piece.id.step)) {
             Some("no longer had that state")
-        } else if piece.setback.is_some() {
-            piece.setback
-        } else if piece.shard.is_some() && self.stock.has_reported(piece.writer) {
+        } else if piece.disk_error.is_some() {
+            piece.disk_error
+        } else if piece.shard.is_some() && self.inventories.has_reported(piece.writer) {
             Some("lost its shard")
         } else {
             None
@@ -280,7 +277,7 @@ impl CheckpointManager {
     }
 
     /// Slowness is judged against the other hosts, so that there is no timeout to tune.
-    fn judge_pace(&mut self, now: Now, save: &mut Save, safe_count: usize, awaited: &[HostId]) {
+    fn check_lateness(&mut self, now: Now, save: &mut Save, safe_count: usize, awaited: &[HostId]) {
         let elapsed = now.saturating_sub(save.began);
         if save.half_took.is_none() && safe_count * 2 >= save.pieces.len() {
             save.half_took = Some(elapsed);
@@ -292,7 +289,7 @@ impl CheckpointManager {
         }
         save.late = true;
         if save.half_took.is_some() {
-            awaited.iter().for_each(|&host| self.stock.bench(now, host));
+            awaited.iter().for_each(|&host| self.inventories.quarantine(now, host));
             // A copy can be made elsewhere; only a snapshot cannot be taken again.
             self.jobs.cancel(
                 |_, job| matches!(job, Job::Copy(source) if source.shard.id.step == save.step),

@@ -4,27 +4,27 @@ use std::collections::VecDeque;
 
 use spareline_protocol::{HostId, Now};
 
-use super::{ClusterView, stock::Stock};
+use super::{ClusterView, inventories::Inventories};
 
 /// How far apart this cluster can keep two copies. It goes by every host that ever joined, so
 /// that an outage delays a checkpoint and does not weaken it.
 #[derive(Clone, Copy)]
-pub struct Distance {
+pub struct Separation {
     domains: bool,
     ranks: bool,
 }
 
-impl Distance {
-    pub fn of(cluster_view: &ClusterView) -> Self {
+impl Separation {
+    pub fn of(cluster: &ClusterView) -> Self {
         Self {
-            domains: cluster_view.hosts.windows(2).any(|pair| pair[0].domain != pair[1].domain),
-            ranks: cluster_view.spec.hosts_per_group > 1,
+            domains: cluster.hosts.windows(2).any(|pair| pair[0].domain != pair[1].domain),
+            ranks: cluster.spec.hosts_per_group > 1,
         }
     }
 
     /// The hosts of a domain fail together, and a restore is needed just when those of a rank have.
-    fn is_between(self, cluster_view: &ClusterView, one: HostId, other: HostId) -> bool {
-        let (Some(a), Some(b)) = (cluster_view.host(one), cluster_view.host(other)) else {
+    fn is_between(self, cluster: &ClusterView, one: HostId, other: HostId) -> bool {
+        let (Some(a), Some(b)) = (cluster.host(one), cluster.host(other)) else {
             return false;
         };
         let same_rank = a.rank().is_some() && a.rank() == b.rank();
@@ -32,23 +32,23 @@ impl Distance {
     }
 
     /// Those of `holders` that make a shard safe, if any do.
-    pub fn pair(self, cluster_view: &ClusterView, holders: &[HostId]) -> Option<Vec<HostId>> {
+    pub fn pair(self, cluster: &ClusterView, holders: &[HostId]) -> Option<Vec<HostId>> {
         #[cfg(feature = "sabotage")]
         if crate::sabotage::Safeguard::SecondCopy.is_removed() {
             return holders.first().map(|&only| vec![only]);
         }
         let mut pairs = holders.iter().flat_map(|&a| holders.iter().map(move |&b| [a, b]));
-        pairs.find(|&[a, b]| self.is_between(cluster_view, a, b)).map(Vec::from)
+        pairs.find(|&[a, b]| self.is_between(cluster, a, b)).map(Vec::from)
     }
 }
 
 /// Hands out copies in turn, so that every disk gets about as many.
 #[derive(Default)]
-pub struct Rota {
+pub struct RoundRobin {
     queue: VecDeque<HostId>,
 }
 
-impl Rota {
+impl RoundRobin {
     /// The host that has waited longest among those far enough from one of `holders`.
     ///
     /// A spare comes after the assigned hosts, since it may yet take the rank of the other copy.
@@ -56,25 +56,25 @@ impl Rota {
     pub fn next(
         &mut self,
         now: Now,
-        cluster_view: &ClusterView,
-        stock: &Stock,
-        distance: Distance,
+        cluster: &ClusterView,
+        inventories: &Inventories,
+        separation: Separation,
         holders: &[HostId],
     ) -> Option<HostId> {
         self.queue
-            .extend((self.queue.len()..cluster_view.hosts.len()).map(|index| HostId(index as u32)));
+            .extend((self.queue.len()..cluster.hosts.len()).map(|index| HostId(index as u32)));
         let fits = |host: HostId| {
-            cluster_view.is_alive(host)
-                && holders.iter().any(|&holder| distance.is_between(cluster_view, holder, host))
+            cluster.is_alive(host)
+                && holders.iter().any(|&holder| separation.is_between(cluster, holder, host))
                 && !holders.contains(&host)
-                && stock.has_reported(host)
-                && stock.can_write(host)
+                && inventories.has_reported(host)
+                && inventories.can_write(host)
         };
-        let is_assigned = |host| cluster_view.host(host).is_some_and(|view| view.slot.is_some());
+        let is_assigned = |host| cluster.host(host).is_some_and(|view| view.slot.is_some());
         let mut best = None;
         let mut passed = Vec::new();
         while let Some(host) = self.queue.pop_front() {
-            let drawbacks = (stock.is_quarantined(now, host), !is_assigned(host));
+            let drawbacks = (inventories.is_quarantined(now, host), !is_assigned(host));
             if fits(host) && best.is_none_or(|(least, _)| drawbacks < least) {
                 best = Some((drawbacks, host));
             }
@@ -86,7 +86,7 @@ impl Rota {
         let chosen = best.map(|(_, host)| host);
         // Those who were merely too near keep their turn. The others would clog the front.
         for host in passed.into_iter().rev() {
-            if Some(host) != chosen && cluster_view.is_alive(host) && is_assigned(host) {
+            if Some(host) != chosen && cluster.is_alive(host) && is_assigned(host) {
                 self.queue.push_front(host);
             } else {
                 self.queue.push_back(host);

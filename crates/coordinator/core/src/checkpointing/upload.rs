@@ -9,7 +9,7 @@ use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, Refusal, ShardId, 
 
 use super::{
     CheckpointManager, ClusterView,
-    retention::{self, Candidate},
+    retention::{self, TierEntry},
 };
 use crate::run_state::{CatalogEntry, Checkpoint, Tier};
 
@@ -56,38 +56,37 @@ impl StoreHealth {
 }
 
 impl CheckpointManager {
-    pub(super) fn tend_upload(&mut self, now: Now, cluster_view: &ClusterView) {
-        if cluster_view.spec.store.is_none()
-            || self.is_reading_back(cluster_view)
-            || !self.store.may_try(now)
+    pub(super) fn advance_upload(&mut self, now: Now, cluster: &ClusterView) {
+        if cluster.spec.store.is_none() || self.is_reading_back(cluster) || !self.store.may_try(now)
         {
             return;
         }
-        self.retire_from_store(now, cluster_view);
-        let Some(checkpoint) = self.choose_upload(cluster_view) else { return };
+        self.retire_from_store(now, cluster);
+        let Some(checkpoint) = self.choose_upload(cluster) else { return };
         let Some(upload) = &self.upload else { return };
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| shard.id).collect();
         let unsent = checkpoint.shards.iter().map(|placed| placed.shard);
         let unsent: Vec<_> = unsent.filter(|shard| !upload.sent.contains(&shard.id)).collect();
         if unsent.is_empty() {
             if !self.jobs.iter().any(|(_, job)| matches!(job, Job::Publish { .. })) {
-                let manifest = Box::new(manifest(cluster_view, checkpoint));
+                let manifest = Box::new(manifest(cluster, checkpoint));
                 let retired =
-                    cluster_view.catalog.retired().filter(|id| id.step == manifest.step).collect();
-                self.run_errand(now, cluster_view, Job::Publish { manifest, retired });
+                    cluster.catalog.retired().filter(|id| id.step == manifest.step).collect();
+                self.assign_store_job(now, cluster, Job::Publish { manifest, retired });
             }
             return;
         }
-        let ready = |shard: &_| self.stock.is_held(cluster_view, shard);
+        let ready = |shard: &_| self.inventories.is_held(cluster, shard);
         let waiting: Vec<_> = unsent
             .into_iter()
             .filter(|shard| !moving.contains(&shard.id) && ready(shard))
             .collect();
-        let (count, bytes_per_s) = self.jobs.allowance(cluster_view, &waiting);
+        let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
         for shard in waiting.into_iter().take(count) {
-            let load =
-                |&host: &HostId| (self.stock.is_quarantined(now, host), self.jobs.count_on(host));
-            let mut holders = self.stock.holders(cluster_view, &shard);
+            let load = |&host: &HostId| {
+                (self.inventories.is_quarantined(now, host), self.jobs.count_on(host))
+            };
+            let mut holders = self.inventories.holders(cluster, &shard);
             let first = self.store.failure_count % holders.len();
             holders.rotate_left(first);
             if let Some(host) = holders.into_iter().min_by_key(load) {
@@ -100,29 +99,29 @@ impl CheckpointManager {
     ///
     /// A queue would fall ever further behind a slow store, and always dropping the old upload
     /// for the new would never finish one.
-    fn choose_upload<'a>(&mut self, cluster_view: &ClusterView<'a>) -> Option<&'a Checkpoint> {
+    fn choose_upload<'a>(&mut self, cluster: &ClusterView<'a>) -> Option<&'a Checkpoint> {
         if self.proposals.is_publishing() {
             return None;
         }
-        let newest_durable = cluster_view.catalog.newest_in(Tier::Store);
+        let newest_durable = cluster.catalog.newest_in(Tier::Store);
         let is_candidate = |checkpoint: &&Checkpoint| {
             Some(checkpoint.step) > newest_durable
                 && !self.occupied.contains(&checkpoint.step)
                 && !self.proposals.is_retiring(checkpoint.step, Tier::Disks)
         };
-        let mut candidates = cluster_view.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
+        let mut candidates = cluster.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
         let begun = self.upload.as_ref().and_then(|upload| {
-            let checkpoint = cluster_view.catalog.get(upload.step).filter(is_candidate)?;
+            let checkpoint = cluster.catalog.get(upload.step).filter(is_candidate)?;
             let mut unsent =
                 checkpoint.shards.iter().filter(|p| !upload.sent.contains(&p.shard.id));
-            let can_finish = unsent.all(|placed| self.stock.is_held(cluster_view, &placed.shard));
+            let can_finish = unsent.all(|placed| self.inventories.is_held(cluster, &placed.shard));
             let under_way = !upload.sent.is_empty() || self.jobs.transfers().next().is_some();
             Some((checkpoint, can_finish && under_way))
         });
         let chosen = match begun {
             Some((checkpoint, true)) => Some(checkpoint),
             _ => candidates
-                .find(|checkpoint| self.is_on_live_disks(cluster_view, checkpoint))
+                .find(|checkpoint| self.is_on_live_disks(cluster, checkpoint))
                 .filter(|newest| begun.is_none_or(|(begun, _)| newest.step > begun.step))
                 .or(begun.map(|(checkpoint, _)| checkpoint)),
         };
@@ -179,9 +178,9 @@ impl CheckpointManager {
         self.upload = None;
     }
 
-    fn retire_from_store(&mut self, now: Now, cluster_view: &ClusterView) {
-        let keep = cluster_view.catalog.steps_in(Tier::Store);
-        let candidate = |&step| Candidate {
+    fn retire_from_store(&mut self, now: Now, cluster: &ClusterView) {
+        let keep = cluster.catalog.steps_in(Tier::Store);
+        let candidate = |&step| TierEntry {
             step,
             is_readable: true,
             is_in_use: self.last_loaded == Some(step),
@@ -192,37 +191,37 @@ impl CheckpointManager {
         let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
         // The sweep does not wait for pending entries: with frequent saves, there always are some.
         if keep != self.swept && !sweeping {
-            self.run_errand(
+            self.assign_store_job(
                 now,
-                cluster_view,
-                Job::Sweep { keep, retired: cluster_view.catalog.retired().collect() },
+                cluster,
+                Job::Sweep { keep, retired: cluster.catalog.retired().collect() },
             );
         }
     }
 
     /// Gives a job that needs only the store to some live host.
-    fn run_errand(&mut self, now: Now, cluster_view: &ClusterView, job: Job) {
-        let able = cluster_view.living().map(|(host, _)| host);
-        let able: Vec<_> = able.filter(|&host| self.stock.has_reported(host)).collect();
+    fn assign_store_job(&mut self, now: Now, cluster: &ClusterView, job: Job) {
+        let able = cluster.living().map(|(host, _)| host);
+        let able: Vec<_> = able.filter(|&host| self.inventories.has_reported(host)).collect();
         if let Some(turn) = self.store.failure_count.checked_rem(able.len()) {
             self.jobs.assign(now, able[turn], job);
         }
     }
 }
 
-fn manifest(cluster_view: &ClusterView, checkpoint: &Checkpoint) -> Manifest {
+fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manifest {
     Manifest {
-        run: cluster_view.run,
-        run_name: cluster_view.spec.name.clone(),
-        origin: cluster_view.spec.origin.clone(),
+        run: cluster.run,
+        run_name: cluster.spec.name.clone(),
+        origin: cluster.spec.origin.clone(),
         log_id: checkpoint.log_id,
         step: checkpoint.step,
         saved_in_term: checkpoint.term,
-        seed: cluster_view.spec.seed,
-        groups: cluster_view.spec.groups,
-        ranks: cluster_view.spec.hosts_per_group,
-        parameters: cluster_view.parameters,
+        seed: cluster.spec.seed,
+        groups: cluster.spec.groups,
+        ranks: cluster.spec.hosts_per_group,
+        parameters: cluster.parameters,
         shards: checkpoint.shards.iter().map(|placed| placed.shard).collect(),
-        step_log: (cluster_view.step_log)(checkpoint.step),
+        step_log: (cluster.step_log)(checkpoint.step),
     }
 }

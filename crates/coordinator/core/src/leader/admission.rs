@@ -40,7 +40,7 @@ impl Leader {
             return;
         }
         self.callers.insert((link, incarnation));
-        if let Some(host) = run_state.assignments().incarnated(incarnation) {
+        if let Some(host) = run_state.assignments().by_incarnation(incarnation) {
             self.welcome(now, run_state, host, link, *hello);
         } else if hello.model.is_none() {
             self.tell_at(link, incarnation, Notice::Refused(forgotten(&hello)));
@@ -68,7 +68,7 @@ impl Leader {
                 self.lobby.remove(&caller);
             }
             let session =
-                run_state.assignments().incarnated(caller).map(|host| &mut self.sessions[host]);
+                run_state.assignments().by_incarnation(caller).map(|host| &mut self.sessions[host]);
             if let Some(session) = session.filter(|session| session.link == Some(link)) {
                 session.link = None;
                 // A relay's death says nothing about its group, who will call in themselves.
@@ -96,14 +96,15 @@ impl Leader {
     /// Whether hosts are streaming in. Those that still wait for room hear no leader, and a
     /// change of leader would not help them.
     pub(crate) fn is_receiving(&self, run_state: &RunState) -> bool {
-        run_state.is_gathering()
+        run_state.is_starting_up()
             && self.recovery.has_arrivals(self.now(), &run_state.spec().timeouts)
     }
 
     /// How many to admit now. In a crowd, those who are in must be assigned and move behind their
     /// relays first, or their heartbeats leave the leader no time to assign anyone.
     fn room(&self, now: Now, run_state: &RunState) -> usize {
-        if self.lobby.is_empty() || !(run_state.is_gathering() && run_state.spec().uses_relays()) {
+        if self.lobby.is_empty() || !(run_state.is_starting_up() && run_state.spec().uses_relays())
+        {
             return JOINS_PER_ENTRY_MAX;
         }
         let is_in_the_door =
@@ -259,7 +260,7 @@ impl Leader {
             let was_drained = record.draining || self.sessions[host].report.leaving;
             let ending =
                 run_state.last_ending().filter(|_| !was_drained || run_state.ending().is_some());
-            self.tell(run_state, host, Notice::End(ending.cloned().unwrap_or(Ending::Relieved)));
+            self.tell(run_state, host, Notice::End(ending.cloned().unwrap_or(Ending::Drained)));
         }
     }
 

@@ -18,7 +18,7 @@ impl Leader {
         if self.sessions[host].link.is_none() || role == Role::Dismissed {
             return;
         }
-        let slot = role.place();
+        let slot = role.target_slot();
         let assignment = Some((role, slot.map_or(0, |slot| assignments.group_version(slot.group))));
         if std::mem::replace(&mut self.sessions[host].told_assignment, assignment) != assignment {
             self.tell(run_state, host, Notice::Assignment(assignments.assignment(host)));
@@ -49,8 +49,9 @@ impl Leader {
     /// Returns whether there was anything to tell.
     fn tell_lane(&mut self, run_state: &RunState, host: HostId) -> bool {
         let (assignments, session) = (run_state.assignments(), &mut self.sessions[host]);
-        let place = assignments.host(host).role.place().filter(|_| session.link.is_some());
-        let Some(Slot { rank, .. }) = place else { return false };
+        let target_slot =
+            assignments.host(host).role.target_slot().filter(|_| session.link.is_some());
+        let Some(Slot { rank, .. }) = target_slot else { return false };
         let version = assignments.lane_version(rank);
         let is_news = std::mem::replace(&mut session.told_lane, version) != version;
         if is_news {
@@ -68,7 +69,7 @@ fn relay_of(run_state: &RunState, host: HostId) -> Option<Peer> {
         Role::Assigned { slot, .. } => slot.group,
         // It is about to be assigned, and would have to move again.
         Role::Spare
-            if run_state.is_gathering() && record.placement_hint != PlacementHint::Spare =>
+            if run_state.is_starting_up() && record.placement_hint != PlacementHint::Spare =>
         {
             return None;
         }

@@ -70,7 +70,7 @@ impl View<'_> {
     pub(super) fn copy(&self, host: HostId) -> Option<Rank> {
         let held = self.holding(host).filter(|held| held.reach >= self.run_state.position())?;
         let role = self.run_state.assignments().host(host).role;
-        let is_kept = role.place().map_or(role == Role::Spare, |slot| slot.rank == held.rank);
+        let is_kept = role.target_slot().map_or(role == Role::Spare, |slot| slot.rank == held.rank);
         is_kept.then_some(held.rank)
     }
 }

@@ -160,7 +160,7 @@ impl Leader {
         let digests = settled_digests(view);
         if let Some(digests) = digests.clone().filter(|_| run_state.steps().digests(step).is_none())
         {
-            return Some(Entry::Seal { step, digests });
+            return Some(Entry::LogDigests { step, digests });
         }
         if run_state.phase() != Phase::Stopping {
             return is_everyone_leaving(view).then_some(stop);
@@ -168,7 +168,7 @@ impl Leader {
         // A script that has run to its end expects to find the final state in its model, even if
         // that takes a restore. An operator's stop waits for nothing but the save.
         let view = self.sessions.view(now, run_state);
-        let is_arriving = run_state.is_gathering() && self.recovery.participants(view).is_none();
+        let is_arriving = run_state.is_starting_up() && self.recovery.participants(view).is_none();
         if !is_asked_to_stop && (is_arriving || digests.is_none()) {
             return None;
         }
@@ -180,10 +180,9 @@ impl Leader {
         let can_save = digests.is_some() && staying.nth(1).is_some();
         let heartbeat_timeout =
             if can_save { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
-        let is_saved =
-            self.with_cluster_view(now, run_state, |checkpoint_manager, cluster_view| {
-                checkpoint_manager.is_saved(cluster_view)
-            });
+        let is_saved = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
+            checkpoint_manager.is_saved(cluster)
+        });
         let is_over = is_saved || waited > heartbeat_timeout + self.sessions.timing.step.get() * 2;
         let ending = if run_state.is_finishing() { Ending::Finished } else { Ending::Stopped };
         is_over.then_some(Entry::End(ending(step)))
@@ -199,8 +198,8 @@ impl Leader {
         if !is_wanted || !view.has_hands_for_quorum() {
             return None;
         }
-        let step = self.with_cluster_view(now, run_state, |checkpoint_manager, cluster_view| {
-            checkpoint_manager.choose_restore(now, cluster_view)
+        let step = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
+            checkpoint_manager.choose_restore(now, cluster)
         })?;
         if is_loading && step >= run_state.position() {
             None
@@ -216,7 +215,7 @@ impl Leader {
         let staffing = Staffing {
             view,
             suspicions,
-            gathering: self.recovery.is_gathering(view),
+            starting_up: self.recovery.is_starting_up(view),
             expects_returns: self.recovery.expects_returns(now),
         };
         let mut membership = unchanged(run_state);

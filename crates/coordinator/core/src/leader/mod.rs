@@ -38,7 +38,7 @@ pub use self::{
     sessions::{LinkId, Presence, Session, View},
 };
 use crate::{
-    checkpointing::{CheckpointManager, ClusterView, HostView, Order},
+    checkpointing::{CheckpointAction, CheckpointManager, ClusterView, HostView},
     run_state::{Change, Entry, Phase, Role, RunState},
 };
 
@@ -163,7 +163,7 @@ impl Leader {
             (all.iter().all(|it| !it.closed || it.link.is_none()), "a closed host has no link"),
             (callers.all(|it| self.callers.contains(&it)), "a link that closes is noticed"),
             (
-                self.lobby.keys().all(|&it| assignments.incarnated(it).is_none()),
+                self.lobby.keys().all(|&it| assignments.by_incarnation(it).is_none()),
                 "no host joins twice",
             ),
             (self.ballot.fits(run_state), "only the participants vote, and each is counted once"),
@@ -209,17 +209,16 @@ impl Leader {
         let (now, is_hurried) = (self.now(), std::mem::take(&mut self.is_hurried));
         self.wake_at = Now::MAX;
         if std::mem::take(&mut self.has_announced_step) {
-            let orders =
-                self.with_cluster_view(now, run_state, |checkpoint_manager, cluster_view| {
-                    checkpoint_manager.on_step(now, cluster_view)
-                });
-            self.relay(run_state, orders);
+            let actions = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
+                checkpoint_manager.on_step(now, cluster)
+            });
+            self.send_checkpoint_actions(run_state, actions);
         }
         if self.clock >= self.beat_at {
             let timing = &mut self.sessions.timing;
             self.beat_at = self.clock + timing.beat_gap(link_count);
             timing.update(now, &run_state.spec().timeouts, link_count);
-            self.actions.push(Action::Broadcast(Down::Beat {
+            self.actions.push(Action::Broadcast(Down::Heartbeat {
                 heartbeat_timeout: timing.heartbeat_timeout,
             }));
             self.call_out(now, run_state);
@@ -256,11 +255,10 @@ impl Leader {
     fn poll(&mut self, now: Now, run_state: &RunState) -> Now {
         if self.clock >= self.poll_at {
             self.poll_at = self.clock + WAKE_GAP_MIN + self.walk_gap();
-            let orders =
-                self.with_cluster_view(now, run_state, |checkpoint_manager, cluster_view| {
-                    checkpoint_manager.poll(now, cluster_view)
-                });
-            self.relay(run_state, orders);
+            let actions = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
+                checkpoint_manager.poll(now, cluster)
+            });
+            self.send_checkpoint_actions(run_state, actions);
             self.start_rendezvous(now, run_state);
         }
         self.poll_at
@@ -348,7 +346,7 @@ impl Leader {
         }
     }
 
-    fn with_cluster_view<T>(
+    fn with_cluster<T>(
         &mut self,
         now: Now,
         run_state: &RunState,
@@ -361,16 +359,18 @@ impl Leader {
                 peer: record.peer,
                 domain: record.domain,
                 slot,
-                relieves: record.role.place().filter(|_| slot.is_none()),
+                replaces: record.role.target_slot().filter(|_| slot.is_none()),
                 state_rank: view.holding(host).map(|held| held.rank),
                 alive: view.is_alive(host) && record.role != Role::Dismissed,
                 absent_for: view.session(host).silent_for(now),
                 current: is_working || slot.is_some() && view.is_current(host),
                 unsaved: view.session(host).report.unsaved,
-                needs_state: record.role.place().is_some() && !is_working && !view.has_copy(host),
+                needs_state: record.role.target_slot().is_some()
+                    && !is_working
+                    && !view.has_copy(host),
             }
         });
-        let cluster_view = ClusterView {
+        let cluster = ClusterView {
             spec: run_state.spec(),
             run: run_state.run(),
             parameters: self.built.parameters(run_state),
@@ -385,16 +385,16 @@ impl Leader {
             digests: &|step| run_state.steps().digests(step),
             step_log: &|step| run_state.steps().spans_until(step).to_vec(),
         };
-        look(&mut self.checkpoint_manager, &cluster_view)
+        look(&mut self.checkpoint_manager, &cluster)
     }
 
-    fn relay(&mut self, run_state: &RunState, orders: Vec<Order>) {
-        for order in orders {
-            match order {
-                Order::Tell(host, checkpoint_command) => {
-                    self.tell(run_state, host, Notice::CheckpointCommand(checkpoint_command))
+    fn send_checkpoint_actions(&mut self, run_state: &RunState, actions: Vec<CheckpointAction>) {
+        for action in actions {
+            match action {
+                CheckpointAction::Tell(host, command) => {
+                    self.tell(run_state, host, Notice::CheckpointCommand(command))
                 }
-                Order::Propose(entry) => {
+                CheckpointAction::Propose(entry) => {
                     self.actions.push(Action::Propose(Box::new(Entry::Catalog(entry))))
                 }
             }

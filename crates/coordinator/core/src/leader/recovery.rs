@@ -24,7 +24,7 @@ pub(super) struct Recovery {
 impl Recovery {
     pub fn new(now: Now, run_state: &RunState) -> Self {
         // The first hosts to come back from an outage may well have brought on this election.
-        let is_paused = !run_state.phase().is_working() && !run_state.is_gathering();
+        let is_paused = !run_state.phase().is_working() && !run_state.is_starting_up();
         let returns = is_paused.then(|| now..now + run_state.spec().timeouts.outage_return);
         Self { arrival_at: now, start_up: None, ready_count: 0, lost_since: None, returns }
     }
@@ -69,8 +69,8 @@ impl Recovery {
     }
 
     /// Whether a run that is being started should wait for more hosts before it fills empty slots.
-    pub fn is_gathering(&self, view: View) -> bool {
-        view.run_state.is_gathering()
+    pub fn is_starting_up(&self, view: View) -> bool {
+        view.run_state.is_starting_up()
             && (self.has_arrivals(view.now, view.timeouts()) || !view.has_hands_for_quorum())
     }
 
@@ -81,7 +81,7 @@ impl Recovery {
     /// The groups that a paused run can go on with, once it is no use waiting for more.
     pub fn participants(&self, view: View) -> Option<GroupSet> {
         let (spec, ready) = (view.run_state.spec(), ready_groups(view));
-        let wait = match (view.run_state.is_gathering(), view.run_state.is_loading()) {
+        let wait = match (view.run_state.is_starting_up(), view.run_state.is_loading()) {
             _ if ready.len() == spec.groups as usize => Duration::ZERO,
             (true, _) => self.start_wait(&spec.timeouts),
             // A replay takes twice as long if one group misses it.
@@ -135,7 +135,9 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
     };
     let hopes = assignments.hosts().filter(|&(host, _)| may_have_copy(host));
     let hopes: BTreeSet<_> = hopes
-        .filter_map(|(host, record)| record.role.place().map(|slot| slot.rank).or(view.copy(host)))
+        .filter_map(|(host, record)| {
+            record.role.target_slot().map(|slot| slot.rank).or(view.copy(host))
+        })
         .collect();
     view.run_state.spec().ranks().find(|rank| !hopes.contains(rank))
 }

@@ -22,7 +22,7 @@ impl Leader {
         request: Request,
     ) {
         let now = self.now();
-        let host = run_state.assignments().incarnated(from);
+        let host = run_state.assignments().by_incarnation(from);
         let view = self.sessions.view(now, run_state);
         let was_silent = |host| view.session(host).silent_for(now) > view.heartbeat_timeout;
         if host.is_some_and(was_silent) && view.is_paused() {

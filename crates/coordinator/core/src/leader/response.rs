@@ -129,7 +129,7 @@ pub(super) fn evict(view: View, membership: &mut Membership, fault: Fault) {
         return;
     }
     let record = view.run_state.assignments().host(fault.host);
-    match (record.slot(), record.role.place()) {
+    match (record.slot(), record.role.target_slot()) {
         (Some(slot), _) => membership.participants.remove(slot.group),
         (None, relieved) => membership.replacements.extend(relieved.map(|slot| (slot, None))),
     }

@@ -155,8 +155,11 @@ impl<'a> View<'a> {
     pub(super) fn activity(&self, host: HostId) -> Activity {
         let (assignments, activity) =
             (self.run_state.assignments(), self.session(host).report.activity);
-        let version =
-            assignments.host(host).role.place().map_or(0, |it| assignments.group_version(it.group));
+        let version = assignments
+            .host(host)
+            .role
+            .target_slot()
+            .map_or(0, |it| assignments.group_version(it.group));
         if activity.group_version == version { activity } else { Activity::default() }
     }
 
@@ -218,13 +221,14 @@ impl<'a> View<'a> {
 
     /// The state that the host holds for the slot that it has, or is replacement for.
     pub fn assigned_holding(&self, host: HostId) -> Option<Holding> {
-        let slot = self.run_state.assignments().host(host).role.place()?;
+        let slot = self.run_state.assignments().host(host).role.target_slot()?;
         self.holding(host).filter(|holding| holding.rank == slot.rank)
     }
 
     /// Whether the host has a [copy](Self::copy) for the slot that it has, or is replacement for.
     pub fn has_copy(&self, host: HostId) -> bool {
-        self.run_state.assignments().host(host).role.place().is_some() && self.copy(host).is_some()
+        self.run_state.assignments().host(host).role.target_slot().is_some()
+            && self.copy(host).is_some()
     }
 
     pub fn is_current(&self, host: HostId) -> bool {

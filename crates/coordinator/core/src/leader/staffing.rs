@@ -11,7 +11,7 @@ use super::{
     response::replacement_timeout,
 };
 use crate::{
-    placement::{Floor, Health, Move, Occupant, Spare},
+    placement::{Health, Layout, Move, Occupant, Spare},
     run_state::{Cause, HostRecord, Membership, Phase, Role},
 };
 
@@ -33,7 +33,7 @@ fn keep_the_best(spares: &mut Vec<Spare>, needed: usize) {
 pub(super) struct Staffing<'a> {
     pub view: View<'a>,
     pub suspicions: &'a [Suspicion],
-    pub gathering: bool,
+    pub starting_up: bool,
     pub expects_returns: bool,
 }
 
@@ -56,9 +56,9 @@ impl Staffing<'_> {
         // One kind of change an entry, so that none of them can undo another.
         let mut copies = Copies::of(view);
         if !self.review_replacements(&copies, membership) {
-            let floor = self.floor(&copies);
+            let layout = self.layout(&copies);
             if !is_whole {
-                membership.moves = self.sparing(&mut copies, floor.fill());
+                membership.moves = self.sparing(&mut copies, layout.fill());
                 // A replacement was chosen for the slot's former holder, and that one's domain.
                 let refilled = membership.moves.iter().map(|to| to.slot);
                 let is_studied =
@@ -69,7 +69,7 @@ impl Staffing<'_> {
             }
             // A run that stops needs every disk for its last save.
             if membership.moves.is_empty() && run_state.phase() != Phase::Stopping {
-                self.see_off(&floor, &leavers, &mut copies, membership);
+                self.see_off(&layout, &leavers, &mut copies, membership);
             }
         }
         let Membership { moves, replacements, dismissed, .. } = membership;
@@ -123,7 +123,7 @@ impl Staffing<'_> {
     /// Finds replacements for hosts that may have to go, and lets go of those that are not needed.
     fn see_off(
         &self,
-        floor: &Floor,
+        layout: &Layout,
         leavers: &[HostId],
         copies: &mut Copies,
         membership: &mut Membership,
@@ -135,7 +135,7 @@ impl Staffing<'_> {
             let slot = assignments.host(host).slot();
             if let Some(slot) = slot
                 && !assignments.replacements().contains_key(&slot)
-                && let Some(replacement) = floor.replacement(slot)
+                && let Some(replacement) = layout.replacement(slot)
                 && copies.release(replacement, Some(slot.rank))
             {
                 membership.replacements.push((slot, Some(replacement)));
@@ -164,7 +164,7 @@ impl Staffing<'_> {
             || (view.is_alive(host) && !view.has_copy(host))
     }
 
-    fn floor(&self, copies: &Copies) -> Floor<'_> {
+    fn layout(&self, copies: &Copies) -> Layout<'_> {
         let (view, run_state) = (self.view, self.view.run_state);
         let (spec, assignments) = (run_state.spec(), run_state.assignments());
         let assigned = || assignments.hosts().filter(|(_, record)| record.slot().is_some());
@@ -173,7 +173,7 @@ impl Staffing<'_> {
         let occupant = |slot: Slot| {
             let host = assignments.holder(slot)?;
             let health = match self.health(host, slot, grace) {
-                Health::Failed if !self.is_dispensable(copies, host, slot.rank) => Health::Doubtful,
+                Health::Failed if !self.is_dispensable(copies, host, slot.rank) => Health::Suspect,
                 health => health,
             };
             Some(Occupant { host, domain: assignments.host(host).domain, health })
@@ -208,13 +208,13 @@ impl Staffing<'_> {
             record.placement_hint != PlacementHint::Any
                 && record.slot().map(PlacementHint::Slot) != Some(record.placement_hint)
         };
-        let gathering = self.gathering && (spec.borrow_spares || !assigned().any(is_displaced));
-        Floor {
+        let starting_up = self.starting_up && (spec.borrow_spares || !assigned().any(is_displaced));
+        Layout {
             spec,
             assigned_slots,
             spares,
             training: run_state.participants().clone(),
-            gathering,
+            starting_up,
         }
     }
 
@@ -240,18 +240,18 @@ impl Staffing<'_> {
         let grace = if is_muted { grace * 3 } else { grace };
         let is_stuck = |it: &Suspicion| it.fault.host == host && it.is_lasting();
         match view.presence(host) {
-            _ if self.is_working(slot) => Health::Sound,
+            _ if self.is_working(slot) => Health::Healthy,
             // A connection that an outage has worn out may deliver its backlog and then close.
-            Presence::Closed | Presence::Silent if self.expects_returns => Health::Doubtful,
+            Presence::Closed | Presence::Silent if self.expects_returns => Health::Suspect,
             Presence::Closed => Health::Failed,
             Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
-            Presence::Silent | Presence::Awaited => Health::Doubtful,
+            Presence::Silent | Presence::Awaited => Health::Suspect,
             // Without a spare, even an unfit host gets another chance once it is off the bench.
             Presence::Alive if is_unfit() && view.now < view.quarantined_until(host) + grace => {
                 Health::Failed
             }
             Presence::Alive if self.suspicions.iter().any(is_stuck) => Health::Failed,
-            Presence::Alive => Health::Sound,
+            Presence::Alive => Health::Healthy,
         }
     }
 }

@@ -4,32 +4,32 @@ use std::collections::BTreeSet;
 
 use spareline_protocol::{GroupSet, HostId, Rank};
 
+use super::blocks::{Broken, Opening};
 use super::pool::Pool;
-use super::survey::{Broken, Opening};
-use super::{Floor, Move, assign};
+use super::{Layout, Move, assign};
 
-pub(super) fn fill(floor: &Floor, broken: Vec<Broken>) -> Vec<Move> {
+pub(super) fn fill(layout: &Layout, broken: Vec<Broken>) -> Vec<Move> {
     let (settled, unsettled) = broken.split_at(broken.partition_point(|group| !group.unsettled));
-    let ranks = floor.spec.hosts_per_group as usize;
-    let hosts = floor.spares.len() + settled.iter().map(|group| ranks - group.open).sum::<usize>();
+    let ranks = layout.spec.hosts_per_group as usize;
+    let hosts = layout.spares.len() + settled.iter().map(|group| ranks - group.open).sum::<usize>();
     let (chosen, given_up) = settled.split_at(settled.len().min(hosts / ranks));
 
     // Spares go to a group that is in doubt only once no other group can use them.
     let needed: usize = chosen.iter().map(|group| group.open).sum();
-    let mut surplus = floor.spares.len().saturating_sub(needed);
+    let mut surplus = layout.spares.len().saturating_sub(needed);
     let affordable = unsettled.iter().take_while(|group| {
         surplus.checked_sub(group.open).inspect(|&rest| surplus = rest).is_some()
     });
     let mut open: Vec<_> =
-        chosen.iter().chain(affordable).flat_map(|group| floor.openings(group.group)).collect();
+        chosen.iter().chain(affordable).flat_map(|group| layout.openings(group.group)).collect();
     if open.is_empty() {
         return Vec::new();
     }
 
-    let mut pool = Pool::new(floor.spares.iter().map(Into::into));
-    let mut salvage = Salvage::new(floor, given_up);
+    let mut pool = Pool::new(layout.spares.iter().map(Into::into));
+    let mut salvage = Salvage::new(layout, given_up);
     let mut moves = Vec::new();
-    let mut endangered = endangered_lanes(floor, given_up);
+    let mut endangered = endangered_lanes(layout, given_up);
     assign(&mut open, &mut moves, |&Opening { slot, .. }| {
         endangered.take(&slot.rank)?;
         salvage.take(slot.rank).or_else(|| pool.take_holder(slot.rank, None))
@@ -38,7 +38,7 @@ pub(super) fn fill(floor: &Floor, broken: Vec<Broken>) -> Vec<Move> {
     assign(&mut open, &mut moves, |open| pool.take_holder(open.slot.rank, Some(open.home?)));
     assign(&mut open, &mut moves, |open| pool.take_from(open.home?));
     assign(&mut open, &mut moves, |open| pool.take_holder(open.slot.rank, None));
-    take_loans(floor, &mut pool, &mut open, &mut moves);
+    take_loans(layout, &mut pool, &mut open, &mut moves);
     assign(&mut open, &mut moves, |open| salvage.take(open.slot.rank));
     let mut others = salvage.lanes.into_iter().flatten();
     assign(&mut open, &mut moves, |_| others.next());
@@ -47,27 +47,26 @@ pub(super) fn fill(floor: &Floor, broken: Vec<Broken>) -> Vec<Move> {
 }
 
 /// Borrows spares. A block that has lost all its hosts is kept to as few domains as it can be.
-fn take_loans(floor: &Floor, pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Move>) {
-    let mut unassigned_source = None;
+fn take_loans(layout: &Layout, pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Move>) {
+    let mut last_loan = None;
     assign(open, moves, |open| {
-        let block = floor.block_of(open.slot);
-        let again = unassigned_source.filter(|&(lent_to, _)| lent_to == block);
+        let block = layout.block_of(open.slot);
+        let again = last_loan.filter(|&(lent_to, _)| lent_to == block);
         if let Some(host) = again.and_then(|(_, domain)| pool.take_from(domain)) {
             return Some(host);
         }
         let (host, domain) = pool.take_borrowed()?;
-        unassigned_source =
-            floor.slots(block).all(|slot| floor.is_open(slot)).then_some((block, domain));
+        last_loan = layout.slots(block).all(|slot| layout.is_open(slot)).then_some((block, domain));
         Some(host)
     });
 }
 
 /// The lanes whose state may live only in spares and in the groups that are given up. One such
 /// host must be assigned in its own lane before the others are free to change rank.
-fn endangered_lanes(floor: &Floor, given_up: &[Broken]) -> BTreeSet<Rank> {
+fn endangered_lanes(layout: &Layout, given_up: &[Broken]) -> BTreeSet<Rank> {
     let given_up: GroupSet = given_up.iter().map(|group| group.group).collect();
-    let stays = |slot| floor.sound(slot).is_some() && !given_up.contains(slot.group);
-    floor.spec.ranks().filter(|&rank| !floor.spec.lane(rank).any(stays)).collect()
+    let stays = |slot| layout.healthy(slot).is_some() && !given_up.contains(slot.group);
+    layout.spec.ranks().filter(|&rank| !layout.spec.lane(rank).any(stays)).collect()
 }
 
 /// The sound hosts of the groups that cannot be completed, by rank.
@@ -77,10 +76,10 @@ struct Salvage {
 }
 
 impl Salvage {
-    fn new(floor: &Floor, given_up: &[Broken]) -> Self {
-        let mut lanes = vec![Vec::new(); floor.spec.hosts_per_group as usize];
-        for slot in given_up.iter().flat_map(|group| floor.spec.members(group.group)) {
-            lanes[slot.rank.index()].extend(floor.sound(slot).map(|assigned| assigned.host));
+    fn new(layout: &Layout, given_up: &[Broken]) -> Self {
+        let mut lanes = vec![Vec::new(); layout.spec.hosts_per_group as usize];
+        for slot in given_up.iter().flat_map(|group| layout.spec.members(group.group)) {
+            lanes[slot.rank.index()].extend(layout.healthy(slot).map(|assigned| assigned.host));
         }
         Self { lanes }
     }

@@ -8,11 +8,11 @@
 //! of such a group. So every move is paid for by one more whole group, and none can be undone
 //! without a new fault.
 
+mod blocks;
 mod borrow;
-mod gather;
+mod initial;
 mod pool;
 mod repack;
-mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +21,7 @@ use spareline_protocol::{DomainId, GroupSet, HostId, PlacementHint, Rank, RunSpe
 use self::pool::Pool;
 
 /// The hosts of a run as placement sees them.
-pub struct Floor<'a> {
+pub struct Layout<'a> {
     pub spec: &'a RunSpec,
     /// By [`RunSpec::slot_index`].
     pub assigned_slots: Vec<Option<Occupant>>,
@@ -31,7 +31,7 @@ pub struct Floor<'a> {
     pub training: GroupSet,
     /// The run is still gathering its hosts for the first time: placement hints count, and a vacant slot
     /// waits for a host of its own domain instead of borrowing.
-    pub gathering: bool,
+    pub starting_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,9 +43,9 @@ pub struct Occupant {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
-    Sound,
+    Healthy,
     /// It may yet come back: neither replace it nor move it.
-    Doubtful,
+    Suspect,
     /// Replace it if possible.
     Failed,
 }
@@ -68,7 +68,7 @@ pub struct Move {
     pub slot: Slot,
 }
 
-impl Floor<'_> {
+impl Layout<'_> {
     /// The moves that complete as many groups as possible, to be made in order.
     ///
     /// Spares that could not complete a group stay idle, ready for a fault that they can mend.
@@ -76,8 +76,8 @@ impl Floor<'_> {
         let broken = self.broken_groups();
         if broken.is_empty() {
             Vec::new()
-        } else if self.gathering {
-            gather::fill(self, &broken)
+        } else if self.starting_up {
+            initial::fill(self, &broken)
         } else if self.spec.borrow_spares {
             borrow::fill(self, broken)
         } else {
@@ -103,9 +103,9 @@ impl Floor<'_> {
 
 /// Offers each open slot to `find`, and keeps those for which it has no host.
 fn assign(
-    open: &mut Vec<survey::Opening>,
+    open: &mut Vec<blocks::Opening>,
     moves: &mut Vec<Move>,
-    mut find: impl FnMut(&survey::Opening) -> Option<HostId>,
+    mut find: impl FnMut(&blocks::Opening) -> Option<HostId>,
 ) {
     open.retain(|opening| {
         let found = find(opening);

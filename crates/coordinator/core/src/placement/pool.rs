@@ -50,7 +50,7 @@ impl Pool {
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort();
         let mut start = 0;
-        let shelve = |same: &[Candidate]| {
+        let to_pool = |same: &[Candidate]| {
             start += same.len();
             DomainPool {
                 domain: same[0].domain,
@@ -58,7 +58,7 @@ impl Pool {
                 left: same.len(),
             }
         };
-        let domain_pools = candidates.chunk_by(|a, b| a.domain == b.domain).map(shelve).collect();
+        let domain_pools = candidates.chunk_by(|a, b| a.domain == b.domain).map(to_pool).collect();
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for (index, candidate) in candidates.iter().enumerate() {
             if let Some(rank) = candidate.holds {
@@ -75,7 +75,7 @@ impl Pool {
     }
 
     /// How many hosts each domain has left, in the order of the domains.
-    pub fn stock(&self) -> impl Iterator<Item = (DomainId, usize)> {
+    pub fn counts_by_domain(&self) -> impl Iterator<Item = (DomainId, usize)> {
         self.domain_pools.iter().map(|domain_pool| (domain_pool.domain, domain_pool.left))
     }
 

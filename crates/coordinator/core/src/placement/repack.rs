@@ -12,24 +12,31 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{DomainId, GroupId, Slot};
 
+use super::blocks::{Block, Broken, Opening};
 use super::pool::{Candidate, Pool};
-use super::survey::{Block, Broken, Opening};
-use super::{Floor, Move, assign};
+use super::{Layout, Move, assign};
 
-pub(super) fn fill(floor: &Floor, mut broken: Vec<Broken>) -> Vec<Move> {
-    let mut pool = Pool::new(floor.spares.iter().map(Into::into));
+pub(super) fn fill(layout: &Layout, mut broken: Vec<Broken>) -> Vec<Move> {
+    let mut pool = Pool::new(layout.spares.iter().map(Into::into));
     let mut moves = Vec::new();
-    broken.retain(|group| !mend(floor, group.group, &mut pool, &mut moves) && !group.unsettled);
-    let repacked = repack(floor, broken.iter().map(|group| group.group).collect(), &pool);
-    if keeps_every_lane(floor, &repacked) {
+    broken.retain(|group| {
+        !complete_from_home(layout, group.group, &mut pool, &mut moves) && !group.unsettled
+    });
+    let repacked = repack(layout, broken.iter().map(|group| group.group).collect(), &pool);
+    if keeps_every_lane(layout, &repacked) {
         moves.extend(repacked);
     }
     moves
 }
 
 /// Completes a group with the spares of its own domains, if there are enough.
-fn mend(floor: &Floor, group: GroupId, pool: &mut Pool, moves: &mut Vec<Move>) -> bool {
-    let mut open: Vec<_> = floor.openings(group).collect();
+fn complete_from_home(
+    layout: &Layout,
+    group: GroupId,
+    pool: &mut Pool,
+    moves: &mut Vec<Move>,
+) -> bool {
+    let mut open: Vec<_> = layout.openings(group).collect();
     let mut wanted = BTreeMap::<_, usize>::new();
     for opening in &open {
         *wanted.entry(opening.home).or_default() += 1;
@@ -47,37 +54,37 @@ fn assign_from_home(pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Mo
     assert!(open.is_empty(), "a domain is chosen only if it has the hosts");
 }
 
-fn repack(floor: &Floor, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move> {
+fn repack(layout: &Layout, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move> {
     let blocks = |groups: &[GroupId], whole: bool| -> Vec<Block> {
-        let all = groups.iter().flat_map(|&group| floor.blocks(group));
-        all.filter(|&block| floor.is_whole(block) == whole).collect()
+        let all = groups.iter().flat_map(|&group| layout.blocks(group));
+        all.filter(|&block| layout.is_whole(block) == whole).collect()
     };
     if groups.is_empty() {
         return Vec::new();
     }
-    let loose = blocks(&groups, false).into_iter().flat_map(|block| floor.slots(block));
-    let mut pool = Pool::new(spares.rest().chain(loose.filter_map(|slot| unassign(floor, slot))));
+    let loose = blocks(&groups, false).into_iter().flat_map(|block| layout.slots(block));
+    let mut pool = Pool::new(spares.rest().chain(loose.filter_map(|slot| unassign(layout, slot))));
     // How many blocks each domain could form from its spares and the hosts of broken blocks.
-    let mut capacity: BTreeMap<DomainId, usize> = (pool.stock())
-        .map(|(domain, hosts)| (domain, hosts / floor.block_size()))
+    let mut capacity: BTreeMap<DomainId, usize> = (pool.counts_by_domain())
+        .map(|(domain, hosts)| (domain, hosts / layout.block_size()))
         .filter(|&(_, blocks)| blocks > 0)
         .collect();
     let supply = blocks(&groups, true).len() + capacity.values().sum::<usize>();
 
     groups.sort_by_cached_key(|&group| blocks(&[group], false).len());
-    let (chosen, given_up) = groups.split_at(groups.len().min(supply / floor.blocks_per_group()));
+    let (chosen, given_up) = groups.split_at(groups.len().min(supply / layout.blocks_per_group()));
     let (mut gaps, mut salvage) = (blocks(chosen, false), blocks(given_up, true));
 
     // From the cheapest to the dearest: most hosts stay, all keep their state, all resync.
     let (mut rebuilt, mut moves) = (Vec::new(), Vec::new());
     gaps.retain(|&gap| {
-        let home = floor.home(gap).filter(|&home| claim(&mut capacity, home));
+        let home = layout.home(gap).filter(|&home| claim(&mut capacity, home));
         rebuilt.extend(home.map(|home| (gap, home)));
         home.is_none()
     });
     gaps.retain(|&gap| {
         let twin = salvage.iter().rposition(|block| block.position == gap.position);
-        twin.map(|twin| moves.extend(shift(floor, salvage.remove(twin), gap))).is_none()
+        twin.map(|twin| moves.extend(shift(layout, salvage.remove(twin), gap))).is_none()
     });
     let mut roomy = capacity.into_iter().flat_map(|(domain, n)| std::iter::repeat_n(domain, n));
     for gap in gaps {
@@ -85,15 +92,15 @@ fn repack(floor: &Floor, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move> {
             rebuilt.push((gap, domain));
         } else {
             let block = salvage.pop().expect("groups are chosen by the blocks that there are");
-            moves.extend(shift(floor, block, gap));
+            moves.extend(shift(layout, block, gap));
         }
     }
-    rebuild(floor, &rebuilt, &mut pool, &mut moves);
+    rebuild(layout, &rebuilt, &mut pool, &mut moves);
     moves
 }
 
-fn unassign(floor: &Floor, slot: Slot) -> Option<Candidate> {
-    let assigned = floor.sound(slot)?;
+fn unassign(layout: &Layout, slot: Slot) -> Option<Candidate> {
+    let assigned = layout.healthy(slot)?;
     let (host, domain) = (assigned.host, assigned.domain);
     Some(Candidate { domain, assigned: true, failure_count: 0, holds: Some(slot.rank), host })
 }
@@ -103,17 +110,17 @@ fn claim(capacity: &mut BTreeMap<DomainId, usize>, domain: DomainId) -> bool {
 }
 
 /// Moves a whole block.
-fn shift(floor: &Floor, from: Block, to: Block) -> impl Iterator<Item = Move> {
-    let hosts = floor.slots(from).filter_map(|slot| floor.occupant(slot));
-    hosts.zip(floor.slots(to)).map(|(assigned, slot)| Move { host: assigned.host, slot })
+fn shift(layout: &Layout, from: Block, to: Block) -> impl Iterator<Item = Move> {
+    let hosts = layout.slots(from).filter_map(|slot| layout.occupant(slot));
+    hosts.zip(layout.slots(to)).map(|(assigned, slot)| Move { host: assigned.host, slot })
 }
 
 /// Fills each block from its domain. Hosts that are in the right place already stay.
-fn rebuild(floor: &Floor, blocks: &[(Block, DomainId)], pool: &mut Pool, moves: &mut Vec<Move>) {
+fn rebuild(layout: &Layout, blocks: &[(Block, DomainId)], pool: &mut Pool, moves: &mut Vec<Move>) {
     let mut open = Vec::new();
     for &(block, domain) in blocks {
-        for slot in floor.slots(block) {
-            let stays = floor.sound(slot).filter(|assigned| assigned.domain == domain).and_then(
+        for slot in layout.slots(block) {
+            let stays = layout.healthy(slot).filter(|assigned| assigned.domain == domain).and_then(
                 |assigned| pool.take_holder_if(slot.rank, |holder| holder.host == assigned.host),
             );
             if stays.is_none() {
@@ -126,16 +133,16 @@ fn rebuild(floor: &Floor, blocks: &[(Block, DomainId)], pool: &mut Pool, moves: 
 
 /// Whether each lane keeps a host that it has now. Waiting for a repair beats forcing a restore,
 /// unless a restore is due anyway.
-fn keeps_every_lane(floor: &Floor, moves: &[Move]) -> bool {
-    let spec = floor.spec;
+fn keeps_every_lane(layout: &Layout, moves: &[Move]) -> bool {
+    let spec = layout.spec;
     let new_rank: BTreeMap<_, _> = moves.iter().map(|to| (to.host, to.slot.rank)).collect();
     let refilled: BTreeSet<_> = moves.iter().map(|to| to.slot).collect();
-    let restore_due = spec.ranks().any(|rank| spec.lane(rank).all(|slot| floor.is_open(slot)));
+    let restore_due = spec.ranks().any(|rank| spec.lane(rank).all(|slot| layout.is_open(slot)));
     spec.ranks().all(|rank| {
-        let mut sound =
-            spec.lane(rank).filter_map(|slot| Some((slot, floor.sound(slot)?.host))).peekable();
-        sound.peek().is_none()
-            || sound.any(|(slot, host)| match new_rank.get(&host) {
+        let mut healthy =
+            spec.lane(rank).filter_map(|slot| Some((slot, layout.healthy(slot)?.host))).peekable();
+        healthy.peek().is_none()
+            || healthy.any(|(slot, host)| match new_rank.get(&host) {
                 Some(&new_rank) => new_rank == rank,
                 None => restore_due || !refilled.contains(&slot),
             })

@@ -18,75 +18,75 @@ fn spare(host: u32, domain: u32) -> Spare {
     Spare { host, domain, placement_hint: PlacementHint::Any, holds: None, failure_count: 0 }
 }
 
-fn empty(spec: &RunSpec, spares: Vec<Spare>, gathering: bool) -> Floor<'_> {
+fn empty(spec: &RunSpec, spares: Vec<Spare>, starting_up: bool) -> Layout<'_> {
     let assigned_slots = vec![None; spec.slot_count()];
-    Floor { spec, assigned_slots, spares, training: GroupSet::default(), gathering }
+    Layout { spec, assigned_slots, spares, training: GroupSet::default(), starting_up }
 }
 
 /// Host i has slot i, and each block is a domain. Groups without a failed host train.
-fn running<'a>(spec: &'a RunSpec, failed: &[&str], spares: Vec<Spare>) -> Floor<'a> {
-    let mut floor = empty(spec, spares, false);
-    floor.training = spec.group_ids().collect();
+fn running<'a>(spec: &'a RunSpec, failed: &[&str], spares: Vec<Spare>) -> Layout<'a> {
+    let mut layout = empty(spec, spares, false);
+    layout.training = spec.group_ids().collect();
     for (i, at) in (0..).zip(spec.slots()) {
-        let mut health = Health::Sound;
+        let mut health = Health::Healthy;
         if failed.iter().any(|&text| slot(text) == at) {
             health = Health::Failed;
-            floor.training.remove(at.group);
+            layout.training.remove(at.group);
         }
         let (host, domain) = (HostId(i), DomainId(i / spec.hosts_per_domain));
-        floor.assigned_slots[i as usize] = Some(Occupant { host, domain, health });
+        layout.assigned_slots[i as usize] = Some(Occupant { host, domain, health });
     }
-    floor
+    layout
 }
 
-fn told(floor: &Floor) -> Vec<String> {
-    let mut moves = floor.fill();
+fn told(layout: &Layout) -> Vec<String> {
+    let mut moves = layout.fill();
     moves.sort_by_key(|to| to.slot);
     moves.iter().map(|to| format!("{} {}", to.host, to.slot)).collect()
 }
 
-fn apply(floor: &mut Floor, moves: &[Move]) {
-    let mut idle: BTreeMap<_, _> = floor.spares.iter().map(|&spare| (spare.host, spare)).collect();
+fn apply(layout: &mut Layout, moves: &[Move]) {
+    let mut idle: BTreeMap<_, _> = layout.spares.iter().map(|&spare| (spare.host, spare)).collect();
     for &Move { host, slot } in moves {
         let domain = idle.remove(&host).map(|spare| spare.domain).unwrap_or_else(|| {
-            let assignment = floor
+            let fill_block = layout
                 .assigned_slots
                 .iter_mut()
-                .find(|assignment| assignment.is_some_and(|s| s.host == host));
-            let assigned = assignment.unwrap().take().unwrap();
-            assert_eq!(assigned.health, Health::Sound, "only sound hosts move");
+                .find(|fill_block| fill_block.is_some_and(|s| s.host == host));
+            let assigned = fill_block.unwrap().take().unwrap();
+            assert_eq!(assigned.health, Health::Healthy, "only sound hosts move");
             assigned.domain
         });
-        let assignment = &mut floor.assigned_slots[floor.spec.slot_index(slot)];
-        let former = assignment.replace(Occupant { host, domain, health: Health::Sound });
+        let fill_block = &mut layout.assigned_slots[layout.spec.slot_index(slot)];
+        let former = fill_block.replace(Occupant { host, domain, health: Health::Healthy });
         if let Some(former) = former.filter(|former| former.health != Health::Failed) {
-            assert_eq!(former.health, Health::Sound, "a doubtful host keeps its slot");
+            assert_eq!(former.health, Health::Healthy, "a doubtful host keeps its slot");
             let freed = Spare { holds: Some(slot.rank), ..spare(former.host.0, former.domain.0) };
             idle.insert(former.host, freed);
         }
     }
-    floor.spares = idle.into_values().collect();
+    layout.spares = idle.into_values().collect();
 }
 
 /// Fills until nothing moves, and says how many calls had moves.
-fn settle(floor: &mut Floor) -> usize {
-    for calls in 0..=floor.spec.groups as usize + 1 {
-        let moves = floor.fill();
+fn settle(layout: &mut Layout) -> usize {
+    for calls in 0..=layout.spec.groups as usize + 1 {
+        let moves = layout.fill();
         if moves.is_empty() {
             return calls;
         }
-        apply(floor, &moves);
+        apply(layout, &moves);
     }
     panic!("placement does not come to rest");
 }
 
-fn whole_groups(floor: &Floor) -> usize {
-    let whole = |&group: &GroupId| floor.spec.members(group).all(|slot| !floor.is_open(slot));
-    floor.spec.group_ids().filter(whole).count()
+fn whole_groups(layout: &Layout) -> usize {
+    let whole = |&group: &GroupId| layout.spec.members(group).all(|slot| !layout.is_open(slot));
+    layout.spec.group_ids().filter(whole).count()
 }
 
-fn blocks_keep_to_one_domain(floor: &Floor) -> bool {
-    floor.assigned_slots.chunks(floor.block_size()).all(|block| {
+fn blocks_keep_to_one_domain(layout: &Layout) -> bool {
+    layout.assigned_slots.chunks(layout.block_size()).all(|block| {
         let live = block.iter().flatten().filter(|assigned| assigned.health != Health::Failed);
         live.map(|assigned| assigned.domain).collect::<BTreeSet<_>>().len() <= 1
     })
@@ -95,8 +95,8 @@ fn blocks_keep_to_one_domain(floor: &Floor) -> bool {
 #[test]
 fn a_loan_never_takes_a_spare_that_its_own_domain_needs() {
     let spec = spec(3, 2, 2, true);
-    let floor = running(&spec, &["g0r0", "g1r0"], vec![spare(10, 1), spare(11, 2)]);
-    assert_eq!(told(&floor), ["h11 g0r0", "h10 g1r0"]);
+    let layout = running(&spec, &["g0r0", "g1r0"], vec![spare(10, 1), spare(11, 2)]);
+    assert_eq!(told(&layout), ["h11 g0r0", "h10 g1r0"]);
 }
 
 #[test]
@@ -109,9 +109,9 @@ fn prefers_the_state_then_few_strikes_then_a_rich_domain() {
         spare(13, 4),
     ];
     for best in [10, 12, 13, 11] {
-        let floor = running(&spec, &["g0r1"], spares.clone());
-        assert_eq!(told(&floor), [format!("h{best} g0r1")]);
-        assert_eq!(floor.replacement(slot("g0r1")), Some(HostId(best)));
+        let layout = running(&spec, &["g0r1"], spares.clone());
+        assert_eq!(told(&layout), [format!("h{best} g0r1")]);
+        assert_eq!(layout.replacement(slot("g0r1")), Some(HostId(best)));
         spares.retain(|spare| spare.host != HostId(best));
     }
 }
@@ -119,48 +119,48 @@ fn prefers_the_state_then_few_strikes_then_a_rich_domain() {
 #[test]
 fn few_spares_go_to_the_group_that_needs_fewest() {
     let spec = spec(3, 4, 4, true);
-    let floor = running(&spec, &["g0r0", "g0r1", "g1r3"], vec![spare(20, 0)]);
-    assert_eq!(told(&floor), ["h20 g1r3"]);
+    let layout = running(&spec, &["g0r0", "g0r1", "g1r3"], vec![spare(20, 0)]);
+    assert_eq!(told(&layout), ["h20 g1r3"]);
     assert!(running(&spec, &["g0r0", "g0r1"], vec![spare(20, 0)]).fill().is_empty());
 }
 
 #[test]
 fn without_spares_one_broken_group_completes_the_others() {
     let spec = spec(4, 4, 2, true);
-    let floor = running(&spec, &["g0r0", "g1r1", "g2r2"], Vec::new());
-    assert_eq!(told(&floor), ["h8 g0r0", "h9 g1r1"]);
+    let layout = running(&spec, &["g0r0", "g1r1", "g2r2"], Vec::new());
+    assert_eq!(told(&layout), ["h8 g0r0", "h9 g1r1"]);
 }
 
 #[test]
 fn a_replacement_is_borrowed_only_if_allowed() {
     let spec = spec(2, 2, 2, false);
-    let floor = running(&spec, &[], vec![spare(10, 1)]);
-    assert_eq!(floor.replacement(slot("g0r0")), None);
-    assert_eq!(floor.replacement(slot("g1r0")), Some(HostId(10)));
+    let layout = running(&spec, &[], vec![spare(10, 1)]);
+    assert_eq!(layout.replacement(slot("g0r0")), None);
+    assert_eq!(layout.replacement(slot("g1r0")), Some(HostId(10)));
 }
 
 #[test]
 fn eight_broken_domains_cost_one_group_and_nobody_changes_rank() {
     let spec = spec(9, 16, 2, false);
     let failed = ["g0r0", "g1r2", "g2r4", "g3r6", "g4r8", "g5r10", "g6r12", "g7r14"];
-    let mut floor = running(&spec, &failed, Vec::new());
-    assert!(floor.fill().iter().all(|to| to.host.0 % 16 == to.slot.rank.0));
-    assert_eq!(settle(&mut floor), 1);
-    assert_eq!(whole_groups(&floor), 8);
+    let mut layout = running(&spec, &failed, Vec::new());
+    assert!(layout.fill().iter().all(|to| to.host.0 % 16 == to.slot.rank.0));
+    assert_eq!(settle(&mut layout), 1);
+    assert_eq!(whole_groups(&layout), 8);
 }
 
 #[test]
 fn a_block_is_rebuilt_in_a_domain_with_enough_free_hosts() {
     let spec = spec(2, 2, 2, false);
-    let floor = running(&spec, &["g0r0"], vec![spare(10, 1), spare(11, 7), spare(12, 7)]);
-    assert_eq!(told(&floor), ["h11 g0r0", "h12 g0r1"]);
+    let layout = running(&spec, &["g0r0"], vec![spare(10, 1), spare(11, 7), spare(12, 7)]);
+    assert_eq!(told(&layout), ["h11 g0r0", "h12 g0r1"]);
 }
 
 #[test]
 fn the_last_copy_of_a_slice_is_not_repacked_away() {
     let spec = spec(2, 2, 2, false);
-    let floor = running(&spec, &["g0r0", "g1r1"], vec![spare(11, 7), spare(12, 7)]);
-    assert!(floor.fill().is_empty());
+    let layout = running(&spec, &["g0r0", "g1r1"], vec![spare(11, 7), spare(12, 7)]);
+    assert!(layout.fill().is_empty());
 }
 
 #[test]
@@ -170,21 +170,21 @@ fn placement_hints_count_only_while_gathering() {
         Spare { placement_hint: PlacementHint::Spare, ..spare(0, 0) },
         Spare { placement_hint: PlacementHint::Slot(slot("g0r1")), ..spare(1, 0) },
     ];
-    let mut floor = empty(&spec, spares, true);
-    assert_eq!(told(&floor), ["h1 g0r1"]);
-    settle(&mut floor);
-    floor.gathering = false;
-    assert_eq!(told(&floor), ["h0 g0r0"]);
+    let mut layout = empty(&spec, spares, true);
+    assert_eq!(told(&layout), ["h1 g0r1"]);
+    settle(&mut layout);
+    layout.starting_up = false;
+    assert_eq!(told(&layout), ["h0 g0r0"]);
 }
 
 #[test]
 fn ten_times_kestrel_is_assigned_in_one_call() {
     let spec = spec(480, 64, 8, true);
-    for (hosts_per_domain, gathering) in [(9, true), (34_560, true), (9, false), (1, false)] {
+    for (hosts_per_domain, starting_up) in [(9, true), (34_560, true), (9, false), (1, false)] {
         let spares = (0..34_560).map(|host| spare(host, host / hosts_per_domain)).collect();
-        let mut floor = empty(&spec, spares, gathering);
-        assert_eq!((settle(&mut floor), whole_groups(&floor)), (1, 480));
-        assert!(hosts_per_domain == 1 || blocks_keep_to_one_domain(&floor));
+        let mut layout = empty(&spec, spares, starting_up);
+        assert_eq!((settle(&mut layout), whole_groups(&layout)), (1, 480));
+        assert!(hosts_per_domain == 1 || blocks_keep_to_one_domain(&layout));
     }
 }
 
@@ -198,12 +198,12 @@ struct Moment {
 }
 
 impl Moment {
-    fn floor(&self) -> Floor<'_> {
-        let mut floor = empty(&self.spec, self.spares.clone(), false);
-        floor.assigned_slots.clone_from(&self.assigned_slots);
-        let fit = |&group: &GroupId| self.spec.members(group).all(|s| floor.sound(s).is_some());
-        floor.training = self.spec.group_ids().filter(fit).filter(|_| !self.paused).collect();
-        floor
+    fn layout(&self) -> Layout<'_> {
+        let mut layout = empty(&self.spec, self.spares.clone(), false);
+        layout.assigned_slots.clone_from(&self.assigned_slots);
+        let fit = |&group: &GroupId| self.spec.members(group).all(|s| layout.healthy(s).is_some());
+        layout.training = self.spec.group_ids().filter(fit).filter(|_| !self.paused).collect();
+        layout
     }
 }
 
@@ -215,12 +215,12 @@ fn moments(tidy: bool) -> impl Strategy<Value = Moment> {
         move |(shape, assigned_slots, spares, paused)| {
             let (groups, blocks, size, borrow, domains) = shape;
             let spec = spec(groups, blocks * size, size, borrow);
-            let assignment = |(i, (fate, stray)): (u32, (u32, u32))| {
+            let fill_block = |(i, (fate, stray)): (u32, (u32, u32))| {
                 let health = match fate {
                     0 => return None,
                     1..4 => Health::Failed,
-                    4 if !tidy => Health::Doubtful,
-                    _ => Health::Sound,
+                    4 if !tidy => Health::Suspect,
+                    _ => Health::Healthy,
                 };
                 let domain = if tidy || stray >= 4 { i / size % domains } else { stray };
                 Some(Occupant { host: HostId(i), domain: DomainId(domain), health })
@@ -230,7 +230,7 @@ fn moments(tidy: bool) -> impl Strategy<Value = Moment> {
                 Spare { holds, failure_count, ..spare(host, domain) }
             };
             let assigned_slots =
-                (0..).zip(assigned_slots).take(spec.slot_count()).map(assignment).collect();
+                (0..).zip(assigned_slots).take(spec.slot_count()).map(fill_block).collect();
             Moment { assigned_slots, spares: (100..).zip(spares).map(idle).collect(), spec, paused }
         },
     )
@@ -240,22 +240,22 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(20_000))]
 
     #[test]
-    fn moves_do_no_harm_and_come_to_rest(moment in moments(false), gathering: bool) {
-        let before = Floor { gathering, ..moment.floor() };
+    fn moves_do_no_harm_and_come_to_rest(moment in moments(false), starting_up: bool) {
+        let before = Layout { starting_up, ..moment.layout() };
         let moves = before.fill();
         prop_assert_eq!(moves.iter().map(|to| to.host).collect::<BTreeSet<_>>().len(), moves.len());
         prop_assert_eq!(moves.iter().map(|to| to.slot).collect::<BTreeSet<_>>().len(), moves.len());
 
-        let mut after = Floor { gathering, ..moment.floor() };
+        let mut after = Layout { starting_up, ..moment.layout() };
         after.spares.reverse();
         prop_assert_eq!(after.fill(), &moves[..], "the order of the spares must not matter");
         apply(&mut after, &moves);
         for slot in before.training.iter().flat_map(|group| moment.spec.members(group)) {
             prop_assert_eq!(before.occupant(slot), after.occupant(slot));
         }
-        prop_assert!(gathering || moves.is_empty() || whole_groups(&after) > whole_groups(&before));
+        prop_assert!(starting_up || moves.is_empty() || whole_groups(&after) > whole_groups(&before));
         for rank in moment.spec.ranks() {
-            let lane: Vec<_> = moment.spec.lane(rank).filter_map(|s| before.sound(s)).collect();
+            let lane: Vec<_> = moment.spec.lane(rank).filter_map(|s| before.healthy(s)).collect();
             let leaves = |assigned: &Occupant| {
                 moves.iter().any(|to| to.host == assigned.host && to.slot.rank != rank)
             };
@@ -266,22 +266,22 @@ proptest! {
 
     #[test]
     fn completes_as_many_groups_as_the_hosts_allow(moment in moments(true)) {
-        let mut floor = moment.floor();
+        let mut layout = moment.layout();
         let spec = &moment.spec;
-        let sound = spec.slots().filter_map(|slot| floor.sound(slot)).map(|assigned| assigned.domain);
+        let healthy = spec.slots().filter_map(|slot| layout.healthy(slot)).map(|assigned| assigned.domain);
         let mut live = BTreeMap::<_, usize>::new();
-        for domain in sound.chain(floor.spares.iter().map(|spare| spare.domain)) {
+        for domain in healthy.chain(layout.spares.iter().map(|spare| spare.domain)) {
             *live.entry(domain).or_default() += 1;
         }
-        let size = if spec.borrow_spares { 1 } else { floor.block_size() };
+        let size = if spec.borrow_spares { 1 } else { layout.block_size() };
         let usable: usize = live.values().map(|hosts| hosts / size * size).sum();
         let most = (usable / spec.hosts_per_group as usize).min(spec.groups as usize);
         // Without one whole group, repacking may have to hold back for the sake of a lane.
-        let unhindered = spec.borrow_spares || whole_groups(&floor) > 0;
+        let unhindered = spec.borrow_spares || whole_groups(&layout) > 0;
 
-        prop_assert!(settle(&mut floor) <= 1 || !unhindered);
-        prop_assert!(whole_groups(&floor) == most || !unhindered);
-        prop_assert!(spec.borrow_spares || blocks_keep_to_one_domain(&floor));
+        prop_assert!(settle(&mut layout) <= 1 || !unhindered);
+        prop_assert!(whole_groups(&layout) == most || !unhindered);
+        prop_assert!(spec.borrow_spares || blocks_keep_to_one_domain(&layout));
     }
 
     #[test]
@@ -289,12 +289,12 @@ proptest! {
         arrivals in Just((0..24).collect::<Vec<u32>>()).prop_shuffle(),
     ) {
         let spec = spec(3, 6, 3, true);
-        let mut floor = empty(&spec, Vec::new(), true);
+        let mut layout = empty(&spec, Vec::new(), true);
         for host in arrivals {
-            floor.spares.push(spare(host, host / 4));
-            settle(&mut floor);
+            layout.spares.push(spare(host, host / 4));
+            settle(&mut layout);
         }
-        prop_assert_eq!(whole_groups(&floor), 3);
-        prop_assert!(blocks_keep_to_one_domain(&floor));
+        prop_assert_eq!(whole_groups(&layout), 3);
+        prop_assert!(blocks_keep_to_one_domain(&layout));
     }
 }

@@ -5,7 +5,7 @@ use spareline_protocol::{
 };
 
 use super::{
-    CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership, Placed, Role, RunState,
+    CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership, PlacedShard, Role, RunState,
     VoteResult,
 };
 use crate::placement::Move;
@@ -29,14 +29,14 @@ impl RunState {
             Entry::Reconfigure { generation, membership } if generation == self.generation => {
                 self.change_membership(membership, out)
             }
-            Entry::Commit { vote_result, membership } if self.admits(&vote_result) => {
-                self.settle(vote_result, out);
+            Entry::Commit { vote_result, membership } if self.may_commit(&vote_result) => {
+                self.apply_commit(vote_result, out);
                 self.change_membership(membership, out);
             }
-            Entry::Seal { step, digests } if step == self.position => {
+            Entry::LogDigests { step, digests } if step == self.position => {
                 self.steps.note_digests(step, &digests);
             }
-            Entry::Restore { step } if step <= self.committed() => self.fall_back(step, out),
+            Entry::Restore { step } if step <= self.committed() => self.restore_from(step, out),
             Entry::Loaded => {
                 self.loading = false;
                 self.set_participants(self.participants.clone(), true, out);
@@ -73,7 +73,7 @@ impl RunState {
             Entry::Begin { .. }
             | Entry::Reconfigure { .. }
             | Entry::Commit { .. }
-            | Entry::Seal { .. }
+            | Entry::LogDigests { .. }
             | Entry::Finish(_)
             | Entry::Restore { .. } => {}
         }
@@ -81,16 +81,18 @@ impl RunState {
     }
 
     /// The rule behind the first promise: only the round in flight can commit.
-    fn admits(&self, vote_result: &VoteResult) -> bool {
+    fn may_commit(&self, vote_result: &VoteResult) -> bool {
         vote_result.generation == self.generation
             && vote_result.step == self.position.next()
             && !self.participants.is_empty()
             && (self.spec.accept_divergence || !self.contradicts(vote_result))
     }
 
-    fn are_apart(&self, shards: &[Placed]) -> bool {
-        let hosts =
-            self.assignments.hosts().map(|(_, it)| (it.domain, it.role.place().map(|at| at.rank)));
+    fn are_apart(&self, shards: &[PlacedShard]) -> bool {
+        let hosts = self
+            .assignments
+            .hosts()
+            .map(|(_, it)| (it.domain, it.role.target_slot().map(|at| at.rank)));
         super::are_apart(shards, self.spec.hosts_per_group, &Vec::from_iter(hosts))
     }
 
@@ -98,7 +100,7 @@ impl RunState {
         self.steps.digests(self.position).is_some_and(|logged| logged != vote_result.digests)
     }
 
-    fn settle(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
+    fn apply_commit(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
         if self.contradicts(&vote_result) {
             // Whatever was logged or saved from here on describes a state that is no more.
             self.steps.forget_digests_from(self.position);
@@ -153,9 +155,9 @@ impl RunState {
             let slot = self.assignments.host(fault.host).slot();
             let group = slot.map(|slot| slot.group);
             self.assignments.blame(fault, self.position);
-            self.remember(fault);
+            self.record_fault(fault);
             if let Some(group) = group {
-                self.assignments.renew_group(group, index);
+                self.assignments.bump_group_version(group, index);
             }
             let fenced = group.filter(|&group| {
                 self.participants.contains(group) && !participants.contains(group)
@@ -165,8 +167,9 @@ impl RunState {
         if !cut_off.is_empty() {
             out.push(Change::Outage { groups: cut_off });
         }
-        let relieves = moves.iter().any(|Move { slot, .. }| participants.contains(slot.group));
-        self.set_participants(participants, redo || relieves, out);
+        let replaces_participant =
+            moves.iter().any(|Move { slot, .. }| participants.contains(slot.group));
+        self.set_participants(participants, redo || replaces_participant, out);
         for Move { host, slot } in moves {
             self.assign(host, slot, out);
         }
@@ -175,12 +178,12 @@ impl RunState {
                 self.release(former, out);
             }
             if let Some(host) = host {
-                self.assignments.cast(host, Role::Replacement(slot), index);
+                self.assignments.set_role(host, Role::Replacement(slot), index);
                 out.push(Change::Replacement { host, slot });
             }
         }
         for host in dismissed {
-            self.assignments.cast(host, Role::Dismissed, index);
+            self.assignments.set_role(host, Role::Dismissed, index);
             out.push(Change::Dismissed(host));
         }
         let is_whole = |group| self.assignments.members(group).iter().all(Option::is_some);
@@ -190,9 +193,9 @@ impl RunState {
         );
     }
 
-    fn remember(&mut self, fault: Fault) {
+    fn record_fault(&mut self, fault: Fault) {
         let number = 1 + self.faults.back().map_or(0, |last| last.number);
-        let slot = self.assignments.host(fault.host).role.place();
+        let slot = self.assignments.host(fault.host).role.target_slot();
         if self.faults.len() == FAULTS_KEPT_MAX {
             self.faults.pop_front();
         }
@@ -203,7 +206,7 @@ impl RunState {
         if let Some(former) = self.assignments.holder(slot) {
             self.release(former, out);
         }
-        self.assignments.cast(
+        self.assignments.set_role(
             host,
             Role::Assigned { slot, since: self.generation },
             self.log_id.index,
@@ -212,7 +215,7 @@ impl RunState {
     }
 
     fn release(&mut self, host: HostId, out: &mut Vec<Change>) {
-        self.assignments.cast(host, Role::Spare, self.log_id.index);
+        self.assignments.set_role(host, Role::Spare, self.log_id.index);
         out.push(Change::Assigned { host, slot: None });
     }
 
@@ -238,17 +241,17 @@ impl RunState {
             // have begun on different ones, by the rounds that each has heard of.
             let logged =
                 self.steps.groups(self.position.next()).filter(|_| *before != participants);
-            let is_dealt_anew = logged.is_some_and(|logged| {
+            let is_redistributed = logged.is_some_and(|logged| {
                 [before, &participants]
                     .iter()
                     .any(|participants| !logged.without(participants).is_empty())
             });
             let interrupted =
-                if is_dealt_anew { before.clone() } else { before.without(&participants) };
+                if is_redistributed { before.clone() } else { before.without(&participants) };
             for group in interrupted.iter() {
-                self.assignments.renew_group(group, self.log_id.index);
+                self.assignments.bump_group_version(group, self.log_id.index);
             }
-            (self.participants_before_pause, self.gathering) = (participants.clone(), false);
+            (self.participants_before_pause, self.starting_up) = (participants.clone(), false);
         }
         self.generation.0 += 1;
         self.participants = participants.clone();
@@ -261,7 +264,7 @@ impl RunState {
         }
     }
 
-    fn fall_back(&mut self, step: Step, out: &mut Vec<Change>) {
+    fn restore_from(&mut self, step: Step, out: &mut Vec<Change>) {
         self.restore.0 += 1;
         self.restored_from = step;
         self.stops_outdated_until = self.stops_outdated_until.max(self.committed().previous());
@@ -270,7 +273,7 @@ impl RunState {
         self.recent.clear();
         self.participants_before_pause = GroupSet::default();
         for group in self.spec.group_ids() {
-            self.assignments.renew_group(group, self.log_id.index);
+            self.assignments.bump_group_version(group, self.log_id.index);
         }
         out.push(Change::Restore { id: self.restore, step });
         self.set_participants(GroupSet::default(), true, out);
@@ -279,11 +282,11 @@ impl RunState {
     fn end(&mut self, ending: Ending, out: &mut Vec<Change>) {
         self.ending = Some(ending.clone());
         self.last_ending = Some(ending.clone());
-        self.gathering = true;
+        self.starting_up = true;
         self.set_participants(GroupSet::default(), false, out);
         let count = self.assignments.hosts().len() as u32;
         for host in (0..count).map(HostId) {
-            self.assignments.cast(host, Role::Dismissed, self.log_id.index);
+            self.assignments.set_role(host, Role::Dismissed, self.log_id.index);
         }
         out.push(Change::Ended(ending));
     }

@@ -25,7 +25,7 @@ pub struct HostRecord {
     /// The measurements behind `blamed`.
     pub evidence: Evidence,
     pub failure_count: u32,
-    struck_at: Step,
+    last_failed_step: Step,
     /// An operator has asked for it to leave.
     pub draining: bool,
 }
@@ -44,7 +44,7 @@ pub enum Role {
 
 impl Role {
     /// The slot that the host holds, or is replacement for.
-    pub fn place(self) -> Option<Slot> {
+    pub fn target_slot(self) -> Option<Slot> {
         match self {
             Self::Assigned { slot, .. } | Self::Replacement(slot) => Some(slot),
             Self::Spare | Self::Dismissed => None,
@@ -113,7 +113,7 @@ impl Assignments {
         self.by_name.get(name).copied()
     }
 
-    pub fn incarnated(&self, incarnation: Incarnation) -> Option<HostId> {
+    pub fn by_incarnation(&self, incarnation: Incarnation) -> Option<HostId> {
         self.by_incarnation.get(&incarnation).copied()
     }
 
@@ -154,7 +154,7 @@ impl Assignments {
             Role::Spare | Role::Dismissed => return None,
         };
         let members: Option<_> =
-            self.members(slot.group).iter().map(|&mate| self.peer(mate)).collect();
+            self.members(slot.group).iter().map(|&member| self.peer(member)).collect();
         let members = members.unwrap_or_default();
         Some(Assignment { slot, since, members, group_version: self.group_version(slot.group) })
     }
@@ -186,12 +186,13 @@ impl Assignments {
             blamed: None,
             evidence: Evidence::default(),
             failure_count: 0,
-            struck_at: Step(0),
+            last_failed_step: Step(0),
             draining: false,
         };
         if let Some(old) = self.hosts.get_mut(host.index()) {
             self.by_incarnation.remove(&old.peer.incarnation);
-            (record.failure_count, record.struck_at) = (old.failure_count, old.struck_at);
+            (record.failure_count, record.last_failed_step) =
+                (old.failure_count, old.last_failed_step);
             if old.role != Role::Dismissed {
                 record.role = old.role;
             }
@@ -201,13 +202,13 @@ impl Assignments {
         }
         self.by_incarnation.insert(peer.incarnation, host);
         if let Some(slot) = self.host(host).slot() {
-            self.touch(slot, index);
+            self.bump_versions(slot, index);
         }
         host
     }
 
     /// Takes a host out of its role and gives it another. A slot must have been vacated first.
-    pub(super) fn cast(&mut self, host: HostId, role: Role, index: u64) {
+    pub(super) fn set_role(&mut self, host: HostId, role: Role, index: u64) {
         match std::mem::replace(&mut self.hosts[host.index()].role, role) {
             Role::Assigned { slot, .. } => self.set_holder(slot, None, index),
             Role::Replacement(slot) => drop(self.replacements.remove(&slot)),
@@ -223,28 +224,28 @@ impl Assignments {
 
     fn set_holder(&mut self, slot: Slot, host: Option<HostId>, index: u64) {
         self.assigned_slots[slot.group.index()][slot.rank.index()] = host;
-        self.touch(slot, index);
+        self.bump_versions(slot, index);
     }
 
-    fn touch(&mut self, slot: Slot, index: u64) {
-        self.renew_group(slot.group, index);
+    fn bump_versions(&mut self, slot: Slot, index: u64) {
+        self.bump_group_version(slot.group, index);
         // A host that changes rank must not take its old lane for the new one.
         self.lane_versions[slot.rank.index()] =
             index * self.lane_versions.len() as u64 + u64::from(slot.rank.0);
     }
 
     /// Makes a group start over: its hosts may have left their last collective at different points.
-    pub(super) fn renew_group(&mut self, group: GroupId, index: u64) {
+    pub(super) fn bump_group_version(&mut self, group: GroupId, index: u64) {
         self.group_versions[group.index()] = index;
     }
 
     pub(super) fn blame(&mut self, Fault { host, cause, evidence }: Fault, step: Step) {
         let record = &mut self.hosts[host.index()];
-        if step.0 > record.struck_at.0 + FAILURES_EXPIRE_AFTER_STEPS {
+        if step.0 > record.last_failed_step.0 + FAILURES_EXPIRE_AFTER_STEPS {
             record.failure_count = 0;
         }
         record.failure_count += 1;
-        record.struck_at = step;
+        record.last_failed_step = step;
         (record.blamed, record.evidence) = (Some(cause), evidence);
     }
 

@@ -29,14 +29,14 @@ pub struct Checkpoint {
     /// The log entry that made it complete.
     pub log_id: LogId,
     /// In the order of their ids. Shared, as a large run has thousands and the run state is cloned.
-    pub shards: Arc<Vec<Placed>>,
+    pub shards: Arc<Vec<PlacedShard>>,
     pub on_disks: bool,
     pub in_store: bool,
 }
 
 /// A shard, and the hosts that were last recorded as having it on disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placed {
+pub struct PlacedShard {
     pub shard: Shard,
     pub holders: Vec<HostId>,
 }
@@ -51,7 +51,7 @@ pub enum Tier {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatalogEntry {
     /// The manifest of a checkpoint whose copies are all durable.
-    Complete { step: Step, term: u64, shards: Vec<Placed> },
+    Complete { step: Step, term: u64, shards: Vec<PlacedShard> },
     /// The store has the checkpoint's shards and manifest.
     Durable { step: Step },
     /// Copies were made again, on other hosts.
@@ -63,7 +63,7 @@ pub enum CatalogEntry {
 /// What a coordinator writes in its history.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CatalogChange {
-    Complete { step: Step, shards: Arc<Vec<Placed>> },
+    Complete { step: Step, shards: Arc<Vec<PlacedShard>> },
     Durable { step: Step },
 }
 
@@ -175,7 +175,7 @@ impl Catalog {
 
 /// Whether each shard's two holders are in different domains and ranks, as far as the cluster has
 /// several. `hosts` gives the domain and the rank of every host, by id.
-pub fn are_apart(shards: &[Placed], ranks: u32, hosts: &[(DomainId, Option<Rank>)]) -> bool {
+pub fn are_apart(shards: &[PlacedShard], ranks: u32, hosts: &[(DomainId, Option<Rank>)]) -> bool {
     let has_domains = hosts.iter().any(|(domain, _)| *domain != hosts[0].0);
     shards.iter().all(|placed| {
         let [a, b] = placed.holders[..] else { return true };
@@ -202,7 +202,7 @@ impl Checkpoint {
         self.shards.iter().map(|placed| placed.shard.size_bytes).sum()
     }
 
-    pub fn shard(&self, id: ShardId) -> Option<&Placed> {
+    pub fn shard(&self, id: ShardId) -> Option<&PlacedShard> {
         let at = self.shards.binary_search_by_key(&id, |placed| placed.shard.id).ok()?;
         Some(&self.shards[at])
     }

@@ -35,7 +35,7 @@ pub enum Entry {
         membership: Membership,
     },
     /// Logs the digests of the current state when no next step will.
-    Seal {
+    LogDigests {
         step: Step,
         digests: Vec<Digest>,
     },

@@ -38,7 +38,7 @@ pub struct RunState {
     /// The last participant set that was not empty.
     participants_before_pause: GroupSet,
     /// The run has had no participant set since it began or last ended.
-    gathering: bool,
+    starting_up: bool,
     restore: RestoreId,
     /// The checkpoint of the last restore.
     restored_from: Step,
@@ -111,7 +111,7 @@ impl RunState {
             generation: Generation(0),
             participants: GroupSet::default(),
             participants_before_pause: GroupSet::default(),
-            gathering: true,
+            starting_up: true,
             restore: RestoreId(0),
             restored_from: Step(0),
             loading: true,
@@ -181,8 +181,8 @@ impl RunState {
         self.restore
     }
 
-    pub fn is_gathering(&self) -> bool {
-        self.gathering
+    pub fn is_starting_up(&self) -> bool {
+        self.starting_up
     }
 
     pub fn restored_from(&self) -> Step {
@@ -266,7 +266,7 @@ impl RunState {
             let is_over = self.last_step.is_some_and(|last| self.position >= last);
             let stops = is_over || self.finishing || self.hold.is_some_and(|hold| hold.then_stop);
             if stops { Phase::Stopping } else { Phase::Held }
-        } else if self.gathering && (self.committed() == Step(0) || !self.loading) {
+        } else if self.starting_up && (self.committed() == Step(0) || !self.loading) {
             Phase::Starting
         } else if is_paused && self.loading {
             Phase::Loading(self.position)

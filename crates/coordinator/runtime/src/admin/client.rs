@@ -10,7 +10,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::messages::{Reply, Request, Span};
+use super::messages::{AdminRequest, Reply, Span};
 use crate::status::{Detail, Status};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,12 +33,12 @@ pub enum Error {
 /// Talks to a run's coordinators. It asks them all at once, so a dead one costs no time.
 #[derive(Clone)]
 pub struct Client {
-    lines: Vec<Arc<Line>>,
+    endpoints: Vec<Arc<Endpoint>>,
     timeout: Duration,
 }
 
 /// The way to one coordinator.
-struct Line {
+struct Endpoint {
     address: String,
     network: Network,
     connection: Mutex<Option<Connection>>,
@@ -46,8 +46,12 @@ struct Line {
 
 impl Client {
     pub fn new(addresses: Vec<String>, network: Network) -> Self {
-        let line = |address| Line { address, network: network.clone(), connection: None.into() };
-        Self { lines: addresses.into_iter().map(line).map(Arc::new).collect(), timeout: TIMEOUT }
+        let endpoint =
+            |address| Endpoint { address, network: network.clone(), connection: None.into() };
+        Self {
+            endpoints: addresses.into_iter().map(endpoint).map(Arc::new).collect(),
+            timeout: TIMEOUT,
+        }
     }
 
     /// How long each call may take.
@@ -59,12 +63,12 @@ impl Client {
     /// The leader's status. Without a leader it is the freshest that any coordinator has, and is
     /// not [`Status::current`].
     pub async fn status(&self, detail: Detail) -> Result<Status, Error> {
-        Ok(self.survey(detail, Instant::now() + self.timeout).await?.1)
+        Ok(self.best_status(detail, Instant::now() + self.timeout).await?.1)
     }
 
     /// Every step that had committed when this was called.
     pub async fn log(&self) -> Result<Vec<Span>, Error> {
-        match self.ask_leader(Request::Log).await? {
+        match self.ask_leader(AdminRequest::Log).await? {
             Reply::Log(spans) => Ok(spans),
             _ => Err(unexpected()),
         }
@@ -74,8 +78,8 @@ impl Client {
     /// majority: every step in it has committed, but the latest may be missing.
     pub async fn known_log(&self) -> Result<Vec<Span>, Error> {
         let deadline = Instant::now() + self.timeout;
-        let (best, _) = self.survey(Detail::Summary, deadline).await?;
-        match timeout_at(deadline, self.lines[best].ask(&Request::KnownLog)).await {
+        let (best, _) = self.best_status(Detail::Summary, deadline).await?;
+        match timeout_at(deadline, self.endpoints[best].ask(&AdminRequest::KnownLog)).await {
             Ok(Ok(Reply::Log(spans))) => Ok(spans),
             Ok(Ok(_)) => Err(unexpected()),
             Ok(Err(error)) => Err(error),
@@ -84,7 +88,7 @@ impl Client {
     }
 
     pub async fn catalog(&self) -> Result<Catalog, Error> {
-        match self.ask_leader(Request::Catalog).await? {
+        match self.ask_leader(AdminRequest::Catalog).await? {
             Reply::Catalog(catalog) => Ok(catalog),
             _ => Err(unexpected()),
         }
@@ -92,25 +96,29 @@ impl Client {
 
     /// Returns once the command is in the log.
     pub async fn command(&self, command: Command) -> Result<(), Error> {
-        self.ask_leader(Request::Command(command)).await.map(drop)
+        self.ask_leader(AdminRequest::Command(command)).await.map(drop)
     }
 
     /// Lets gated coordinators serve with the logs that they have. Returns their addresses.
     pub async fn accept_loss(&self) -> Result<Vec<String>, Error> {
-        let mut replies = self.ask_all(&Request::AcceptLoss);
+        let mut replies = self.ask_all(&AdminRequest::AcceptLoss);
         let deadline = Instant::now() + self.timeout;
         let (mut told, mut errors) = (Vec::new(), Vec::new());
         while let Ok(Some((nth, reply))) = timeout_at(deadline, replies.recv()).await {
             match reply {
-                Ok(_) => told.push(self.lines[nth].address.clone()),
+                Ok(_) => told.push(self.endpoints[nth].address.clone()),
                 Err(error) => errors.push(error),
             }
         }
         if told.is_empty() { Err(sum_up(errors)) } else { Ok(told) }
     }
 
-    async fn survey(&self, detail: Detail, mut until: Instant) -> Result<(usize, Status), Error> {
-        let mut replies = self.ask_all(&Request::Status(detail));
+    async fn best_status(
+        &self,
+        detail: Detail,
+        mut until: Instant,
+    ) -> Result<(usize, Status), Error> {
+        let mut replies = self.ask_all(&AdminRequest::Status(detail));
         let (mut stale, mut errors) = (Vec::new(), Vec::new());
         while let Ok(Some((nth, reply))) = timeout_at(until, replies.recv()).await {
             match reply {
@@ -130,13 +138,13 @@ impl Client {
 
     /// Only the leader is sent the request. A copy that waited in a paused follower's socket
     /// could take effect long after, and undo a later command.
-    async fn ask_leader(&self, request: Request) -> Result<Reply, Error> {
+    async fn ask_leader(&self, request: AdminRequest) -> Result<Reply, Error> {
         let deadline = Instant::now() + self.timeout;
         loop {
-            let why = match self.survey(Detail::Summary, deadline).await {
+            let why = match self.best_status(Detail::Summary, deadline).await {
                 Ok((leader, status)) if status.current => {
                     let until = deadline.min(Instant::now() + ATTEMPT);
-                    match timeout_at(until, self.lines[leader].ask(&request)).await {
+                    match timeout_at(until, self.endpoints[leader].ask(&request)).await {
                         Ok(Ok(Reply::NotLeader)) => "the leader has just changed".into(),
                         Ok(Err(Error::Unavailable(why))) => why,
                         Ok(outcome) => return outcome,
@@ -155,8 +163,9 @@ impl Client {
     }
 
     /// The replies of all coordinators, and an error for each that does not answer in time.
-    pub(super) async fn ask_each(&self, request: &Request) -> Vec<Result<Reply, Error>> {
-        let mut all: Vec<_> = self.lines.iter().map(|line| Err(line.silence())).collect();
+    pub(super) async fn ask_each(&self, request: &AdminRequest) -> Vec<Result<Reply, Error>> {
+        let mut all: Vec<_> =
+            self.endpoints.iter().map(|endpoint| Err(endpoint.silence())).collect();
         let mut replies = self.ask_all(request);
         while let Some((nth, reply)) = replies.recv().await {
             all[nth] = reply;
@@ -164,23 +173,25 @@ impl Client {
         all
     }
 
-    pub(super) async fn ask_one(&self, nth: usize, request: &Request) -> Result<Reply, Error> {
-        let line = &self.lines[nth];
-        timeout(self.timeout, line.ask(request)).await.unwrap_or_else(|_| Err(line.silence()))
+    pub(super) async fn ask_one(&self, nth: usize, request: &AdminRequest) -> Result<Reply, Error> {
+        let endpoint = &self.endpoints[nth];
+        timeout(self.timeout, endpoint.ask(request))
+            .await
+            .unwrap_or_else(|_| Err(endpoint.silence()))
     }
 
-    fn ask_all(&self, request: &Request) -> mpsc::Receiver<(usize, Result<Reply, Error>)> {
-        let (sender, replies) = mpsc::channel(self.lines.len().max(1));
-        for (nth, line) in self.lines.iter().cloned().enumerate() {
+    fn ask_all(&self, request: &AdminRequest) -> mpsc::Receiver<(usize, Result<Reply, Error>)> {
+        let (sender, replies) = mpsc::channel(self.endpoints.len().max(1));
+        for (nth, endpoint) in self.endpoints.iter().cloned().enumerate() {
             let (sender, request, limit) = (sender.clone(), request.clone(), self.timeout);
             // A question that is out runs to its end, so that its connection can be used again.
             tokio::spawn(async move {
                 let asking = async {
                     let mut connection = tokio::select! {
-                        connection = line.connection.lock() => connection,
+                        connection = endpoint.connection.lock() => connection,
                         () = sender.closed() => return,
                     };
-                    let reply = line.exchange(&mut connection, &request).await;
+                    let reply = endpoint.exchange(&mut connection, &request).await;
                     let _ = sender.try_send((nth, reply));
                 };
                 let _ = timeout(limit, asking).await;
@@ -190,12 +201,12 @@ impl Client {
     }
 }
 
-impl Line {
+impl Endpoint {
     fn silence(&self) -> Error {
         Error::Unavailable(format!("{}: no answer", self.address))
     }
 
-    async fn ask(&self, request: &Request) -> Result<Reply, Error> {
+    async fn ask(&self, request: &AdminRequest) -> Result<Reply, Error> {
         self.exchange(&mut *self.connection.lock().await, request).await
     }
 
@@ -203,7 +214,7 @@ impl Line {
     async fn exchange(
         &self,
         kept: &mut Option<Connection>,
-        request: &Request,
+        request: &AdminRequest,
     ) -> Result<Reply, Error> {
         let unavailable = |why: String| Error::Unavailable(format!("{}: {why}", self.address));
         loop {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     client::{Client, Error},
-    messages::{DiskContents, Reply, Request},
+    messages::{AdminRequest, DiskContents, Reply},
 };
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -106,7 +106,7 @@ impl Client {
         let mut order: Vec<_> = (0..disks.len()).collect();
         order.sort_by_key(|&nth| &disks[nth].coordinator);
         for nth in order {
-            self.ask_one(nth, &Request::Init(run)).await.map_err(wait_if_unavailable)?;
+            self.ask_one(nth, &AdminRequest::Init(run)).await.map_err(wait_if_unavailable)?;
         }
         Ok(Initialized::Now(run))
     }
@@ -114,7 +114,7 @@ impl Client {
     /// What the coordinators that answer have, and why each of the others does not answer.
     async fn disks(&self) -> Result<(Vec<DiskContents>, Vec<String>), Error> {
         let (mut disks, mut absent) = (Vec::new(), Vec::new());
-        for reply in self.ask_each(&Request::Disk).await {
+        for reply in self.ask_each(&AdminRequest::Disk).await {
             match reply.map_err(wait_if_unavailable) {
                 Ok(Reply::Disk(disk)) => disks.push(disk),
                 Ok(_) => return Err(super::client::unexpected()),
@@ -128,7 +128,7 @@ impl Client {
     /// Refuses if any coordinator finds the run in the store.
     async fn check_store(&self, may_create: bool) -> Result<StoreCheck, Error> {
         let client = self.clone().with_timeout(STORE_CHECK_MAX);
-        let request = Request::CheckStore { may_create };
+        let request = AdminRequest::CheckStore { may_create };
         let (mut has_looked, mut failure) = (false, None);
         for reply in client.ask_each(&request).await {
             match reply {

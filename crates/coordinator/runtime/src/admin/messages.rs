@@ -9,7 +9,7 @@ use spareline_protocol::{Command, GroupId, Refusal, RunId, Step};
 use crate::status::{Detail, Status};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Request {
+pub(crate) enum AdminRequest {
     Status(Detail),
     Log,
     /// As far as this coordinator has applied it, whether or not it leads.
@@ -86,7 +86,7 @@ mod tests {
             let mut mutated = postcard::to_stdvec(&Reply::Status(Arc::default())).unwrap();
             *at.get_mut(&mut mutated) = byte;
             for bytes in [noise, mutated] {
-                let _ = postcard::from_bytes::<Request>(&bytes);
+                let _ = postcard::from_bytes::<AdminRequest>(&bytes);
                 let _ = postcard::from_bytes::<Reply>(&bytes);
             }
         }
@@ -95,7 +95,7 @@ mod tests {
     #[test]
     fn golden_bytes_change_only_with_the_version() {
         spareline_golden::Golden::new("PROTOCOL_VERSION", spareline_protocol::PROTOCOL_VERSION)
-            .with::<Request>("operator to coordinator")
+            .with::<AdminRequest>("operator to coordinator")
             .with::<Reply>("coordinator to operator")
             .check("golden/admin.txt");
     }

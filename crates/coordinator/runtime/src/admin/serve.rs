@@ -5,7 +5,7 @@ use std::io;
 use spareline_net::Connection;
 use tokio::sync::oneshot;
 
-use super::messages::{Reply, Request};
+use super::messages::{AdminRequest, Reply};
 use crate::inbox::{Inbox, Input};
 
 /// Answers one operator's requests, one at a time.
@@ -17,7 +17,7 @@ pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
 }
 
 /// `None` if the decider is too busy, or has stopped.
-pub async fn ask(inbox: &Inbox, request: Request) -> Option<Reply> {
+pub async fn ask(inbox: &Inbox, request: AdminRequest) -> Option<Reply> {
     let (asker, reply) = oneshot::channel();
     inbox.send(Input::Admin(request, asker)).await.ok()?;
     reply.await.ok()

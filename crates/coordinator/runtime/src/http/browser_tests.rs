@@ -15,8 +15,8 @@ use tokio::{net::TcpListener, process::Command};
 use crate::{
     rig::Rig,
     status::{
-        Condition, CoordinatorStatus, Detail, Resync, Standing, State, Status, Tier,
-        hosts::take_census, survey::read_run_state,
+        Condition, CoordinatorRole, CoordinatorStatus, Detail, Resync, State, Status, TierStatus,
+        builder::read_run_state, hosts::count_hosts,
     },
 };
 
@@ -77,13 +77,16 @@ fn kestrel() -> (Status, Rig) {
     rig.fail("g30r3", Cause::Closed, 0.1);
     rig.steps(2);
 
-    let coordinator = |(name, standing): (&str, _)| CoordinatorStatus {
+    let coordinator = |(name, role): (&str, _)| CoordinatorStatus {
         name: name.into(),
         address: String::new(),
-        standing,
+        role,
     };
-    let standings =
-        [("c0", Standing::Follower), ("c1", Standing::Leader), ("c2", Standing::Follower)];
+    let standings = [
+        ("c0", CoordinatorRole::Follower),
+        ("c1", CoordinatorRole::Leader),
+        ("c2", CoordinatorRole::Follower),
+    ];
     let slot = "g17r42".parse().unwrap();
     let mut status = Status {
         coordinator: "c1".into(),
@@ -106,21 +109,22 @@ fn kestrel() -> (Status, Rig) {
         ..Status::default()
     };
     read_run_state(&mut status, &rig.run_state);
-    take_census(&mut status, &rig.run_state, None, Detail::Hosts);
+    count_hosts(&mut status, &rig.run_state, None, Detail::Hosts);
     status.hosts[3213].condition = Condition::Resyncing;
-    status.checkpoints.disks = Tier { step: Some(Step(3700)), age_steps: status.step.0 - 3700 };
+    status.checkpoints.disks =
+        TierStatus { step: Some(Step(3700)), age_steps: status.step.0 - 3700 };
     status.checkpoints.store =
-        Some(Tier { step: Some(Step(3600)), age_steps: status.step.0 - 3600 });
+        Some(TierStatus { step: Some(Step(3600)), age_steps: status.step.0 - 3600 });
     (status, rig)
 }
 
 #[tokio::test]
-async fn the_page_tells_the_story_of_a_large_run() {
+async fn the_page_tells_the_snapshot_of_a_large_run() {
     let (status, rig) = kestrel();
-    let story = rig.story();
+    let snapshot = rig.snapshot();
     let router = super::files()
         .route("/status", get(async move || Json(status)))
-        .route("/timeline", get(async move || Json(story)));
+        .route("/timeline", get(async move || Json(snapshot)));
     let Some(page) = visit("kestrel", router).await else { return };
 
     for expected in [

@@ -14,15 +14,15 @@ use prometheus_client::{
 use strum::VariantArray;
 
 use crate::{
-    status::{Standing, State, Status},
-    timeline::{Story, Totals},
+    status::{CoordinatorRole, State, Status},
+    timeline::{TimelineSnapshot, Totals},
 };
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 struct Metrics(Registry);
 
-pub fn render(status: &Status, story: &Story) -> String {
+pub fn render(status: &Status, snapshot: &TimelineSnapshot) -> String {
     let run = [("run".into(), status.run.clone().into())];
     let mut metrics = Metrics(Registry::with_prefix_and_labels("spareline", run.into_iter()));
     metrics.of_coordinator(status);
@@ -30,7 +30,7 @@ pub fn render(status: &Status, story: &Story) -> String {
     if status.current {
         metrics.of_run(status);
         metrics.of_hosts(status);
-        metrics.of_totals(&story.settled);
+        metrics.of_totals(&snapshot.settled);
     }
     let mut text = String::new();
     encode(&mut text, &metrics.0).expect("writing to a string cannot fail");
@@ -85,13 +85,12 @@ impl Metrics {
 
     fn of_hosts(&mut self, status: &Status) {
         let hosts =
-            status.census.by_condition().map(|(condition, count)| (condition, count.into()));
+            status.host_counts.by_condition().map(|(condition, count)| (condition, count.into()));
         self.gauges("hosts", "Hosts by condition", "condition", hosts);
-        self.gauge("vacant_slots", "Slots without a live host", status.census.vacant_slots);
-        let count =
-            |standing| status.coordinators.iter().filter(|c| c.standing == standing).count();
-        let coordinators = Standing::VARIANTS.iter().map(|&it| (it, count(it) as f64));
-        self.gauges("coordinators", "Coordinators by standing", "standing", coordinators);
+        self.gauge("vacant_slots", "Slots without a live host", status.host_counts.vacant_slots);
+        let count = |role| status.coordinators.iter().filter(|c| c.role == role).count();
+        let coordinators = CoordinatorRole::VARIANTS.iter().map(|&it| (it, count(it) as f64));
+        self.gauges("coordinators", "Coordinators by role", "role", coordinators);
     }
 
     fn of_totals(&mut self, totals: &Totals) {

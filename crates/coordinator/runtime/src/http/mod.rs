@@ -28,16 +28,16 @@ use tokio::{
 use crate::{
     admin::{
         self, Client,
-        messages::{Reply, Request},
+        messages::{AdminRequest, Reply},
     },
     inbox::{Inbox, Input},
     peers::Peers,
     status::{Detail, Status},
-    timeline::Story,
+    timeline::TimelineSnapshot,
 };
 
 /// A decider that takes longer than this is stuck, most likely on its disk.
-const DECIDER_TIMEOUT: Duration = Duration::from_secs(3);
+const DRIVER_TIMEOUT: Duration = Duration::from_secs(3);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
 const SCRIPT: &str = "text/javascript";
@@ -132,18 +132,19 @@ async fn status(State(backend): State<Arc<Backend>>) -> Answer<Json<Arc<Status>>
     Ok(Json(leaders.map_or(own, Arc::new)))
 }
 
-async fn timeline(State(backend): State<Arc<Backend>>) -> Answer<Json<Story>> {
-    backend.story().await.map(Json)
+async fn timeline(State(backend): State<Arc<Backend>>) -> Answer<Json<TimelineSnapshot>> {
+    backend.snapshot().await.map(Json)
 }
 
 async fn metrics(State(backend): State<Arc<Backend>>) -> Answer<impl IntoResponse> {
-    let text = metrics::render(&*backend.status(Detail::Summary).await?, &backend.story().await?);
+    let text =
+        metrics::render(&*backend.status(Detail::Summary).await?, &backend.snapshot().await?);
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
 }
 
 /// Whether the process works. A paused run is no reason to restart it.
 async fn healthz(State(backend): State<Arc<Backend>>) -> Answer<&'static str> {
-    backend.story().await.map(|_| "ok\n")
+    backend.snapshot().await.map(|_| "ok\n")
 }
 
 /// Whether this coordinator counts towards a majority, so that another may be restarted.
@@ -155,19 +156,19 @@ async fn readyz(State(backend): State<Arc<Backend>>) -> Answer<&'static str> {
 
 impl Backend {
     async fn status(&self, detail: Detail) -> Answer<Arc<Status>> {
-        match timeout(DECIDER_TIMEOUT, admin::ask(&self.inbox, Request::Status(detail))).await {
+        match timeout(DRIVER_TIMEOUT, admin::ask(&self.inbox, AdminRequest::Status(detail))).await {
             Ok(Some(Reply::Status(status))) => Ok(status),
             _ => Err(stuck()),
         }
     }
 
-    async fn story(&self) -> Answer<Story> {
-        let (asker, story) = oneshot::channel();
+    async fn snapshot(&self) -> Answer<TimelineSnapshot> {
+        let (asker, snapshot) = oneshot::channel();
         let asking = async {
-            self.inbox.send(Input::Story(asker)).await.ok()?;
-            story.await.ok()
+            self.inbox.send(Input::TimelineSnapshot(asker)).await.ok()?;
+            snapshot.await.ok()
         };
-        timeout(DECIDER_TIMEOUT, asking).await.ok().flatten().ok_or_else(stuck)
+        timeout(DRIVER_TIMEOUT, asking).await.ok().flatten().ok_or_else(stuck)
     }
 
     async fn leaders_status(&self) -> Option<Status> {

@@ -6,21 +6,22 @@ use spareline_coordinator_core::{
 };
 use spareline_protocol::HostId;
 
-use super::{Census, Condition, Detail, Eviction, HostStatus, Resync, Status};
+use super::{Condition, Detail, Eviction, HostCounts, HostStatus, Resync, Status};
 
 /// A step is overdue when it takes this much longer than three usual ones.
 const OVERDUE_S: f64 = 5.0;
 const EVICTIONS_IN_SUMMARY: usize = 5;
 
 /// Without a leader's `view`, this goes by the log alone.
-pub fn take_census(status: &mut Status, run_state: &RunState, view: Option<View>, detail: Detail) {
+pub fn count_hosts(status: &mut Status, run_state: &RunState, view: Option<View>, detail: Detail) {
     let assignments = run_state.assignments();
-    let mut census =
-        Census { vacant_slots: run_state.spec().slot_count() as u32, ..Census::default() };
+    let mut host_counts =
+        HostCounts { vacant_slots: run_state.spec().slot_count() as u32, ..HostCounts::default() };
     for (host, record) in assignments.hosts() {
         let condition = condition(run_state, view, host, record);
-        *census.count_of(condition) += 1;
-        census.vacant_slots -= u32::from(record.slot().is_some() && condition != Condition::Down);
+        *host_counts.count_of(condition) += 1;
+        host_counts.vacant_slots -=
+            u32::from(record.slot().is_some() && condition != Condition::Down);
         if let (
             Condition::Resyncing,
             Some(view),
@@ -30,11 +31,11 @@ pub fn take_census(status: &mut Status, run_state: &RunState, view: Option<View>
             let report = &view.session(host).report;
             let recovery_source = report
                 .recovery_source
-                .and_then(|recovery_source| assignments.incarnated(recovery_source));
+                .and_then(|recovery_source| assignments.by_incarnation(recovery_source));
             status.resyncs.push(Resync {
                 host: record.name.clone(),
                 slot,
-                progress: f32::from(report.gathered_permille.min(1000)) / 1000.0,
+                progress: f32::from(report.received_permille.min(1000)) / 1000.0,
                 recovery_source: recovery_source
                     .map(|recovery_source| assignments.host(recovery_source).name.clone()),
             });
@@ -56,8 +57,8 @@ pub fn take_census(status: &mut Status, run_state: &RunState, view: Option<View>
         run_state.participants().contains(group)
             || view.is_some_and(|view| view.is_group_ready(group))
     };
-    census.ready_groups = run_state.spec().group_ids().filter(is_ready).count() as u32;
-    status.census = census;
+    host_counts.ready_groups = run_state.spec().group_ids().filter(is_ready).count() as u32;
+    status.host_counts = host_counts;
 
     let count = if detail == Detail::Hosts { usize::MAX } else { EVICTIONS_IN_SUMMARY };
     let faults = run_state.faults().iter().skip(run_state.faults().len().saturating_sub(count));
@@ -90,7 +91,7 @@ fn condition(
         Role::Assigned { .. } if lacks_state && run_state.is_loading() => Condition::Loading,
         Role::Assigned { .. } | Role::Replacement(_) if lacks_state => Condition::Resyncing,
         _ if view.is_some_and(|view| view.is_quarantined(host)) => Condition::Quarantined,
-        Role::Assigned { .. } | Role::Replacement(_) => Condition::Following,
+        Role::Assigned { .. } | Role::Replacement(_) => Condition::Standby,
         Role::Spare => Condition::Spare,
     }
 }

@@ -1,7 +1,7 @@
 //! How a run is doing, as `spareline status`, the page and the metrics tell it.
 
+pub(crate) mod builder;
 pub(crate) mod hosts;
-pub(crate) mod survey;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Generation, GroupId, Slot, Step};
@@ -48,7 +48,7 @@ pub struct Status {
     /// The last log entry that this coordinator has applied.
     pub index: u64,
     pub coordinators: Vec<CoordinatorStatus>,
-    pub census: Census,
+    pub host_counts: HostCounts,
     /// Every host that has ever joined. Empty at [`Detail::Summary`].
     pub hosts: Vec<HostStatus>,
     pub resyncs: Vec<Resync>,
@@ -62,7 +62,9 @@ impl Status {
     /// Whether the coordinator that drew this counts towards a majority.
     pub fn is_from_a_voter(&self) -> bool {
         let own = self.coordinators.iter().find(|other| other.name == self.coordinator);
-        own.is_some_and(|own| matches!(own.standing, Standing::Leader | Standing::Follower))
+        own.is_some_and(|own| {
+            matches!(own.role, CoordinatorRole::Leader | CoordinatorRole::Follower)
+        })
     }
 }
 
@@ -123,7 +125,7 @@ pub struct RestoreProgress {
 pub struct CoordinatorStatus {
     pub name: String,
     pub address: String,
-    pub standing: Standing,
+    pub role: CoordinatorRole,
 }
 
 #[derive(
@@ -131,7 +133,7 @@ pub struct CoordinatorStatus {
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
-pub enum Standing {
+pub enum CoordinatorRole {
     Leader,
     Follower,
     /// It has restarted, and may not vote until it is sure that it has forgotten nothing.
@@ -141,9 +143,9 @@ pub enum Standing {
 
 /// How many hosts there are of each kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
+pub struct HostCounts {
     pub training: u32,
-    pub following: u32,
+    pub standby: u32,
     pub resyncing: u32,
     pub loading: u32,
     pub spare: u32,
@@ -156,7 +158,7 @@ pub struct Census {
     pub ready_groups: u32,
 }
 
-impl Census {
+impl HostCounts {
     pub fn by_condition(mut self) -> impl Iterator<Item = (Condition, u32)> {
         Condition::VARIANTS.iter().map(move |&condition| (condition, *self.count_of(condition)))
     }
@@ -164,7 +166,7 @@ impl Census {
     fn count_of(&mut self, condition: Condition) -> &mut u32 {
         match condition {
             Condition::Training => &mut self.training,
-            Condition::Following => &mut self.following,
+            Condition::Standby => &mut self.standby,
             Condition::Resyncing => &mut self.resyncing,
             Condition::Loading => &mut self.loading,
             Condition::Spare => &mut self.spare,
@@ -201,7 +203,7 @@ pub enum Condition {
     /// Its group is among the participants.
     Training,
     /// It holds its slice, while its group is out or the run is paused.
-    Following,
+    Standby,
     /// It gathers its slice from peers.
     Resyncing,
     /// It gets its slice from the seed or from a checkpoint.
@@ -253,9 +255,9 @@ impl std::fmt::Display for Eviction {
 pub struct Checkpoints {
     /// 0: only on request.
     pub every_steps: u64,
-    pub disks: Tier,
+    pub disks: TierStatus,
     /// `None` if the run has no store.
-    pub store: Option<Tier>,
+    pub store: Option<TierStatus>,
 }
 
 impl Checkpoints {
@@ -273,7 +275,7 @@ impl Checkpoints {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tier {
+pub struct TierStatus {
     pub step: Option<Step>,
     /// The steps that a restore from this tier would replay.
     pub age_steps: u64,

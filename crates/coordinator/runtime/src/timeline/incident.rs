@@ -18,7 +18,7 @@ pub struct Incident {
     pub step: Step,
     pub started_t: f64,
     pub ended_t: Option<f64>,
-    pub phases: Vec<Phase>,
+    pub phases: Vec<IncidentPhase>,
     /// In seconds of the whole run's work: a stall counts fully, an absent group by its share.
     pub cost_s: f64,
     /// The groups that it took out, and that are not back yet.
@@ -29,7 +29,7 @@ pub struct Incident {
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
-pub struct Phase {
+pub struct IncidentPhase {
     pub kind: PhaseKind,
     pub started_t: f64,
 }
@@ -70,7 +70,7 @@ impl Incident {
             return;
         }
         self.phases.truncate(PHASES_MAX - 1);
-        self.phases.push(Phase { kind, started_t: t });
+        self.phases.push(IncidentPhase { kind, started_t: t });
     }
 
     /// Ends the incident, or else enters the phase that its absent groups are in.

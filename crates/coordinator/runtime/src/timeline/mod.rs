@@ -9,7 +9,7 @@ mod series;
 
 use std::collections::VecDeque;
 
-pub use incident::{Incident, Phase, PhaseKind};
+pub use incident::{Incident, IncidentPhase, PhaseKind};
 use serde::Serialize;
 pub use series::{Point, Series};
 use spareline_coordinator_core::run_state::{Change, RunState};
@@ -54,7 +54,7 @@ pub struct Totals {
 
 /// The timeline as the page gets it.
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Story {
+pub struct TimelineSnapshot {
     pub now_t: f64,
     /// The share of the watched time that was not lost to stalls and absent groups.
     pub goodput: Option<f64>,
@@ -81,7 +81,7 @@ impl Timeline {
         self.skew_s = self.skew_s.max(self.now_t - t);
         self.now_t = t + self.skew_s;
         if std::mem::replace(&mut self.term, term) != term {
-            self.disturb(|incident| incident.add_cause("The leader changed".into()));
+            self.amend_incident(|incident| incident.add_cause("The leader changed".into()));
         }
         let just_joined = self.just_joined.take();
         match change {
@@ -97,7 +97,7 @@ impl Timeline {
                     format!("{slot} on {name}: {}", fault.reason()),
                 );
             }
-            Change::Outage { groups } => self.disturb(|incident| {
+            Change::Outage { groups } => self.amend_incident(|incident| {
                 incident.groups.extend(groups.iter());
                 incident.add_cause("Too many groups fell silent at once to blame any host".into());
             }),
@@ -109,7 +109,7 @@ impl Timeline {
             Change::Participants { participants, left, .. } => {
                 if let Some(host) = just_joined {
                     let cause = format!("{} restarted", run_state.assignments().host(host).name);
-                    self.disturb(|incident| {
+                    self.amend_incident(|incident| {
                         incident.groups.extend(left.iter());
                         incident.add_cause(cause);
                     });
@@ -124,13 +124,15 @@ impl Timeline {
             }
             Change::Restore { step, .. } => {
                 let cause = format!("A slice had no live copy: restored from step {step}");
-                self.disturb(|incident| incident.headline(cause));
+                self.amend_incident(|incident| incident.headline(cause));
                 self.enter(PhaseKind::Loading);
             }
             Change::Replayed { .. } => self.enter(PhaseKind::Replaying),
             Change::Ended(ending) => {
                 if let Ending::Failed(why) = ending {
-                    self.disturb(|incident| incident.headline(format!("Halted: {}", why.cause)));
+                    self.amend_incident(|incident| {
+                        incident.headline(format!("Halted: {}", why.cause))
+                    });
                 }
                 self.close_all();
             }
@@ -152,7 +154,7 @@ impl Timeline {
     }
 
     /// The story until `t`, with a stall that still lasts counted in.
-    pub fn story(&self, t: f64) -> Story {
+    pub fn snapshot(&self, t: f64) -> TimelineSnapshot {
         let now_t = self.now_t.max(t + self.skew_s);
         let (mut totals, mut open) = (self.totals, self.open.clone());
         if let Some((_, last)) = self.last_commit.filter(|_| !self.is_idle) {
@@ -166,7 +168,7 @@ impl Timeline {
         let mut incidents: Vec<_> = self.ended.iter().cloned().chain(open).collect();
         incidents.sort_by_key(|incident| incident.id);
         let (settled, series) = (self.totals, self.series.clone());
-        Story { now_t, goodput: totals.goodput(), totals, settled, series, incidents }
+        TimelineSnapshot { now_t, goodput: totals.goodput(), totals, settled, series, incidents }
     }
 
     /// How much of a gap between commits is lost. The jitter of an undisturbed step is not.
@@ -189,7 +191,7 @@ impl Timeline {
                 stall_s = self.stall_s(gap_s);
                 if stall_s > 0.0 {
                     self.series.push(last, true);
-                    self.disturb(|incident| incident.cost_s += stall_s);
+                    self.amend_incident(|incident| incident.cost_s += stall_s);
                 }
                 self.adopt_absent(groups, group_count);
                 self.account(gap_s, stall_s, groups, group_count);
@@ -246,7 +248,7 @@ impl Timeline {
         };
         match self.open.iter_mut().find(|incident| incident.groups.contains(slot.group)) {
             Some(incident) => blame(incident),
-            None if was_training || self.is_stalled => self.disturb(blame),
+            None if was_training || self.is_stalled => self.amend_incident(blame),
             None => {}
         }
     }
@@ -261,7 +263,7 @@ impl Timeline {
     }
 
     fn pause(&mut self) {
-        self.disturb(|incident| {
+        self.amend_incident(|incident| {
             if incident.causes.is_empty() {
                 incident.add_cause(OUTAGE.into());
             }
@@ -271,18 +273,18 @@ impl Timeline {
 
     fn enter(&mut self, kind: PhaseKind) {
         let t = self.now_t;
-        self.disturb(|incident| incident.enter(kind, t));
+        self.amend_incident(|incident| incident.enter(kind, t));
     }
 
     /// Amends the incident of the step in flight, and opens it if there is none.
-    fn disturb(&mut self, amend: impl FnOnce(&mut Incident)) {
+    fn amend_incident(&mut self, amend: impl FnOnce(&mut Incident)) {
         let Some((step, last)) = self.last_commit.filter(|_| !self.is_idle) else { return };
         if !std::mem::replace(&mut self.is_stalled, true) {
             // A silence is noticed late. It has cost time since the step was due.
             let started_t = self.now_t.min(last.t + self.step_s().unwrap_or(0.0));
             self.totals.incidents += 1;
             let id = self.totals.incidents;
-            let phases = vec![Phase { kind: PhaseKind::Stalled, started_t }];
+            let phases = vec![IncidentPhase { kind: PhaseKind::Stalled, started_t }];
             self.open.push(Incident { id, step, started_t, phases, ..Incident::default() });
         }
         amend(self.open.last_mut().expect("a stall has an incident"));

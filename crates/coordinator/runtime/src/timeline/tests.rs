@@ -18,8 +18,8 @@ fn kinds(incident: &Incident) -> Vec<incident::PhaseKind> {
 
 #[test]
 fn a_healthy_run_loses_nothing() {
-    let story = rig().story();
-    assert_eq!((story.goodput, story.incidents.len()), (Some(1.0), 0));
+    let snapshot = rig().snapshot();
+    assert_eq!((snapshot.goodput, snapshot.incidents.len()), (Some(1.0), 0));
 }
 
 #[test]
@@ -32,12 +32,12 @@ fn an_incident_costs_its_stall_and_its_group_s_share() {
     rig.admit(&[2]);
     rig.steps(1);
 
-    let story = rig.story();
-    let [incident] = &story.incidents[..] else { panic!("{:?}", story.incidents) };
+    let snapshot = rig.snapshot();
+    let [incident] = &snapshot.incidents[..] else { panic!("{:?}", snapshot.incidents) };
     assert_eq!(incident.causes, ["g2r1 on h5: it went silent"]);
     assert_eq!(kinds(incident), [PhaseKind::Stalled, PhaseKind::Vacant, PhaseKind::Resyncing]);
     assert_eq!((incident.cost_s, incident.ended_t), (2.0 + 8.0 / 4.0, Some(rig.t)));
-    assert_eq!(story.totals.lost_s, incident.cost_s);
+    assert_eq!(snapshot.totals.lost_s, incident.cost_s);
 }
 
 #[test]
@@ -48,11 +48,11 @@ fn a_restore_is_one_incident_that_costs_while_it_lasts() {
     }
     rig.apply(Entry::Restore { step: Step(7) });
     rig.t += 21.0;
-    assert_eq!(rig.story().incidents[0].cost_s, 20.0);
+    assert_eq!(rig.snapshot().incidents[0].cost_s, 20.0);
     rig.admit(&[0, 1, 2, 3]);
     rig.steps(4);
 
-    let [incident] = &rig.story().incidents[..] else { panic!() };
+    let [incident] = &rig.snapshot().incidents[..] else { panic!() };
     assert!(incident.causes[0].contains("restored from step 7"));
     use PhaseKind::*;
     assert_eq!(kinds(incident), [Stalled, Paused, Loading, Replaying]);
@@ -69,10 +69,10 @@ fn an_outage_lasts_until_the_last_of_its_groups_is_back() {
     rig.admit(&[2, 3]);
     rig.steps(1);
 
-    let story = rig.story();
-    let [incident] = &story.incidents[..] else { panic!("{:?}", story.incidents) };
+    let snapshot = rig.snapshot();
+    let [incident] = &snapshot.incidents[..] else { panic!("{:?}", snapshot.incidents) };
     assert_eq!(incident.causes, [OUTAGE]);
-    assert_eq!((incident.cost_s, story.totals.lost_s), (7.0, 7.0));
+    assert_eq!((incident.cost_s, snapshot.totals.lost_s), (7.0, 7.0));
 }
 
 #[test]
@@ -80,16 +80,16 @@ fn the_counters_do_not_go_down_when_a_stall_ends_in_a_stop() {
     let mut rig = rig();
     rig.outage();
     rig.t += 60.0;
-    let during = rig.story();
+    let during = rig.snapshot();
     rig.apply(Entry::End(Ending::Stopped(Step(10))));
-    assert!(during.totals.lost_s > 0.0 && during.settled.lost_s <= rig.story().settled.lost_s);
+    assert!(during.totals.lost_s > 0.0 && during.settled.lost_s <= rig.snapshot().settled.lost_s);
 }
 
 #[test]
 fn a_halt_is_an_incident_with_its_own_cause() {
     let mut rig = rig();
     rig.apply(Entry::End(Ending::Failed(Refusal::new("the loss is NaN", "fix the script"))));
-    assert_eq!(rig.story().incidents[0].causes, ["Halted: the loss is NaN"]);
+    assert_eq!(rig.snapshot().incidents[0].causes, ["Halted: the loss is NaN"]);
 }
 
 #[test]
@@ -101,8 +101,8 @@ fn a_hold_is_no_loss() {
     rig.apply(Entry::Resume);
     rig.admit(&[0, 1, 2, 3]);
     rig.steps(2);
-    let story = rig.story();
-    assert_eq!((story.goodput, story.incidents.len()), (Some(1.0), 0));
+    let snapshot = rig.snapshot();
+    assert_eq!((snapshot.goodput, snapshot.incidents.len()), (Some(1.0), 0));
 }
 
 #[test]
@@ -110,9 +110,9 @@ fn time_goes_on_under_a_leader_whose_clock_is_behind() {
     let mut rig = rig();
     (rig.term, rig.t) = (2, rig.t - 500.0);
     rig.steps(5);
-    let story = rig.story();
-    assert_eq!(story.incidents[0].causes, ["The leader changed"]);
-    assert_eq!(story.totals.watched_s, 13.0);
+    let snapshot = rig.snapshot();
+    assert_eq!(snapshot.incidents[0].causes, ["The leader changed"]);
+    assert_eq!(snapshot.totals.watched_s, 13.0);
 }
 
 #[test]
@@ -124,5 +124,5 @@ fn old_incidents_are_forgotten() {
         rig.admit(&[1]);
         rig.steps(3);
     }
-    assert_eq!(rig.story().incidents.len(), INCIDENTS_MAX);
+    assert_eq!(rig.snapshot().incidents.len(), INCIDENTS_MAX);
 }

@@ -148,7 +148,7 @@ impl Host {
                 Next::End(Ending::Finished(step)) => {
                     return Ok(Task::End { step: Some(step.0), is_finished: true });
                 }
-                Next::End(Ending::Relieved) => {
+                Next::End(Ending::Drained) => {
                     return Ok(Task::End { step: None, is_finished: false });
                 }
                 Next::End(Ending::Failed(refusal)) => return Err(failure(refusal)),

@@ -123,7 +123,7 @@ impl Client {
 
     /// The leader's announcement, for a relay to repeat.
     pub fn announcement(&self) -> Down {
-        Down::Lead { term: self.term, coordinators: self.coordinators.clone() }
+        Down::NewLeader { term: self.term, coordinators: self.coordinators.clone() }
     }
 
     pub fn assign_relay(&mut self, relay: Option<Peer>) {
@@ -154,9 +154,11 @@ impl Client {
             self.relay_heard_at = now;
         }
         match down {
-            Down::Lead { term, coordinators } => self.on_announced(route, term, coordinators, out),
+            Down::NewLeader { term, coordinators } => {
+                self.on_announced(route, term, coordinators, out)
+            }
             _ if self.route() != Some(route) => {}
-            Down::Beat { heartbeat_timeout: timeout } => {
+            Down::Heartbeat { heartbeat_timeout: timeout } => {
                 self.leader_heard_at = now;
                 self.heartbeat_timeout = timeout.min(HEARTBEAT_TIMEOUT_MAX);
             }
@@ -303,7 +305,7 @@ mod tests {
     use crate::testing::{ms, peer};
 
     fn announce(client: &mut Client, route: Route, term: u64) {
-        let down = Down::Lead { term, coordinators: Vec::new() };
+        let down = Down::NewLeader { term, coordinators: Vec::new() };
         client.receive(ms(0), route, down, &mut Vec::new());
     }
 

@@ -89,7 +89,7 @@ impl ControlPlane {
                 self.relay.broadcast(|| Down::All(notice.clone()), out);
                 notice
             }
-            Down::Lead { .. } | Down::Beat { .. } => return None,
+            Down::NewLeader { .. } | Down::Heartbeat { .. } => return None,
         };
         self.client.accept(now, &notice).then_some(notice)
     }
@@ -128,7 +128,7 @@ impl ControlPlane {
         // A relay keeps its members through an election. If it has no leader after that, it may be
         // the one that is cut off, so it falls silent and its members turn to the coordinators.
         if self.leader_silent_for(now) < self.client.timeouts.relay_without_leader {
-            self.relay.broadcast(|| Down::Beat { heartbeat_timeout: timeout }, out);
+            self.relay.broadcast(|| Down::Heartbeat { heartbeat_timeout: timeout }, out);
         }
         self.client.report_lost_leader(now, last_seen, out);
     }

@@ -706,14 +706,14 @@ impl Host {
             let reach = self.step.vote().map_or(self.replica.sums.reach(state.step), |it| it.step);
             Holding { rank, step: state.step, digest: state.digest, reach }
         });
-        let (gathered_permille, source) = self.replica.fetch_progress();
+        let (received_permille, source) = self.replica.fetch_progress();
         Report {
             restore: self.view.round.restore,
             holding,
             ready_for: self.rendezvous.ready_for(now),
             computed: self.step.computed(),
             activity: self.current_activity(now),
-            gathered_permille,
+            received_permille,
             recovery_source: source,
             unanswered: self.probe.unanswered(now, self.control.heartbeat_timeout()),
             deaf: self.control.leader_silent_for(now) > self.control.heartbeat_timeout(),

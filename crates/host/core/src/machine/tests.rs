@@ -37,7 +37,7 @@ impl Fixture {
         let host = Host::new(Config { identity, model, remembered: None });
         let mut it = Self { host, task: None, effects: Vec::new() };
         it.handle(Event::RouteOpened(LEADER));
-        it.handle(Event::Down(LEADER, Down::Lead { term: 1, coordinators: Vec::new() }));
+        it.handle(Event::Down(LEADER, Down::NewLeader { term: 1, coordinators: Vec::new() }));
         let (run, spec) = (RunId(1), Box::new(spec()));
         it.tell(Notice::Welcome { session: 1, run, spec, log_id: LogId::default() });
         it.tell(Notice::Lane(lane(&[0, 1, 2])));

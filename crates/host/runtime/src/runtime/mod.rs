@@ -174,7 +174,7 @@ fn leave_on_sigterm(
         tracing::info!("asked to stop: handing over to a spare first (a second signal skips that)");
         let _ = local.send(Local::Event(Event::Leave));
         sigterm.recv().await;
-        task_queue.end(Ending::Relieved);
+        task_queue.end(Ending::Drained);
     });
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! An exhaustive check of the gate, on a model of Raft whose disks go back.
 //!
-//! The model decides with the gate's own [`Census`]. The steps around that decision are written out
+//! The model decides with the gate's own [`AnswerCounts`]. The steps around that decision are written out
 //! again in `replica.rs`, so that every order of them can be tried, and so that each safeguard can be
 //! taken away. The checks below find a loss without any one of them.
 //!

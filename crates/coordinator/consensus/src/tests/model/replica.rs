@@ -5,9 +5,9 @@
 
 use super::{
     Faults, Gate, Rule,
-    state::{Action, Campaign, Disk, Node, Set, Standing, State, Survey, Term},
+    state::{Action, Campaign, Disk, GateState, Node, QueryRound, Set, State, Term},
 };
-use crate::gate::{Census, DiskState, majority};
+use crate::gate::{AnswerCounts, DiskState, majority};
 
 impl Gate {
     /// Lists the actions to try. [`Gate::apply`] rejects those that are not possible.
@@ -32,7 +32,7 @@ impl Gate {
                 .clone()
                 .filter(|&from| nodes[from].term > nodes[node].term && self.spreads_terms);
             actions.extend(ahead.map(|from| Action::HearTerm { from, node }));
-            if let Standing::Closed(_) = nodes[node].standing {
+            if let GateState::Closed(_) = nodes[node].gate {
                 actions.extend(self.offsets.iter().map(|&offset| Action::Advance { node, offset }));
                 actions.extend(others.clone().map(|peer| Action::Answer { asker: node, peer }));
                 if self.rule == Rule::WithoutLives {
@@ -69,7 +69,7 @@ impl Gate {
     }
 
     fn campaign(&self, state: &mut State, index: usize) -> Option<()> {
-        let Node { term, standing: Standing::Trusted, .. } = state.nodes()[index] else {
+        let Node { term, gate: GateState::Trusted, .. } = state.nodes()[index] else {
             return None;
         };
         state.elections += 1;
@@ -86,8 +86,8 @@ impl Gate {
         let number = campaign.filter(|&it| state.campaigns[usize::from(it)].log == 0)?;
         hear_term(state, index, term);
         let node = state.nodes()[index];
-        let floor = match node.standing {
-            Standing::CatchingUp { floor } => floor,
+        let floor = match node.gate {
+            GateState::CatchingUp { floor } => floor,
             _ => state.last_term(node.log),
         };
         if node.term > term || node.has_voted || state.last_term(log) < floor {
@@ -145,13 +145,14 @@ impl Gate {
         if disk != Disk::Kept {
             (node.term, node.has_voted, node.is_bad) = (state.last_term(node.log), false, true);
         }
-        (node.standing, node.campaign) = (Standing::Trusted, None);
+        (node.gate, node.campaign) = (GateState::Trusted, None);
         state.nodes_mut()[index] = node;
 
-        let open = state.nodes().iter().filter_map(survey_of).fold(0, |all, it| all | it.name);
+        let open = state.nodes().iter().filter_map(query_round_of).fold(0, |all, it| all | it.name);
         let name = 1 << Set::trailing_ones(open);
-        state.nodes_mut()[index].standing = Standing::Closed(Survey { name, ..Survey::default() });
-        begin_survey(state, index);
+        state.nodes_mut()[index].gate =
+            GateState::Closed(QueryRound { name, ..QueryRound::default() });
+        begin_query_round(state, index);
         if self.rule != Rule::WithoutNewSurvey {
             state.nodes_mut()[index].is_new_to = open;
         }
@@ -162,15 +163,15 @@ impl Gate {
     }
 
     fn answer(&self, state: &mut State, asker: usize, index: usize) -> Option<()> {
-        let (Survey { name, .. }, asked_in) =
-            (survey_of(&state.nodes()[asker])?, state.nodes()[asker].term);
+        let (QueryRound { name, .. }, asked_in) =
+            (query_round_of(&state.nodes()[asker])?, state.nodes()[asker].term);
         // The question may be from any time since the asker entered this block.
         hear_term(state, index, Term { offset: 0, ..asked_in });
         let peer = state.nodes()[index];
         hear_term(state, asker, peer.term);
         if peer.is_new_to & name != 0 {
             state.nodes_mut()[index].is_new_to &= !name;
-            begin_survey(state, asker);
+            begin_query_round(state, asker);
         } else if peer.term.block == asked_in.block {
             let last = state.last_term(peer.log);
             // A second answer would be no worse than the first.
@@ -181,47 +182,48 @@ impl Gate {
 
     fn advance(&self, state: &mut State, index: usize, offset: u8) -> Option<()> {
         let node = state.nodes()[index];
-        let survey = survey_of(&node)?;
-        let census = survey.census.with(disk_state(&node));
-        if !self.is_enough(census, &node) {
+        let query_round = query_round_of(&node)?;
+        let answer_counts = query_round.answer_counts.with(disk_state(&node));
+        if !self.is_enough(answer_counts, &node) {
             return None;
         }
-        let needs_fresh_term = !survey.is_confirming
-            && !census.can_keep_term(self.replicas)
+        let needs_fresh_term = !query_round.is_confirming
+            && !answer_counts.can_keep_term(self.replicas)
             && self.rule != Rule::WithoutFreshTerm;
         if needs_fresh_term {
-            let confirming = Standing::Closed(Survey { is_confirming: true, ..survey });
-            state.nodes_mut()[index].standing = confirming;
+            let confirming = GateState::Closed(QueryRound { is_confirming: true, ..query_round });
+            state.nodes_mut()[index].gate = confirming;
             hear_term(state, index, Term { block: node.term.block + 1, offset });
             return Some(());
         }
-        let floor = if self.rule == Rule::WithoutFloor { Term::default() } else { survey.best_log };
+        let floor =
+            if self.rule == Rule::WithoutFloor { Term::default() } else { query_round.best_log };
         let node = &mut state.nodes_mut()[index];
         node.has_voted |= self.rule != Rule::WithoutSpentVote;
-        node.standing = Standing::CatchingUp { floor };
+        node.gate = GateState::CatchingUp { floor };
         check_floor(state, index);
         Some(())
     }
 
-    fn is_enough(&self, census: Census, asker: &Node) -> bool {
+    fn is_enough(&self, answer_counts: AnswerCounts, asker: &Node) -> bool {
         match self.rule {
-            Rule::Witnesses => census.has_majority(self.replicas) && !asker.is_incomplete,
-            Rule::OffByOne if census.absent(self.replicas) > 0 => {
-                census.with(DiskState::Verified).is_enough(self.replicas, self.bad_disks_max)
+            Rule::Witnesses => answer_counts.has_majority(self.replicas) && !asker.is_incomplete,
+            Rule::OffByOne if answer_counts.absent(self.replicas) > 0 => {
+                answer_counts.with(DiskState::Verified).is_enough(self.replicas, self.bad_disks_max)
             }
-            _ => census.is_enough(self.replicas, self.bad_disks_max),
+            _ => answer_counts.is_enough(self.replicas, self.bad_disks_max),
         }
     }
 }
 
-fn survey_of(node: &Node) -> Option<Survey> {
-    if let Standing::Closed(survey) = node.standing { Some(survey) } else { None }
+fn query_round_of(node: &Node) -> Option<QueryRound> {
+    if let GateState::Closed(query_round) = node.gate { Some(query_round) } else { None }
 }
 
 fn disk_state(node: &Node) -> DiskState {
-    match node.standing {
+    match node.gate {
         _ if node.is_incomplete => DiskState::Incomplete,
-        Standing::Trusted => DiskState::Verified,
+        GateState::Trusted => DiskState::Verified,
         _ => DiskState::Unverified,
     }
 }
@@ -233,14 +235,14 @@ fn hear_term(state: &mut State, index: usize, term: Term) {
         (node.term, node.has_voted, node.campaign) = (term, false, None);
     }
     if term.block > before.block {
-        begin_survey(state, index);
+        begin_query_round(state, index);
     }
 }
 
-fn begin_survey(state: &mut State, index: usize) {
-    let Standing::Closed(survey) = &mut state.nodes_mut()[index].standing else { return };
-    (survey.census, survey.best_log) = Default::default();
-    let name = survey.name;
+fn begin_query_round(state: &mut State, index: usize) {
+    let GateState::Closed(query_round) = &mut state.nodes_mut()[index].gate else { return };
+    (query_round.answer_counts, query_round.best_log) = Default::default();
+    let name = query_round.name;
     state.nodes_mut().iter_mut().for_each(|node| node.answered &= !name);
 }
 
@@ -251,20 +253,21 @@ fn count_answer(
     disk: DiskState,
     last: Term,
 ) -> Option<()> {
-    let mut survey = survey_of(&state.nodes()[asker])?;
-    if state.nodes()[peer].answered & survey.name != 0 {
+    let mut query_round = query_round_of(&state.nodes()[asker])?;
+    if state.nodes()[peer].answered & query_round.name != 0 {
         return None;
     }
-    state.nodes_mut()[peer].answered |= survey.name;
-    (survey.census, survey.best_log) = (survey.census.with(disk), survey.best_log.max(last));
-    state.nodes_mut()[asker].standing = Standing::Closed(survey);
+    state.nodes_mut()[peer].answered |= query_round.name;
+    (query_round.answer_counts, query_round.best_log) =
+        (query_round.answer_counts.with(disk), query_round.best_log.max(last));
+    state.nodes_mut()[asker].gate = GateState::Closed(query_round);
     Some(())
 }
 
 fn check_floor(state: &mut State, index: usize) {
     let last = state.last_term(state.nodes()[index].log);
     let node = &mut state.nodes_mut()[index];
-    if matches!(node.standing, Standing::CatchingUp { floor } if last >= floor) {
-        (node.standing, node.is_incomplete, node.is_bad) = (Standing::Trusted, false, false);
+    if matches!(node.gate, GateState::CatchingUp { floor } if last >= floor) {
+        (node.gate, node.is_incomplete, node.is_bad) = (GateState::Trusted, false, false);
     }
 }

@@ -7,7 +7,7 @@
 //! Each leader appends one entry, so a log is the set of the campaigns whose entries it holds.
 //! Replicas do not refer to each other by index, so sorting them removes every symmetry.
 
-use crate::gate::Census;
+use crate::gate::AnswerCounts;
 
 const REPLICAS_MAX: usize = 5;
 const CAMPAIGNS_MAX: usize = 4;
@@ -30,7 +30,7 @@ pub struct Node {
     pub is_incomplete: bool,
 
     // In memory.
-    pub standing: Standing,
+    pub gate: GateState,
     /// The campaign that it runs, or has won and leads.
     pub campaign: Option<u8>,
 
@@ -47,22 +47,22 @@ pub struct Node {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Standing {
+pub enum GateState {
     #[default]
     Trusted,
-    Closed(Survey),
+    Closed(QueryRound),
     CatchingUp {
         floor: Term,
     },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Survey {
+pub struct QueryRound {
     /// A set with one element, which names this survey in [`Node::answered`].
     pub name: Set,
     pub is_confirming: bool,
     /// The others' answers.
-    pub census: Census,
+    pub answer_counts: AnswerCounts,
     pub best_log: Term,
 }
 
@@ -186,7 +186,7 @@ impl State {
     /// Whether a new leader was elected after the gate moved to a fresh term. A model in which
     /// nobody ever passes the gate would be safe too.
     pub fn has_recovered(&self) -> bool {
-        self.nodes().iter().all(|node| node.standing == Standing::Trusted)
+        self.nodes().iter().all(|node| node.gate == GateState::Trusted)
             && self.campaigns.iter().any(|it| it.log != 0 && it.term.block > 0)
     }
 
@@ -199,8 +199,8 @@ impl State {
                 Some((name, campaign)) if !campaign.is_committed => leading |= name,
                 _ => {}
             }
-            if let Standing::Closed(survey) = node.standing {
-                surveys |= survey.name;
+            if let GateState::Closed(query_round) = node.gate {
+                surveys |= query_round.name;
             }
         }
         let may_restart = self.restarts < restarts_max;

@@ -9,7 +9,7 @@ use spareline_protocol::{
 
 use crate::{
     checkpointing::*,
-    run_state::{Catalog, CatalogChange, CatalogEntry, Placed},
+    run_state::{Catalog, CatalogChange, CatalogEntry, PlacedShard},
 };
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -66,7 +66,7 @@ impl Rig {
             alive: true,
             absent_for: Duration::ZERO,
             current: true,
-            relieves: None,
+            replaces: None,
             state_rank: None,
             needs_state: false,
             unsaved: None,
@@ -104,7 +104,7 @@ impl Rig {
     ) -> T {
         let logged = vec![Digest(1); self.spec.hosts_per_group as usize];
         let (position, paused) = (self.position, self.paused);
-        let cluster_view = ClusterView {
+        let cluster = ClusterView {
             spec: &self.spec,
             run: RunId(1),
             parameters: self.parameters,
@@ -119,7 +119,7 @@ impl Rig {
             digests: &|step| (step < position || paused).then_some(&logged[..]),
             step_log: &|_| Vec::new(),
         };
-        question(&mut self.checkpoint_manager, self.now, &cluster_view)
+        question(&mut self.checkpoint_manager, self.now, &cluster)
     }
 
     pub fn run_to(&mut self, step: u64) {
@@ -127,8 +127,8 @@ impl Rig {
         while self.position < Step(step) {
             self.position = self.position.next();
             self.committed = self.committed.max(self.position);
-            let orders = self.ask(CheckpointManager::on_step);
-            self.obey(orders);
+            let actions = self.ask(CheckpointManager::on_step);
+            self.obey(actions);
             (0..TICKS_PER_STEP).for_each(|_| self.tick());
         }
     }
@@ -167,8 +167,8 @@ impl Rig {
                 self.hosts[host].absent_for += TICK;
             }
         }
-        let orders = self.ask(CheckpointManager::poll);
-        self.obey(orders);
+        let actions = self.ask(CheckpointManager::poll);
+        self.obey(actions);
         self.check_budget();
     }
 
@@ -196,21 +196,21 @@ impl Rig {
         })
     }
 
-    fn obey(&mut self, orders: Vec<Order>) {
-        for order in orders {
-            match order {
-                Order::Propose(_) if self.loses_proposals => {}
-                Order::Propose(entry) => {
+    fn obey(&mut self, actions: Vec<CheckpointAction>) {
+        for action in actions {
+            match action {
+                CheckpointAction::Propose(_) if self.loses_proposals => {}
+                CheckpointAction::Propose(entry) => {
                     self.check(&entry);
                     self.proposed.push(entry);
                 }
-                Order::Tell(host, CheckpointCommand::Save(id)) => {
+                CheckpointAction::Tell(host, CheckpointCommand::Save(id)) => {
                     self.snapshots.push((host.index(), id))
                 }
-                Order::Tell(host, CheckpointCommand::StorageTask(storage_task)) => {
+                CheckpointAction::Tell(host, CheckpointCommand::StorageTask(storage_task)) => {
                     self.shard_stores[host.index()].storage_task(storage_task)
                 }
-                Order::Tell(host, CheckpointCommand::Load { sources, .. }) => {
+                CheckpointAction::Tell(host, CheckpointCommand::Load { sources, .. }) => {
                     self.sources.insert(host, sources);
                 }
             }
@@ -229,7 +229,7 @@ impl Rig {
         }
     }
 
-    pub fn check_copies(&self, Placed { shard, holders }: &Placed) {
+    pub fn check_copies(&self, PlacedShard { shard, holders }: &PlacedShard) {
         assert_eq!(holders.len(), self.hosts.len().min(2));
         assert!(
             holders
@@ -324,7 +324,7 @@ impl Rig {
         Vec::from_iter(ids.map(|id| id.step.0).collect::<std::collections::BTreeSet<_>>())
     }
 
-    pub fn first_shard(&self, step: u64) -> Placed {
+    pub fn first_shard(&self, step: u64) -> PlacedShard {
         self.catalog.get(Step(step)).unwrap().shards[0].clone()
     }
 }

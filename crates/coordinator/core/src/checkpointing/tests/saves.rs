@@ -157,14 +157,10 @@ fn a_clean_stop_saves_the_last_step_despite_a_stuck_host() {
     rig.spec.checkpoint_every_steps = 0;
     rig.run_to(17);
     (rig.paused, rig.stuck) = (true, vec![3]);
-    assert!(
-        !rig.ask(|checkpoint_manager, _, cluster_view| checkpoint_manager.is_saved(cluster_view))
-    );
+    assert!(!rig.ask(|checkpoint_manager, _, cluster| checkpoint_manager.is_saved(cluster)));
     rig.checkpoint_manager.request_save();
     rig.wait(5);
-    assert!(
-        rig.ask(|checkpoint_manager, _, cluster_view| checkpoint_manager.is_saved(cluster_view))
-    );
+    assert!(rig.ask(|checkpoint_manager, _, cluster| checkpoint_manager.is_saved(cluster)));
     assert_eq!(rig.complete, [17]);
 }
 

@@ -228,7 +228,7 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     // Replacing a host achieves nothing unless its successor can get the state from another.
     let copies = LazyCell::new(|| Copies::of(view));
     let has_source = |host| {
-        assignments.host(host).role.place().is_some_and(|it| copies.has_other(it.rank, host))
+        assignments.host(host).role.target_slot().is_some_and(|it| copies.has_other(it.rank, host))
     };
     out.extend(stalled.into_iter().filter(|it| has_source(it.fault.host)));
 }
@@ -329,7 +329,7 @@ fn lane<'a>(view: View<'a>, host: HostId) -> impl Iterator<Item = &'a Activity> 
     let lane = assignments
         .host(host)
         .role
-        .place()
+        .target_slot()
         .into_iter()
         .flat_map(|it| assignments.lane_hosts(it.rank));
     lane.filter(move |&peer| peer != host).map(move |peer| &view.session(peer).report.activity)

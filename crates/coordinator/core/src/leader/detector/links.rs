@@ -63,7 +63,7 @@ fn broken_links(view: View) -> (Links, Links) {
     let is_heard = |&host: &HostId| {
         view.is_alive(host) && view.session(host).silent_for(view.now) < view.heartbeat_timeout / 2
     };
-    let find = |&peer| view.run_state.assignments().incarnated(peer).filter(is_heard);
+    let find = |&peer| view.run_state.assignments().by_incarnation(peer).filter(is_heard);
     let (mut needed, mut known) = (Links::new(), Links::new());
     for host in view.run_state.spec().group_ids().flat_map(|it| view.members(it)).filter(is_heard) {
         let (activity, unanswered) = (view.activity(host), &view.session(host).report.unanswered);

@@ -52,7 +52,10 @@ fn renewed_by(run_state: &mut RunState, change: impl FnOnce(&mut RunState)) -> G
 fn a_host_is_found_by_name_by_process_and_by_assignment() {
     let run_state = two_by_two();
     let (assignments, host) = (run_state.assignments(), HostId(3));
-    assert_eq!([assignments.named("h3"), assignments.incarnated(Incarnation(3))], [Some(host); 2]);
+    assert_eq!(
+        [assignments.named("h3"), assignments.by_incarnation(Incarnation(3))],
+        [Some(host); 2]
+    );
     assert_eq!(Vec::from_iter(assignments.lane_hosts(Rank(1))), [HostId(1), host]);
     let domains = assignments.hosts().map(|(_, record)| assignments.domain_name(record.domain));
     assert_eq!(Vec::from_iter(domains), ["d0", "d0", "d1", "d1", "d2", "d2"]);

@@ -2,11 +2,11 @@ use spareline_protocol::{Chunk, Shard, ShardId};
 
 use super::*;
 
-fn placed(step: u64, rank: u32, holders: [u32; 2]) -> Placed {
+fn placed(step: u64, rank: u32, holders: [u32; 2]) -> PlacedShard {
     let id = ShardId { step: Step(step), rank: Rank(rank), chunk: Chunk { index: 0, of: 1 } };
     let shard =
         Shard { id, start: 0, stop: 1, size_bytes: 10, digest: Digest(0), checksum: [1; 32] };
-    Placed { shard, holders: holders.map(HostId).into() }
+    PlacedShard { shard, holders: holders.map(HostId).into() }
 }
 
 fn complete(step: u64) -> CatalogEntry {

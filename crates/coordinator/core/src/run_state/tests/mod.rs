@@ -105,7 +105,7 @@ fn a_restarted_host_takes_its_group_out() {
     let mut run_state = training(false);
     append(&mut run_state, Entry::Join { hosts: vec![identity(1, 99)], model: None });
     assert_eq!(run_state.participants(), &set(&[0, 2]));
-    assert_eq!(run_state.assignments().incarnated(Incarnation(1)), None);
+    assert_eq!(run_state.assignments().by_incarnation(Incarnation(1)), None);
 }
 
 #[test]

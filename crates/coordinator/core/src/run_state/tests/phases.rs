@@ -10,11 +10,11 @@ fn hold(run_state: &mut RunState, after: u64, then_stop: bool) {
 fn a_run_trains_pauses_loads_and_replays() {
     let fresh = RunState::new(RunId(1), RunSpec::default(), LogId::default());
     assert_eq!(
-        (fresh.phase(), fresh.is_gathering(), fresh.is_loading()),
+        (fresh.phase(), fresh.is_starting_up(), fresh.is_loading()),
         (Phase::Starting, true, true)
     );
     let mut run_state = training(false);
-    assert_eq!((run_state.phase(), run_state.is_gathering()), (Phase::Training, false));
+    assert_eq!((run_state.phase(), run_state.is_starting_up()), (Phase::Training, false));
     (0..2).for_each(|digest| drop(step(&mut run_state, digest)));
     reconfigure(&mut run_state, &[]);
     assert_eq!((run_state.phase(), run_state.is_loading()), (Phase::BelowQuorum, false));

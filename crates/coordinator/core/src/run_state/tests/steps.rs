@@ -16,7 +16,10 @@ fn a_seal_logs_the_digests_of_the_present_step_only() {
     let mut run_state = training(false);
     step(&mut run_state, 10);
     for (step, digest) in [(1, 11), (2, 12)] {
-        append(&mut run_state, Entry::Seal { step: Step(step), digests: vec![Digest(digest)] });
+        append(
+            &mut run_state,
+            Entry::LogDigests { step: Step(step), digests: vec![Digest(digest)] },
+        );
     }
     let digests = [1, 2].map(|step| run_state.steps().digests(Step(step)));
     assert_eq!(digests, [Some(&[Digest(11)][..]), None]);

@@ -6,18 +6,18 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use spareline_coordinator_core::{coordinator::Event, run_state::RunState};
+use spareline_coordinator_core::{machine::Event, run_state::RunState};
 use spareline_protocol::Refusal;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    Decider,
-    admin_handler::{Inquiry, Query, Question},
+    Driver,
+    admin_handler::{LeadershipCheck, Query, Question},
 };
 use crate::{
-    admin::messages::{Reply, Request, Span},
+    admin::messages::{AdminRequest, Reply, Span},
     inbox::CoordinatorMessage,
-    status::{Detail, Status, survey::Survey},
+    status::{Detail, Status, builder::StatusBuilder},
 };
 
 const WAITING_MAX: usize = 1024;
@@ -25,36 +25,41 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// After an inquiry the admin handler rests this many times as long as it worked, however many are asking.
 const REST_FACTOR: u32 = 20;
 
-impl Decider {
+impl Driver {
     /// Dropping `asker` hangs up on it, and it will try again.
-    pub(super) async fn receive(&mut self, request: Request, asker: oneshot::Sender<Reply>) {
+    pub(super) async fn receive(&mut self, request: AdminRequest, asker: oneshot::Sender<Reply>) {
         if self.admin_handler.waiting.len() + self.admin_handler.commands.len() >= WAITING_MAX {
             return;
         }
         match request {
-            Request::Status(detail) => {
+            AdminRequest::Status(detail) => {
                 self.admin_handler.waiting.push((Question::Status(detail), asker))
             }
-            Request::Log => self.admin_handler.waiting.push((Question::Log, asker)),
-            Request::KnownLog => {
-                let run_state =
-                    self.life.as_ref().ok().and_then(|life| life.coordinator.run_state());
+            AdminRequest::Log => self.admin_handler.waiting.push((Question::Log, asker)),
+            AdminRequest::KnownLog => {
+                let run_state = self
+                    .instance
+                    .as_ref()
+                    .ok()
+                    .and_then(|instance| instance.coordinator.run_state());
                 drop(asker.send(Reply::Log(run_state.map(spans).unwrap_or_default())));
             }
-            Request::Catalog => self.admin_handler.waiting.push((Question::Catalog, asker)),
-            Request::Command(_) if self.term_led().is_none() => drop(asker.send(Reply::NotLeader)),
-            Request::Command(command) => {
+            AdminRequest::Catalog => self.admin_handler.waiting.push((Question::Catalog, asker)),
+            AdminRequest::Command(_) if self.term_led().is_none() => {
+                drop(asker.send(Reply::NotLeader))
+            }
+            AdminRequest::Command(command) => {
                 tracing::info!(?command, "an operator gave a command");
                 let id = self.admin_handler.next_command_id();
                 self.admin_handler.commands.insert(id, asker);
                 self.feed(Event::Command(id, command)).await;
             }
-            Request::AcceptLoss => drop(asker.send(self.accept_loss().await)),
-            Request::Disk => {
+            AdminRequest::AcceptLoss => drop(asker.send(self.accept_loss().await)),
+            AdminRequest::Disk => {
                 drop(asker.send(self.disk_contents().map_or_else(Reply::Refused, Reply::Disk)));
             }
-            Request::CheckStore { may_create } => self.check_store(may_create, asker),
-            Request::Init(run) => {
+            AdminRequest::CheckStore { may_create } => self.check_store(may_create, asker),
+            AdminRequest::Init(run) => {
                 drop(
                     asker.send(self.init(run).await.map_or_else(Reply::Refused, |()| Reply::Done)),
                 );
@@ -63,7 +68,8 @@ impl Decider {
     }
 
     async fn accept_loss(&mut self) -> Reply {
-        let gated = self.life.as_ref().ok().and_then(|life| life.coordinator.replica().gated());
+        let gated =
+            self.instance.as_ref().ok().and_then(|instance| instance.coordinator.replica().gated());
         let Some(gated) = gated.filter(|gated| gated.can_be_overridden()) else {
             return Reply::Refused(Refusal::new(
                 "there is no loss to accept: no majority waits for entries that may be lost",
@@ -76,41 +82,43 @@ impl Decider {
     }
 
     pub(super) fn echo(&self, peer: usize, probe: u64) {
-        let replica = self.life.as_ref().ok().map(|life| life.coordinator.replica().status());
+        let replica =
+            self.instance.as_ref().ok().map(|instance| instance.coordinator.replica().status());
         let term = replica.filter(|replica| replica.gated.is_none()).map(|replica| replica.term);
         self.send_to_peer(peer, CoordinatorMessage::Echo { probe, term });
     }
 
     fn term_led(&self) -> Option<u64> {
-        let coordinator = &self.life.as_ref().ok()?.coordinator;
+        let coordinator = &self.instance.as_ref().ok()?.coordinator;
         coordinator.leader().map(|_| coordinator.replica().status().term)
     }
 
     pub(super) fn serve_admin_handler(&mut self) {
         let Some(due) = self.admin_handler.wake_at() else { return };
         let (now, term) = (Instant::now(), self.term_led());
-        if self.admin_handler.inquiry.is_none() && now >= due {
+        if self.admin_handler.check.is_none() && now >= due {
             let (probe, queries) = (rand::random(), mem::take(&mut self.admin_handler.waiting));
-            let (until, vouchers) = (now + PROBE_TIMEOUT, [self.peers.me].into());
-            self.admin_handler.inquiry = Some(Inquiry { probe, term, until, vouchers, queries });
+            let (until, confirmed_by) = (now + PROBE_TIMEOUT, [self.peers.me].into());
+            self.admin_handler.check =
+                Some(LeadershipCheck { probe, term, until, confirmed_by, queries });
             for peer in self.peers.others().filter(|_| term.is_some()) {
                 self.send_to_peer(peer, CoordinatorMessage::Probe(probe));
             }
         }
-        let Some(inquiry) = &self.admin_handler.inquiry else { return };
-        let leads = term.is_some() && term == inquiry.term;
-        let current = leads && inquiry.vouchers.len() >= self.peers.majority();
-        if let Some(inquiry) =
-            self.admin_handler.inquiry.take_if(|inquiry| current || !leads || now >= inquiry.until)
+        let Some(check) = &self.admin_handler.check else { return };
+        let leads = term.is_some() && term == check.term;
+        let current = leads && check.confirmed_by.len() >= self.peers.majority();
+        if let Some(check) =
+            self.admin_handler.check.take_if(|check| current || !leads || now >= check.until)
         {
-            self.answer(inquiry.queries, current);
+            self.answer(check.queries, current);
             self.admin_handler.rest_until = Some(Instant::now() + REST_FACTOR * now.elapsed());
         }
     }
 
     fn answer(&self, queries: Vec<Query>, current: bool) {
-        let life = self.life.as_ref().ok().filter(|_| current);
-        let run_state = life.and_then(|life| life.coordinator.run_state());
+        let instance = self.instance.as_ref().ok().filter(|_| current);
+        let run_state = instance.and_then(|instance| instance.coordinator.run_state());
         let mut statuses = BTreeMap::new();
         for (question, asker) in queries {
             let _ = asker.send(match (question, run_state) {
@@ -126,19 +134,19 @@ impl Decider {
     }
 
     pub(super) fn status(&self, detail: Detail, current: bool) -> Status {
-        let survey = Survey {
+        let builder = StatusBuilder {
             spec: &self.spec,
             peers: &self.peers,
             connected: self.peer_links.iter().map(Result::is_ok).collect(),
-            coordinator: match &self.life {
-                Ok(life) => Ok((&life.coordinator, life.now())),
-                Err(outage) => Err(outage.why.as_str()),
+            coordinator: match &self.instance {
+                Ok(instance) => Ok((&instance.coordinator, instance.now())),
+                Err(failure) => Err(failure.why.as_str()),
             },
             current,
             earlier_run: self.startup.earlier_run(&self.spec),
-            timeline: &self.chronicle.timeline,
+            timeline: &self.recorder.timeline,
         };
-        let mut status = survey.status(detail);
+        let mut status = builder.status(detail);
         status.warnings.extend(self.refusals().map(|refusal| refusal.cause.clone()));
         status
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_coordinator_core::coordinator::CommandId;
+use spareline_coordinator_core::machine::CommandId;
 use spareline_protocol::{Refusal, RefusalKind};
 use tokio::{sync::oneshot, time::Instant};
 
@@ -20,36 +20,36 @@ pub enum Question {
 #[derive(Default)]
 pub struct AdminHandler {
     pub waiting: Vec<Query>,
-    pub inquiry: Option<Inquiry>,
+    pub check: Option<LeadershipCheck>,
     pub rest_until: Option<Instant>,
     pub commands: BTreeMap<CommandId, oneshot::Sender<Reply>>,
     commands_issued: u64,
 }
 
-pub struct Inquiry {
+pub struct LeadershipCheck {
     /// Random, so that an echo meant for an earlier process cannot count.
     pub probe: u64,
     /// The term that this coordinator led in when the inquiry began.
     pub term: Option<u64>,
     pub until: Instant,
-    pub vouchers: BTreeSet<usize>,
+    pub confirmed_by: BTreeSet<usize>,
     pub queries: Vec<Query>,
 }
 
 impl AdminHandler {
     pub fn wake_at(&self) -> Option<Instant> {
-        match &self.inquiry {
-            Some(inquiry) => Some(inquiry.until),
+        match &self.check {
+            Some(check) => Some(check.until),
             None if self.waiting.is_empty() => None,
             None => Some(self.rest_until.unwrap_or_else(Instant::now)),
         }
     }
 
     pub fn hear(&mut self, peer: usize, probe: u64, term: Option<u64>) {
-        if let Some(inquiry) = &mut self.inquiry
-            && (inquiry.probe, inquiry.term) == (probe, term)
+        if let Some(check) = &mut self.check
+            && (check.probe, check.term) == (probe, term)
         {
-            inquiry.vouchers.insert(peer);
+            check.confirmed_by.insert(peer);
         }
     }
 

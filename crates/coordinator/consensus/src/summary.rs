@@ -10,12 +10,12 @@ const TERMS_MAX: usize = 256;
 
 /// Stock Raft compares logs by their last entries, which is sound only while nobody forgets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Outline {
+pub(crate) struct LogSummary {
     /// The last entry of each term. What came before the first of them is forgotten.
     ends: Vec<LogId>,
 }
 
-impl Outline {
+impl LogSummary {
     pub fn of(image: &Image) -> Self {
         let Self { mut ends } = Self::of_snapshot(&image.snapshot);
         for log_id in image.entries.iter().map(|entry| entry.log_id) {
@@ -56,7 +56,7 @@ mod tests {
     #[test]
     fn holds_only_the_marks_of_its_own_branch() {
         let log_id = |term, index| LogId { term, index };
-        let log = Outline { ends: vec![log_id(2, 12), log_id(5, 20)] };
+        let log = LogSummary { ends: vec![log_id(2, 12), log_id(5, 20)] };
         for held in
             [log_id(0, 0), log_id(1, 4), log_id(2, 10), log_id(2, 12), log_id(5, 13), log_id(5, 20)]
         {

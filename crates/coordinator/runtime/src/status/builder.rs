@@ -1,18 +1,19 @@
 //! Draws a [`Status`] from what one coordinator knows.
 
-use spareline_consensus::{Gated, Role};
+use spareline_consensus::{Gated, ReplicaRole};
 use spareline_coordinator_core::{
     checkpointing::StoreWait,
-    coordinator::Coordinator,
     leader::View,
+    machine::Coordinator,
     run_state::{self, Phase, RunState},
 };
 use spareline_node::unix_seconds;
 use spareline_protocol::{Ending, Now, Refusal, RunSpec, Step};
 
 use super::{
-    Checkpoints, CoordinatorStatus, Detail, RestoreProgress, Standing, State, Status, Tier,
-    hosts::{overdue_step, take_census},
+    Checkpoints, CoordinatorRole, CoordinatorStatus, Detail, RestoreProgress, State, Status,
+    TierStatus,
+    hosts::{count_hosts, overdue_step},
 };
 use crate::{peers::Peers, timeline::Timeline};
 
@@ -20,7 +21,7 @@ use crate::{peers::Peers, timeline::Timeline};
 const PEER_SILENCE_MS: u64 = 2000;
 const GROUPS_NAMED_MAX: usize = 6;
 
-pub struct Survey<'a> {
+pub struct StatusBuilder<'a> {
     /// As configured here. Once the log has begun, its own counts.
     pub spec: &'a RunSpec,
     pub peers: &'a Peers,
@@ -35,9 +36,9 @@ pub struct Survey<'a> {
 }
 
 /// The state, its reason, and what to do about it.
-type Verdict = (State, String, Option<String>);
+type Diagnosis = (State, String, Option<String>);
 
-impl Survey<'_> {
+impl StatusBuilder<'_> {
     pub fn status(&self, detail: Detail) -> Status {
         let coordinator = self.coordinator.ok().map(|(coordinator, _)| coordinator);
         let replica = coordinator.map(|coordinator| coordinator.replica().status());
@@ -64,7 +65,7 @@ impl Survey<'_> {
         status.has_no_log = matches!(gated, Some(Gated::NoLog { absent }) if absent.is_empty());
         if let Some(run_state) = run_state {
             read_run_state(&mut status, run_state);
-            take_census(&mut status, run_state, self.view(run_state), detail);
+            count_hosts(&mut status, run_state, self.view(run_state), detail);
             status.restore = restore_progress(run_state, self.view(run_state));
             status.warnings = self.warnings(&status, run_state);
         }
@@ -78,7 +79,7 @@ impl Survey<'_> {
     }
 
     /// The verdict on a run whose restore is waiting for the store.
-    fn store_wait(&self, run_state: &RunState) -> Option<Verdict> {
+    fn store_wait(&self, run_state: &RunState) -> Option<Diagnosis> {
         let checkpoint_manager = self.coordinator.ok()?.0.leader()?.checkpoint_manager();
         let is_paused =
             matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_));
@@ -101,38 +102,38 @@ impl Survey<'_> {
 
     fn coordinators(
         &self,
-        replica: Option<&spareline_consensus::Status>,
+        replica: Option<&spareline_consensus::ReplicaStatus>,
     ) -> Vec<CoordinatorStatus> {
-        let standing = |nth: usize| {
+        let role = |nth: usize| {
             let Some(replica) = replica else {
                 let is_up = nth != self.peers.me && self.connected[nth];
-                return if is_up { Standing::Follower } else { Standing::Unreachable };
+                return if is_up {
+                    CoordinatorRole::Follower
+                } else {
+                    CoordinatorRole::Unreachable
+                };
             };
             let peer = replica.peers.iter().find(|peer| peer.id.0 as usize == nth);
             // Only a leader hears from everyone.
-            let is_silent = replica.role == Role::Leader
+            let is_silent = replica.role == ReplicaRole::Leader
                 && peer.is_some_and(|peer| peer.silent_ms.is_none_or(|ms| ms > PEER_SILENCE_MS));
             let is_gated = match peer {
-                Some(peer) => !peer.trusted && replica.role != Role::Follower,
-                None => replica.role == Role::Gated,
+                Some(peer) => !peer.trusted && replica.role != ReplicaRole::Follower,
+                None => replica.role == ReplicaRole::Gated,
             };
             if nth != self.peers.me && (is_silent || !self.connected[nth]) {
-                Standing::Unreachable
+                CoordinatorRole::Unreachable
             } else if replica.leader.is_some_and(|leader| leader.0 as usize == nth) {
-                Standing::Leader
+                CoordinatorRole::Leader
             } else if is_gated {
-                Standing::Gated
+                CoordinatorRole::Gated
             } else {
-                Standing::Follower
+                CoordinatorRole::Follower
             }
         };
         let named = self.peers.names.iter().cloned().zip(self.peers.addresses()).enumerate();
         named
-            .map(|(nth, (name, address))| CoordinatorStatus {
-                name,
-                address,
-                standing: standing(nth),
-            })
+            .map(|(nth, (name, address))| CoordinatorStatus { name, address, role: role(nth) })
             .collect()
     }
 
@@ -140,8 +141,8 @@ impl Survey<'_> {
     fn of_coordinators(
         &self,
         status: &Status,
-        replica: Option<&spareline_consensus::Status>,
-    ) -> Verdict {
+        replica: Option<&spareline_consensus::ReplicaStatus>,
+    ) -> Diagnosis {
         let me = &status.coordinator;
         let is_new = replica.is_some_and(|replica| replica.last.index == 0);
         let gated = replica.and_then(|replica| replica.gated.as_ref());
@@ -183,7 +184,7 @@ impl Survey<'_> {
     }
 
     /// No coordinator that answers has a log.
-    fn without_log(&self, absent: impl Iterator<Item = usize>) -> Verdict {
+    fn without_log(&self, absent: impl Iterator<Item = usize>) -> Diagnosis {
         let Some(Refusal { cause, hint, .. }) = &self.earlier_run else {
             let hint = "if the run is new, run `spareline init`; if it is not, the coordinators \
                         have lost their folders, and need them back";
@@ -206,9 +207,10 @@ impl Survey<'_> {
         let name = |host| run_state.assignments().host(host).name.clone();
         let mut warnings =
             leader.map(|leader| leader.checkpoint_manager().warnings(name)).unwrap_or_default();
-        for CoordinatorStatus { name, address, standing } in &status.coordinators {
-            if matches!(standing, Standing::Gated | Standing::Unreachable) && self.current {
-                warnings.push(format!("coordinator {name} at {address} is {standing}"));
+        for CoordinatorStatus { name, address, role } in &status.coordinators {
+            if matches!(role, CoordinatorRole::Gated | CoordinatorRole::Unreachable) && self.current
+            {
+                warnings.push(format!("coordinator {name} at {address} is {role}"));
             }
         }
         warnings.extend(self.view(run_state).and_then(|view| overdue_step(status, view)));
@@ -226,7 +228,10 @@ impl Survey<'_> {
 pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     let tier = |tier| {
         let step = run_state.catalog().newest_in(tier);
-        Tier { step, age_steps: run_state.committed().0.saturating_sub(step.unwrap_or_default().0) }
+        TierStatus {
+            step,
+            age_steps: run_state.committed().0.saturating_sub(step.unwrap_or_default().0),
+        }
     };
     status.run_id = Some(run_state.run().to_string());
     status.index = run_state.log_id().index;
@@ -249,7 +254,7 @@ fn restore_progress(run_state: &RunState, view: Option<View>) -> Option<RestoreP
     let view = view.filter(|_| is_restoring)?;
     let loaded = |host| match view.holding(host) {
         Some(_) => 1.0,
-        None => f32::from(view.session(host).report.gathered_permille.min(1000)) / 1000.0,
+        None => f32::from(view.session(host).report.received_permille.min(1000)) / 1000.0,
     };
     let assigned = run_state
         .assignments()
@@ -264,28 +269,29 @@ fn restore_progress(run_state: &RunState, view: Option<View>) -> Option<RestoreP
     })
 }
 
-fn of_run(status: &Status, run_state: &RunState) -> Verdict {
-    let Status { step, groups, min_groups, census, .. } = *status;
+fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
+    let Status { step, groups, min_groups, host_counts, .. } = *status;
     let ready = format!(
         "{} of {groups} groups are ready, and {min_groups} {} needed",
-        census.ready_groups,
+        host_counts.ready_groups,
         if min_groups == 1 { "is" } else { "are" }
     );
     // A spare that may take a vacant slot does so within a second or two.
-    let will_be_filled = run_state.spec().borrow_spares && census.spare >= census.vacant_slots;
-    let staffing = (census.vacant_slots > 0 && !will_be_filled)
-        .then(|| format!("start or repair hosts; slots without one: {}", census.vacant_slots));
+    let will_be_filled =
+        run_state.spec().borrow_spares && host_counts.spare >= host_counts.vacant_slots;
+    let vacancy_hint = (host_counts.vacant_slots > 0 && !will_be_filled)
+        .then(|| format!("start or repair hosts; slots without one: {}", host_counts.vacant_slots));
     match run_state.phase() {
-        Phase::Starting => (State::Starting, format!("gathering hosts: {ready}"), staffing),
-        Phase::Loading(_) if status.restores == 0 => (State::Starting, ready, staffing),
+        Phase::Starting => (State::Starting, format!("gathering hosts: {ready}"), vacancy_hint),
+        Phase::Loading(_) if status.restores == 0 => (State::Starting, ready, vacancy_hint),
         Phase::Training if status.participants.len() == groups as usize => (
             State::Training,
             format!("all {groups} groups are at work on step {}", step.next()),
             None,
         ),
-        Phase::Training => (State::Reduced, reduced(status, run_state), staffing),
+        Phase::Training => (State::Reduced, reduced(status, run_state), vacancy_hint),
         Phase::BelowQuorum => {
-            (State::Paused, format!("below quorum after step {step}: {ready}"), staffing)
+            (State::Paused, format!("below quorum after step {step}: {ready}"), vacancy_hint)
         }
         Phase::Loading(from) => {
             let percent = 100.0 * status.restore.map_or(0.0, |restore| restore.loaded);
@@ -294,7 +300,11 @@ fn of_run(status: &Status, run_state: &RunState) -> Verdict {
             } else {
                 format!("the checkpoint of step {from}")
             };
-            (State::Restoring, format!("loading {source}, {percent:.0}% done: {ready}"), staffing)
+            (
+                State::Restoring,
+                format!("loading {source}, {percent:.0}% done: {ready}"),
+                vacancy_hint,
+            )
         }
         Phase::Replaying => (
             State::Restoring,

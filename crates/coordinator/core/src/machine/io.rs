@@ -1,6 +1,6 @@
 //! Everything that goes into a [`Coordinator`](super::Coordinator), and everything that comes out.
 
-use spareline_consensus::{Evidence, Message, Write};
+use spareline_consensus::{CommitEvidence, Message, Write};
 use spareline_protocol::{Command, Down, HostId, LogId, Refusal, RunId, RunSpec, Step, Up};
 
 pub use crate::leader::{CommandId, LinkId};
@@ -46,7 +46,7 @@ pub enum Event {
     /// An operator begins this run. Ask [`may_init`](spareline_consensus::Replica::may_init) first.
     Init(RunId),
     /// The store shows that an entry was committed. A log that lacks it is not led from.
-    Evidence(Evidence),
+    CommitEvidence(CommitEvidence),
     /// An operator accepts that the log may have lost its end.
     AcceptLoss,
 }

@@ -3,13 +3,13 @@
 
 use std::time::Duration;
 
-use spareline_consensus::{Evidence, Gated, InitError, Replica};
-use spareline_coordinator_core::coordinator::Event;
+use spareline_consensus::{CommitEvidence, Gated, InitError, Replica};
+use spareline_coordinator_core::machine::Event;
 use spareline_protocol::{Refusal, RunId};
 use spareline_store::StoredRun;
 use tokio::{sync::oneshot, time::Instant};
 
-use super::Decider;
+use super::Driver;
 use crate::{
     admin::messages::{DiskContents, Reply},
     status::{Detail, Status},
@@ -18,10 +18,10 @@ use crate::{
 /// Waits that are shorter than this are normal, and are not logged.
 const WAIT_CHECK_GAP: Duration = Duration::from_secs(1);
 
-impl Decider {
+impl Driver {
     fn replica(&self) -> Result<&Replica, Refusal> {
-        self.life.as_ref().map(|life| life.coordinator.replica()).map_err(|outage| {
-            let cause = format!("{} {}", self.peers.names[self.peers.me], outage.why);
+        self.instance.as_ref().map(|instance| instance.coordinator.replica()).map_err(|failure| {
+            let cause = format!("{} {}", self.peers.names[self.peers.me], failure.why);
             Refusal::unavailable(cause, "free some space on its disk")
         })
     }
@@ -67,8 +67,12 @@ impl Decider {
     pub(super) async fn feed_stored(&mut self) {
         for StoredRun { id: run, log_ids, .. } in self.startup.stored.clone() {
             for log_id in log_ids {
-                self.feed(Event::Evidence(Evidence { run, log_id, source: "the store".into() }))
-                    .await;
+                self.feed(Event::CommitEvidence(CommitEvidence {
+                    run,
+                    log_id,
+                    source: "the store".into(),
+                }))
+                .await;
             }
         }
     }

@@ -12,14 +12,14 @@ const LEADERLESS_LASTS: Duration = Duration::from_secs(1);
 const HANG_UP_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
-pub(super) struct Links {
+pub(super) struct HostLinks {
     names: BTreeMap<LinkId, String>,
     leaderless: BTreeMap<LinkId, Now>,
     /// By name, the hosts whose connections have closed lately.
     hung_up: BTreeMap<String, Now>,
 }
 
-impl Links {
+impl HostLinks {
     /// Returns whether the link is new.
     pub fn hear(&mut self, link: LinkId, name: String) -> bool {
         self.hung_up.remove(&name);

@@ -10,27 +10,27 @@ mod tests;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spareline_consensus::{Evidence, Output, Replica, ReplicaId};
+use spareline_consensus::{CommitEvidence, Output, Replica, ReplicaId};
 use spareline_protocol::{
     Down, Hello, Incarnation, LastSeen, LogId, Notice, Now, Refusal, RefusalKind, Request, RunId,
     Up,
 };
 
 pub use self::io::*;
-use self::links::Links;
+use self::links::HostLinks;
 use crate::{
     leader::{Action, Leader},
     run_state::{Change, Entry, RunState},
 };
 
 /// How often the leader is told of hosts that cannot hear it.
-const HEARING_GAP: Duration = Duration::from_millis(100);
+const LEADERLESS_CHECK_GAP: Duration = Duration::from_millis(100);
 /// A new leader gets this long to reach the hosts before their complaints count against it.
-const TENURE_MIN: Duration = Duration::from_millis(1500);
+const NEW_LEADER_GRACE: Duration = Duration::from_millis(1500);
 
 /// An entry as the log holds it.
 #[derive(Serialize, Deserialize)]
-pub struct Stamped {
+pub struct StampedEntry {
     /// The leader's wall clock, for display. No decision reads it.
     unix_ms: u64,
     entry: Entry,
@@ -38,7 +38,7 @@ pub struct Stamped {
 
 /// All that the log's entries add up to. A snapshot holds it.
 #[derive(Default, Serialize, Deserialize)]
-pub struct State {
+pub struct ReplicatedState {
     /// `None` until the log's first entry.
     run_state: Option<RunState>,
     /// The index of the entry that last ended the run.
@@ -47,7 +47,7 @@ pub struct State {
     specified_index: u64,
 }
 
-struct Office {
+struct Leadership {
     term: u64,
     since: Now,
     /// `None` while the entry that begins or amends the run is on its way.
@@ -57,13 +57,13 @@ struct Office {
 pub struct Coordinator {
     config: Config,
     replica: Replica,
-    state: State,
+    state: ReplicatedState,
     /// The end of the log when this process first caught up with it. Later entries were logged
     /// while the process ran. This orders its start against the log without any wall clock.
     started_after_index: Option<u64>,
-    office: Option<Office>,
-    links: Links,
-    hearing_at: Now,
+    leadership: Option<Leadership>,
+    links: HostLinks,
+    leaderless_check_at: Now,
     entries_since_snapshot: u64,
     effects: Vec<Effect>,
 }
@@ -74,11 +74,11 @@ impl Coordinator {
         Self {
             config,
             replica,
-            state: State::default(),
+            state: ReplicatedState::default(),
             started_after_index: None,
-            office: None,
-            links: Links::default(),
-            hearing_at: Now::ZERO,
+            leadership: None,
+            links: HostLinks::default(),
+            leaderless_check_at: Now::ZERO,
             entries_since_snapshot: 0,
             effects: Vec::new(),
         }
@@ -93,11 +93,11 @@ impl Coordinator {
     }
 
     pub fn leader(&self) -> Option<&Leader> {
-        self.office.as_ref()?.leader.as_ref()
+        self.leadership.as_ref()?.leader.as_ref()
     }
 
     pub fn wake_at(&self) -> Now {
-        let own = self.replica.wake_at().min(self.hearing_at);
+        let own = self.replica.wake_at().min(self.leaderless_check_at);
         self.leader().map_or(own, |leader| own.min(leader.wake_at()))
     }
 
@@ -128,9 +128,9 @@ impl Coordinator {
             },
             Event::Addresses(addresses) => {
                 self.config.addresses = addresses;
-                self.effects.extend(self.lead().map(Effect::Broadcast));
+                self.effects.extend(self.announcement().map(Effect::Broadcast));
             }
-            Event::Evidence(evidence) => self.replica.note_evidence(evidence),
+            Event::CommitEvidence(evidence) => self.replica.note_evidence(evidence),
             // The runtime has asked the replica beforehand whether it would decline these.
             Event::Init(run) => _ = self.replica.init(run),
             Event::HandOver => _ = self.replica.hand_over(None),
@@ -141,19 +141,20 @@ impl Coordinator {
     }
 
     fn leading(&mut self) -> Option<(&mut Leader, &RunState)> {
-        Some((self.office.as_mut()?.leader.as_mut()?, self.state.run_state.as_ref()?))
+        Some((self.leadership.as_mut()?.leader.as_mut()?, self.state.run_state.as_ref()?))
     }
 
-    fn lead(&self) -> Option<Down> {
-        let office = self.office.as_ref().filter(|office| office.leader.is_some())?;
-        Some(Down::Lead { term: office.term, coordinators: self.config.addresses.clone() })
+    fn announcement(&self) -> Option<Down> {
+        let leadership =
+            self.leadership.as_ref().filter(|leadership| leadership.leader.is_some())?;
+        Some(Down::NewLeader { term: leadership.term, coordinators: self.config.addresses.clone() })
     }
 
     fn wake(&mut self, now: Now) {
         // A replica that has just started has its log to hand out first.
         self.settle(now);
-        if now >= self.hearing_at {
-            self.hearing_at = now + HEARING_GAP;
+        if now >= self.leaderless_check_at {
+            self.leaderless_check_at = now + LEADERLESS_CHECK_GAP;
             self.links.expire(now);
             let leaderless = self.links.leaderless_count(now);
             if leaderless > 0
@@ -183,7 +184,9 @@ impl Coordinator {
             Up::LastSeen(last_seen) => {
                 self.note_last_seen(now, &last_seen);
                 if self.links.hear(link, last_seen.name) {
-                    self.effects.extend(self.lead().map(|lead| Effect::Down(link, lead)));
+                    self.effects.extend(
+                        self.announcement().map(|announcement| Effect::Down(link, announcement)),
+                    );
                 }
             }
             Up::Leaderless => self.links.note_leaderless(now, link),
@@ -222,8 +225,9 @@ impl Coordinator {
 
     /// An inventory names no run, so it counts only from a process that this run has admitted.
     fn note_store_log_ids(&mut self, now: Now, from: Incarnation, log_ids: &[LogId]) {
-        let run_state =
-            self.run_state().filter(|run_state| run_state.assignments().incarnated(from).is_some());
+        let run_state = self
+            .run_state()
+            .filter(|run_state| run_state.assignments().by_incarnation(from).is_some());
         let Some(run) = run_state.map(RunState::run) else { return };
         for &log_id in log_ids {
             self.note_commit(now, run, log_id, || "the store".into());
@@ -238,7 +242,7 @@ impl Coordinator {
         source: impl FnOnce() -> String,
     ) {
         if !self.replica.holds(log_id) {
-            self.replica.note_evidence(Evidence { run, log_id, source: source() });
+            self.replica.note_evidence(CommitEvidence { run, log_id, source: source() });
             self.settle(now);
         }
     }
@@ -255,7 +259,10 @@ impl Coordinator {
     /// A leader that has its peers but not the hosts would fence healthy groups. It makes way for
     /// a follower that those hosts do reach.
     fn on_leaderless(&mut self, now: Now, follower: usize, count: u32) {
-        let is_settled = self.office.as_ref().is_some_and(|office| now > office.since + TENURE_MIN);
+        let is_settled = self
+            .leadership
+            .as_ref()
+            .is_some_and(|leadership| now > leadership.since + NEW_LEADER_GRACE);
         let is_receiving =
             self.leading().is_some_and(|(leader, run_state)| leader.is_receiving(run_state));
         // One host is not worth a change of leader, unless the run stands still without it.
@@ -307,7 +314,8 @@ impl Coordinator {
 
     fn propose(&mut self, now: Now, entry: Entry) {
         let unix_ms = self.config.started_unix_ms + now.as_millis() as u64;
-        let data = postcard::to_stdvec(&Stamped { unix_ms, entry }).expect("entries always encode");
+        let data =
+            postcard::to_stdvec(&StampedEntry { unix_ms, entry }).expect("entries always encode");
         // If this is declined, the news that the office is lost is on its way.
         let _ = self.replica.propose(data);
     }
@@ -324,16 +332,16 @@ impl Coordinator {
                 self.state = postcard::from_bytes(&data).expect("a snapshot holds a run state");
                 self.entries_since_snapshot = 0;
             }
-            Output::Reset => self.state = State::default(),
+            Output::Reset => self.state = ReplicatedState::default(),
             Output::Leading { term } => {
-                self.office = Some(Office { term, since: now, leader: None });
+                self.leadership = Some(Leadership { term, since: now, leader: None });
                 match self.opening_entry() {
                     Some(entry) => self.propose(now, entry),
-                    None => self.take_office(now),
+                    None => self.start_leading(now),
                 }
             }
             Output::Following => {
-                let leader = self.office.take().and_then(|office| office.leader);
+                let leader = self.leadership.take().and_then(|leadership| leadership.leader);
                 let open = leader.into_iter().flat_map(Leader::resign);
                 self.effects.extend(open.map(|id| Effect::Answer(id, Err(not_leading()))));
             }
@@ -357,19 +365,24 @@ impl Coordinator {
         self.started_after_index.is_some_and(|last| index <= last)
     }
 
-    fn take_office(&mut self, now: Now) {
+    fn start_leading(&mut self, now: Now) {
         let inherited_ending = self.has_started_after(self.state.ended_index);
-        if let (Some(office), Some(run_state)) = (&mut self.office, &self.state.run_state) {
-            let leader =
-                office.leader.insert(Leader::new(now, office.term, run_state, inherited_ending));
+        if let (Some(leadership), Some(run_state)) = (&mut self.leadership, &self.state.run_state) {
+            let leader = leadership.leader.insert(Leader::new(
+                now,
+                leadership.term,
+                run_state,
+                inherited_ending,
+            ));
             self.links.hung_up().for_each(|name| leader.on_hung_up(run_state, name));
-            self.effects.extend(self.lead().map(Effect::Broadcast));
+            self.effects.extend(self.announcement().map(Effect::Broadcast));
         }
     }
 
     fn apply(&mut self, now: Now, log_id: LogId, data: &[u8]) {
         // Skipping an entry would fork the run state, so one that cannot be read stops the process.
-        let Stamped { unix_ms, entry } = postcard::from_bytes(data).expect("the log holds entries");
+        let StampedEntry { unix_ms, entry } =
+            postcard::from_bytes(data).expect("the log holds entries");
         let changed = |change| Effect::Changed { log_id, unix_ms, change };
         let is_amendment = matches!(entry, Entry::Amend(_));
         if is_amendment || matches!(entry, Entry::Begin { .. }) {
@@ -379,21 +392,21 @@ impl Coordinator {
             if let Entry::Begin { run, spec } = entry {
                 self.state.run_state = Some(RunState::new(run, spec, log_id));
                 self.effects.push(changed(Change::Began));
-                self.take_office(now);
+                self.start_leading(now);
             }
             return;
         };
         if matches!(entry, Entry::End(_)) {
             self.state.ended_index = log_id.index;
         }
-        let is_archivists = matches!(entry, Entry::Catalog(_));
+        let is_catalog_entry = matches!(entry, Entry::Catalog(_));
         let changes = run_state.apply(log_id, entry);
-        if let Some((leader, run_state)) = self.leading().filter(|_| !is_archivists) {
+        if let Some((leader, run_state)) = self.leading().filter(|_| !is_catalog_entry) {
             leader.on_applied(run_state, &changes);
         }
         self.effects.extend(changes.into_iter().map(changed));
         if is_amendment {
-            self.take_office(now);
+            self.start_leading(now);
         }
 
         self.entries_since_snapshot += 1;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use spareline_protocol::{DomainId, GroupId, Rank, Slot};
 
-use super::{Floor, Health, Occupant};
+use super::{Health, Layout, Occupant};
 
 /// The ranks of one group that belong in one domain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,18 +29,18 @@ pub(super) struct Broken {
     pub unsettled: bool,
 }
 
-impl Floor<'_> {
+impl Layout<'_> {
     /// The broken groups, those that are easiest to complete first.
     pub(super) fn broken_groups(&self) -> Vec<Broken> {
-        let survey = |group| Broken {
+        let describe = |group| Broken {
             group,
             open: self.spec.members(group).filter(|&slot| self.is_open(slot)).count(),
             unsettled: self.spec.members(group).any(|slot| {
-                self.occupant(slot).is_some_and(|assigned| assigned.health == Health::Doubtful)
+                self.occupant(slot).is_some_and(|assigned| assigned.health == Health::Suspect)
             }),
         };
         let out = self.spec.group_ids().filter(|&group| !self.training.contains(group));
-        let mut broken: Vec<_> = out.map(survey).filter(|group| group.open > 0).collect();
+        let mut broken: Vec<_> = out.map(describe).filter(|group| group.open > 0).collect();
         broken.sort_by_key(|group| (group.unsettled, group.open));
         broken
     }
@@ -49,8 +49,8 @@ impl Floor<'_> {
         self.assigned_slots[self.spec.slot_index(slot)]
     }
 
-    pub(super) fn sound(&self, slot: Slot) -> Option<Occupant> {
-        self.occupant(slot).filter(|assigned| assigned.health == Health::Sound)
+    pub(super) fn healthy(&self, slot: Slot) -> Option<Occupant> {
+        self.occupant(slot).filter(|assigned| assigned.health == Health::Healthy)
     }
 
     pub(super) fn is_open(&self, slot: Slot) -> bool {

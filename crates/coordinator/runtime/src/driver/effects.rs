@@ -1,7 +1,7 @@
 //! Carries out what the coordinator asks for, in order.
 
 use spareline_coordinator_core::{
-    coordinator::{Effect, Event},
+    machine::{Effect, Event},
     run_state::Change,
 };
 use spareline_net::Frame;
@@ -9,20 +9,20 @@ use spareline_node::{Moment, unix_seconds};
 use spareline_protocol::{Command, Down, Notice};
 use tokio::task::yield_now;
 
-use super::Decider;
+use super::Driver;
 use crate::{disk::Label, inbox::CoordinatorMessage, peers::Envelope};
 
-impl Decider {
+impl Driver {
     pub(super) async fn feed(&mut self, event: Event) {
         let mut next = Some(event);
-        while let (Some(event), Ok(life)) = (next, &mut self.life) {
-            let effects = life.coordinator.handle(life.now(), event);
-            if let Some(leader) = life.coordinator.leader() {
-                self.chronicle.note_store(leader.checkpoint_manager().store_trouble());
+        while let (Some(event), Ok(instance)) = (next, &mut self.instance) {
+            let effects = instance.coordinator.handle(instance.now(), event);
+            if let Some(leader) = instance.coordinator.leader() {
+                self.recorder.note_store(leader.checkpoint_manager().store_trouble());
             }
             let hold = self.hold_if_time_is_up(&effects);
             if let Err(error) = self.carry_out(effects).await {
-                return self.end_life(&error);
+                return self.stop_instance(&error);
             }
             next = hold.or_else(|| self.links.take_cut().map(Event::LinkClosed));
         }
@@ -43,12 +43,12 @@ impl Decider {
         self.label_disk()?;
         let mut has_committed = false;
         for effect in effects {
-            let Ok(life) = &self.life else { break };
-            match (effect, life.coordinator.run_state()) {
+            let Ok(instance) = &self.instance else { break };
+            match (effect, instance.coordinator.run_state()) {
                 (Effect::Persist(write), _) => {
                     // What is queued leaves first, so that peers sync while we do.
                     yield_now().await;
-                    life.disk.persist(&write)?;
+                    instance.disk.persist(&write)?;
                 }
                 (Effect::ToReplica(peer, message), _) => {
                     self.send_to_peer(peer, CoordinatorMessage::Replica(message));
@@ -57,10 +57,10 @@ impl Decider {
                 (Effect::Broadcast(down), _) => self.broadcast(&down, has_committed).await,
                 (Effect::Changed { log_id, unix_ms, change }, Some(run_state)) => {
                     has_committed |= matches!(change, Change::Committed { .. });
-                    self.chronicle.record(run_state, log_id, unix_ms, &change);
+                    self.recorder.record(run_state, log_id, unix_ms, &change);
                 }
                 (Effect::Rejected { log_id, from, step, why }, Some(run_state)) => {
-                    self.chronicle.reject(
+                    self.recorder.reject(
                         log_id,
                         &run_state.assignments().host(from).name,
                         step,
@@ -97,11 +97,12 @@ impl Decider {
 
     /// Writes down whose log this is, as soon as its first entry has been applied.
     fn label_disk(&self) -> Result<(), redb::Error> {
-        let Ok(life) = &self.life else { return Ok(()) };
-        let unlabelled = life.coordinator.run_state().filter(|_| self.peers.run.get().is_none());
+        let Ok(instance) = &self.instance else { return Ok(()) };
+        let unlabelled =
+            instance.coordinator.run_state().filter(|_| self.peers.run.get().is_none());
         if let Some(run_state) = unlabelled {
             let (run, spec) = (run_state.run(), run_state.spec().clone());
-            life.disk.label(&Label { run, spec, coordinators: self.peers.names.clone() })?;
+            instance.disk.label(&Label { run, spec, coordinators: self.peers.names.clone() })?;
             let _ = self.peers.run.set(run);
         }
         Ok(())

@@ -8,15 +8,15 @@ use std::{
 use spareline_protocol::{HostId, Inventory, Now, Shard, ShardId, Step};
 
 use super::ClusterView;
-use crate::run_state::Placed;
+use crate::run_state::PlacedShard;
 
 /// How long a host that failed or lagged is passed over while others can do the work.
 const QUARANTINED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub struct Stock {
+pub struct Inventories {
     /// Only hosts that have reported in their present session.
-    disks: BTreeMap<HostId, Disk>,
+    disks: BTreeMap<HostId, HostDisk>,
     holders: BTreeMap<Shard, Vec<HostId>>,
     /// Downloads that are in a host's memory only. They serve a restore, and count as no copy.
     in_memory: BTreeMap<Shard, Vec<HostId>>,
@@ -26,13 +26,13 @@ pub struct Stock {
     pub version: u64,
 }
 
-struct Disk {
+struct HostDisk {
     shards: BTreeSet<Shard>,
     in_memory: Vec<Shard>,
     damaged_count: u64,
 }
 
-impl Stock {
+impl Inventories {
     /// Returns whether the host has found more damage since its last inventory.
     pub fn update(&mut self, host: HostId, inventory: &Inventory) -> bool {
         let damaged_before = self.disks.get(&host).map_or(0, |disk| disk.damaged_count);
@@ -44,7 +44,8 @@ impl Stock {
         }
         let in_memory = inventory.in_memory.clone();
         in_memory.iter().for_each(|shard| self.in_memory.entry(*shard).or_default().push(host));
-        self.disks.insert(host, Disk { shards, in_memory, damaged_count: inventory.damaged_count });
+        self.disks
+            .insert(host, HostDisk { shards, in_memory, damaged_count: inventory.damaged_count });
         if let Some(trouble) = &inventory.disk_trouble {
             self.troubles.insert(host, trouble.clone());
         }
@@ -75,13 +76,13 @@ impl Stock {
     /// Strikes out every shard that `unwanted` names, and returns them by host.
     pub fn take_unwanted(
         &mut self,
-        cluster_view: &ClusterView,
+        cluster: &ClusterView,
         unwanted: impl Fn(&Shard) -> bool,
     ) -> BTreeMap<HostId, Vec<ShardId>> {
         let mut taken = BTreeMap::<_, Vec<_>>::new();
         let shards: Vec<_> = self.holders.keys().copied().filter(unwanted).collect();
         for shard in shards {
-            for host in self.holders(cluster_view, &shard) {
+            for host in self.holders(cluster, &shard) {
                 unlist(&mut self.holders, host, &shard);
                 self.disks.entry(host).and_modify(|disk| _ = disk.shards.remove(&shard));
                 taken.entry(host).or_default().push(shard.id);
@@ -99,31 +100,31 @@ impl Stock {
     }
 
     /// The live hosts that report this very file, in ascending order.
-    pub fn holders(&self, cluster_view: &ClusterView, shard: &Shard) -> Vec<HostId> {
+    pub fn holders(&self, cluster: &ClusterView, shard: &Shard) -> Vec<HostId> {
         let listed = self.holders.get(shard).into_iter().flatten().copied();
-        listed.filter(|&host| cluster_view.is_alive(host)).collect()
+        listed.filter(|&host| cluster.is_alive(host)).collect()
     }
 
     /// The live hosts that a restore can get this shard from.
-    pub fn sources(&self, cluster_view: &ClusterView, shard: &Shard) -> Vec<HostId> {
+    pub fn sources(&self, cluster: &ClusterView, shard: &Shard) -> Vec<HostId> {
         let listed = self.holders.get(shard).into_iter().chain(self.in_memory.get(shard));
-        listed.flatten().copied().filter(|&host| cluster_view.is_alive(host)).collect()
+        listed.flatten().copied().filter(|&host| cluster.is_alive(host)).collect()
     }
 
-    pub fn is_held(&self, cluster_view: &ClusterView, shard: &Shard) -> bool {
+    pub fn is_held(&self, cluster: &ClusterView, shard: &Shard) -> bool {
         self.holders
             .get(shard)
-            .is_some_and(|hosts| hosts.iter().any(|&host| cluster_view.is_alive(host)))
+            .is_some_and(|hosts| hosts.iter().any(|&host| cluster.is_alive(host)))
     }
 
     /// The recorded holders that have not been able to say whether they still have the shard.
     pub fn silent<'a>(
         &'a self,
-        cluster_view: &'a ClusterView,
-        placed: &'a Placed,
+        cluster: &'a ClusterView,
+        placed: &'a PlacedShard,
     ) -> impl Iterator<Item = HostId> + 'a {
         let recorded = placed.holders.iter().copied();
-        recorded.filter(|&host| !(cluster_view.is_alive(host) && self.has_reported(host)))
+        recorded.filter(|&host| !(cluster.is_alive(host) && self.has_reported(host)))
     }
 
     pub fn troubles(&self) -> &BTreeMap<HostId, String> {
@@ -134,7 +135,7 @@ impl Stock {
         !self.troubles.contains_key(&host)
     }
 
-    pub fn bench(&mut self, now: Now, host: HostId) {
+    pub fn quarantine(&mut self, now: Now, host: HostId) {
         self.quarantined_until.insert(host, now + QUARANTINED_FOR);
     }
 

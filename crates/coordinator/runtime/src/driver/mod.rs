@@ -12,7 +12,7 @@ mod startup;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use spareline_consensus::{Replica, ReplicaId};
-use spareline_coordinator_core::coordinator::{self, Coordinator, Event};
+use spareline_coordinator_core::machine::{self, Coordinator, Event};
 use spareline_net::Outbox;
 use spareline_node::{History, Hooks, unix_seconds};
 use spareline_protocol::{Now, Refusal, RunSpec};
@@ -24,11 +24,11 @@ use tokio::{
 
 use self::{admin_handler::AdminHandler, startup::Startup};
 use crate::{
-    chronicle::Chronicle,
     disk::{Contents, Disk, OpenError},
     inbox::{CoordinatorMessage, Input},
-    links::Links,
+    links::OpenLinks,
     peers::Peers,
+    recorder::Recorder,
     store_watch::StoreWatch,
 };
 
@@ -38,7 +38,7 @@ const DRAIN_MAX: Duration = Duration::from_millis(50);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
 const HAND_OVER_MAX: Duration = Duration::from_secs(2);
 
-pub struct Decider {
+pub struct Driver {
     spec: RunSpec,
     dir: PathBuf,
     hooks: Hooks,
@@ -46,10 +46,10 @@ pub struct Decider {
     /// By peer.
     peer_links: Vec<Result<Outbox, Option<Refusal>>>,
     has_met_a_peer: bool,
-    links: Links,
+    links: OpenLinks,
     /// What lies on the disk, or why it cannot be written to.
-    life: Result<Life, Outage>,
-    chronicle: Chronicle,
+    instance: Result<Instance, DiskFailure>,
+    recorder: Recorder,
     admin_handler: AdminHandler,
     startup: Startup,
     /// Set once a leader has been told to stop.
@@ -59,24 +59,24 @@ pub struct Decider {
 
 /// A coordinator that cannot write must not acknowledge, nor go on from what it failed to write.
 /// So its life ends as in a crash, and the next one begins from the disk, behind the gate.
-struct Life {
+struct Instance {
     coordinator: Coordinator,
     disk: Disk,
     began: Instant,
 }
 
-struct Outage {
+struct DiskFailure {
     why: String,
     retry_at: Instant,
 }
 
-impl Life {
+impl Instance {
     fn now(&self) -> Now {
         self.began.elapsed()
     }
 }
 
-impl Decider {
+impl Driver {
     pub fn new(
         spec: RunSpec,
         dir: PathBuf,
@@ -84,23 +84,23 @@ impl Decider {
         history: History,
         hooks: Hooks,
     ) -> Result<Self, Refusal> {
-        let mut decider = Self {
+        let mut driver = Self {
             spec,
             dir,
             hooks,
             peer_links: peers.names.iter().map(|_| Err(None)).collect(),
             peers,
             has_met_a_peer: false,
-            links: Links::default(),
-            life: Err(Outage { why: String::new(), retry_at: Instant::now() }),
-            chronicle: Chronicle::new(history),
+            links: OpenLinks::default(),
+            instance: Err(DiskFailure { why: String::new(), retry_at: Instant::now() }),
+            recorder: Recorder::new(history),
             admin_handler: AdminHandler::default(),
             startup: Startup::default(),
             hand_over_by: None,
             is_stopping: false,
         };
-        decider.begin_life()?;
-        Ok(decider)
+        driver.start_instance()?;
+        Ok(driver)
     }
 
     /// Must run as a spawned task: only then does yielding put it behind the readers.
@@ -111,7 +111,7 @@ impl Decider {
     ) -> Result<(), Refusal> {
         self.startup.store = Some(store);
         // The gate gives hosts a moment to be heard. The wait for the store must not use it up.
-        self.life.iter_mut().for_each(|life| life.began = Instant::now());
+        self.instance.iter_mut().for_each(|instance| instance.began = Instant::now());
         while !self.may_stop() {
             let until = self.wake_at().min(self.admin_handler.wake_at().unwrap_or(self.wake_at()));
             if let Ok(input) = timeout_at(until, inputs.recv()).await {
@@ -119,14 +119,14 @@ impl Decider {
             }
             self.drain(&mut inputs).await?;
             if Instant::now() >= self.wake_at() {
-                match self.life {
+                match self.instance {
                     Ok(_) => self.feed(Event::Wake).await,
                     Err(_) => match Disk::check_room(&self.dir, &self.hooks) {
                         Ok(()) => {
-                            self.begin_life()?;
+                            self.start_instance()?;
                             self.feed_stored().await;
                         }
-                        Err(error) => self.end_life(&error.into()),
+                        Err(error) => self.stop_instance(&error.into()),
                     },
                 }
             }
@@ -143,14 +143,14 @@ impl Decider {
     }
 
     fn wake_at(&self) -> Instant {
-        match &self.life {
-            Ok(life) => life.began + life.coordinator.wake_at(),
-            Err(outage) => outage.retry_at,
+        match &self.instance {
+            Ok(instance) => instance.began + instance.coordinator.wake_at(),
+            Err(failure) => failure.retry_at,
         }
     }
 
     fn leader(&self) -> Option<usize> {
-        Some(self.life.as_ref().ok()?.coordinator.replica().leader()?.0 as usize)
+        Some(self.instance.as_ref().ok()?.coordinator.replica().leader()?.0 as usize)
     }
 
     fn successor(&self) -> Option<usize> {
@@ -213,7 +213,9 @@ impl Decider {
                 self.startup.stored = runs;
                 self.feed_stored().await;
             }
-            Input::Story(reply) => drop(reply.send(self.chronicle.timeline.story(unix_seconds()))),
+            Input::TimelineSnapshot(reply) => {
+                drop(reply.send(self.recorder.timeline.snapshot(unix_seconds())))
+            }
             Input::Stop => {
                 self.is_stopping = true;
                 if self.leader() == Some(self.peers.me) && self.peer_links.iter().any(Result::is_ok)
@@ -250,12 +252,12 @@ impl Decider {
         self.peer_links.iter().filter_map(|link| link.as_ref().err()?.as_ref())
     }
 
-    fn begin_life(&mut self) -> Result<(), Refusal> {
+    fn start_instance(&mut self) -> Result<(), Refusal> {
         let (disk, Contents { image, label }) = match Disk::open(&self.dir, &self.hooks) {
             Ok(opened) => opened,
             Err(OpenError::OtherFormat(refusal)) => return Err(refusal),
             Err(OpenError::Disk(error)) => {
-                self.end_life(&error);
+                self.stop_instance(&error);
                 return Ok(());
             }
         };
@@ -264,10 +266,10 @@ impl Decider {
             let _ = self.peers.run.set(label.run);
         }
         tracing::info!(entries = image.last().index, "opened the log");
-        self.chronicle.begin(image.state.commit);
+        self.recorder.begin(image.state.commit);
         // Hosts testify when they connect, and this life has heard no testimony.
-        self.links = Links::default();
-        let config = coordinator::Config {
+        self.links = OpenLinks::default();
+        let config = machine::Config {
             spec: self.spec.clone(),
             addresses: self.peers.addresses(),
             started_unix_ms: (unix_seconds() * 1000.0) as u64,
@@ -277,16 +279,16 @@ impl Decider {
         let mut replica = spareline_consensus::Config::new(me, count, rand::random());
         replica.bad_disks_max = self.spec.bad_coordinator_disks.unwrap_or(replica.bad_disks_max);
         let coordinator = Coordinator::new(config, Replica::new(replica, image));
-        self.life = Ok(Life { coordinator, disk, began: Instant::now() });
+        self.instance = Ok(Instance { coordinator, disk, began: Instant::now() });
         Ok(())
     }
 
-    fn end_life(&mut self, error: &redb::Error) {
+    fn stop_instance(&mut self, error: &redb::Error) {
         let why = format!("cannot write to {}: {error}", self.dir.display());
-        if self.life.as_ref().err().is_none_or(|outage| outage.why != why) {
+        if self.instance.as_ref().err().is_none_or(|failure| failure.why != why) {
             tracing::error!("{why}; taking no part until that changes");
         }
-        self.life = Err(Outage { why, retry_at: Instant::now() + REOPEN_AFTER });
+        self.instance = Err(DiskFailure { why, retry_at: Instant::now() + REOPEN_AFTER });
         self.admin_handler.forget_commands();
     }
 }

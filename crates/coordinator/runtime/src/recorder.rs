@@ -1,14 +1,14 @@
 //! Tells of the run state's changes: in the history, in the log for people, and on the timeline.
 
 use serde_json::json;
-use spareline_coordinator_core::run_state::{CatalogChange, Change, Placed, RunState};
+use spareline_coordinator_core::run_state::{CatalogChange, Change, PlacedShard, RunState};
 use spareline_node::{Event, History, ShardCopies};
 use spareline_protocol::{Ending, HostId, LogId, Step};
 use tracing::{debug, error, info, warn};
 
 use crate::timeline::Timeline;
 
-pub struct Chronicle {
+pub struct Recorder {
     pub timeline: Timeline,
     history: History,
     /// Entries up to this index are applied again after a start, and are no news to people.
@@ -16,7 +16,7 @@ pub struct Chronicle {
     is_store_failing: bool,
 }
 
-impl Chronicle {
+impl Recorder {
     pub fn new(history: History) -> Self {
         Self { timeline: Timeline::default(), history, known_index: 0, is_store_failing: false }
     }
@@ -58,7 +58,7 @@ fn name(run_state: &RunState, host: HostId) -> &str {
 }
 
 fn write_history(history: &History, run_state: &RunState, index: u64, change: &Change) {
-    let copies = |Placed { shard, holders }: &Placed| ShardCopies {
+    let copies = |PlacedShard { shard, holders }: &PlacedShard| ShardCopies {
         start: shard.start,
         stop: shard.stop,
         nodes: holders.iter().map(|&holder| name(run_state, holder).to_owned()).collect(),
