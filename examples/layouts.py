@@ -132,14 +132,14 @@ def parallelize(layout: str, device: str) -> ModelPart:
     return {"tp": _tensor, "pp": _pipeline, "ep": _expert, "cp": _context}[second](model, mesh)
 
 
-def build_optimizers(model: nn.Module, kind: str) -> list[torch.optim.Optimizer]:
+def build_optimizers(model: nn.Module, kind: str, lr: float) -> list[torch.optim.Optimizer]:
     matrices, others = [], []
     for name, parameter in model.named_parameters():
         is_for_muon = kind == "muon" and name.startswith("blocks") and parameter.dim() == 2
         (matrices if is_for_muon else others).append(parameter)
     # The parameters are on several meshes, which one fused kernel could not mix.
-    adamw = torch.optim.AdamW(others, lr=5e-3, foreach=False)
-    return [adamw, torch.optim.Muon(matrices, lr=0.02)] if matrices else [adamw]
+    adamw = torch.optim.AdamW(others, lr=lr, foreach=False)
+    return [adamw, torch.optim.Muon(matrices, lr=4 * lr)] if matrices else [adamw]
 
 
 def _loss(logits: Tensor, targets: Tensor) -> Tensor:

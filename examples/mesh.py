@@ -17,6 +17,7 @@ from model import Text
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--layout", choices=LAYOUTS, default="fsdp+tp")
 parser.add_argument("--optimizer", choices=["adamw", "muon"], default="adamw")
+parser.add_argument("--lr", type=float, default=5e-3)
 parser.add_argument("--steps", type=int, default=200)
 parser.add_argument("--batch-size", type=int, default=4, help="for each data-parallel rank")
 parser.add_argument("--device", choices=["cpu", "cuda"], default="cpu")
@@ -35,7 +36,7 @@ torch.manual_seed(0)  # Every group builds the same initial model.
 part = parallelize(args.layout, args.device)
 run = spareline.Run(
     part.model,
-    build_optimizers(part.model, args.optimizer),
+    build_optimizers(part.model, args.optimizer, args.lr),
     clip_norm=1.0,
     data_parallel=part.data_parallel,
 )

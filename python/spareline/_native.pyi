@@ -76,6 +76,12 @@ class Assignment:
     peers: list[Peer]
 
 @final
+class BuiltModel:
+    def __new__(
+        cls, rank_parameters: int, last_step: int | None, builds_alone: bool, updates_alone: bool
+    ) -> BuiltModel: ...
+
+@final
 class Origin:
     def read(self, each: Callable[[Bytes], None]) -> None: ...
 
@@ -140,7 +146,7 @@ class Done:
             update_may_span_chunks: bool,
             own_exchange: bool,
             measures_sum: bool,
-            built: tuple[int, int | None] | None,
+            built: BuiltModel | None,
         ) -> None: ...
 
     class Changed(Done): ...
@@ -171,6 +177,7 @@ class Done:
     class Applied(Done):
         def __init__(self, before: int, after: int) -> None: ...
 
+    class OutOfStep(Done): ...
     class Failed(Done): ...
 
 @final

@@ -11,7 +11,7 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
-from spareline._native import Done, SparelineError, Task
+from spareline._native import Done, Task
 from spareline.connection import Connection, host_folder
 from spareline.data.batch import BatchId, seed_everything
 from spareline.data.loader import Source, open_source
@@ -19,7 +19,6 @@ from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
 from spareline.gradients.exchange import Exchange
 from spareline.gradients.overlap import OverlappedGradients
 from spareline.parallel import replica_group
-from spareline.parallel.communicator import is_out_of_memory
 from spareline.parallel.store import StoreServer
 from spareline.state.model import facts, join_parts
 from spareline.training.loop import Batches
@@ -64,6 +63,8 @@ class Run:
         data_parallel: For a sharded model, the ranks of a group that get different batches: a
             mesh, a process group or `(rank, size)`. By default the loader's `DistributedSampler`
             says, or else the mesh of FSDP2.
+        collective_update: Lets `on_step` call collectives inside the group. A group then catches
+            up more slowly after a fault. An optimizer that communicates is found without this.
         fast_cuda: Experimental, and **not yet run on a GPU**. Copies gradients to the host during
             the backward pass, and takes digests with a Triton kernel. A CPU model ignores it.
     """
@@ -79,6 +80,7 @@ class Run:
         on_step: Callable[[Commit], object] | None = None,
         exchange: Transport = "spareline",
         data_parallel: "DataParallel | None" = None,
+        collective_update: bool = False,
         fast_cuda: bool = False,
     ) -> None:
         if exchange not in get_args(Transport):
@@ -95,6 +97,7 @@ class Run:
             fast_cuda,
             schedulers,
             data_parallel,
+            collective_update,
         )
         self._trainer = Trainer(self._setup, host_folder())
         if exchange == "nccl" and self._trainer.state.device.type == "cpu":
@@ -220,7 +223,9 @@ class Run:
                 try:
                     step_fn(batch)
                 except (GroupBroken, Exception) as error:
-                    if not self._is_caused_by_a_lost_rank(error):
+                    # The first warm-up pass is part of set-up, which only new processes repeat.
+                    sharding = self._connection and self._trainer.sharding
+                    if not (sharding and sharding.is_caused_by_a_lost_rank(error)):
                         raise
                 else:
                     continue
@@ -347,13 +352,6 @@ class Run:
         if self._trainer.sharding is not None:
             self._trainer.sharding.end_task()
         self._connection.host.answer(done)
-
-    def _is_caused_by_a_lost_rank(self, error: BaseException) -> bool:
-        """Libraries wrap exceptions, and an aborted NCCL kernel leaves garbage to trip over."""
-        group = self._setup.group
-        if group is None or self._connection is None or is_out_of_memory(error):
-            return False
-        return group.router.failure is not None and not isinstance(error, SparelineError)
 
     def _discard_pass(self) -> None:
         trainer, batch_id, self._batch_id = self._trainer, self._batch_id, None

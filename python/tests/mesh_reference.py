@@ -28,7 +28,7 @@ torch.use_deterministic_algorithms(True)
 dist.init_process_group("gloo")
 torch.manual_seed(0)
 part = parallelize(layout, "cpu")
-optimizers = build_optimizers(part.model, optimizer_kind)
+optimizers = build_optimizers(part.model, optimizer_kind, lr=5e-3)
 parameters, dataset = dict(part.model.named_parameters()), Text(CONTEXT)
 sharing_a_batch = 1 if layout in ("fsdp", "fsdp+ep") else 2
 data_rank, data_ranks = (n // sharing_a_batch for n in (dist.get_rank(), dist.get_world_size()))

@@ -7,24 +7,32 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import closing
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
+from safetensors.torch import load_file
+from torch import nn
+from torch.distributed.checkpoint.state_dict import get_state_dict
 from torch.distributed.fsdp import FSDPModule
 
 import setup_script
 from cluster import PATIENCE_S, Cluster
+from spareline import convert
 from test_faults import assert_identical
 
 HERE = Path(__file__).parent
+EXAMPLE = HERE.parents[1] / "examples/mesh.py"
 IS_FULL = "FULL_FAULTS" in os.environ
 GROUPS = 3 if IS_FULL else 2
 OPTIONS = f"--groups {GROUPS} --hosts-per-group 4 --spares 1 --checkpoint-every 20"
 CAN_KEEP_PROCESSES = hasattr(FSDPModule, "reset_iter_state")
 NEEDS_NEW_TORCH = pytest.mark.skipif(not CAN_KEEP_PROCESSES, reason="this needs PyTorch 2.16")
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
 
 def pids_of_group(cluster: Cluster, group: int) -> list[int]:
@@ -83,6 +91,7 @@ def follow_log(cluster: Cluster, layout: str, optimizer: str) -> dict[str, torch
         ("fsdp+tp", "adamw", "kill blackout"),
         ("fsdp+pp", "adamw", "kill hang"),
         ("fsdp+ep", "adamw", "pause"),
+        ("fsdp", "muon", "kill"),
         *([("fsdp+cp", "adamw", "")] if IS_FULL else []),
     ],
 )
@@ -104,7 +113,6 @@ def test_the_weights_are_those_of_a_run_without_faults(cluster, layout, optimize
     assert_identical(cluster.export(), follow_log(cluster, layout, optimizer))
 
 
-@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 def test_collectives_work_before_in_and_after_the_loop_also_for_a_replacement(cluster: Cluster):
     dcp.save(setup_script.pretrained()[0].state_dict(), checkpoint_id=cluster.out / "pretrained")
     cluster.launch(OPTIONS, HERE / "setup_script.py", cluster.out)
@@ -126,3 +134,38 @@ def test_collectives_work_before_in_and_after_the_loop_also_for_a_replacement(cl
     dcp.load(saved, checkpoint_id=cluster.out / "final")
     assert_identical(saved, cluster.export())
     assert_identical(torch.load(cluster.out / "final.pt"), saved)
+
+
+@NEEDS_NEW_TORCH
+def test_a_checkpoint_moves_between_layouts_and_formats(tmp_path: Path):
+    """A step at a learning rate of 0 changes no weight, so both runs must end alike."""
+    exports, origin = [], ""
+    for layout, ranks, rate in [("fsdp+tp", 4, 0.01), ("fsdp+pp", 2, 0)]:
+        (tmp_path / layout).mkdir()
+        with closing(Cluster(tmp_path / layout)) as cluster:
+            options = f"--groups 1 --hosts-per-group {ranks} --spares 0 {origin}"
+            cluster.launch(options, EXAMPLE, f"--layout={layout}", "--steps=1", f"--lr={rate}")
+            cluster.finish()
+            exports.append(cluster.export())
+            export, store = cluster.out / "all.safetensors", cluster.dir / "store"
+            cluster.command("checkpoint", "export", export, "--store", store, "--optimizer")
+            origin = f"--from-store {store}"
+    assert_identical(*exports)
+
+    model = nn.ModuleDict({"head": nn.Linear(32, 256)})
+    optimizer = torch.optim.AdamW(model.parameters())
+    weights, moments = get_state_dict(model, optimizer)
+    convert.to_dcp(export, tmp_path / "dcp")
+    loaded = {"model": weights, "optimizer": {"state": moments["state"]}}
+    dcp.load(loaded, checkpoint_id=tmp_path / "dcp", no_dist=True)
+    assert model.head.weight.equal(exports[0]["head.weight"])
+    ours = optimizer.state[model.head.bias]
+    assert ours["step"] == 2 and ours["exp_avg"].equal(
+        load_file(export)["optimizer.head.bias.exp_avg"]
+    )
+
+    convert.to_hugging_face(export, tmp_path / "hf", file_bytes_max=40_000)
+    weights = {name: torch.empty_like(tensor) for name, tensor in exports[0].items()}
+    dcp.load(weights, storage_reader=dcp.HuggingFaceStorageReader(tmp_path / "hf"), no_dist=True)
+    assert_identical(weights, exports[0])
+    assert len(list(tmp_path.glob("hf/*.safetensors"))) > 1

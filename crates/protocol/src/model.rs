@@ -22,6 +22,20 @@ pub struct BuiltModel {
     pub rank_parameters: u64,
     /// The run stops cleanly after this step.
     pub last_step: Option<Step>,
+    pub needs_group: NeedsGroup,
+}
+
+/// What a rank can do only together with the other ranks of its group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NeedsGroup {
+    /// Only computing a gradient. A spare can prepare to take over while the group trains.
+    #[default]
+    ToCompute,
+    /// Building the model too, so a spare can prepare only once it has the slot.
+    ToBuild,
+    /// Applying a step too, as with a sharded Muon. The group meets before it fetches the state,
+    /// and its ranks then catch up in lockstep.
+    ToUpdate,
 }
 
 impl Model {

@@ -35,7 +35,7 @@ class Connections:
         self.version = version
         #: Why they were aborted, or `None` while they work.
         self.failure: str | None = None
-        self._meeting_point, self._device = peers[0], device
+        self.meeting_point, self._device = peers[0], device
         self._lock = threading.Lock()
         self._by_name: dict[str, Communicator] = {}
         for subgroup in subgroups:
@@ -48,7 +48,7 @@ class Connections:
         with self._lock:
             communicator = self._by_name[subgroup.name] = Communicator(
                 f"{self.members}/{self.version}/{subgroup.name}",
-                self._meeting_point,
+                self.meeting_point,
                 subgroup.rank,
                 len(subgroup.ranks),
                 subgroup.backends,

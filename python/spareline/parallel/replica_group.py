@@ -3,7 +3,8 @@
 import json
 import os
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
+from concurrent.futures import wait
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from enum import Enum, auto
@@ -17,14 +18,17 @@ from torch import Tensor
 from spareline._native import GroupMembers, Task
 from spareline.connection import Connection
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit, refusal
+from spareline.parallel import lockstep
+from spareline.parallel.background import in_background
 from spareline.parallel.communicator import Backends
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup import GroupSetup
-from spareline.parallel.store import StoreServer
+from spareline.parallel.store import StoreServer, connect_store
 
 # These take seconds to import, which a spare should spend before it is needed.
 _SLOW_IMPORTS = ("torch._dynamo", "torch.distributed.fsdp", "torch.distributed.tensor")
+_AGREED_VALUES_MAX = 4
 _LAST_BARRIER_S = 30.0
 
 _current: "ReplicaGroup | None" = None
@@ -132,8 +136,7 @@ class ReplicaGroup:
             raise refusal(
                 f"the optimizer or on_step called the collective `{call.method}`, but a rank "
                 "that is catching up applies steps without its group",
-                "use an optimizer that updates each element by itself, and sum statistics with "
-                "run.step(stats=...)",
+                "sum statistics with run.step(stats=...), or pass Run(collective_update=True)",
             )
         return self.router.call(call)
 
@@ -156,14 +159,32 @@ class ReplicaGroup:
         self.setup.settle(members.peers)
         return any(needs)
 
-    def all_have(self, values: Sequence[int]) -> bool:
+    def all_have(self, *values: int) -> bool:
         """Whether every rank passed these same values."""
-        both = torch.tensor([*values, *(-value for value in values)], device=self._own_device())
+        # Always of one size, because ranks that disagree may be at different calls of this.
+        padded = [*values, *[-1] * (_AGREED_VALUES_MAX - len(values))]
+        both = torch.tensor([*padded, *(-value for value in padded)], device=self._own_device())
         largest = both.clone()
         dist.all_reduce(largest, dist.ReduceOp.MAX, self._own)
         is_equal = largest.equal(both)
         self.router.check()
         return is_equal
+
+    def all_wait_at(self, step: int, patience_s: float) -> bool:
+        """Whether all ranks are about to apply `step`. Unlike a collective, this cannot hang."""
+        connections, assignment = self.router.connections, self.connection.host.assignment()
+        if connections is None or assignment is None or connections.version != assignment.version:
+            return False
+        self.router.check()
+
+        def vote() -> bool:
+            client = connect_store(connections.meeting_point, lambda: connections.failure is None)
+            store = dist.PrefixStore(f"lockstep/{connections.version}", client)
+            return lockstep.all_wait_at(store, step, self.size, patience_s)
+
+        verdict = in_background("lockstep", vote)
+        is_known = wait([verdict], 2 * patience_s).done and verdict.exception() is None
+        return bool(is_known) and verdict.result()
 
     def sum(self, values: Tensor) -> Tensor:
         total = values.to(self._own_device(), copy=True)
@@ -200,7 +221,7 @@ class ReplicaGroup:
         timer.start()
         try:
             with suppress(GroupBroken):
-                return self.all_have([step])
+                return self.all_have(step)
             return False
         finally:
             timer.cancel()

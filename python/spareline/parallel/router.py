@@ -34,6 +34,8 @@ class Router:
         self.connections: Connections | None = None
         #: Whether the collectives belong to a task of the host's, which the leader can cancel.
         self.is_in_task = False
+        #: How many calls have involved other ranks.
+        self.calls = 0
         self._waiters = 0
         self._moved_at = time.monotonic()
         self._is_discarding = False
@@ -74,6 +76,7 @@ class Router:
 
     def call(self, call: Call) -> dist.Work | None:
         self._host.count_collective()
+        self.calls += len(call.subgroup.ranks) > 1
         communicator = self._communicator(call.subgroup)
         with self._using(communicator) as group:
             work = call.on(group)

@@ -114,6 +114,11 @@ class GroupSetup:
                 save = partial(record.save, rank=self._rank)
                 in_background("record", partial(self._with_store, peers[keeper], keeper, save))
 
+    @property
+    def is_recorded(self) -> bool:
+        """Whether a replacement for this process could run set-up alone."""
+        return self._record is not None
+
     def check(self) -> None:
         if self._is_asked_to_restart:
             raise RestartRequired("a new process of this group must run set-up with all the others")
@@ -125,6 +130,16 @@ class GroupSetup:
                 Record.delete(self._store, rank)
 
     def _begin(self) -> None:
+        if self.session is None:
+            # The failure detector then knows that this rank waits for a slower one.
+            self._host.begin_wait()
+            try:
+                self._choose_session()
+            finally:
+                self._host.end_wait()
+            in_background("restart requests", self._watch_for_requests)
+
+    def _choose_session(self) -> None:
         while self.session is None:
             assignment = self._assignment()
             if assignment.peers and (record := self._fetch_record()):
@@ -134,8 +149,6 @@ class GroupSetup:
                 self._meet_new_group(assignment.peers)
             else:
                 time.sleep(_POLL_S)
-            if self.session is not None:
-                in_background("restart requests", self._watch_for_requests)
 
     def _meet_new_group(self, peers: list[Peer]) -> None:
         members = identify(peers)

@@ -1,23 +1,29 @@
 """What training must do differently when a model is spread over the ranks of a group."""
 
+import time
 from collections import Counter
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import asdict
 from typing import Any
 
 import torch
 from torch import nn
 
-from spareline._native import GroupMembers, Task
+from spareline._native import BuiltModel, Done, GroupMembers, SparelineError, Task
 from spareline.errors import GroupBroken, RestartRequired
 from spareline.parallel import topology
+from spareline.parallel.communicator import is_out_of_memory
 from spareline.parallel.connections import identify
 from spareline.parallel.recovery import Pipelines, fsdp_modules, reset_fsdp, start_dtensor_rng
 from spareline.parallel.replica_group import ReplicaGroup
 from spareline.parallel.topology import DataParallel, Topology
 from spareline.state.state import State
+from spareline.tensors import local
 
 _WARMUP_ATTEMPTS_MAX = 2
+_LOCKSTEP_PATIENCE_MIN_S = 0.3
+_UPDATE_BEGINS, _UPDATE_ENDS = -2, -3
 
 
 class Sharding:
@@ -27,6 +33,7 @@ class Sharding:
         model: nn.Module,
         state: State,
         data_parallel: DataParallel | None,
+        collective_update: bool,
     ) -> None:
         self.group = group
         self._model, self._state, self._data_parallel = model, state, data_parallel
@@ -35,6 +42,9 @@ class Sharding:
         self._seed = torch.initial_seed()
         self.data = topology.DataRank(0, 1)
         self.topology = Topology(replicas=[], first_index=0, rng_stream=0)
+        #: Whether the optimizer or `on_step` communicates, so that all ranks must update together.
+        self.collective_update = collective_update and group.size > 1
+        self._task_began_at, self._task_s = 0.0, 0.0
         self._pipelines: Pipelines | None = None
         #: Whether this process has yet to finish a pass, since it began or since one was aborted.
         self._needs_warmup = True
@@ -50,6 +60,7 @@ class Sharding:
         findings = self.group.end_setup(self._state.device)
         if findings is not None:
             self._adopt(Topology(**findings["topology"]))
+            self.collective_update = findings["collective_update"]
         return findings
 
     def compare_ranks(self, ours: Any) -> tuple[list[Any], list[int]]:
@@ -63,13 +74,53 @@ class Sharding:
         self._adopt(Topology.of_rank(self.group.rank, parts))
         return list(theirs), [rank for rank, each in enumerate(all_tokens) if each == tokens]
 
+    @contextmanager
+    def trying_optimizers(self) -> Iterator[None]:
+        """Finds out whether the optimizers of any rank communicate."""
+        before = self.group.router.calls
+        yield
+        ours = self.collective_update or self.group.router.calls > before
+        self.collective_update = any(self.group.gather(ours))
+
     def complete_setup(self, findings: dict[str, Any]) -> None:
-        self.group.setup.complete(findings | {"topology": asdict(self.topology)})
+        ours = {"topology": asdict(self.topology), "collective_update": self.collective_update}
+        self.group.setup.complete(findings | ours)
         self._needs_warmup = False
+
+    def describe(self, last_step: int | None) -> BuiltModel:
+        held = sum(local(parameter).numel() for parameter in self._state.parameters.values())
+        builds_alone, updates_alone = self.group.setup.is_recorded, not self.collective_update
+        return BuiltModel(held, last_step, builds_alone, updates_alone)
+
+    def apply(self, task: Task.Apply, update: Callable[[], Done]) -> Done:
+        """Runs `update` alone, or if it communicates, only if all ranks run it for this step."""
+        if not self.collective_update:
+            with self.group.updating_alone():
+                return update()
+        # Ranks that began their resyncs together finish them within about one pass of each other.
+        patience_s = max(self._task_s, _LOCKSTEP_PATIENCE_MIN_S)
+        try:
+            is_due = task.is_participant or self.group.all_wait_at(task.step, patience_s)
+            if not (task.whole and is_due and self.group.all_have(task.step, _UPDATE_BEGINS)):
+                return Done.OutOfStep()
+            done = update()
+            # A rank whose NCCL kernels were aborted may have sent garbage, and fails here.
+            if self.group.all_have(task.step, _UPDATE_ENDS):
+                return done
+        except (GroupBroken, Exception) as error:
+            if not self.is_caused_by_a_lost_rank(error):
+                raise
+        self.group.router.abort("an update has failed")
+        return Done.Failed()
+
+    def is_caused_by_a_lost_rank(self, error: BaseException) -> bool:
+        """Libraries wrap exceptions, and an aborted NCCL kernel leaves garbage to trip over."""
+        is_own = isinstance(error, SparelineError) or is_out_of_memory(error)
+        return self.group.router.failure is not None and not is_own
 
     def rendezvous(self, members: GroupMembers) -> bool:
         """Returns whether all ranks must now run a warm-up pass, and then call `end_warmup`."""
-        self.group.router.is_in_task = True
+        self._begin_task()
         if not self.group.rendezvous(members, needs_warmup=self._needs_warmup):
             return False
         # Code that communicates only in its first pass does so on a new rank alone, and hangs.
@@ -82,22 +133,22 @@ class Sharding:
         return True
 
     def end_warmup(self) -> None:
-        self.group.all_have([0])
+        self.group.all_have()
         self._needs_warmup = False
         self._warmup_attempts.clear()
 
     def agrees_on(self, task: Task.Compute) -> bool:
         """Whether every rank is about to compute this same batch from the same step."""
-        router = self.group.router
-        router.is_in_task = True
+        self._begin_task()
         with suppress(GroupBroken):
-            if self.group.all_have([task.members.version, task.step, task.group, task.batch]):
+            if self.group.all_have(task.members.version, task.step, task.group, task.batch):
                 return True
-        router.abort("the ranks were asked for different steps")
+        self.group.router.abort("the ranks were asked for different steps")
         return False
 
     def end_task(self) -> None:
         self.group.router.is_in_task = False
+        self._task_s = time.monotonic() - self._task_began_at
 
     def reduce_gradients(self) -> None:
         topology.reduce_gradients(self._state.parameters.values())
@@ -113,6 +164,9 @@ class Sharding:
         self.group.router.abort("a pass was discarded")
         with self.group.router.discarding():
             reset_fsdp(self._fsdp)
+
+    def _begin_task(self) -> None:
+        self.group.router.is_in_task, self._task_began_at = True, time.monotonic()
 
     def _adopt(self, found: Topology) -> None:
         self.topology = found

@@ -1,7 +1,7 @@
 """Answers the host's tasks with a PyTorch model. Only `Compute` needs the user's loop."""
 
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -20,7 +20,7 @@ from spareline.state.digest import Pending
 from spareline.state.initial import InitialState
 from spareline.state.model import Place
 from spareline.state.state import State
-from spareline.tensors import is_sharded, local
+from spareline.tensors import is_sharded
 from spareline.training.checks import LoopChecks
 from spareline.training.metrics import Metrics, MetricsFormat
 from spareline.training.schedulers import Schedulers
@@ -54,6 +54,7 @@ class Setup:
     fast_cuda: bool = False
     schedulers: Sequence[object] | None = None
     data_parallel: "DataParallel | None" = None
+    collective_update: bool = False
 
 
 class Trainer:
@@ -82,7 +83,7 @@ class Trainer:
         self._versions = self.state.versions()
         # A snapshot does not wait for the device, so it must come after the digest, which does.
         self._initial = InitialState(self.state, folder)
-        self._assignment: Task.Prepare | None = None
+        self._slot: Task.Prepare | None = None
         #: The step that led to the present state, if this host applied it to a whole slice.
         self.commit: Commit | None = None
         #: Whether this host's group was the lowest of those that computed that step.
@@ -147,23 +148,14 @@ class Trainer:
 
     def begin(self, task: Task.Compute) -> BatchId | None:
         """The batch to compute, or `None` if the group cannot."""
-        assert self._assignment is not None
-        assignment, sharding = self._assignment, self.sharding
+        assert self._slot is not None
+        slot, sharding = self._slot, self.sharding
         if sharding is None:
-            return BatchId(
-                task.group,
-                task.batch,
-                assignment.rank,
-                assignment.groups,
-                assignment.ranks,
-                assignment.seed,
-            )
+            return BatchId(task.group, task.batch, slot.rank, slot.groups, slot.ranks, slot.seed)
         if not sharding.agrees_on(task):
             return None
         (rank, ranks), stream = sharding.data, sharding.topology.rng_stream
-        return BatchId(
-            task.group, task.batch, rank, assignment.groups, ranks, assignment.seed, stream
-        )
+        return BatchId(task.group, task.batch, rank, slot.groups, ranks, slot.seed, stream)
 
     def clear(self) -> None:
         """Undoes what earlier passes left behind, an evaluation's included."""
@@ -216,7 +208,8 @@ class Trainer:
             merged = MetricsFormat.merge(ranks, self.sharding.group.rank, duplicates)
         # The gradients are made dense, and of the types that a committed step will have.
         total = Sum([self.gradients.collect(None).data], 1)
-        with self._alone(), self.gradients.averaged(total):
+        watching = nullcontext() if self.sharding is None else self.sharding.trying_optimizers()
+        with watching, self.gradients.averaged(total):
             self._update.try_optimizers()
         state.refresh()
         self._initial.install()
@@ -267,22 +260,20 @@ class Trainer:
         self._update.close()
         self._initial.close()
 
-    def _prepare(self, assignment: Task.Prepare) -> Done:
+    def _prepare(self, slot: Task.Prepare) -> Done:
         group = self._setup.group
-        if group is None and assignment.ranks > 1:
+        if group is None and slot.ranks > 1:
             raise refusal(
-                f"the run has {assignment.ranks} hosts in each group, but the model is not sharded",
+                f"the run has {slot.ranks} hosts in each group, but the model is not sharded",
                 "call spareline.init_process_group() and shard it, or set hosts_per_group to 1",
             )
-        if group is not None and assignment.rank != group.rank:
-            raise RestartRequired(
-                f"it was built as rank {group.rank}, and is now rank {assignment.rank}"
-            )
-        held = sum(local(parameter).numel() for parameter in self.state.parameters.values())
-        self._assignment = assignment
+        if group is not None and slot.rank != group.rank:
+            raise RestartRequired(f"it was built as rank {group.rank}, and is now rank {slot.rank}")
+        self._slot = slot
         # A host that resyncs applies steps while it has only some chunks of the state. An average
         # of the weights in `state` depends on all of them, so such a state is sent as one chunk.
         entangled = self._update.runs_user_code and self.state.extras_hold_tensors()
+        entangled |= self.sharding is not None and self.sharding.collective_update
         return Done.Prepared(
             summed_bytes=self.gradients.layout.summed_bytes,
             carried_bytes=self.state.buffers.size_bytes,
@@ -291,19 +282,28 @@ class Trainer:
             update_may_span_chunks=self._update.runs_user_code,
             own_exchange=self._setup.exchange != "spareline",
             measures_sum=self._measures(),
-            built=None if group is None else (held, self.last_step),
+            built=None if self.sharding is None else self.sharding.describe(self.last_step),
         )
 
     def _forget_step(self) -> None:
         self._digest, self.commit, self.is_main_group = None, None, False
 
     def _origin(self) -> Origin | None:
-        return None if self._assignment is None else self._assignment.origin
+        return None if self._slot is None else self._slot.origin
 
     def _measures(self) -> bool:
         return self.sharding is not None and self._setup.clip_norm is not None
 
     def _apply(self, task: Task.Apply) -> Done:
+        if self.sharding is None:
+            return self._apply_here(task)
+        done = self.sharding.apply(task, partial(self._apply_here, task))
+        if not isinstance(done, Done.Applied):
+            self.gradients.clear()
+            self._forget_step()
+        return done
+
+    def _apply_here(self, task: Task.Apply) -> Done:
         self.commit, self.is_main_group = None, task.is_first_participant
         if not task.whole:
             self._queue_update(task)
@@ -319,14 +319,10 @@ class Trainer:
         return Done.Applied(before, after)
 
     def _queue_update(self, task: Task.Apply) -> Callable[[], Commit]:
-        with self._alone():
-            norm_squared = task.norm_squared if self._measures() else None
-            return self._update.apply(
-                task.step, task.total, norm_squared, self.gradients, self._metrics
-            )
-
-    def _alone(self) -> AbstractContextManager[None]:
-        return nullcontext() if self.sharding is None else self.sharding.group.updating_alone()
+        norm_squared = task.norm_squared if self._measures() else None
+        return self._update.apply(
+            task.step, task.total, norm_squared, self.gradients, self._metrics
+        )
 
     def _reduce_gradients(self) -> None:
         if self.sharding is not None:
@@ -361,7 +357,9 @@ def _sharding_of(state: State, setup: Setup) -> "Sharding | None":
         # It imports FSDP2 and DTensor, which take seconds.
         from spareline.parallel.sharding import Sharding
 
-        return Sharding(setup.group, setup.model, state, setup.data_parallel)
+        return Sharding(
+            setup.group, setup.model, state, setup.data_parallel, setup.collective_update
+        )
     for name, parameter in state.parameters.items():
         if is_sharded(parameter):
             raise refusal(

@@ -143,9 +143,11 @@ class Update:
 
     def _step_optimizers(self) -> None:
         self._stepping = True
-        for optimizer in self._optimizers:
-            optimizer.step()
-        self._stepping = False
+        try:
+            for optimizer in self._optimizers:
+                optimizer.step()
+        finally:
+            self._stepping = False
 
     def _count_parameters(self) -> list[int]:
         return [len(group["params"]) for each in self._optimizers for group in each.param_groups]

@@ -54,7 +54,7 @@ impl Rendezvous {
         self.joined().filter(|_| now >= self.ready_at)
     }
 
-    pub fn next_task(&mut self, view: &ClusterView, has_state: bool) -> Option<Order> {
+    pub fn next_task(&mut self, view: &ClusterView, may_meet: bool) -> Option<Order> {
         let group = view.group()?;
         let GroupMembers { slot, version, .. } = *group;
         if self.warmed_up_for() != Some(slot) {
@@ -67,7 +67,7 @@ impl Rendezvous {
             self.stage = Stage::Joined { slot, version };
             return None;
         }
-        let is_due = has_state && self.called == Some(version) && self.joined() != Some(version);
+        let is_due = may_meet && self.called == Some(version) && self.joined() != Some(version);
         is_due.then(|| (Job::Rendezvous(version), Task::Rendezvous(group.clone())))
     }
 

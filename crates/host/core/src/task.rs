@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use spareline_protocol::{BuiltModel, Digest, GroupId, Part, Peer, Round, RunSpec, Slot, Step};
+use spareline_protocol::{
+    BuiltModel, Digest, GroupId, NeedsGroup, Part, Peer, Round, RunSpec, Slot, Step,
+};
 
 /// Work for a trainer. Each variant names the [`Done`] that answers it.
 #[derive(Clone, Debug)]
@@ -82,6 +84,9 @@ pub enum Done {
         before: Digest,
         after: Digest,
     },
+    /// An update that needs the whole group was not applied, because its ranks do not all have the
+    /// same step. Nobody is at fault, and the host fetches the state again.
+    OutOfStep,
     /// The task was cancelled, or broke without harm to the state.
     Failed,
 }
@@ -156,6 +161,10 @@ pub struct Layout {
 }
 
 impl Layout {
+    pub fn update_needs_group(&self) -> bool {
+        self.built.is_some_and(|built| built.needs_group == NeedsGroup::ToUpdate)
+    }
+
     pub fn gradient_bytes(&self) -> usize {
         self.summed_bytes + self.carried_bytes
     }

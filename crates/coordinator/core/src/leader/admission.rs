@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    Down, Ending, Hello, Holding, HostId, Incarnation, Model, Notice, Now, Refusal, RefusalKind,
-    is_valid_name,
+    Down, Ending, Hello, Holding, HostId, Incarnation, Model, NeedsGroup, Notice, Now, Refusal,
+    RefusalKind, is_valid_name,
 };
 
 use super::{Action, Leader, LinkId, Presence, Session};
@@ -223,8 +223,11 @@ impl Leader {
                 (self.sessions.view(now, run_state), run_state.assignments().members(group));
             // Where a lone group waits for its followers, they are current only for an instant.
             let is_near = |held: Holding| held.reach.next() >= run_state.position();
-            let is_there =
-                |host| view.is_alive(host) && view.assigned_holding(host).is_some_and(is_near);
+            let meets_first = |host| view.needs_group(host) == NeedsGroup::ToUpdate;
+            let is_there = |host| {
+                view.is_alive(host)
+                    && (meets_first(host) || view.assigned_holding(host).is_some_and(is_near))
+            };
             let group_version = run_state.assignments().group_version(group);
             // A host that an earlier leader has called to the rendezvous is waiting for the rest.
             if run_state.participants().contains(group)

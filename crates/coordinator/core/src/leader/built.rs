@@ -2,9 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{BuiltModel, HostId, Rank, Step};
+use spareline_protocol::{BuiltModel, HostId, NeedsGroup, Rank, Step};
 
+use super::View;
 use crate::run_state::{Entry, RunState};
+
+impl View<'_> {
+    pub(super) fn needs_group(&self, host: HostId) -> NeedsGroup {
+        self.session(host).report.built.map(|built| built.needs_group).unwrap_or_default()
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct BuiltModels {

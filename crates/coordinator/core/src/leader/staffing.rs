@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{HostId, HostPhase, PlacementHint, Rank, Slot};
+use spareline_protocol::{HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slot};
 
 use super::{
     Presence, View,
@@ -134,6 +134,7 @@ impl Staffing<'_> {
         for host in leavers.iter().copied().chain(suspects.map(|it| it.fault.host)) {
             let slot = assignments.host(host).slot();
             if let Some(slot) = slot
+                && view.needs_group(host) == NeedsGroup::ToCompute
                 && !assignments.replacements().contains_key(&slot)
                 && let Some(replacement) = layout.replacement(slot)
                 && copies.release(replacement, Some(slot.rank))

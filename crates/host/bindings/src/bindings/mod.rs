@@ -33,7 +33,7 @@ mod _native {
         main,
         memory::Bytes,
         snapshot::{Snapshot, View},
-        task::{Assignment, Done, GroupMembers, Origin, Peer, Task},
+        task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Peer, Task},
         tensors::{Sum, digest, gather, read_shard},
     };
 }

@@ -71,8 +71,7 @@ pub enum Done {
         update_may_span_chunks: bool,
         own_exchange: bool,
         measures_sum: bool,
-        /// For a host that joined before building its model: its parameters, and its last step.
-        built: Option<(u64, Option<u64>)>,
+        built: Option<BuiltModel>,
     },
     Changed {},
     Digest {
@@ -97,7 +96,32 @@ pub enum Done {
         before: u64,
         after: u64,
     },
+    OutOfStep {},
     Failed {},
+}
+
+/// What a host that joined before building its model tells the leader afterwards.
+#[pyclass(frozen, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub struct BuiltModel(protocol::BuiltModel);
+
+#[pymethods]
+impl BuiltModel {
+    #[new]
+    fn new(
+        rank_parameters: u64,
+        last_step: Option<u64>,
+        builds_alone: bool,
+        updates_alone: bool,
+    ) -> Self {
+        let needs_group = match (updates_alone, builds_alone) {
+            (false, _) => protocol::NeedsGroup::ToUpdate,
+            (true, false) => protocol::NeedsGroup::ToBuild,
+            (true, true) => protocol::NeedsGroup::ToCompute,
+        };
+        let last_step = last_step.map(protocol::Step);
+        Self(protocol::BuiltModel { rank_parameters, last_step, needs_group })
+    }
 }
 
 /// Where another host's torch.distributed store is.
@@ -268,10 +292,7 @@ impl From<Done> for host::Done {
                 update_may_span_chunks,
                 own_exchange,
                 measures_sum,
-                built: built.map(|(rank_parameters, last_step)| protocol::BuiltModel {
-                    rank_parameters,
-                    last_step: last_step.map(protocol::Step),
-                }),
+                built: built.map(|built| built.0),
             }),
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
@@ -292,6 +313,7 @@ impl From<Done> for host::Done {
             Done::Applied { before, after } => {
                 Self::Applied { before: Digest(before), after: Digest(after) }
             }
+            Done::OutOfStep {} => Self::OutOfStep,
             Done::Failed {} => Self::Failed,
         }
     }

@@ -410,6 +410,7 @@ impl Host {
                     self.snapshots.on_state_verified();
                 }
             }
+            (Job::Apply(_), Done::OutOfStep) => return Err(Discard::OutOfStep),
             (Job::Seed | Job::Install | Job::Verify | Job::Apply(_), _) => {
                 return Err(Discard::TrainerFailed);
             }
@@ -493,7 +494,9 @@ impl Host {
     fn advance(&mut self, now: Now) {
         self.replica.record_move(&self.view, self.step.vote().is_some(), &mut self.out);
         self.review_step(now);
-        if let Err(reason) = self.replica.fetch(now, &self.view, &mut self.out) {
+        if !self.must_meet_before_resync(now)
+            && let Err(reason) = self.replica.fetch(now, &self.view, &mut self.out)
+        {
             self.discard(reason);
         }
         // This comes after every possible discard, because a discard makes a pass useless.
@@ -519,6 +522,19 @@ impl Host {
         {
             self.out.push(Effect::End(ending));
         }
+    }
+
+    /// A rank whose update needs its group could not keep a state current before the group has
+    /// met. If all ranks begin their resync right afterwards, they fetch the same step.
+    fn must_meet_before_resync(&self, now: Now) -> bool {
+        self.update_needs_group()
+            && self.replica.is_empty()
+            && !self.view.round.loading
+            && self.rendezvous.ready_for(now) != self.view.group_version()
+    }
+
+    fn update_needs_group(&self) -> bool {
+        self.replica.layout().is_some_and(Layout::update_needs_group)
     }
 
     fn review_step(&mut self, now: Now) {
@@ -625,8 +641,8 @@ impl Host {
         if !self.lifecycle.is_running() || self.replica.layout().is_none() {
             return None;
         }
-        let has_state = self.replica.verified().is_some();
-        if !has_trouble && let Some(order) = self.rendezvous.next_task(&self.view, has_state) {
+        let may_meet = self.replica.verified().is_some() || self.update_needs_group();
+        if !has_trouble && let Some(order) = self.rendezvous.next_task(&self.view, may_meet) {
             return Some(order);
         }
         // A fenced host hears of its group's new version before it hears of the new round. This

@@ -18,6 +18,8 @@ pub enum Discard {
     BadCopy,
     /// The trainer failed in a task that changes or checks the state.
     TrainerFailed,
+    /// The update needs the whole group, whose ranks do not all have the same step.
+    OutOfStep,
     /// Most hosts of the lane have another digest.
     Outvoted,
     /// The state changed although no step was applied. These four differ in when that was noticed.
@@ -38,6 +40,7 @@ impl Discard {
             Self::SumUnavailable => "no peer has the gradient sum of a step that the host missed",
             Self::BadCopy => "the copied state does not have the expected digest",
             Self::TrainerFailed => "the trainer failed while it changed or checked the state",
+            Self::OutOfStep => "the update needs all ranks of the group at the same step",
             Self::Outvoted => "the state's digest differs from that of the other groups",
             Self::CorruptAfterCompute => {
                 "the state changed between an update and the end of the next pass"
@@ -63,6 +66,6 @@ impl Discard {
     /// If only the model state has gone bad, the committed sums are still sound. The host keeps
     /// them, because a standby may have no other peer to ask.
     pub fn keeps_sums(self) -> bool {
-        self == Self::Outvoted || self.trouble().is_some()
+        matches!(self, Self::Outvoted | Self::OutOfStep) || self.trouble().is_some()
     }
 }

@@ -112,6 +112,10 @@ impl Replica {
         if let State::Verified(verified) = self.state() { Some(*verified) } else { None }
     }
 
+    pub fn is_empty(&self) -> bool {
+        matches!(self.state(), State::Empty)
+    }
+
     pub fn has_digest(&self, digest: Digest) -> bool {
         self.verified().is_some_and(|verified| verified.digest == digest)
     }
