@@ -38,6 +38,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [Plain PyTorch's result, or a refusal](plain-pytorch-or-refused.md) | Scripts that trained wrongly and exited with 0. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | The first design for FSDP2, which gave wrong answers. |
 | [Replacing one rank](replacing-a-rank.md) | Real collectives in any layout, and set-up for a rank that comes late. |
+| [Catching up when the optimizer communicates](updates-that-communicate.md) | How a group with a sharded Muon rejoins. |
 | [Taking Spareline's work off a GPU's critical path](off-the-critical-path.md) | Copies as checked guesses, and one kernel; off until a GPU has run them. |
 | [Crews that are slow to meet](crews-that-are-slow-to-meet.md) | Two livelocks that a fast process group hides. |
 | **Proof** | |

@@ -58,4 +58,8 @@ paused rank that wakes up could write into a pipeline's receive buffer during a 
 receive that times out closes all of that backend's connections. A receive with a timeout of 1 ms freed
 a blocked all-reduce and a blocked receive within about 25 ms, on PyTorch 2.11 and on 2.16.
 
+A thread that saved a record was once still blocked when its process ended, and so the replacement found
+no record. Each new TCPStore client looks up its own address in the DNS, and 3 of 178 such lookups took
+5 s here. A process now keeps one client for each peer, and a rendezvous waits until its record is saved.
+
 The NCCL paths follow PyTorch's source, and have not run on more than one GPU.

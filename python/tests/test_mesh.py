@@ -9,7 +9,7 @@ import sys
 import time
 from contextlib import closing
 from pathlib import Path
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import pytest
 import torch
@@ -71,6 +71,13 @@ def hang(cluster: Cluster, group: int, rank: int) -> None:
     cluster.train(groups=GROUPS)
 
 
+def drain(cluster: Cluster, group: int, rank: int) -> None:
+    leaver = cluster.holder(group, rank)
+    cluster.send(SIGTERM, leaver)
+    cluster.until("it had been relieved", lambda: cluster.holder(group, rank) != leaver)
+    cluster.train(groups=GROUPS)
+
+
 def follow_log(cluster: Cluster, layout: str, optimizer: str) -> dict[str, torch.Tensor]:
     output = cluster.out / "reference.pt"
     torchrun = [Path(sys.executable).with_name("torchrun"), "--standalone", "--nproc-per-node=4"]
@@ -90,8 +97,8 @@ def follow_log(cluster: Cluster, layout: str, optimizer: str) -> dict[str, torch
     [
         ("fsdp+tp", "adamw", "kill blackout"),
         ("fsdp+pp", "adamw", "kill hang"),
-        ("fsdp+ep", "adamw", "pause"),
-        ("fsdp", "muon", "kill"),
+        ("fsdp+ep", "adamw", "pause drain"),
+        ("fsdp", "muon", "kill drain"),
         *([("fsdp+cp", "adamw", "")] if IS_FULL else []),
     ],
 )
@@ -99,7 +106,7 @@ def test_the_weights_are_those_of_a_run_without_faults(cluster, layout, optimize
     script = [HERE / "mesh_script.py", cluster.out, f"--layout={layout}", "--steps=1000000"]
     cluster.launch(OPTIONS, *script, f"--optimizer={optimizer}")
     cluster.train(groups=GROUPS)
-    for fault, group, rank in [(kill, 1, 0), (pause, 0, 3), (hang, 1, 2)]:
+    for fault, group, rank in [(kill, 1, 0), (pause, 0, 3), (hang, 1, 2), (drain, 0, 1)]:
         if IS_FULL or fault.__name__ in faults:
             fault(cluster, group, rank)
     assert not cluster.events("restore")

@@ -11,7 +11,7 @@ from weakref import WeakSet
 
 T = TypeVar("T")
 
-_EXIT_PATIENCE_S = 5.0
+_EXIT_PATIENCE_S = 6.0  # Just longer than a lookup in the DNS that gets no answer.
 
 #: Set when the interpreter begins to shut down. Every loop on such a thread must then end.
 exiting = threading.Event()

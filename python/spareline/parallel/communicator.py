@@ -17,7 +17,7 @@ from torch.distributed import distributed_c10d as c10d
 
 from spareline._native import Peer
 from spareline.parallel.background import in_background
-from spareline.parallel.store import connect_store
+from spareline.parallel.store import forget_store, store_of
 
 #: The leader decides which host is late, so PyTorch's own timeout is only a last resort.
 TIMEOUT_MIN = timedelta(minutes=30)
@@ -99,13 +99,15 @@ class Communicator:
         self.name = name
         #: Why the communicator can no longer be used, or `None` while it can.
         self.failure: BaseException | None = None
-        self._rank, self._size = rank, size
+        self._rank, self._size, self._meeting_point = rank, size, meeting_point
+        #: Whether a backend may be waiting in the store, for a rank that may never come.
+        self._may_hold_store = False
         self._lock = threading.Lock()
         self._aborts: list[Callable[[], None]] = []
         self._group: dist.ProcessGroup | None = None
         self._settled = threading.Event()
         _communicators.add(self)
-        in_background(name, lambda: self._connect(meeting_point, backends, device, after))
+        in_background(name, lambda: self._connect(backends, device, after))
 
     @property
     def is_connecting(self) -> bool:
@@ -157,13 +159,15 @@ class Communicator:
             self.failure = self.failure or failure
             aborts, self._aborts = self._aborts, []
             self._group = None
+        if self._may_hold_store and self._meeting_point is not None:
+            self._may_hold_store = False
+            forget_store(self._meeting_point)
         self._settled.set()
         for abort in aborts:
             abort()
 
     def _connect(
         self,
-        meeting_point: Peer | None,
         backends: Backends,
         device: torch.device | None,
         after: "Communicator | None",
@@ -171,7 +175,11 @@ class Communicator:
         try:
             if after is not None:
                 self._poll(lambda: not after.is_connecting)
-            group = self._create(self._meet(meeting_point), backends, device)
+            store = self._meet()
+            self._may_hold_store = True
+            self.check()
+            group = self._create(store, backends, device)
+            self._may_hold_store = backends.uses_nccl and device is None
         except Exception as error:
             self._fail(PeerLostError(str(error)) if is_network_error(error) else error)
             return
@@ -179,14 +187,14 @@ class Communicator:
             self._group = group if self.failure is None else None
         self._settled.set()
 
-    def _meet(self, meeting_point: Peer | None) -> dist.Store:
+    def _meet(self) -> dist.Store:
         """Waits for all ranks here, because a backend's constructor cannot be interrupted."""
-        if meeting_point is None:
+        if (meeting_point := self._meeting_point) is None:
             return dist.HashStore()
-        client = connect_store(meeting_point, lambda: self.failure is None)
-        store = dist.PrefixStore(self.name, client)
-        store.add("arrived", 1)
-        self._poll(lambda: store.add("arrived", 0) >= self._size)
+        with store_of(meeting_point, lambda: self.failure is None) as client:
+            store = dist.PrefixStore(self.name, client)
+            store.add("arrived", 1)
+            self._poll(lambda: store.add("arrived", 0) >= self._size)
         return store
 
     def _poll(self, condition: Callable[[], bool]) -> None:

@@ -2,11 +2,14 @@
 
 import threading
 from collections.abc import Iterable, Sequence
+from concurrent.futures import wait
+from functools import partial
 from hashlib import blake2b
 
 import torch
 
 from spareline._native import Peer
+from spareline.parallel.background import in_background
 from spareline.parallel.communicator import Communicator
 from spareline.parallel.process_group import Subgroup
 
@@ -62,5 +65,5 @@ class Connections:
         with self._lock:
             self.failure = self.failure or reason
             communicators = list(self._by_name.values())
-        for communicator in communicators:
-            communicator.abort(reason)
+        # All at once: an NCCL abort waits for its kernels, which may be queued behind another's.
+        wait([in_background("abort", partial(each.abort, reason)) for each in communicators])

@@ -242,9 +242,8 @@ class GroupFactory:
             _PROXY_BACKEND, self._create_requested, extended_api=True, devices=["cpu", "cuda"]
         )
         c10d._new_process_group_helper = self._new_group
-        # Newer versions attach a flight recorder to a group's backend, which a proxy lacks.
-        if hasattr(c10d, "_FR_SELF_RECORDING_BACKENDS"):
-            c10d._FR_SELF_RECORDING_BACKENDS.add(_PROXY_BACKEND)
+        # Newer versions attach a flight recorder to each group's backend, which a proxy lacks.
+        c10d._maybe_attach_flight_recorder = lambda *_, **__: None
 
     def create(
         self, ranks: tuple[int, ...], rank: int, backends: Backends, name: str

@@ -24,7 +24,7 @@ from spareline.parallel.communicator import Backends
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup import GroupSetup
-from spareline.parallel.store import StoreServer, connect_store
+from spareline.parallel.store import StoreServer, store_of
 
 # These take seconds to import, which a spare should spend before it is needed.
 _SLOW_IMPORTS = ("torch._dynamo", "torch.distributed.fsdp", "torch.distributed.tensor")
@@ -89,10 +89,6 @@ class _Phase(Enum):
     #: The script has not reached its loop.
     SETUP = auto()
     TRAINING = auto()
-    #: This rank applies a step without the others, so it cannot take part in collectives.
-    UPDATING_ALONE = auto()
-    #: The script has left its loop, and no leader will replace a lost rank.
-    FINISHED = auto()
 
 
 class ReplicaGroup:
@@ -111,6 +107,8 @@ class ReplicaGroup:
         #: Where the model is. Spareline's own collectives use that device if they can.
         self.device = device or torch.device("cpu")
         self._phase = _Phase.SETUP
+        #: The thread that is applying a step without the other ranks, and must not call them.
+        self._updating_alone: threading.Thread | None = None
         # Spareline's own collectives have a process group that the script cannot reach.
         self._own: ProxyGroup = GroupFactory(self).create(
             tuple(range(self.size)), self.rank, backends, "spareline"
@@ -132,7 +130,8 @@ class ReplicaGroup:
             return self.router.call(call)
         if self._phase is _Phase.SETUP:
             return self.setup.call(call)
-        if self._phase is _Phase.UPDATING_ALONE:
+        # Another thread may be at work meanwhile, as for an asynchronous checkpoint.
+        if self._updating_alone is threading.current_thread():
             raise refusal(
                 f"the optimizer or on_step called the collective `{call.method}`, but a rank "
                 "that is catching up applies steps without its group",
@@ -178,9 +177,9 @@ class ReplicaGroup:
         self.router.check()
 
         def vote() -> bool:
-            client = connect_store(connections.meeting_point, lambda: connections.failure is None)
-            store = dist.PrefixStore(f"lockstep/{connections.version}", client)
-            return lockstep.all_wait_at(store, step, self.size, patience_s)
+            with store_of(connections.meeting_point, lambda: not connections.failure) as client:
+                store = dist.PrefixStore(f"lockstep/{connections.version}", client)
+                return lockstep.all_wait_at(store, step, self.size, patience_s)
 
         verdict = in_background("lockstep", vote)
         is_known = wait([verdict], 2 * patience_s).done and verdict.exception() is None
@@ -207,11 +206,11 @@ class ReplicaGroup:
 
     @contextmanager
     def updating_alone(self) -> Iterator[None]:
-        self._phase = _Phase.UPDATING_ALONE
+        self._updating_alone = threading.current_thread()
         try:
             yield
         finally:
-            self._phase = _Phase.TRAINING
+            self._updating_alone = None
 
     def all_finished(self, step: int) -> bool:
         """Whether every rank has the final weights, as the code after the loop will assume."""
@@ -229,7 +228,6 @@ class ReplicaGroup:
     def close(self) -> None:
         self.setup.forget_kept_records()
         self.router.close()
-        self._phase = _Phase.FINISHED
 
     def _gpu(self) -> torch.device | None:
         return self.device if self.device.type == "cuda" else None

@@ -36,7 +36,8 @@ class Router:
         self.is_in_task = False
         #: How many calls have involved other ranks.
         self.calls = 0
-        self._waiters = 0
+        #: One item for each wait in progress. A list, because several threads may change it.
+        self._waits: list[None] = []
         self._moved_at = time.monotonic()
         self._is_discarding = False
         self._is_watching = True
@@ -132,7 +133,8 @@ class Router:
     @contextmanager
     def _using(self, communicator: Communicator) -> Iterator[dist.ProcessGroup]:
         connections = self.connections
-        self._waiters, self._moved_at = self._waiters + 1, time.monotonic()
+        self._moved_at = time.monotonic()
+        self._waits.append(None)
         self._host.begin_wait()
         try:
             with communicator.use() as group:
@@ -144,7 +146,8 @@ class Router:
             raise self._error(str(error)) from None
         finally:
             self._host.end_wait()
-            self._waiters, self._moved_at = self._waiters - 1, time.monotonic()
+            self._waits.pop()
+            self._moved_at = time.monotonic()
 
     def _watch(self) -> None:
         wanted_at = time.monotonic()
@@ -159,7 +162,7 @@ class Router:
 
     def _may_be_blocked(self) -> bool:
         """NCCL blocks the GPU and not the caller, who may then wait anywhere."""
-        return self._waiters > 0 or torch.cuda.is_initialized()
+        return bool(self._waits) or torch.cuda.is_initialized()
 
     def _why_unwanted(self, connections: Connections) -> str | None:
         assignment = self._host.assignment()

@@ -30,7 +30,7 @@ from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup_record import Entry, Record, Signer, keepers
-from spareline.parallel.store import connect_store
+from spareline.parallel.store import store_of
 
 T = TypeVar("T")
 
@@ -109,10 +109,15 @@ class GroupSetup:
     def settle(self, peers: list[Peer]) -> None:
         """Call this when these processes have met. It gives new keepers this rank's record."""
         self._settled_members = identify(peers)
-        if (record := self._record) is not None:
-            for keeper in keepers(self._rank, self._ranks):
-                save = partial(record.save, rank=self._rank)
-                in_background("record", partial(self._with_store, peers[keeper], keeper, save))
+        if self._record is None:
+            return
+        save = partial(self._record.save, rank=self._rank)
+        saves = [
+            in_background("record", partial(self._with_store, peers[keeper], keeper, save))
+            for keeper in keepers(self._rank, self._ranks)
+        ]
+        while wait(saves, _POLL_S).not_done and not self._host.cancelled():
+            self.check()
 
     @property
     def is_recorded(self) -> bool:
@@ -243,7 +248,8 @@ class GroupSetup:
             time.sleep(_POLL_S)
 
     def _with_store(self, peer: Peer, rank: int, request: Callable[[dist.Store], T]) -> T:
-        return request(connect_store(peer, partial(self._holds, peer, rank)))
+        with store_of(peer, partial(self._holds, peer, rank)) as store:
+            return request(store)
 
     def _holds(self, peer: Peer, rank: int) -> bool:
         assignment = self._host.assignment()
@@ -269,8 +275,7 @@ class GroupSetup:
             return is_current and members != self._settled_members
 
         while is_open() and not exiting.is_set():
-            with suppress(dist.DistError):
-                store = connect_store(peers[0], is_open)
+            with suppress(dist.DistError), store_of(peers[0], is_open) as store:
                 while is_open() and not exiting.wait(_POLL_S):
                     if store.check([_WANTED.format(members)]):
                         self._is_asked_to_restart = True

@@ -101,6 +101,9 @@ class Sharding:
         patience_s = max(self._task_s, _LOCKSTEP_PATIENCE_MIN_S)
         try:
             is_due = task.is_participant or self.group.all_wait_at(task.step, patience_s)
+        except GroupBroken:
+            return Done.Failed()  # The leader answers this with a new rendezvous.
+        try:
             if not (task.whole and is_due and self.group.all_have(task.step, _UPDATE_BEGINS)):
                 return Done.OutOfStep()
             done = update()
@@ -110,8 +113,9 @@ class Sharding:
         except (GroupBroken, Exception) as error:
             if not self.is_caused_by_a_lost_rank(error):
                 raise
+        # Another rank is at fault, so this one drops its state without reporting a failure.
         self.group.router.abort("an update has failed")
-        return Done.Failed()
+        return Done.OutOfStep()
 
     def is_caused_by_a_lost_rank(self, error: BaseException) -> bool:
         """Libraries wrap exceptions, and an aborted NCCL kernel leaves garbage to trip over."""

@@ -1,7 +1,9 @@
 """The key-value store that every host serves, so that any of them can host a rendezvous."""
 
 import socket
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from datetime import timedelta
 
 import torch.distributed as dist
@@ -10,7 +12,14 @@ from spareline._native import Peer
 from spareline.parallel.background import exiting
 
 _RETRY_S = 0.05
-_TIMEOUT = timedelta(seconds=60)
+_CONNECT_TIMEOUT = timedelta(seconds=10)
+# NCCL waits in the store for the slowest rank, which may still be loading weights.
+_WAIT_TIMEOUT = timedelta(minutes=30)
+_CLIENTS_MAX = 64
+
+# Each new TCPStore client looks up its address in the DNS, which can take seconds.
+_clients: dict[tuple[str, int, int], dist.Store] = {}
+_lock = threading.Lock()
 
 
 class StoreServer:
@@ -28,12 +37,36 @@ class StoreServer:
         )
 
 
-def connect_store(peer: Peer, is_wanted: Callable[[], bool]) -> dist.Store:
-    """A client of the store of `peer`. This can block, so call it in the background.
+@contextmanager
+def store_of(peer: Peer, is_wanted: Callable[[], bool]) -> Iterator[dist.Store]:
+    """This process's client of the store of `peer`. It can block, so use it in the background.
 
     Raises:
         torch.distributed.DistNetworkError: The peer was not reached while it was wanted.
     """
+    client = _clients.get(_key(peer)) or _connect(peer, is_wanted)
+    with _lock:
+        _clients[_key(peer)] = client
+        if len(_clients) > _CLIENTS_MAX:
+            del _clients[next(iter(_clients))]
+    try:
+        yield client
+    except dist.DistError:
+        forget_store(peer)
+        raise
+
+
+def forget_store(peer: Peer) -> None:
+    """A client does one thing at a time, so one that a thread may be stuck in is of no more use."""
+    with _lock:
+        _clients.pop(_key(peer), None)
+
+
+def _key(peer: Peer) -> tuple[str, int, int]:
+    return peer.ip, peer.trainer_port, peer.incarnation
+
+
+def _connect(peer: Peer, is_wanted: Callable[[], bool]) -> dist.Store:
     # A TCPStore would retry by itself, but it logs each attempt and cannot be told to stop.
     while is_wanted() and not exiting.is_set():
         try:
@@ -41,5 +74,7 @@ def connect_store(peer: Peer, is_wanted: Callable[[], bool]) -> dist.Store:
         except OSError:
             exiting.wait(_RETRY_S)
         else:
-            return dist.TCPStore(peer.ip, peer.trainer_port, timeout=_TIMEOUT)
+            client = dist.TCPStore(peer.ip, peer.trainer_port, timeout=_CONNECT_TIMEOUT)
+            client.set_timeout(_WAIT_TIMEOUT)
+            return client
     raise dist.DistNetworkError(f"{peer.ip}:{peer.trainer_port} does not answer")

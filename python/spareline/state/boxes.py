@@ -38,7 +38,7 @@ def ranges_of(tensor: Any, name: str) -> Ranges:
         )
     ranges = _ranges(tuple(tensor.shape), placements, tuple(mesh.shape), tuple(coordinate))
     if local(tensor).numel() == 0:  # PyTorch gives empty shards various shapes.
-        return whole(tuple(local(tensor).shape))
+        return whole((0,) * tensor.dim())
     if (expected := shape_of(ranges)) != (found := tuple(local(tensor).shape)):
         raise refusal(
             f"this rank holds {list(found)} of `{name}`, but {placements} give {list(expected)}",
@@ -55,13 +55,6 @@ def overlaps(a: Ranges, b: Ranges) -> Iterator[tuple[tuple[slice, ...], tuple[sl
     """Each box that two parts of one tensor chunk, as an index into either part."""
     for box in product(*map(_overlaps, a, b)):
         yield tuple(in_a for in_a, _ in box), tuple(in_b for _, in_b in box)
-
-
-def boxes(ranges: Ranges) -> Iterator[tuple[tuple[int, ...], tuple[slice, ...]]]:
-    """Each box of a part: its offsets in the whole tensor, and its index into the part."""
-    for box in product(*map(_with_positions, ranges)):
-        index = tuple(slice(at, at + stop - start) for start, stop, at in box)
-        yield tuple(start for start, _, _ in box), index
 
 
 @cache

@@ -54,13 +54,17 @@ def view(content: Content, staging: Staging, start: int, stop: int) -> _native.V
     }
     tensors = [
         (
-            (name, DTYPE_NAMES[copy.dtype], list(copy.shape), memory(copy)),
+            (name, DTYPE_NAMES[copy.dtype], _shape(content.tensors[name], name), memory(copy)),
             digest.key_and_word_bytes(name, copy.dtype),
         )
         for name, copy in zip(content.tensors, copies, strict=True)
     ]
     metadata = {_PIECES: json.dumps(pieces), _VALUES: json.dumps(content.values)}
     return _native.View(tensors, metadata, digest.of_values(content.values), start, stop)
+
+
+def _shape(tensor: Tensor, name: str) -> list[int]:
+    return list(shape_of(ranges_of(tensor, name)))
 
 
 class Piece(NamedTuple):

@@ -230,7 +230,7 @@ class State:
                 target = torch.empty_like(parameter, dtype=piece.dtype)
             return piece.copy_to(target)
 
-        # Replaced, not merged: a joiner's optimizer may have made state that the run's has not.
+        # Replaced, not merged: this host's optimizer may have made state that the run's has not.
         held = tree.decode(source.values[_path(name)], restore)
         optimizer.state.pop(parameter, None)
         if held:

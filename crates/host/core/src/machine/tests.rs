@@ -1,7 +1,8 @@
 //! One host, driven through its public interface. The simulator tests hosts together.
 
 use spareline_protocol::{
-    Chunk, Down, Generation, GroupId, Identity, Model, RestoreId, RunId, Step, Up, Vote,
+    BuiltModel, Chunk, Down, Generation, GroupId, Identity, Model, NeedsGroup, RestoreId, RunId,
+    Step, Up, Vote,
 };
 
 use super::*;
@@ -266,4 +267,21 @@ fn a_chunk_of_a_live_copy_ends_the_prefetch() {
     it.answer(Done::Changed);
     it.restore(20);
     assert!(it.fetches_a_shard());
+}
+
+#[test]
+fn a_rank_whose_update_needs_its_group_meets_it_before_it_resyncs() {
+    let built = BuiltModel { needs_group: NeedsGroup::ToUpdate, ..BuiltModel::default() };
+    let mut it = Fixture::with_layout(Layout { built: Some(built), chunks_max: 1, ..layout() });
+    let asks_for_state = |it: &Fixture| {
+        let is_request = |effect: &Effect| {
+            matches!(effect, Effect::ToPeer { message: PeerMessage::WantState { .. }, .. })
+        };
+        it.effects.iter().any(is_request)
+    };
+    it.advance(&[], round(&[1, 2], 5));
+    assert!(!asks_for_state(&it));
+    it.tell(Notice::Rendezvous { group_version: 1 });
+    assert!(matches!(it.answer(Done::Rendezvous { after: ms(0) }), Task::Rendezvous(_)));
+    assert!(asks_for_state(&it));
 }

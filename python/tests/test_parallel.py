@@ -1,0 +1,162 @@
+"""The parts of `spareline.parallel` that need no cluster, with threads for ranks."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from itertools import product
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.tensor import Replicate, Shard
+from torch.distributed.tensor.placement_types import _StridedShard
+
+from spareline import BadInputError
+from spareline._native import Peer
+from spareline.parallel import lockstep
+from spareline.parallel.communicator import Backends, Communicator, PeerLostError
+from spareline.parallel.store import StoreServer
+from spareline.parallel.topology import DataRank, Topology
+from spareline.state import boxes
+from spareline.state.model import join_parts, parameters
+from spareline.training.metrics import Metrics, MetricsFormat
+
+
+@pytest.fixture
+def connect(monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    server = StoreServer("127.0.0.1")
+    peer = Peer("127.0.0.1", server.port)
+    yield lambda rank, size: Communicator("test", peer, rank, size, Backends.named("gloo"))
+
+
+def test_an_abort_frees_a_receive_and_a_late_send_writes_nothing(connect):
+    ours, theirs, buffer, is_posted = (
+        connect(0, 2),
+        connect(1, 2),
+        torch.zeros(4),
+        threading.Event(),
+    )
+
+    def receive() -> None:
+        with ours.use() as group:
+            work = group.recv([buffer], 1, 0)
+            is_posted.set()
+            work.wait()
+
+    with ThreadPoolExecutor() as pool:
+        receiving = pool.submit(receive)
+        is_posted.wait()
+        ours.abort("the test says so")
+        with pytest.raises(PeerLostError, match="the test says so"):
+            receiving.result()
+    with pytest.raises(PeerLostError), theirs.use() as group:
+        group.send([torch.ones(4)], 0, 0).wait()
+        group.barrier().wait()
+    assert not buffer.any()
+
+
+def test_an_abort_frees_a_connect_whose_peer_never_comes(connect):
+    ours = connect(0, 2)
+    with pytest.raises(PeerLostError), ours.aborting_when(lambda: True, "too late"), ours.use():
+        pass
+
+
+@pytest.mark.parametrize(
+    "error", [torch.OutOfMemoryError("CUDA out of memory"), RuntimeError("shapes do not match")]
+)
+def test_a_ranks_own_error_is_not_taken_for_a_lost_peer(connect, error):
+    ours = connect(0, 1)
+    with pytest.raises(type(error)) as raised, ours.use():
+        raise error
+    assert raised.value is error
+    ours.check()
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected"), [([7, 7, 7], True), ([7, 8, 7], False), ([7, 7], False)]
+)
+def test_ranks_apply_a_step_only_if_all_three_wait_at_it(steps, expected):
+    store, patience_s = dist.HashStore(), 60 if expected else 0.05
+    with ThreadPoolExecutor(len(steps)) as pool:
+        verdicts = pool.map(lambda step: lockstep.all_wait_at(store, step, 3, patience_s), steps)
+    assert set(verdicts) == {expected}
+
+
+@pytest.mark.parametrize(
+    "placements",
+    [
+        (Shard(0), Shard(1)),
+        (Shard(1), Shard(1)),
+        (_StridedShard(0, split_factor=2), Shard(0)),
+        (_StridedShard(0, split_factor=2), Replicate()),
+    ],
+)
+def test_uneven_and_strided_shards_can_be_cut_anew(placements):
+    shape, whole = (11, 5), torch.arange(55).view(11, 5)
+    wanted = boxes._ranges(shape, (Replicate(), Shard(0)), (1, 2), (0, 1))
+    target = torch.full(boxes.shape_of(wanted), -1)
+    for coordinate in product(range(3), range(2)):
+        piece = whole
+        for placement, size, position in zip(placements, (3, 2), coordinate, strict=True):
+            if not placement.is_replicate():
+                piece = placement._split_tensor(piece, size, with_padding=False)[0][position]
+        held = boxes._ranges(shape, placements, (3, 2), coordinate)
+        for in_target, in_piece in boxes.overlaps(wanted, held):
+            target[in_target] = piece[in_piece]
+    assert target.equal(whole[6:])
+
+
+def described(data: tuple[int, int], seed: int = 0, gradient: float = 1, **values: float):
+    named = {name: nn.Parameter(torch.full((2,), float(value))) for name, value in values.items()}
+    for parameter in named.values():
+        parameter.grad = torch.full((2,), float(gradient))
+    return Topology.describe(named, DataRank(*data), seed)
+
+
+def test_replicas_count_once_and_ranks_are_seeded_as_the_script_seeded_them():
+    ranks = [described((0, 1), 5, a=1, b=2), described((0, 1), 5, a=1), described((0, 1), 6, c=3)]
+    assert [Topology.of_rank(rank, ranks) for rank in range(3)] == [
+        Topology(replicas=[], first_index=0, rng_stream=0),
+        Topology(replicas=["a"], first_index=4, rng_stream=0),
+        Topology(replicas=[], first_index=6, rng_stream=1),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("ranks", "words"),
+    [
+        ([described((0, 1), a=1), described((0, 1), a=2)], "different tensors .* `a`"),
+        ([described((0, 2), a=1), described((1, 2), gradient=2, a=1)], "`a` .* not averaged"),
+        ([described((0, 2), a=1), described((0, 2), a=1)], "some samples would never be used"),
+    ],
+)
+def test_a_layout_that_would_train_or_save_wrongly_is_refused(ranks, words):
+    with pytest.raises(BadInputError, match=words):
+        Topology.of_rank(1, ranks)
+
+
+def test_the_parts_of_a_model_keep_their_names():
+    first, second = (nn.ModuleDict({name: nn.Linear(1, 1, bias=False)}) for name in "ab")
+    assert list(parameters(join_parts([first, second]))) == ["a.weight", "b.weight"]
+    with pytest.raises(BadInputError, match=r"two of the model's parts .* `weight`"):
+        join_parts([first.a, second.b])
+
+
+def test_ranks_with_the_same_tokens_count_a_statistic_once():
+    """Two pipeline stages for each of two batches. Only the last stage has a loss."""
+    ranks = [
+        Metrics(None, None, {"tokens": 3, "load": 1}),
+        Metrics(6.0, 3, {"tokens": 3}),
+        Metrics(None, None, {"tokens": 5, "load": 1}),
+        Metrics(10.0, 5, {"tokens": 5}),
+    ]
+    firsts = [MetricsFormat.describe(each) for each in ranks]
+    merged = [MetricsFormat.merge(firsts, rank, [rank & 2, rank | 1]) for rank in range(4)]
+    formats = [MetricsFormat.of_group(each, torch.device("cpu")) for each in merged]
+    sent: list[torch.Tensor] = []
+    for metrics, each in zip(ranks, formats, strict=True):
+        each.pack(metrics, lambda values: sent.append(values) or values)
+    loss, floats = formats[0].pack(ranks[0], lambda _: sum(sent))
+    assert (loss, floats[0]) == (8, 4)
+    assert formats[1].unpack(floats) == {"load": 2, "tokens": 8}
