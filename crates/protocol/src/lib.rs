@@ -27,7 +27,7 @@ pub use spec::*;
 pub use timeouts::*;
 
 /// Nodes that differ in this number refuse each other.
-pub const PROTOCOL_VERSION: u32 = 12;
+pub const PROTOCOL_VERSION: u32 = 13;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

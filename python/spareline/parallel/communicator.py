@@ -100,6 +100,8 @@ class Communicator:
         #: Why the communicator can no longer be used, or `None` while it can.
         self.failure: BaseException | None = None
         self._rank, self._size, self._meeting_point = rank, size, meeting_point
+        #: Communicators that connect one after another share a client of the store.
+        self._store_user: int = rank if after is None else after._store_user
         #: Whether a backend may be waiting in the store, for a rank that may never come.
         self._may_hold_store = False
         self._lock = threading.Lock()
@@ -161,7 +163,7 @@ class Communicator:
             self._group = None
         if self._may_hold_store and self._meeting_point is not None:
             self._may_hold_store = False
-            forget_store(self._meeting_point)
+            forget_store(self._meeting_point, self._store_user)
         self._settled.set()
         for abort in aborts:
             abort()
@@ -191,7 +193,7 @@ class Communicator:
         """Waits for all ranks here, because a backend's constructor cannot be interrupted."""
         if (meeting_point := self._meeting_point) is None:
             return dist.HashStore()
-        with store_of(meeting_point, lambda: self.failure is None) as client:
+        with store_of(meeting_point, lambda: self.failure is None, self._store_user) as client:
             store = dist.PrefixStore(self.name, client)
             store.add("arrived", 1)
             self._poll(lambda: store.add("arrived", 0) >= self._size)

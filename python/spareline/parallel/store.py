@@ -18,7 +18,7 @@ _WAIT_TIMEOUT = timedelta(minutes=30)
 _CLIENTS_MAX = 64
 
 # Each new TCPStore client looks up its address in the DNS, which can take seconds.
-_clients: dict[tuple[str, int, int], dist.Store] = {}
+_clients: dict[tuple[object, ...], dist.Store] = {}
 _lock = threading.Lock()
 
 
@@ -38,32 +38,36 @@ class StoreServer:
 
 
 @contextmanager
-def store_of(peer: Peer, is_wanted: Callable[[], bool]) -> Iterator[dist.Store]:
+def store_of(
+    peer: Peer, is_wanted: Callable[[], bool], user: int | None = None
+) -> Iterator[dist.Store]:
     """This process's client of the store of `peer`. It can block, so use it in the background.
+
+    A client does one thing at a time. Callers that wait for one another must differ in `user`.
 
     Raises:
         torch.distributed.DistNetworkError: The peer was not reached while it was wanted.
     """
-    client = _clients.get(_key(peer)) or _connect(peer, is_wanted)
+    client = _clients.get(_key(peer, user)) or _connect(peer, is_wanted)
     with _lock:
-        _clients[_key(peer)] = client
+        _clients[_key(peer, user)] = client
         if len(_clients) > _CLIENTS_MAX:
             del _clients[next(iter(_clients))]
     try:
         yield client
     except dist.DistError:
-        forget_store(peer)
+        forget_store(peer, user)
         raise
 
 
-def forget_store(peer: Peer) -> None:
-    """A client does one thing at a time, so one that a thread may be stuck in is of no more use."""
+def forget_store(peer: Peer, user: int | None) -> None:
+    """For a client that has failed, or that a thread may be stuck in."""
     with _lock:
-        _clients.pop(_key(peer), None)
+        _clients.pop(_key(peer, user), None)
 
 
-def _key(peer: Peer) -> tuple[str, int, int]:
-    return peer.ip, peer.trainer_port, peer.incarnation
+def _key(peer: Peer, user: int | None) -> tuple[object, ...]:
+    return peer.ip, peer.trainer_port, peer.incarnation, user
 
 
 def _connect(peer: Peer, is_wanted: Callable[[], bool]) -> dist.Store:
