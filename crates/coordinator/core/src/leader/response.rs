@@ -91,7 +91,11 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
         // At the quorum, only the full heartbeat timeout counts.
         (Cause::Silent, Severity::Blocking) => !is_hiccup && participants > view.quorum(),
         (Cause::Late | Cause::Hung, Severity::Blocking) => !is_hiccup,
-        (Cause::TrainerFailed, Severity::Blocking) => quitters.len() * 2 <= participants,
+        // If most reductions fail, some may be the victims of others. That excuse wears off.
+        (Cause::TrainerFailed, Severity::Blocking) if view.timing().redos < 3 => {
+            quitters.len() * 2 <= participants
+        }
+        (Cause::TrainerFailed, Severity::Blocking) => quitters.len() < participants,
         (Cause::Deaf, _) => !is_leader_mute,
         _ => true,
     });
@@ -149,13 +153,21 @@ pub(super) fn evict_above_quorum(
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{GroupId, HostPhase::Compute};
+    use spareline_protocol::{GroupId, HostPhase::Compute, TroubleKind};
 
     use super::*;
     use crate::leader::testing::{Cluster, NOW, ms};
 
     /// A name, a staged cluster, the groups that must then be out, and the hosts that are blamed.
     type Row = (&'static str, fn(&mut Cluster), &'static [u32], &'static [&'static str]);
+
+    fn give_up(cluster: &mut Cluster, redos: u32) {
+        cluster.timing().redos = redos;
+        for group in 0..5 {
+            cluster
+                .complains(&format!("g{group}r0"), TroubleKind::Unreachable { peers: Vec::new() });
+        }
+    }
 
     #[test]
     #[rustfmt::skip]
@@ -168,6 +180,8 @@ mod tests {
                 |c| { c.silent("g1r1", 800); c.silent("g2r0", 400); c.silent("g3r0", 400) }, &[1, 2, 3], &[]),
             ("if most hosts are deaf, the leader is at fault",
                 |c| c.leader.sessions.all.iter_mut().for_each(|it| (it.report.deaf, it.hearing_at) = (true, NOW - ms(900))), &[], &[]),
+            ("if most reductions fail, nobody is blamed at first", |c| give_up(c, 1), &[], &[]),
+            ("but as many as the quorum allows are after three redos", |c| give_up(c, 3), &[0, 1], &["g0r0", "g1r0"]),
             ("the quorum keeps a late host",
                 |c| { c.evict(&[6, 7], None); c.silent("g6r0", 900); c.silent("g7r0", 900); c.doing("g1r1", Compute, 3000); }, &[6, 7], &[]),
             ("but not a dead one", |c| { c.evict(&[6, 7], None); c.session("g1r1").closed = true }, &[1, 6, 7], &["g1r1"]),

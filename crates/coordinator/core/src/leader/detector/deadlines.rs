@@ -110,8 +110,10 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         );
         if is_comparable {
             let margin = margin(view, group, compute, times.len(), working.len());
-            let is_pending =
-                |&it: &_| !view.has_gradient(it) || view.activity(it).phase == HostPhase::GradNorm;
+            let is_pending = |&it: &_| {
+                !view.has_gradient(it)
+                    || !matches!(view.activity(it).phase, HostPhase::Idle | HostPhase::Reduce)
+            };
             let ranks = view
                 .members(group)
                 .filter(is_pending)

@@ -94,7 +94,9 @@ fn has_given_up(view: View, host: HostId) -> bool {
 pub fn is_reduction_stalled(view: View) -> bool {
     let timing = view.timing();
     // A reduction that has failed can be redone soon. One that may just be slow gets longer.
-    let usual = timing.step.get().saturating_sub(timing.slowest.get());
+    let passes =
+        view.workers().filter_map(|(_, it)| view.activity(it).times.get(HostPhase::Compute));
+    let usual = timing.step.get().saturating_sub(passes.max().unwrap_or_default());
     let limit = match view.workers().any(|(_, host)| has_given_up(view, host)) {
         true => view.heartbeat_timeout * (2 << timing.redos.min(2)),
         false => (view.timeouts().reduce + usual * 3) * (1 << timing.redos.min(8)),

@@ -136,6 +136,8 @@ fn a_participant_has_a_deadline_for_each_phase() {
             |c| { c.quicken(); c.timing().slowest.push(ms(1000)); c.doing("g1r1", Compute, 800); }, &[]),
         ("a long update", |c| _ = c.doing("g1r1", Update, 1100), &[]),
         ("a hung update", |c| _ = c.doing("g1r1", Update, 1200), &[("g1r1", Late, Blocking)]),
+        ("hung in a checksum after its gradient",
+            |c| { c.doing("g1r1", Checksum, 4000); c.session("g1r1").report.computed = Some(Step(2)) }, &[("g1r1", Late, Blocking)]),
         ("a new process group", |c| _ = c.doing("g1r1", Rendezvous, 3000), &[]),
         ("serving a snapshot", |c| _ = c.doing("g1r1", Snapshot, 1900), &[]),
         ("hung in a snapshot", |c| _ = c.doing("g1r1", Snapshot, 2000), &[("g1r1", Late, Blocking)]),
@@ -254,7 +256,7 @@ fn a_straggler_is_slow_in_five_steps_in_a_row() {
 
 #[test]
 fn a_reduction_is_redone_later_each_time() {
-    for (stalled_ms, redos, is_stalled) in [(6900, 0, false), (7100, 0, true), (7100, 1, false)] {
+    for (stalled_ms, redos, is_stalled) in [(3900, 0, false), (4100, 0, true), (4100, 1, false)] {
         let mut cluster = Cluster::new();
         let Cluster { run_state, leader } = &mut cluster;
         (leader.sessions.timing.round_began_at, leader.sessions.timing.redos) =
