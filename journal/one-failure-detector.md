@@ -54,3 +54,62 @@ reception. It could not know that a third host was paused, and the leader does.
 
 **Back-off within a step.** At the quorum, the absent group that failed longest ago is taken back, and each
 such exchange doubles the margins, so a slow group eventually finishes the step.
+
+## What fresh seeds then found
+
+The first version passed the staged tests at once, and failed about one seed in 3,400, nearly all for lack of
+full strength. The one that we traced had a standby that could not hear the leader, which no rule judged.
+The simulator then gained links of finite bandwidth, and further campaigns found the rest. Seeds are numbered
+as they were at the time. Each case is now a row in a table of `leader/detector/tests.rs` or
+`leader/response.rs`, or a test beside the host's code, unless it is marked with an asterisk.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 10019562 | A standby was both deaf and unreachable, and was blamed for each in turn without pause. | A standby is blamed once. |
+| 21005592 | On a narrow link, one chunk of state took 15 s and showed no progress. It was requested again and again, and healthy spares were blamed. | Large chunks go in pieces, and each piece is progress. |
+| 23007212* | A lone group held back its vote for a resyncing host, and that passed for a stalled reduction. | The host reports that wait as what it is. |
+| 34024661, 43033333* | The same wait lasted more than 30 s, once for a standby whose trainer kept failing. | It ends when that trainer fails, or after 20 s. |
+| 33049036 | A slow rank finished, and its mate was blamed for the long wait that its last report still showed. | A rank's blocked time does not count just after a mate has finished. |
+| 34019976* | A drain cost a group, because the only spare was building its model. | A spare is busy only if it is overdue. |
+| 60027473 | One rank began a pass again that its mate had finished. At the quorum, it waited for ever. | A deadlock restarts the group even if the run must pause. |
+| 60011657 | A host complained of a link while it still received from others, so nobody had pinged yet. | A complaint counts after a full timeout without progress. |
+| 82012873 | The only peer's time was far too short, and one replacement after another was found late. | Each replacement within a step doubles the margin. |
+| 82073511 | A host that had its gradient hung in a checksum. | Every phase of a participant has a deadline. |
+| 85074913 | Two of three trainers kept failing their own reduction, and were excused as a majority. | That excuse ends after three redos. |
+
+**A wrong turn.** Some seeds at 1 Mbit/s failed because a healthy connection was mute for 2 s. We first
+lengthened the hosts' timeouts on capped links. But the silence came from the simulator, which let one
+connection send 256 KiB at a turn, where the real pacer allows a millisecond's worth. We corrected the model
+and took the longer timeouts out again, since they would have slowed real recoveries.
+
+## Before and after, on real processes
+
+    experiments/eviction/run.sh "OLD_BINARY NEW_BINARY" 0-3 SEED
+
+Six cloud machines each ran one seed (11 to 16) on four of their eight cores, while the simulator kept the
+other four busy. The old binary is 4156e9a. The new one is the commit "Show the reason for each eviction in
+status, log and run", which also has the rebuilt host and a log that syncs twice, so a difference in goodput
+need not be the detector's.
+
+| | Old | New |
+|---|---|---|
+| Real faults: goodput, % | 81.3, 85.6, 79.5, 84.0, 78.5, 84.6 | 83.1, 83.8, 81.5, 84.1, 80.9, 82.3 |
+| Median stall for a hung host, ms | 168, 187, 180, 179, 313, 156 | 139, 266, 149, 162, 177, 209 |
+| Longest stall for a hung host, ms | 204, 369, 387, 363, 716, 368 | 420, 433, 587, 451, 778, 439 |
+| Median stall for a paused host, ms | 336, 160, 246, 229, 218, 138 | 243, 229, 220, 166, 171, 186 |
+| Hiccups: evictions | none | none |
+| Hiccups: goodput, % | 78.6, 80.1, 77.0, 78.6, 69.4, 79.1 | 78.5, 80.4, 76.4, 79.1, 73.4, 79.4 |
+| 96 busy neighbours, no faults: evictions | none | none |
+| 96 busy neighbours: goodput, % | 61.4, 65.7, 62.4, 69.1, 58.8, 65.4 | 59.1, 61.7, 59.3, 67.6, 60.0, 63.5 |
+
+The longest stall for a hung host was worse in all six. We put that down to the longer margin of a repeated
+lateness: the old leader timed it by its own clock, while the new one waits for the host's next report. That
+margin is now one heartbeat interval shorter. Goodput among busy neighbours was lower in five of six runs,
+with no eviction in any. We have not found out why.
+
+## What it cost
+
+We expected `leader/` to shrink by a tenth. The first version was 3,302 lines without tests, against 3,086
+before: evidence, the naming of ranks and the invariants are all new. Merging the deadlines of participants
+and standbys, and reading the history of broken links from the ledger, brought it to 3,069. The fixes above
+have since added some 30 lines, so the folder is no smaller than it was. The table tests are another 500.
