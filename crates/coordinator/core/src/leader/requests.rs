@@ -82,6 +82,9 @@ impl Leader {
             return;
         }
         // The vote says more than the last heartbeat did.
+        if self.sessions[host].report.computed != Some(vote.step) {
+            self.sessions[host].finished_at = self.now();
+        }
         let report = &mut self.sessions[host].report;
         let Activity { collectives, group_version, times, .. } = report.activity;
         let waits_for = Some(Blocker::Leader);

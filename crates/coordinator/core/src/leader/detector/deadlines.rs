@@ -48,8 +48,14 @@ impl Deadline {
         let (peers_took, limit) = match phase {
             HostPhase::UserCode => (None, timeouts.user_code),
             HostPhase::LoadBatch => (None, timeouts.load_batch),
-            // A single peer may have been unusually quick, or its clock may be off.
-            HostPhase::Compute => (compute, step.max(view.timing().slowest.get() * 3 / 4) + margin),
+            HostPhase::Compute => {
+                // A slow update and a slow pass together must also stay within the longest margin.
+                let updated_in = activity.times.get(HostPhase::Update).unwrap_or_default();
+                let margin =
+                    margin.saturating_sub(updated_in).max(margin.min(timeouts.late_max / 4));
+                // A single peer may have been unusually quick, or its clock may be off.
+                (compute, step.max(view.timing().slowest.get() * 3 / 4) + margin)
+            }
             // A resync that makes progress must still not hold up a step without end.
             HostPhase::Resync
                 if round_began_at.is_some() && watched > timeouts.catch_up + step + margin =>
