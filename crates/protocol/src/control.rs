@@ -4,13 +4,13 @@
 //! term. In a large run it connects to its group's relay instead, which carries the same
 //! [`Up`] and [`Down`] messages for the whole group.
 
-use std::{net::SocketAddr, time::Duration};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, BuiltModel, CheckpointCommand, Digest, Generation, GroupId, Incarnation, Inventory,
-    LogId, Model, Rank, Refusal, RestoreId, Round, RunId, RunSpec, Slot, Step, StepRecord,
+    LogId, Model, Peer, Rank, Refusal, RestoreId, Round, RunId, RunSpec, Slot, Step, StepRecord,
 };
 
 /// Sent towards a coordinator.
@@ -99,15 +99,6 @@ pub enum PlacementHint {
     Any,
     Slot(Slot),
     Spare,
-}
-
-/// How to reach a host process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Peer {
-    pub incarnation: Incarnation,
-    pub address: SocketAddr,
-    /// A port of the trainer's own at that address, such as a torch.distributed store. Or 0.
-    pub trainer_port: u16,
 }
 
 /// A host's whole condition. Each report replaces the last, so none needs to be acknowledged.

@@ -1,6 +1,6 @@
 //! Identifiers. Each has a type of its own, so that a step cannot be passed for a generation.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, net::SocketAddr, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +134,15 @@ impl FromStr for Slot {
         };
         parse().ok_or_else(|| format!("`{text}` is not a slot; write group and rank, as in g3r1"))
     }
+}
+
+/// How to reach a host process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub incarnation: Incarnation,
+    pub address: SocketAddr,
+    /// A port of the trainer's own at that address, such as a torch.distributed store. Or 0.
+    pub trainer_port: u16,
 }
 
 /// The position of an entry in the replicated log.

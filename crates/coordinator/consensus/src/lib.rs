@@ -15,6 +15,7 @@
 
 mod clock;
 mod gate;
+mod ids;
 mod image;
 mod io;
 mod message;
@@ -27,8 +28,9 @@ mod summary;
 mod tests;
 
 pub use clock::TICK;
+pub use ids::{CommitEvidence, ReplicaId};
 pub use image::{HardState, Image, LogEntry, Provenance, Snapshot, Write};
-pub use io::{CommitEvidence, Config, Declined, InitError, Output, ReplicaId};
+pub use io::{Config, Declined, InitError, Output};
 pub use message::Message;
 pub use replica::Replica;
 pub use status::{Gated, PeerStatus, ReplicaRole, ReplicaStatus};

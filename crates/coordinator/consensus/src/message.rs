@@ -7,15 +7,21 @@ use std::time::Duration;
 
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{LogId, RunId};
+use spareline_protocol::{Incarnation, LogId, RunId};
 
 use crate::{
     CommitEvidence, Image, LogEntry, Snapshot,
     gate::DiskState,
     image::{COUNTER_MAX, is_log},
-    peer::Ticket,
     summary::LogSummary,
 };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub incarnation: Incarnation,
+    /// How many of the receiver's lives the issuer has accepted.
+    pub serial: u64,
+}
 
 /// From one replica to another. It may carry a whole snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

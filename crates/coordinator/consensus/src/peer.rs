@@ -14,19 +14,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use serde::{Deserialize, Serialize};
 use spareline_protocol::{Incarnation, Now};
 
-use crate::message::GateReport;
+use crate::message::{GateReport, Ticket};
 
 const RETIRED_INCARNATIONS_MAX: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ticket {
-    pub incarnation: Incarnation,
-    /// How many of the receiver's lives the issuer has accepted.
-    pub serial: u64,
-}
 
 /// What a message's tickets say of its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

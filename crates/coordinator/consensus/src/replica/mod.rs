@@ -3,6 +3,7 @@
 mod inbound;
 mod outbound;
 mod rejoin;
+mod state;
 mod timers;
 mod veto;
 
@@ -12,11 +13,7 @@ use raft::{RawNode, StateRole};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use spareline_protocol::{Incarnation, LogId, RunId};
 
-use self::{
-    rejoin::{GateState, QueryRound},
-    timers::Timers,
-    veto::Vetoes,
-};
+use self::state::{GateState, QueryRound, Timers, Vetoes};
 use crate::{
     CommitEvidence, Config, Declined, Gated, HardState, Image, Output, PeerStatus, Provenance,
     ReplicaId, ReplicaRole, ReplicaStatus, Snapshot, Write, clock::Clock, peer::PeerState,

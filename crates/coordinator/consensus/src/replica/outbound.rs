@@ -6,8 +6,7 @@ use super::{GateState, Replica};
 use crate::{
     HardState, LogEntry, Message, Output, ReplicaId, Snapshot, Write,
     gate::block_of,
-    message::{Body, Rpc},
-    peer::Ticket,
+    message::{Body, Rpc, Ticket},
     summary::LogSummary,
 };
 

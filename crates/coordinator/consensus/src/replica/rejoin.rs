@@ -13,9 +13,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
-use spareline_protocol::{LogId, Now, RunId};
+use spareline_protocol::{LogId, RunId};
 
-use super::Replica;
+use super::{
+    Replica,
+    state::{GateState, QueryRound, Stage},
+};
 use crate::{
     Gated, InitError, ReplicaId,
     clock::timeout,
@@ -33,45 +36,6 @@ const REPORT_LIFETIME: u32 = 3;
 const WAIT_FOR_HOSTS: Duration = Duration::from_millis(500);
 /// The time that an absent replica gets to answer, which would save an election.
 const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum GateState {
-    /// Takes no part in Raft.
-    Closed(Stage),
-    /// Follows a leader, and votes only for a log that ends at `floor` or later.
-    CatchingUp {
-        floor: LogId,
-    },
-    Trusted,
-    /// Another process has taken this replica's place, so this one stays silent.
-    Superseded,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Stage {
-    Asking,
-    /// The answers have been enough since then.
-    Satisfied {
-        since: Now,
-    },
-    /// The replica has moved to a new block of terms, and needs enough answers in it.
-    Confirming,
-}
-
-/// One round of questions. Only the answers to the current round are counted.
-///
-/// A new round begins when the term enters another block, so that every answer is given in that
-/// block. One also begins when a peer restarts. Otherwise the answers could come from more bad disks
-/// than were ever bad at the same time: one answers and catches up, then the next goes bad.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct QueryRound {
-    serial: u64,
-    block: u64,
-}
-
-impl GateState {
-    pub const START: Self = Self::Closed(Stage::Asking);
-}
 
 impl Replica {
     /// Whether [`Replica::init`] would succeed now.

@@ -23,19 +23,6 @@ const SNAPSHOT_RETRY: Duration = Duration::from_secs(3);
 /// Long enough for a follower to win an election on a healthy network.
 const TURN: Duration = Duration::from_millis(40);
 
-#[derive(Debug, Default)]
-pub(super) struct Timers {
-    tick_at: Now,
-    pub heartbeat_at: Now,
-    pub ask_at: Now,
-    /// When the wait began: for a leader's next word, for votes, or for a majority's answers.
-    pub waiting_since: Now,
-    /// A share of the timeout that is added to it, so that candidates seldom collide.
-    jitter: f64,
-    /// Cuts the wait short, because the leader has hung up.
-    campaign_at: Option<Now>,
-}
-
 impl Replica {
     /// Call this every [`crate::TICK`], or at [`Replica::wake_at`].
     pub fn tick(&mut self, now: Now) {

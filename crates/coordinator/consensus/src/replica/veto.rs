@@ -7,11 +7,11 @@
 //!
 //! Only an operator can overrule a veto, with [`Replica::accept_loss`].
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use raft::StateRole;
 use rand::RngExt;
-use spareline_protocol::{Incarnation, LogId, Now, RunId};
+use spareline_protocol::{Incarnation, LogId};
 
 use super::{GateState, Replica, start_raft};
 use crate::{
@@ -25,9 +25,6 @@ const EVIDENCE_MAX: usize = 256;
 /// How many blocks of terms an accepted loss skips, to get past those of the logs out of reach. If
 /// a lost log is further ahead than that, it pauses the run again when it turns up.
 const BLOCKS_GIVEN_UP: u64 = 1_000;
-
-/// For each run and term, the last commit that we were told of and do not have, and since when.
-pub(super) type Vetoes = BTreeMap<(RunId, u64), (CommitEvidence, Now)>;
 
 impl Replica {
     /// Takes note of an entry that was committed. Evidence from another run is ignored.

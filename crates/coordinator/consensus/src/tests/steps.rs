@@ -12,8 +12,8 @@ use crate::{
     CommitEvidence, Config, Gated, HardState, Image, LogEntry, Message, Output, Provenance,
     Replica, ReplicaId, ReplicaRole, Snapshot, TICK,
     gate::{DiskState, block_of, later_term},
+    message::Ticket,
     message::{Body, GateReport, Rpc},
-    peer::Ticket,
     summary::LogSummary,
 };
 

@@ -8,13 +8,16 @@ mod cluster_view;
 mod inventories;
 mod jobs;
 mod load;
+mod load_plan;
 mod maintenance;
 mod model;
+mod pending;
 mod proposals;
 mod restore;
 mod retention;
 mod save;
 mod spread;
+mod store_health;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -31,17 +34,16 @@ use spareline_protocol::{
 pub use self::{
     cluster_view::{CheckpointAction, ClusterView, HostView},
     model::{ModelShardStore, ModelStore},
-    restore::StoreWait,
+    pending::StoreWait,
 };
 use self::{
     inventories::Inventories,
     jobs::{Ended, Jobs},
-    load::LoadPlan,
+    load_plan::LoadPlan,
+    pending::{RestoreChoice, Save, Upload},
     proposals::Proposals,
-    restore::RestoreChoice,
-    save::Save,
     spread::RoundRobin,
-    upload::{StoreHealth, Upload},
+    store_health::StoreHealth,
 };
 use crate::run_state::Checkpoint;
 

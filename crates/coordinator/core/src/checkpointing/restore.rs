@@ -8,7 +8,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{CheckpointCommand, Job, Now, Outcome, ShardId, Step, StorageTask};
 
-use super::{CheckpointAction, CheckpointManager, ClusterView};
+use super::{
+    CheckpointAction, CheckpointManager, ClusterView,
+    pending::{RestoreChoice, StoreWait},
+};
 use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 
 const TIMEOUT_MIN: Duration = Duration::from_secs(10);
@@ -19,28 +22,6 @@ const STORE_TIMEOUT_MIN: Duration = Duration::from_secs(120);
 const REPORT_TIMEOUT_FACTOR: u32 = 6;
 /// The leader has dropped the question if it has not asked for this long.
 const CHOICE_LAPSES_AFTER: Duration = Duration::from_secs(3);
-
-/// A choice that is being made.
-pub struct RestoreChoice {
-    began: Now,
-    last_asked: Now,
-    /// Checkpoints whose holders have been told to read them back.
-    verified: BTreeSet<Step>,
-    /// The step that has been chosen, or that the choice is waiting to be sure of.
-    pub expected: Option<Step>,
-    store_wait: Option<StoreWait>,
-}
-
-/// A restore is waiting for a store that is absent or failing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StoreWait {
-    /// The checkpoint that it needs.
-    pub step: Step,
-    /// What it will restore if it gives up.
-    pub fallback: Step,
-    /// `None`: it does not give up by itself.
-    pub time_left: Option<Duration>,
-}
 
 #[derive(PartialEq, Eq)]
 enum Availability {

@@ -7,11 +7,13 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{
-    CheckpointCommand, Chunk, Digest, HostId, Incarnation, Job, Now, Rank, Shard, ShardId, Step,
-};
+use spareline_protocol::{CheckpointCommand, Chunk, Digest, HostId, Job, Now, Rank, ShardId, Step};
 
-use super::{CheckpointAction, CheckpointManager, ClusterView, HostView, spread::Separation};
+use super::{
+    CheckpointAction, CheckpointManager, ClusterView, HostView,
+    pending::{PendingShard, Save},
+    spread::Separation,
+};
 use crate::run_state::{CatalogEntry, PlacedShard, Tier};
 
 /// Below this, a chunk costs more in files and messages than spreading it saves.
@@ -24,42 +26,10 @@ const LATE_GRACE: Duration = Duration::from_secs(2);
 /// The limit for a save of which not even half arrives, as a multiple of the grace.
 const STUCK_GRACES: u32 = 30;
 
-pub struct Save {
-    pub step: Step,
-    pieces: Vec<PendingShard>,
-    began: Now,
-    half_took: Option<Duration>,
-    digests: Option<Vec<Digest>>,
-    /// It no longer holds up the next save, but may still finish first.
-    late: bool,
-}
-
-struct PendingShard {
-    id: ShardId,
-    writer: HostId,
-    incarnation: Incarnation,
-    shard: Option<Shard>,
-    /// What has gone wrong with the writer's disk since, if only between two looks.
-    disk_error: Option<&'static str>,
-}
-
 enum Progress {
     Waiting,
     Complete(Vec<PlacedShard>),
     Torn(String),
-}
-
-impl Save {
-    pub fn on_disk_error(&mut self, host: HostId, what: &'static str) {
-        let own = self.pieces.iter_mut().filter(|piece| piece.writer == host);
-        own.for_each(|piece| piece.disk_error = Some(what));
-    }
-
-    /// The order that a host may have missed while it had no session.
-    pub fn command_for(&self, host: HostId) -> Option<CheckpointCommand> {
-        let piece = self.pieces.iter().find(|piece| piece.writer == host && piece.shard.is_none());
-        piece.map(|piece| CheckpointCommand::Save(piece.id))
-    }
 }
 
 fn interval_of(cluster: &ClusterView, step: Step) -> Option<u64> {

@@ -1,59 +1,16 @@
 //! Feeding the store from the disks, one checkpoint at a time.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::BTreeSet;
 
 use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, Refusal, ShardId, Step};
 
 use super::{
     CheckpointManager, ClusterView,
+    pending::Upload,
     retention::{self, TierEntry},
+    store_health::RETRY_AFTER,
 };
 use crate::run_state::{CatalogEntry, Checkpoint, Tier};
-
-const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// It may be one host that cannot reach the store, so for this long others are asked first.
-const HOST_AVOIDED_FOR: Duration = Duration::from_secs(5);
-
-pub struct Upload {
-    pub step: Step,
-    sent: BTreeSet<ShardId>,
-}
-
-/// How the store has been answering.
-#[derive(Default)]
-pub struct StoreHealth {
-    pub trouble: Option<String>,
-    retry_at: Now,
-    /// Picks the host for the next attempt, since it may be one host that cannot reach the store.
-    failure_count: usize,
-    failed_at: BTreeMap<HostId, Now>,
-}
-
-impl StoreHealth {
-    pub fn note(&mut self, now: Now, host: HostId, outcome: &Outcome) {
-        match outcome {
-            Outcome::Done => self.trouble = None,
-            Outcome::Damaged(_) | Outcome::Occupied => {}
-            Outcome::StoreFailed(why) | Outcome::Failed(why) => {
-                self.trouble = Some(why.clone());
-                self.retry_at = now + RETRY_AFTER;
-                self.failure_count += 1;
-                self.failed_at.insert(host, now);
-            }
-        }
-    }
-
-    pub fn has_failed_lately(&self, now: Now, host: HostId) -> bool {
-        self.failed_at.get(&host).is_some_and(|&at| now < at + HOST_AVOIDED_FOR)
-    }
-
-    pub fn may_try(&self, now: Now) -> bool {
-        now >= self.retry_at
-    }
-}
 
 impl CheckpointManager {
     pub(super) fn advance_upload(&mut self, now: Now, cluster: &ClusterView) {

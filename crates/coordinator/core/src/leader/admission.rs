@@ -7,7 +7,7 @@ use spareline_protocol::{
     RefusalKind, is_valid_name,
 };
 
-use super::{Action, Leader, LinkId, Presence, Session};
+use super::{Action, Leader, LinkId, Presence, Session, sessions::Applicant};
 use crate::run_state::{Entry, Role, RunState};
 
 /// A host that has no relay after this long holds up no other.
@@ -15,14 +15,6 @@ const MOVING_IN_MAX: Duration = Duration::from_secs(2);
 const JOINS_PER_ENTRY_MAX: usize = 2048;
 /// Far beyond any cluster, but a bound.
 const CALLERS_MAX: usize = 1 << 22;
-
-/// A new process, waiting for the log to take note of it.
-#[derive(Debug)]
-pub(super) struct Applicant {
-    pub link: LinkId,
-    hello: Box<Hello>,
-    since: Now,
-}
 
 impl Leader {
     pub(super) fn on_hello(

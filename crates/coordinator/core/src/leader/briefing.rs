@@ -1,8 +1,8 @@
 //! Keeping each host told of its slot, its relay and its lane.
 
-use spareline_protocol::{GroupId, HostId, Notice, Peer, PlacementHint, Slot};
+use spareline_protocol::{GroupId, HostId, Notice, Now, Peer, PlacementHint, Rank, Slot};
 
-use super::Leader;
+use super::{Leader, copies::Copies};
 use crate::run_state::{Role, RunState};
 
 /// All lanes together grow with the square of the groups. Telling them at once would keep the
@@ -58,6 +58,30 @@ impl Leader {
             self.tell(run_state, host, Notice::Lane(assignments.lane(rank)));
         }
         is_news
+    }
+
+    /// Joiners look to their lane, so they must be told when the state is elsewhere. This is
+    /// repeated with every beat for as long as it is true.
+    pub(super) fn name_unassigned_sources(&mut self, now: Now, run_state: &RunState) {
+        if run_state.participants().len() == run_state.spec().groups as usize
+            || run_state.is_loading()
+        {
+            return;
+        }
+        let (assignments, copies) =
+            (run_state.assignments(), Copies::of(self.sessions.view(now, run_state)));
+        let unassigned_sources = |rank| {
+            copies.unassigned_sources(rank).map(|host| assignments.host(host).peer).collect()
+        };
+        let lanes: Vec<(Rank, Vec<_>)> =
+            run_state.spec().ranks().map(|rank| (rank, unassigned_sources(rank))).collect();
+        for (rank, unassigned_sources) in
+            lanes.into_iter().filter(|(_, unassigned_sources)| !unassigned_sources.is_empty())
+        {
+            for host in assignments.lane_hosts(rank) {
+                self.tell(run_state, host, Notice::UnassignedSources(unassigned_sources.clone()));
+            }
+        }
     }
 }
 

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use spareline_protocol::{HostId, Notice, Now, Rank};
+use spareline_protocol::{HostId, Rank};
 
-use super::{Leader, View};
-use crate::run_state::{Role, RunState};
+use super::View;
+use crate::run_state::Role;
 
 /// The live copies of each slice.
 pub(super) struct Copies<'a> {
@@ -57,7 +57,7 @@ impl<'a> Copies<'a> {
     }
 
     /// The hosts that have a copy and no slot, if no assigned host has one.
-    fn unassigned_sources(&self, rank: Rank) -> impl Iterator<Item = HostId> {
+    pub fn unassigned_sources(&self, rank: Rank) -> impl Iterator<Item = HostId> {
         let lane = &self.by_rank[rank.index()];
         let is_assigned = |&host| self.view.run_state.assignments().host(host).slot().is_some();
         let is_needed = !lane.iter().any(is_assigned);
@@ -72,31 +72,5 @@ impl View<'_> {
         let role = self.run_state.assignments().host(host).role;
         let is_kept = role.target_slot().map_or(role == Role::Spare, |slot| slot.rank == held.rank);
         is_kept.then_some(held.rank)
-    }
-}
-
-impl Leader {
-    /// Joiners look to their lane, so they must be told when the state is elsewhere. This is
-    /// repeated with every beat for as long as it is true.
-    pub(super) fn name_unassigned_sources(&mut self, now: Now, run_state: &RunState) {
-        if run_state.participants().len() == run_state.spec().groups as usize
-            || run_state.is_loading()
-        {
-            return;
-        }
-        let (assignments, copies) =
-            (run_state.assignments(), Copies::of(self.sessions.view(now, run_state)));
-        let unassigned_sources = |rank| {
-            copies.unassigned_sources(rank).map(|host| assignments.host(host).peer).collect()
-        };
-        let lanes: Vec<(Rank, Vec<_>)> =
-            run_state.spec().ranks().map(|rank| (rank, unassigned_sources(rank))).collect();
-        for (rank, unassigned_sources) in
-            lanes.into_iter().filter(|(_, unassigned_sources)| !unassigned_sources.is_empty())
-        {
-            for host in assignments.lane_hosts(rank) {
-                self.tell(run_state, host, Notice::UnassignedSources(unassigned_sources.clone()));
-            }
-        }
     }
 }

@@ -29,13 +29,15 @@ use std::{
 
 use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Step};
 
+pub use self::sessions::{LinkId, Presence, Session, View};
 use self::{
-    admission::Applicant, ballot::Ballot, detector::Stragglers, non_finite::NonFinite,
-    recovery::Recovery, response::quarantine_steps, sessions::Sessions, timing::TimingStats,
-};
-pub use self::{
-    requests::CommandId,
-    sessions::{LinkId, Presence, Session, View},
+    ballot::Ballot,
+    detector::Stragglers,
+    non_finite::NonFinite,
+    recovery::Recovery,
+    response::quarantine_steps,
+    sessions::{Applicant, Sessions},
+    timing::TimingStats,
 };
 use crate::{
     checkpointing::{CheckpointAction, CheckpointManager, ClusterView, HostView},
@@ -50,6 +52,10 @@ const WALKS_PUT_OFF_MAX: u32 = 8;
 const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
 /// A wake that comes later than this means that the leader itself stood still.
 const OVERSLEPT_MIN: Duration = Duration::from_millis(50);
+
+/// Pairs a [`Command`] with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CommandId(pub u64);
 
 #[derive(Debug)]
 pub(crate) enum Action {

@@ -4,12 +4,8 @@ use spareline_protocol::{
     Activity, Blocker, Command, HostId, Incarnation, Now, Refusal, Report, Request, Step, Vote,
 };
 
-use super::{Action, Leader, LinkId};
+use super::{Action, CommandId, Leader, LinkId};
 use crate::run_state::{Entry, Phase, RunState};
-
-/// Pairs a [`Command`] with its answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct CommandId(pub u64);
 
 const COMMANDS_WAITING_MAX: usize = 4096;
 

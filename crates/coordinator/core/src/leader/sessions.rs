@@ -6,8 +6,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Activity, GroupId, GroupSet, Holding, HostId, HostPhase, Incarnation, Now, Report, Timeouts,
-    TroubleKind,
+    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, Report,
+    Timeouts, TroubleKind,
 };
 
 use super::timing::TimingStats;
@@ -16,6 +16,14 @@ use crate::run_state::{Role, RunState};
 /// A control connection, from a host or a relay. The runtime numbers them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
+
+/// A new process, waiting for the log to take note of it.
+#[derive(Debug)]
+pub(super) struct Applicant {
+    pub link: LinkId,
+    pub hello: Box<Hello>,
+    pub since: Now,
+}
 
 #[derive(Debug, Default)]
 pub struct Session {

@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 
-use spareline_protocol::{DomainId, GroupId, Rank, Slot};
+use spareline_protocol::{DomainId, GroupId, HostId, Rank, Slot};
 
-use super::{Health, Layout, Occupant};
+use super::{Health, Layout, Move, Occupant};
 
 /// The ranks of one group that belong in one domain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,4 +103,17 @@ impl Layout<'_> {
             open.map(move |slot| Opening { slot, home })
         })
     }
+}
+
+/// Offers each open slot to `find`, and keeps those for which it has no host.
+pub(super) fn assign(
+    open: &mut Vec<Opening>,
+    moves: &mut Vec<Move>,
+    mut find: impl FnMut(&Opening) -> Option<HostId>,
+) {
+    open.retain(|opening| {
+        let found = find(opening);
+        moves.extend(found.map(|host| Move { host, slot: opening.slot }));
+        found.is_none()
+    });
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use spareline_protocol::{GroupSet, HostId, Rank};
 
-use super::blocks::{Broken, Opening};
+use super::blocks::{Broken, Opening, assign};
 use super::pool::Pool;
-use super::{Layout, Move, assign};
+use super::{Layout, Move};
 
 pub(super) fn fill(layout: &Layout, broken: Vec<Broken>) -> Vec<Move> {
     let (settled, unsettled) = broken.split_at(broken.partition_point(|group| !group.unsettled));

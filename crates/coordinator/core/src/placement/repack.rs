@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{DomainId, GroupId, Slot};
 
-use super::blocks::{Block, Broken, Opening};
+use super::blocks::{Block, Broken, Opening, assign};
 use super::pool::{Candidate, Pool};
-use super::{Layout, Move, assign};
+use super::{Layout, Move};
 
 pub(super) fn fill(layout: &Layout, mut broken: Vec<Broken>) -> Vec<Move> {
     let mut pool = Pool::new(layout.spares.iter().map(Into::into));

@@ -3,6 +3,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use proptest::prelude::*;
 use spareline_protocol::GroupId;
 
+use spareline_protocol::{DomainId, GroupSet, PlacementHint, Rank, RunSpec};
+
 use super::*;
 
 fn spec(groups: u32, hosts_per_group: u32, hosts_per_domain: u32, borrow_spares: bool) -> RunSpec {

@@ -8,8 +8,7 @@ use spareline_protocol::{
     RunSpec, Slot, Step,
 };
 
-use super::{CatalogChange, CatalogEntry};
-use super::{Cause, Evidence};
+use super::{CatalogChange, CatalogEntry, Fault};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The run state ignores an entry that no longer fits.
@@ -89,25 +88,6 @@ pub struct Membership {
     pub replacements: Vec<(Slot, Option<HostId>)>,
     /// Drained hosts that may now leave.
     pub dismissed: Vec<HostId>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fault {
-    pub host: HostId,
-    pub cause: Cause,
-    pub evidence: Evidence,
-}
-
-impl Fault {
-    /// A fault that needed no measuring.
-    pub fn new(host: HostId, cause: Cause) -> Self {
-        Self { host, cause, evidence: Evidence::Reported }
-    }
-
-    /// Why the host was blamed, for operators.
-    pub fn reason(&self) -> String {
-        self.evidence.explain(self.cause)
-    }
 }
 
 /// Something that an entry brought about, for histories and for operators.

@@ -59,6 +59,25 @@ impl fmt::Display for Cause {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    pub host: HostId,
+    pub cause: Cause,
+    pub evidence: Evidence,
+}
+
+impl Fault {
+    /// A fault that needed no measuring.
+    pub fn new(host: HostId, cause: Cause) -> Self {
+        Self { host, cause, evidence: Evidence::Reported }
+    }
+
+    /// Why the host was blamed, for operators.
+    pub fn reason(&self) -> String {
+        self.evidence.explain(self.cause)
+    }
+}
+
 /// A fault as the run state remembers it for operators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FaultRecord {
@@ -68,10 +87,10 @@ pub struct FaultRecord {
     pub after: Step,
     /// The slot that the host held, or was about to take over.
     pub slot: Option<Slot>,
-    pub fault: super::Fault,
+    pub fault: Fault,
 }
 
-/// The measurements behind a [`Fault`](super::Fault). The log keeps them for operators.
+/// The measurements behind a [`Fault`]. The log keeps them for operators.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Evidence {
     /// The cause is a fact that needed no measuring, such as a closed connection.

@@ -1,0 +1,43 @@
+//! Whether the object store has been answering, and when to try it again.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use spareline_protocol::{HostId, Now, Outcome};
+
+pub const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// It may be one host that cannot reach the store, so for this long others are asked first.
+const HOST_AVOIDED_FOR: Duration = Duration::from_secs(5);
+
+/// How the store has been answering.
+#[derive(Default)]
+pub struct StoreHealth {
+    pub trouble: Option<String>,
+    pub retry_at: Now,
+    /// Picks the host for the next attempt, since it may be one host that cannot reach the store.
+    pub failure_count: usize,
+    failed_at: BTreeMap<HostId, Now>,
+}
+
+impl StoreHealth {
+    pub fn note(&mut self, now: Now, host: HostId, outcome: &Outcome) {
+        match outcome {
+            Outcome::Done => self.trouble = None,
+            Outcome::Damaged(_) | Outcome::Occupied => {}
+            Outcome::StoreFailed(why) | Outcome::Failed(why) => {
+                self.trouble = Some(why.clone());
+                self.retry_at = now + RETRY_AFTER;
+                self.failure_count += 1;
+                self.failed_at.insert(host, now);
+            }
+        }
+    }
+
+    pub fn has_failed_lately(&self, now: Now, host: HostId) -> bool {
+        self.failed_at.get(&host).is_some_and(|&at| now < at + HOST_AVOIDED_FOR)
+    }
+
+    pub fn may_try(&self, now: Now) -> bool {
+        now >= self.retry_at
+    }
+}
