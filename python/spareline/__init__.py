@@ -14,6 +14,8 @@ from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
 
 if TYPE_CHECKING:
     from spareline.data.batch import BatchId
+    from spareline.data.shuffle import BlockShuffle
+    from spareline.data.stream import Stream, StreamShard
     from spareline.parallel.replica_group import init_process_group
     from spareline.run import Run
     from spareline.training.update import Commit
@@ -21,6 +23,7 @@ if TYPE_CHECKING:
 __all__ = [
     "BadInputError",
     "BatchId",
+    "BlockShuffle",
     "Commit",
     "ExitReason",
     "GroupBroken",
@@ -30,6 +33,8 @@ __all__ = [
     "RunExit",
     "RunHaltedError",
     "SparelineError",
+    "Stream",
+    "StreamShard",
     "UnavailableError",
     "init_process_group",
 ]
@@ -38,7 +43,10 @@ _HOMES = {
     "Commit": "training.update",
     "init_process_group": "parallel.replica_group",
     "BatchId": "data.batch",
+    "BlockShuffle": "data.shuffle",
     "Run": "run",
+    "Stream": "data.stream",
+    "StreamShard": "data.stream",
 }
 
 

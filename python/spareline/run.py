@@ -9,12 +9,15 @@ from typing import TYPE_CHECKING, Any, Literal, get_args
 import torch
 from torch import nn
 from torch.optim import Optimizer
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 from spareline._native import Done, Task
 from spareline.connection import Connection, host_folder
 from spareline.data.batch import BatchId, seed_everything
-from spareline.data.loader import Source, open_source
+from spareline.data.loader import open_source
+from spareline.data.source import EndOfStream, Source
+from spareline.data.stream import Stream
+from spareline.data.stream_source import StreamSource
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
 from spareline.gradients.exchange import Exchange
 from spareline.gradients.overlap import OverlappedGradients
@@ -29,6 +32,8 @@ from spareline.training.update import Commit
 if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding
     from spareline.parallel.topology import DataParallel
+
+Data = DataLoader[Any] | IterableDataset[Any] | Stream | Callable[[BatchId], Any]
 
 _WARMUP_BATCH = BatchId(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
 
@@ -117,6 +122,15 @@ class Run:
         #: script's code runs on a state that is not the run's: in a warm-up pass or a resync.
         self._script_step: int | None = None
         self._stop_asked_in: int | None = None
+        #: What the vote for the present pass says about stopping.
+        self._stop_to_send: int | None = None
+        self._source: Source | None = None
+        #: The same as `_source`, if that is a stream.
+        self._stream: StreamSource | None = None
+        #: The latest step for which this host loaded its own group's batch, and that batch.
+        self._own_batch: tuple[int, BatchId] | None = None
+        #: The group that this host will compute in next, as far as it has been told.
+        self._assigned_group: int | None = None
         #: The group that this host last computed in. It can change after a fault.
         self.group: int | None = None
         #: The number of the step that the latest batch is for, counted from 1 over the whole run.
@@ -152,9 +166,7 @@ class Run:
         """Whether this pass only warms up the host, or a new rank of its group."""
         return self._batch_id is self._warmup_id
 
-    def batches(
-        self, source: DataLoader[Any] | Callable[[BatchId], Any], *, steps: int | None = None
-    ) -> Batches:
+    def batches(self, source: Data, *, steps: int | None = None) -> Batches:
         """Yields each batch that this host must compute, with the random generators seeded.
 
         If the loop ends, training has finished and the model has the final weights. On any other
@@ -165,15 +177,13 @@ class Run:
         of its group. `train` keeps them.
 
         Args:
-            source: A loader over a map-style dataset, or a function that gives the same batch
-                whenever it is given the same `BatchId`.
+            source: A `DataLoader`, a `Stream`, or a function that gives the same batch whenever it
+                is given the same `BatchId`.
             steps: The run stops cleanly after this step.
         """
         return Batches(self._loop(source, steps))
 
-    def _loop(
-        self, source: DataLoader[Any] | Callable[[BatchId], Any], steps: int | None
-    ) -> Generator[Any, None, None]:
+    def _loop(self, source: Data, steps: int | None) -> Generator[Any, None, None]:
         if self._started:
             raise refusal("batches() was called twice", "use one loop: it runs through all epochs")
         if steps is not None and steps < 1:
@@ -181,7 +191,10 @@ class Run:
         self._started, self._trainer.last_step = True, steps
         sharding = self._trainer.sharding
         try:
-            load = open_source(source)
+            load = self._source = open_source(source, self._trainer.state.resume_points)
+            if isinstance(load, StreamSource):
+                self._stream = load
+                self._trainer.make_room_for_stream()
             if sharding is not None:
                 sharding.assign_data(source)
                 rank, ranks = sharding.data
@@ -196,6 +209,7 @@ class Run:
                     yield from self._rendezvous(load, sharding, task)
             if sharding is not None and not sharding.group.all_finished(task.step or 0):
                 raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
+            self._report_unread(task.step or 0)
         except GeneratorExit:
             self._trainer.is_main_group = False
             _log.warning(
@@ -208,7 +222,7 @@ class Run:
     def train(
         self,
         step_fn: Callable[[Any], object],
-        source: DataLoader[Any] | Callable[[BatchId], Any],
+        source: Data,
         *,
         steps: int | None = None,
     ) -> None:
@@ -255,12 +269,17 @@ class Run:
         trainer, metrics = self._trainer, Metrics(loss, divide_by, stats or {})
         trainer.checks.end_body(self.current_step)
         if self._connection is None:
+            if self._source is not None and trainer.sharding is not None:
+                self._source.check_ranks(trainer.sharding.group.gather)
             trainer.finish_warmup_pass(metrics)
             return None
         if batch_id is self._warmup_id:
             trainer.clear()
             return None
-        self._finish_task(trainer.finish(metrics))
+        for_stream, stream = None, self._stream
+        if stream is not None:
+            for_stream = stream.floats_to_send(batch_id, self.current_step, trainer.stream_floats)
+        self._finish_task(trainer.finish(metrics, for_stream, self._stop_to_send))
         task = self._serve(self._connection, until_applied=True)
         if not (isinstance(task, Task.Apply) and task.is_participant):
             return None
@@ -322,14 +341,20 @@ class Run:
         return shared
 
     def _compute(self, load: Source, task: Task.Compute) -> Iterator[Any]:
-        self.group = task.members.group
+        self.group = self._assigned_group = task.members.group
         if batch_id := self._trainer.begin(task):
             self.current_step = self._script_step = task.step
+            if task.group == self.group:
+                self._own_batch = task.step, batch_id
             # A request made during this very step must let it commit, also if it is redone.
             if self._stop_asked_in is not None and self._stop_asked_in < task.step:
-                self._trainer.stop_asked_in = self._stop_asked_in
+                self._stop_to_send = self._stop_asked_in
             with self._reporting("load_batch"):
-                batch = load(batch_id)
+                try:
+                    batch = load(batch_id)
+                except EndOfStream:
+                    # The pass must run for the other ranks' sake. Its step will not commit.
+                    batch, self._stop_to_send = load.warmup_batch(self._warmup_id), task.step
             yield from self._offer(batch, batch_id)
         else:
             self._finish_task(Done.Failed())
@@ -340,12 +365,27 @@ class Run:
         self._script_step = None
         try:
             if sharding.rendezvous(task.members):
-                yield from self._offer(load(self._warmup_id), self._warmup_id)
+                yield from self._offer(load.warmup_batch(self._warmup_id), self._warmup_id)
                 sharding.end_warmup()
         except GroupBroken:
             self._finish_task(Done.Failed())
         else:
+            self._prepare_stream(task)
             self._finish_task(Done.Rendezvous())
+
+    def _prepare_stream(self, task: Task.Rendezvous | Task.Digest) -> None:
+        """Seeks while this host gets ready to join, so that no other group waits for that."""
+        if isinstance(task, Task.Rendezvous):
+            self._assigned_group = task.members.group
+        if self._stream is not None and self._assigned_group is not None:
+            with self._reporting("load_batch"):
+                self._stream.prepare(self._trainer.batch_id(self._assigned_group, 0))
+
+    def _report_unread(self, last_step: int) -> None:
+        if self._stream is not None and self._own_batch is not None:
+            step, batch_id = self._own_batch
+            if step >= last_step:
+                self._stream.report_unread(batch_id if step > last_step else batch_id.following())
 
     def _finish_task(self, done: Done) -> None:
         assert self._connection is not None
@@ -421,7 +461,11 @@ class Run:
             outer, self._script_step = self._script_step, task.step if task.whole else None
             done = self._trainer.serve(task)
             self._script_step = self._script_step or outer
+            if self._stream is not None:
+                self._stream.end_step(self._assigned_group)
             return done
+        if isinstance(task, Task.Rendezvous | Task.Digest):
+            self._prepare_stream(task)
         if not isinstance(task, Task.Exchange):
             return self._trainer.serve(task)
         assert self._exchange is not None
@@ -438,6 +482,9 @@ class Run:
             raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
 
     def _close(self) -> None:
+        # Workers that were forked after this host joined have copies of its sockets.
+        if self._source is not None:
+            self._source.close()
         if self._setup.group is not None:
             self._setup.group.close()
         if self._connection is not None:

@@ -26,6 +26,12 @@ def fingerprint(batch: object) -> dict[str, Leaf]:
     return dict(_leaves(batch, "batch", _DEPTH_MAX))
 
 
+def checksum(batch: object, earlier: str = "") -> str:
+    """A hash of the batch and of the `earlier` checksum, which is the same in every process."""
+    text = repr((earlier, sorted(fingerprint(batch).items())))
+    return blake2b(text.encode(), digest_size=8).hexdigest()
+
+
 def describe_size(leaves: Mapping[str, Leaf]) -> str:
     shapes = [list(leaf.shape) for leaf in leaves.values() if leaf.shape is not None]
     return f"{len(leaves)} values, beginning with tensors of the shapes {shapes[:4]}"

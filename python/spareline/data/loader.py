@@ -1,40 +1,37 @@
 """Batches from the user's DataLoader, in the order that the step log asks for."""
 
-import ctypes
 import logging
-import signal
-import sys
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import Any, Protocol, cast
+from typing import Any, cast
 
 from torch.utils import data
 
 from spareline.data.batch import BatchId, seed_everything
 from spareline.data.fingerprint import describe_size, fingerprint
+from spareline.data.resume_points import ResumePoints
+from spareline.data.source import Source
+from spareline.data.stream import Stream, is_streaming_loader
+from spareline.data.stream_source import StreamSource
+from spareline.data.workers import die_with_parent
 from spareline.errors import refusal
 
-_PR_SET_PDEATHSIG = 1
 # These libraries' loaders differ from torch's only in how they save and shard their position.
 _PLAIN_LOADERS = ("torch.", "torchdata.", "accelerate.")
 _USE_A_FUNCTION = (
     "pass DataLoader(dataset, batch_size, shuffle=...) over a map-style dataset, "
-    "or a function from a spareline.BatchId to its batch"
+    "a function from a spareline.BatchId to its batch, or spareline.Stream(build), where "
+    "build(shard) returns a new loader of any kind over part `shard.index` of `shard.count`"
 )
 
 _log = logging.getLogger(__name__)
 
 
-class Source(Protocol):
-    """Gives any group's batch, and the same one whenever it is asked again."""
-
-    def __call__(self, batch_id: BatchId) -> Any: ...
-
-    def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
-        """Checks that this batch can be repeated. Gives it, and what all hosts must agree on."""
-
-
-def open_source(source: object) -> Source:
+def open_source(source: object, resume_points: ResumePoints) -> Source:
+    if isinstance(source, data.IterableDataset) or is_streaming_loader(source):
+        source = Stream(cast(Any, source))
+    if isinstance(source, Stream):
+        return StreamSource(source, resume_points)
     if isinstance(source, data.DataLoader):
         return BatchLoader(source)
     if callable(source):
@@ -42,7 +39,7 @@ def open_source(source: object) -> Source:
     raise refusal(f"run.batches() cannot seek in a {type(source).__name__}", _USE_A_FUNCTION)
 
 
-class BatchFunction:
+class BatchFunction(Source):
     """The user's function from a `BatchId` to its batch."""
 
     def __init__(self, function: Callable[[BatchId], Any]) -> None:
@@ -65,7 +62,7 @@ class BatchFunction:
         return batch, [("the size of the first batch", describe_size(first))]
 
 
-class BatchLoader:
+class BatchLoader(Source):
     """A loader like the user's, whose workers prefetch the batches that a group will need next."""
 
     def __init__(self, loader: data.DataLoader[Any]) -> None:
@@ -154,9 +151,7 @@ def _shuffles(loader: data.DataLoader[Any]) -> bool:
     sampler: Any = loader.sampler
     dataset: Any = loader.dataset
     kind = type(sampler)
-    if isinstance(dataset, data.IterableDataset):
-        cause = "an IterableDataset cannot go back to a batch for a replay"
-    elif not type(loader).__iter__.__module__.startswith(_PLAIN_LOADERS):
+    if not type(loader).__iter__.__module__.startswith(_PLAIN_LOADERS):
         cause = (
             f"Spareline loads the batches itself, so {type(loader).__name__}.__iter__ is not used"
         )
@@ -178,9 +173,7 @@ def _shuffles(loader: data.DataLoader[Any]) -> bool:
 
 
 def _start_worker(users_init: Callable[[int], None] | None, index: int) -> None:
-    # A worker that outlived a killed trainer could keep its sockets open, and hide its death.
-    if sys.platform == "linux":
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    die_with_parent()
     if users_init is not None:
         info = data.get_worker_info()
         assert info is not None and isinstance(info.dataset, _Batches)

@@ -3,7 +3,8 @@
     | each parameter's gradient | a flag for each | the loss | metrics |  the buffers  |
     |<------------------------ float32, summed ----------------------->|<-- carried -->|
 
-The metrics are there only if the loop has any. The first of them is the gradient's divisor.
+The metrics are there only if the loop has any. The first of them is the gradient's divisor. If the
+data is a stream, they end with room for its resume points.
 A flag is 1 where the backward pass reached the parameter. One that no group reached keeps
 `grad = None`, so that the optimizer skips it as it would in plain PyTorch.
 """

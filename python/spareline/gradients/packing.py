@@ -53,9 +53,10 @@ class Gradients(ABC):
         spans = zip(self.parameters, pairwise(floats), strict=True)
         return total.norm_squared([span for p, span in spans if id(p) not in skipped])
 
-    def summed_metrics(self, total: _native.Sum) -> Tensor:
-        """The sum of the groups' metrics, on the CPU."""
-        summed = torch.empty(self.layout.metrics_floats, dtype=torch.float32, device="cpu")
+    def summed_metrics(self, total: _native.Sum, floats: int | None = None) -> Tensor:
+        """The sum of the groups' metrics, or of their first `floats`, on the CPU."""
+        floats = self.layout.metrics_floats if floats is None else floats
+        summed = torch.empty(floats, dtype=torch.float32, device="cpu")
         if len(summed):
             total.copy_into(memory(summed), self.layout.metrics_offset)
         return summed
@@ -64,7 +65,7 @@ class Gradients(ABC):
         """The mean of the groups' `divide_by`. A step without any tokens is not divided."""
         if not self.layout.metrics_floats:
             return 1
-        return float(self.summed_metrics(total)[0]) / total.count or 1
+        return float(self.summed_metrics(total, 1)) / total.count or 1
 
     def clear(self) -> None:
         for parameter in self.parameters:

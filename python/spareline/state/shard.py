@@ -1,6 +1,7 @@
 """One chunk of the state as a safetensors file."""
 
 import json
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -44,8 +45,13 @@ class Content:
         return (digest.of_tensors(self.tensors) + digest.of_values(self.values)) % digest.MODULUS
 
 
-def view(content: Content, staging: Staging, start: int, stop: int) -> _native.View:
-    """What the host needs to write the file, which has the parameters `start` to `stop`."""
+def view(
+    content: Content, staging: Staging, start: int, stop: int, caches: Mapping[str, Memory]
+) -> _native.View:
+    """What the host needs to write the file, which has the parameters `start` to `stop`.
+
+    The file also gets the `caches`, as tensors of bytes that its digest does not cover.
+    """
     copies = staging.to_host([local(tensor) for tensor in content.tensors.values()])
     pieces = {
         name: {"shape": list(tensor.shape), "ranges": ranges_of(tensor, name)}
@@ -59,8 +65,11 @@ def view(content: Content, staging: Staging, start: int, stop: int) -> _native.V
         )
         for name, copy in zip(content.tensors, copies, strict=True)
     ]
+    cached = [((name, "U8", [len(data)], data), None) for name, data in caches.items()]
     metadata = {_PIECES: json.dumps(pieces), _VALUES: json.dumps(content.values)}
-    return _native.View(tensors, metadata, digest.of_values(content.values), start, stop)
+    return _native.View(
+        [*tensors, *cached], metadata, digest.of_values(content.values), start, stop
+    )
 
 
 def _shape(tensor: Tensor, name: str) -> list[int]:

@@ -11,6 +11,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from spareline import _native
+from spareline.data.resume_points import ResumePoints
 from spareline.errors import refusal
 from spareline.state import shard, tree
 from spareline.state.attributes import Attributes
@@ -61,6 +62,7 @@ class State:
         self.constants = Constants(model)
         self.attributes = Attributes(model, optimizers)
         self.extras = Extras(model, optimizers, extras, self.attributes)
+        self.resume_points = ResumePoints()
         self._setup = Content()
         self._setup_digest = 0
         self._owners = owners_of(self.parameters, optimizers)
@@ -134,7 +136,8 @@ class State:
     def view(self, index: int, of: int) -> _native.View:
         first, last = self._cut(index, of), self._cut(index + 1, of)
         content = self._chunk(first, last, with_rest=index == 0)
-        return shard.view(content, self._staging, self._starts[first], self._starts[last])
+        caches = self.resume_points.saved() if index == 0 else {}
+        return shard.view(content, self._staging, self._starts[first], self._starts[last], caches)
 
     def snapshot(self, index: int, of: int) -> _native.Snapshot:
         return self.view(index, of).snapshot()
@@ -144,6 +147,8 @@ class State:
         source = Shard(file)
         if _SETUP in source.values and self._setup.values:
             _check_same_facts(self._setup.values[_SETUP]["facts"], source.values[_SETUP]["facts"])
+        if _SETUP in source.values:
+            self.resume_points.install({name: it.data for name, it in source.pieces.items()})
         self._install_tensors(source)
         self.extras.install(source, self.device)
 

@@ -7,10 +7,12 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
+import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from spareline._native import Done, Origin, Sum, Task
+from spareline.data import resume_points
 from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, RestartRequired, refusal
 from spareline.gradients.overlap import OverlappedGradients
@@ -65,7 +67,9 @@ class Trainer:
         self.sharding = _sharding_of(self.state, setup)
         setup.model.zero_grad()
         self._metrics = MetricsFormat(Metrics(), self.state.device)
-        self.gradients = _gradients_of(self.state, setup, self._metrics)
+        self.gradients = _gradients_of(self.state, setup, 0)
+        #: How many floats after the metrics carry a stream's resume points.
+        self.stream_floats = 0
         self.checks = LoopChecks(self.state)
         self._folder = folder
         self._setup = setup
@@ -88,8 +92,6 @@ class Trainer:
         self.commit: Commit | None = None
         #: Whether this host's group was the lowest of those that computed that step.
         self.is_main_group = False
-        #: The latest step during which the script asked to stop. It goes with every later vote.
-        self.stop_asked_in: int | None = None
 
     def facts(self) -> list[tuple[str, str]]:
         """What must be the same on all hosts, apart from the model's tensors."""
@@ -106,6 +108,10 @@ class Trainer:
         for name, content in self.state.extras.read().items():
             facts.append((name, f"state with initial digest {content.digest():016x}"))
         return facts
+
+    def make_room_for_stream(self) -> None:
+        """Takes effect when the warm-up pass fixes the layout of the gradient."""
+        self.stream_floats = resume_points.floats_for(self.gradients.layout.summed_bytes)
 
     def begin_warmup_pass(self, facts: Sequence[tuple[str, str]]) -> None:
         self._check_untouched(self.state.digest().wait(), self.state.changed_extras())
@@ -148,14 +154,17 @@ class Trainer:
 
     def begin(self, task: Task.Compute) -> BatchId | None:
         """The batch to compute, or `None` if the group cannot."""
+        if self.sharding is not None and not self.sharding.agrees_on(task):
+            return None
+        return self.batch_id(task.group, task.batch)
+
+    def batch_id(self, group: int, batch: int) -> BatchId:
         assert self._slot is not None
         slot, sharding = self._slot, self.sharding
         if sharding is None:
-            return BatchId(task.group, task.batch, slot.rank, slot.groups, slot.ranks, slot.seed)
-        if not sharding.agrees_on(task):
-            return None
+            return BatchId(group, batch, slot.rank, slot.groups, slot.ranks, slot.seed)
         (rank, ranks), stream = sharding.data, sharding.topology.rng_stream
-        return BatchId(task.group, task.batch, rank, slot.groups, ranks, slot.seed, stream)
+        return BatchId(group, batch, rank, slot.groups, ranks, slot.seed, stream)
 
     def clear(self) -> None:
         """Undoes what earlier passes left behind, an evaluation's included."""
@@ -164,7 +173,9 @@ class Trainer:
         if self.sharding is not None:
             self.sharding.reshard()
 
-    def finish(self, metrics: Metrics) -> Done:
+    def finish(
+        self, metrics: Metrics, for_stream: Tensor | None = None, stop_asked_in: int | None = None
+    ) -> Done:
         """Collects the gradient that the loop's body has computed."""
         group = None if self.sharding is None else self.sharding.group
         try:
@@ -173,6 +184,8 @@ class Trainer:
         except GroupBroken:
             self.clear()
             return Done.Failed()
+        if self.stream_floats:
+            floats = self._with_stream_floats(floats, for_stream)
         # A GPU is still busy with the backward pass, so all that does not wait for it comes first.
         # The digest is queued behind that pass: damage that reached the gradient shows in it.
         pending, changed = self.state.digest(), self.state.changed_extras()
@@ -185,7 +198,7 @@ class Trainer:
         self.state.constants.check()
         divisor = 1 if floats is None else float(floats[0]) or 1
         reported = None if loss is None else gradient.loss / divisor
-        return Done.Computed(gradient.data, gradient.finite, digest, reported, self.stop_asked_in)
+        return Done.Computed(gradient.data, gradient.finite, digest, reported, stop_asked_in)
 
     def finish_warmup_pass(self, metrics: Metrics) -> None:
         """Tries the optimizers too, whose state exists only after a step, and undoes it all.
@@ -235,9 +248,11 @@ class Trainer:
         state.buffers.reset()
         state.constants.check()
         self._metrics = MetricsFormat.of_group(metrics, state.device)
-        if unsaved or self._metrics.floats:
+        if unsaved or self._metrics.floats or self.stream_floats:
             self.gradients.close()
-            self.gradients = _gradients_of(state, self._setup, self._metrics)
+            self.gradients = _gradients_of(
+                state, self._setup, self._stream_offset() + self.stream_floats
+            )
         self._refresh(state.digest)
         if unsaved:
             self._initial.close()
@@ -260,6 +275,20 @@ class Trainer:
         self._update.close()
         self._initial.close()
 
+    def _stream_offset(self) -> int:
+        """How many floats come before the stream's. If there are any, the first is a divisor."""
+        return max(self._metrics.floats, min(1, self.stream_floats))
+
+    def _with_stream_floats(self, metrics: Tensor | None, for_stream: Tensor | None) -> Tensor:
+        offset = self._stream_offset()
+        floats = torch.zeros(
+            offset + self.stream_floats, dtype=torch.float32, device=self.state.device
+        )
+        floats[:offset] = 1 if metrics is None else metrics
+        if for_stream is not None:
+            floats[offset:] = for_stream
+        return floats
+
     def _prepare(self, slot: Task.Prepare) -> Done:
         group = self._setup.group
         if group is None and slot.ranks > 1:
@@ -269,7 +298,7 @@ class Trainer:
             )
         if group is not None and slot.rank != group.rank:
             raise RestartRequired(f"it was built as rank {group.rank}, and is now rank {slot.rank}")
-        self._slot = slot
+        self._slot, self.state.resume_points.rank = slot, slot.rank
         # A host that resyncs applies steps while it has only some chunks of the state. An average
         # of the weights in `state` depends on all of them, so such a state is sent as one chunk.
         entangled = self._update.runs_user_code and self.state.extras_hold_tensors()
@@ -305,6 +334,9 @@ class Trainer:
 
     def _apply_here(self, task: Task.Apply) -> Done:
         self.commit, self.is_main_group = None, task.is_first_participant
+        if self.stream_floats:
+            summed = self.gradients.summed_metrics(task.total)
+            self.state.resume_points.receive(summed[self._stream_offset() :])
         if not task.whole:
             self._queue_update(task)
             return Done.Applied(0, 0)
@@ -346,10 +378,10 @@ class Trainer:
             )
 
 
-def _gradients_of(state: State, setup: Setup, metrics: MetricsFormat) -> Gradients:
+def _gradients_of(state: State, setup: Setup, metrics_floats: int) -> Gradients:
     if state.device.type == "cpu":
-        return CpuGradients(state, metrics.floats)
-    return (OverlappedGradients if setup.fast_cuda else CudaGradients)(state, metrics.floats)
+        return CpuGradients(state, metrics_floats)
+    return (OverlappedGradients if setup.fast_cuda else CudaGradients)(state, metrics_floats)
 
 
 def _sharding_of(state: State, setup: Setup) -> "Sharding | None":

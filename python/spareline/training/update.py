@@ -87,7 +87,7 @@ class Update:
         """
         # Stochastic rounding and added noise must come out the same on every host.
         seed_everything(derive_seed(step, "update"))
-        stats = metrics.unpack(gradients.summed_metrics(total))
+        stats = metrics.unpack(gradients.summed_metrics(total, metrics.floats))
         if norm_squared is not None:
             norm_squared /= gradients.divisor(total) ** 2
 

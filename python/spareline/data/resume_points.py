@@ -1,0 +1,145 @@
+"""Saved loader states, from which any host can seek in any group's stream.
+
+The step log alone decides which batch a group reads next. A resume point only saves reading the
+stream from its beginning. So the points are a cache: they travel with the state and are in every
+checkpoint, but the state's digest does not cover them. It could not, because a loader that was
+resumed need not describe a position by the same bytes as one that was not.
+
+The points reach the other groups inside the gradient's sum. Each gradient has a fixed number of
+spare floats, which one group fills in each step while the others leave them at zero. Each float
+holds 16 bits, so their sum is exactly what that group wrote. A large point takes several turns.
+"""
+
+import json
+import struct
+import zlib
+from collections.abc import Mapping
+from dataclasses import asdict, dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+import safetensors.torch
+import torch
+from torch import Tensor
+
+from spareline.state import tree
+from spareline.tensors import Memory
+
+_FLOATS_MIN = 4096
+_GRADIENT_FLOATS_PER_FLOAT = 1000
+_PREFIX = "spareline.resume_points."
+
+
+@dataclass(frozen=True)
+class ResumePoint:
+    """A position in one shard of a stream."""
+
+    #: The number of the first batch after the position.
+    batch: int
+    epoch: int
+    #: How many batches the loader had yielded in that epoch.
+    offset: int
+    shard_count: int
+    #: A hash of the batches from `batch` up to `checked_until`, to check a seek against.
+    checksum: str
+    checked_until: int
+    #: What `save_state` gave. Empty if the loader has no usable state.
+    state: bytes
+
+    def encode(self) -> bytes:
+        head = json.dumps(asdict(self) | {"state": None}).encode()
+        body = head + b"\n" + self.state
+        return zlib.crc32(body).to_bytes(4, "little") + body
+
+    @classmethod
+    def decode(cls, data: bytes) -> "ResumePoint | None":
+        """`None` if the bytes are incomplete or damaged."""
+        if len(data) <= 4 or zlib.crc32(data[4:]).to_bytes(4, "little") != data[:4]:
+            return None
+        head, _, state = data[4:].partition(b"\n")
+        return cls(**json.loads(head) | {"state": state})
+
+
+def save_state(state: object) -> bytes:
+    """A loader's `state_dict`, without pickling. Raises `BadInputError` if that is impossible."""
+    tensors: dict[str, Tensor] = {}
+    values = json.dumps(tree.encode(state, "loader.state_dict()", tensors)).encode()
+    copies = {name: t.detach().cpu().clone().contiguous() for name, t in tensors.items()}
+    return zlib.compress(values + b"\n" + safetensors.torch.save(copies), level=1)
+
+
+def load_state(data: bytes) -> Any:
+    values, _, file = zlib.decompress(data).partition(b"\n")
+    tensors = safetensors.torch.load(file)
+    return tree.decode(json.loads(values), lambda name, _: tensors[name].clone())
+
+
+class _Header(NamedTuple):
+    """Begins the bytes that a group sends in one step. It is all zeros if no group sent any."""
+
+    group: int
+    point_bytes: int
+    offset: int
+    length: int
+
+
+_HEADER = struct.Struct("<4I")
+
+
+def floats_for(gradient_bytes: int) -> int:
+    """How many floats to add to a gradient of this size."""
+    return max(_FLOATS_MIN, gradient_bytes // 4 // _GRADIENT_FLOATS_PER_FLOAT)
+
+
+class ResumePoints:
+    """Every group's latest resume point for this host's rank, as encoded bytes."""
+
+    def __init__(self) -> None:
+        #: The rank of this host. It keeps the names in a checkpoint apart.
+        self.rank = 0
+        self._complete: dict[int, bytes] = {}
+        self._arriving: dict[int, bytes] = {}
+
+    def of(self, group: int) -> ResumePoint | None:
+        return ResumePoint.decode(self._complete.get(group, b""))
+
+    def has(self, group: int, point: bytes) -> bool:
+        return self._complete.get(group) == point
+
+    def next_piece(self, group: int, point: bytes, floats: int) -> Tensor:
+        """The floats that take the next piece of this point to all hosts."""
+        arrived = self._arriving.get(group, b"")
+        offset = len(arrived) if point.startswith(arrived) else 0
+        piece = point[offset : offset + 2 * floats - _HEADER.size]
+        data = _HEADER.pack(*_Header(group, len(point), offset, len(piece))) + piece
+        return torch.from_numpy(np.frombuffer(data.ljust(2 * floats, b"\0"), "<u2").astype("f4"))
+
+    def receive(self, summed: Tensor) -> None:
+        """Takes the sum of all groups' floats in a committed step."""
+        if not summed[: _HEADER.size // 2].any():
+            return
+        data = summed.numpy().astype("<u2").tobytes()
+        header = _Header(*_HEADER.unpack_from(data))
+        arrived = self._arriving.pop(header.group, b"")[: header.offset]
+        if len(arrived) == header.offset:
+            arrived += data[_HEADER.size :][: header.length]
+            is_complete = len(arrived) == header.point_bytes
+            (self._complete if is_complete else self._arriving)[header.group] = arrived
+
+    def saved(self) -> dict[str, Memory]:
+        """By their names in a checkpoint."""
+        return {
+            f"{_PREFIX}r{self.rank}.{kind}.{group}": np.frombuffer(data, np.uint8)
+            for kind, points in self._by_kind().items()
+            for group, data in points.items()
+        }
+
+    def install(self, saved: Mapping[str, Memory]) -> None:
+        self._complete, self._arriving = {}, {}
+        for name, data in saved.items():
+            if name.startswith(_PREFIX):
+                kind, group = name.split(".")[-2:]
+                self._by_kind()[kind][int(group)] = data.tobytes()
+
+    def _by_kind(self) -> dict[str, dict[int, bytes]]:
+        return {"complete": self._complete, "arriving": self._arriving}

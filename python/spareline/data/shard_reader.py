@@ -1,0 +1,133 @@
+"""Reads one shard of a stream in order, through all of its epochs."""
+
+import logging
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Any
+
+from spareline._native import BadInputError
+from spareline.data.batch import derive_seed, seed_everything
+from spareline.data.fingerprint import checksum
+from spareline.data.resume_points import ResumePoint, load_state, save_state
+from spareline.data.source import EndOfStream
+from spareline.data.stream import OpenLoader, Stream, StreamShard
+from spareline.data.workers import workers_die_with_parent
+from spareline.errors import refusal
+
+_END = object()
+_CHECKED_BATCHES_MIN = 4
+
+_log = logging.getLogger(__name__)
+
+
+class ShardReader:
+    def __init__(
+        self, stream: Stream, shard: StreamShard, start: ResumePoint | None = None
+    ) -> None:
+        """Begins at `start`: by its state if it has one, or else by reading its epoch up to it."""
+        self._stream = stream
+        self.shard = shard if start is None else replace(shard, epoch=start.epoch)
+        #: The number of the batch that `read` gives next.
+        self.batch = 0 if start is None else start.batch
+        #: The microbatches at the end of the stream that were too few for a batch.
+        self.left_over = 0
+        self._loader: OpenLoader | None = None
+        self._iterator: Iterator[Any] = iter(())
+        self._offset = 0
+        self._open(start)
+
+    @property
+    def has_all_shards(self) -> bool:
+        return self._loader is not None and self._loader.has_all_shards
+
+    @property
+    def checked_batches(self) -> int:
+        """How many batches a seek must reproduce. They include one from each worker."""
+        workers: int = getattr(self._loader and self._loader.batches, "num_workers", 0)
+        return max(_CHECKED_BATCHES_MIN, workers)
+
+    def read(self) -> Any:
+        count = self._stream.microbatches
+        microbatches: list[Any] = []
+        try:
+            while len(microbatches) < (count or 1):
+                microbatches.append(self._read_own())
+        except EndOfStream:
+            self.left_over += len(microbatches)
+            raise
+        self.batch += 1
+        return microbatches if count else microbatches[0]
+
+    def position(self, *, with_state: bool) -> ResumePoint:
+        """The present position. It has not been checked against any batch yet."""
+        state = b""
+        if with_state and self._loader is not None and self._loader.stateful is not None:
+            try:
+                state = save_state(self._loader.stateful.state_dict())
+            except BadInputError as error:
+                _log.warning("the loader's state cannot be used for seeking: %s", error)
+        shard = self.shard
+        return ResumePoint(
+            self.batch, shard.epoch, self._offset, shard.count, "", self.batch, state
+        )
+
+    def matches(self, point: ResumePoint) -> bool:
+        """Reads the batches after `point`, where this reader is, and compares them with it."""
+        found = ""
+        try:
+            while self.batch < point.checked_until:
+                found = checksum(self.read(), found)
+        except EndOfStream:
+            return False
+        return found == point.checksum
+
+    def close(self) -> None:
+        loader, self._loader, self._iterator = self._loader, None, iter(())
+        if loader is not None and hasattr(loader.batches, "close"):
+            loader.batches.close()
+
+    def _read_own(self) -> Any:
+        while True:
+            if self._loader is None:
+                raise EndOfStream
+            offset, batch = self._offset, self._read_any()
+            if batch is _END:
+                self._next_epoch()
+            elif not self.has_all_shards or offset % self.shard.count == self.shard.index:
+                return batch
+
+    def _read_any(self) -> Any:
+        self._seed(self._offset)
+        with workers_die_with_parent():
+            batch = next(self._iterator, _END)
+        self._offset += batch is not _END
+        return batch
+
+    def _next_epoch(self) -> None:
+        shard, epochs = self.shard, self._stream.epochs
+        if epochs is None and self._offset <= (shard.index if self.has_all_shards else 0):
+            raise refusal(
+                f"shard {shard.index} of {shard.count} has no batch in epoch {shard.epoch}",
+                "give every data-parallel rank of every group at least one batch, and build a new "
+                "iterator for each epoch",
+            )
+        self.close()
+        if shard.epoch + 1 != epochs:
+            self.shard = replace(shard, epoch=shard.epoch + 1)
+            self._open(None)
+
+    def _open(self, start: ResumePoint | None) -> None:
+        self._seed("open")
+        with workers_die_with_parent():
+            self._loader, self._offset = self._stream.open(self.shard), 0
+            if start is not None and start.state and self._loader.stateful is not None:
+                self._loader.stateful.load_state_dict(load_state(start.state))
+                self._offset = start.offset
+            self._iterator = iter(self._loader.batches)
+        while start is not None and self._offset < start.offset:
+            if self._read_any() is _END:
+                break
+
+    def _seed(self, place: int | str) -> None:
+        # All shards get the same seeds, so that they agree on a shuffle made before the split.
+        seed_everything(derive_seed(self.shard.run_seed, self.shard.epoch, place, "stream"))

@@ -1,0 +1,38 @@
+"""What the training loop needs from any source of batches."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from typing import Any
+
+from spareline.data.batch import BatchId
+
+
+class EndOfStream(Exception):
+    """A stream with a fixed number of epochs does not have the batch that was asked for."""
+
+
+class Source(ABC):
+    """Gives any group's batch, and the same one whenever it is asked again."""
+
+    #: Whether the unread data could be dealt to another number of groups in the middle of a run.
+    can_be_resharded = True
+
+    @abstractmethod
+    def __call__(self, batch_id: BatchId) -> Any: ...
+
+    @abstractmethod
+    def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
+        """Checks that batches can be repeated.
+
+        Returns the batch for a warm-up pass, and the facts that all hosts must agree on.
+        """
+
+    def warmup_batch(self, batch_id: BatchId) -> Any:
+        """The batch that `probe` gave, for another pass that will be thrown away."""
+        return self(batch_id)
+
+    def check_ranks(self, gather: Callable[[Any], list[Any]]) -> None:  # noqa: B027
+        """Compares the data on the ranks of a group. `gather` returns every rank's value."""
+
+    def close(self) -> None:  # noqa: B027
+        """Stops the loaders that this source has started."""

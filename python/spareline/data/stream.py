@@ -1,0 +1,185 @@
+"""Data that can only be read in order, and how it is split among the data-parallel ranks."""
+
+import copy
+import sys
+from collections import deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from itertools import islice
+from types import ModuleType
+from typing import Any, NamedTuple
+
+from torch.utils.data import DataLoader, IterableDataset
+
+from spareline.data.batch import derive_seed
+from spareline.errors import refusal
+
+# These bound the search through a loader's objects, which may hold all of its samples.
+_OBJECTS_MAX = 20_000
+_ITEMS_MAX = 256
+
+USE_A_FACTORY = (
+    "pass spareline.Stream(build), where build(shard) returns a new loader over part "
+    "`shard.index` of `shard.count`"
+)
+
+
+@dataclass(frozen=True)
+class StreamShard:
+    """The part of a stream that one data-parallel rank of one group reads in one epoch."""
+
+    #: The data-parallel rank in the whole run: `group * ranks + rank`.
+    index: int
+    #: The data-parallel size of the whole run: `groups * ranks`.
+    count: int
+    epoch: int
+    run_seed: int
+
+    @property
+    def seed(self) -> int:
+        """Differs between shards and between epochs, and fits in 32 bits."""
+        return derive_seed(self.run_seed, self.index, self.epoch, "shard") % (1 << 32)
+
+
+class OpenLoader(NamedTuple):
+    """A new loader for one epoch of one shard."""
+
+    batches: Iterable[Any]
+    #: The object whose `state_dict` has the position of `batches`, if there is one.
+    stateful: Any
+    #: Whether `batches` are those of all shards, of which each shard takes every n-th.
+    has_all_shards: bool
+
+
+class Stream:
+    """A source of batches for `Run.batches` that can only be read in order.
+
+    Every data-parallel rank of every group reads its own shard of the stream. A host learns its
+    group only after the script has started, and may change it, so Spareline opens the loaders.
+
+    Args:
+        source: Best is a function from a `StreamShard` to a new iterable over that shard's batches.
+            A `DataLoader` over a streaming Hugging Face dataset is split by
+            `split_dataset_by_node`. Over any other `IterableDataset`, each host reads all batches
+            and keeps every n-th, which is correct but slow.
+        epochs: The run finishes when the first shard has been read this often. By default, epochs
+            follow one another without end.
+        microbatches: If given, the loop gets a list of this many of the loader's batches.
+    """
+
+    def __init__(
+        self,
+        source: Callable[[StreamShard], Iterable[Any]] | DataLoader[Any] | IterableDataset[Any],
+        *,
+        epochs: int | None = None,
+        microbatches: int | None = None,
+    ) -> None:
+        for name, number in (("epochs", epochs), ("microbatches", microbatches)):
+            if number is not None and number < 1:
+                raise refusal(f"{name} is {number}", "ask for one or more, or leave it out")
+        if isinstance(source, IterableDataset):
+            source = DataLoader(source, batch_size=None)
+        if not (is_streaming_loader(source) or callable(source)):
+            raise refusal(f"Spareline cannot split a {type(source).__name__}", USE_A_FACTORY)
+        self._source = source
+        self.epochs = epochs
+        self.microbatches = microbatches
+
+    @property
+    def is_split_by_spareline(self) -> bool:
+        return isinstance(self._source, DataLoader)
+
+    def open(self, shard: StreamShard) -> OpenLoader:
+        loader: Any
+        if isinstance(self._source, DataLoader):
+            loader, has_all_shards = _split(self._source, shard)
+        else:
+            loader, has_all_shards = self._source(shard), False
+        if not getattr(loader, "in_order", True):
+            raise refusal(
+                "the loader has in_order=False, so its batches cannot be read again in that order",
+                "leave in_order at True",
+            )
+        stateful = None if _has_lossy_shuffle(loader) else _stateful_part(loader)
+        return OpenLoader(loader, stateful, has_all_shards)
+
+
+def is_streaming_loader(source: object) -> bool:
+    return isinstance(source, DataLoader) and isinstance(source.dataset, IterableDataset)
+
+
+def _split(template: DataLoader[Any], shard: StreamShard) -> tuple[DataLoader[Any], bool]:
+    """A copy of the user's loader, which is itself never read and so stays at its beginning."""
+    dataset: Any = template.dataset
+    # Whoever has such a dataset has imported the package.
+    datasets = sys.modules.get("datasets")
+    is_hugging_face = datasets is not None and isinstance(dataset, datasets.IterableDataset)
+    if is_hugging_face:
+        dataset = _split_hugging_face(dataset, shard)
+    else:
+        # Workers iterate over their own copies, and leave this one as it is.
+        dataset = copy.copy(dataset) if template.num_workers else _deep_copy(dataset)
+    if hasattr(dataset, "set_epoch"):
+        dataset.set_epoch(shard.epoch)
+    loader = copy.copy(template)
+    # Without a generator, the loader seeds its workers from the global one, which Spareline seeds.
+    vars(loader).update(dataset=dataset, generator=None, _iterator=None)
+    if _is_stateful(loader):
+        loader.load_state_dict({})  # type: ignore[attr-defined]
+    return loader, not is_hugging_face
+
+
+def _split_hugging_face(dataset: Any, shard: StreamShard) -> Any:
+    if getattr(dataset._distributed, "world_size", 1) > 1:
+        raise refusal(
+            "the dataset is already split by node, so splitting it again would leave samples out",
+            "remove the call of split_dataset_by_node: Spareline makes it for each group and rank",
+        )
+    from datasets.distributed import split_dataset_by_node  # type: ignore[import-untyped]
+
+    return split_dataset_by_node(dataset, rank=shard.index, world_size=shard.count)
+
+
+def _deep_copy(dataset: object) -> Any:
+    try:
+        return copy.deepcopy(dataset)
+    except (TypeError, copy.Error) as error:
+        raise refusal(
+            f"the {type(dataset).__name__} cannot be copied in order to read it again: {error}",
+            f"open files and iterators inside its __iter__, or {USE_A_FACTORY}",
+        ) from error
+
+
+def _stateful_part(loader: object) -> Any:
+    if _is_stateful(loader):
+        return loader
+    # With workers, a plain DataLoader does not advance the dataset in this process.
+    if isinstance(loader, DataLoader) and loader.num_workers == 0 and is_streaming_loader(loader):
+        return loader.dataset if _is_stateful(loader.dataset) else None
+    return None
+
+
+def _has_lossy_shuffle(loader: object) -> bool:
+    """Whether the loader contains a Hugging Face shuffle buffer, whose state omits its samples.
+
+    Comparing a few batches after a seek would miss one that is rarely drawn from, as in a mixture.
+    """
+    if "datasets" not in sys.modules:
+        return False
+    waiting, seen = deque([loader]), set[int]()
+    while waiting and len(seen) < _OBJECTS_MAX:
+        value = waiting.popleft()
+        if type(value).__name__ == "BufferShuffledExamplesIterable":
+            return True
+        if id(value) in seen or isinstance(value, str | int | float | type | ModuleType):
+            continue
+        seen.add(id(value))
+        if isinstance(value, dict | list | tuple):
+            waiting.extend(islice(value.values() if isinstance(value, dict) else value, _ITEMS_MAX))
+        else:
+            waiting.extend(getattr(value, "__dict__", {}).values())
+    return False
+
+
+def _is_stateful(value: object) -> bool:
+    return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")

@@ -1,0 +1,257 @@
+"""Gives any group's batch from a stream: batch n of a group is the n-th that its shard yields."""
+
+import copy
+import logging
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+from dataclasses import dataclass, replace
+from typing import Any
+
+from torch import Tensor
+
+from spareline.data.batch import BatchId
+from spareline.data.fingerprint import checksum, fingerprint
+from spareline.data.resume_points import ResumePoint, ResumePoints
+from spareline.data.shard_reader import ShardReader
+from spareline.data.source import EndOfStream, Source
+from spareline.data.stream import USE_A_FACTORY, Stream, StreamShard
+from spareline.errors import refusal
+
+#: A group makes a resume point at most once in this many batches.
+POINT_EVERY_BATCHES = 16
+_COUNT_UNREAD_S = 2.0
+
+_MAKE_IT_REPEAT = (
+    "give every shuffle a fixed seed, sort lists of files, do not read from a queue or from data "
+    "that changes during the run, and build a new iterator each time"
+)
+_SEEK_FASTER = (
+    "To seek in bounded time, use a loader whose state_dict resumes exactly, such as torchdata's "
+    "StatefulDataLoader over a dataset with a state_dict, and spareline.BlockShuffle in place of a "
+    "shuffle buffer"
+)
+
+_log = logging.getLogger(__name__)
+
+
+@dataclass
+class _OpenShard:
+    reader: ShardReader
+    #: The batch at which to make the next resume point.
+    next_point_at: int
+    #: A copy of the latest batch, for a step that is redone. The loop may change the original.
+    latest: tuple[int, Any] | None = None
+    #: A resume point that still needs the checksum of some batches.
+    unchecked: ResumePoint | None = None
+    #: An encoded resume point that is on its way to the other hosts.
+    outgoing: bytes | None = None
+    is_in_use: bool = True
+
+
+class StreamSource(Source):
+    # Which samples a shard has left is known only to its loader.
+    can_be_resharded = False
+
+    def __init__(self, stream: Stream, points: ResumePoints) -> None:
+        self._stream = stream
+        self._points = points
+        #: By group. There are several only while this host computes absent groups' batches.
+        self._shards: dict[int, _OpenShard] = {}
+        self._warmup_batch: Any = None
+        self._first_checksum = ""
+        self._state_is_exact = False
+
+    def probe(self, batch_id: BatchId) -> tuple[Any, list[tuple[str, str]]]:
+        """The number of groups is not known yet, so this splits the stream as for one or two."""
+        first = StreamShard(index=0, count=max(2, batch_id.ranks), epoch=0, run_seed=0)
+        with closing(ShardReader(self._stream, first)) as reader:
+            batch, self._first_checksum = _first_batch(reader)
+            point = reader.position(with_state=True)
+            with suppress(EndOfStream):
+                for _ in range(reader.checked_batches):
+                    point = _extended(point, reader.read())
+            has_all_shards = reader.has_all_shards
+        with closing(ShardReader(self._stream, first)) as reader:
+            if _first_batch(reader)[1] != self._first_checksum or not reader.matches(point):
+                raise refusal(
+                    "the stream gave other batches when it was read a second time, so a host that "
+                    "takes over could not find its place in it",
+                    _MAKE_IT_REPEAT,
+                )
+        with closing(ShardReader(self._stream, replace(first, index=batch_id.rank or 1))) as reader:
+            other, other_checksum = _first_batch(reader)
+        is_copy = other_checksum == self._first_checksum and fingerprint(batch)
+        if is_copy and not self._stream.is_split_by_spareline:
+            raise refusal(
+                "two shards of the stream begin with the same batch, so the groups would repeat "
+                "one another's samples",
+                "choose the samples by shard.index and shard.count, or seed them with shard.seed",
+            )
+        if point.state:
+            with closing(ShardReader(self._stream, first, point)) as reader:
+                self._state_is_exact = reader.matches(point)
+        self._warn_of_costs(has_all_shards=has_all_shards)
+        self._warmup_batch = other if batch_id.rank else batch
+        return self.warmup_batch(batch_id), [
+            ("the checksum of the stream's first batch", self._first_checksum),
+            ("the checksum of the stream's next batches", point.checksum),
+        ]
+
+    def check_ranks(self, gather: Callable[[Any], list[Any]]) -> None:
+        if self._stream.is_split_by_spareline and len(set(gather(self._first_checksum))) > 1:
+            raise refusal(
+                "the dataset gives different samples on the ranks of a group, so splitting it "
+                "among them again would leave samples out",
+                f"remove the dataset's own split by rank, or {USE_A_FACTORY}",
+            )
+
+    def warmup_batch(self, batch_id: BatchId) -> Any:
+        return copy.deepcopy(self._warmup_batch)
+
+    def __call__(self, batch_id: BatchId) -> Any:
+        shard = self._shards.get(batch_id.group)
+        if shard is not None and shard.latest is not None and shard.latest[0] == batch_id.batch:
+            shard.is_in_use = True
+            return copy.deepcopy(shard.latest[1])
+        shard = self._seek(batch_id)
+        if shard.outgoing is not None and self._points.has(batch_id.group, shard.outgoing):
+            shard.outgoing = None
+        if not (shard.unchecked or shard.outgoing) and batch_id.batch >= shard.next_point_at:
+            shard.unchecked = shard.reader.position(with_state=self._state_is_exact)
+            shard.next_point_at = batch_id.batch + POINT_EVERY_BATCHES
+        batch = self._read(shard)
+        shard.latest = batch_id.batch, copy.deepcopy(batch)
+        return batch
+
+    def prepare(self, batch_id: BatchId) -> None:
+        """Seeks to the group's resume point now, so that its next step will not wait for that.
+
+        The batch number is not known yet, and is ignored.
+        """
+        point, shard = self._points.of(batch_id.group), self._shards.get(batch_id.group)
+        if point is not None and (shard is None or shard.reader.batch < point.checked_until):
+            with suppress(EndOfStream):
+                self._seek(replace(batch_id, batch=point.checked_until))
+
+    def floats_to_send(self, batch_id: BatchId, step: int, floats: int) -> Tensor | None:
+        """The next piece of the group's resume point, if it has one and this step is its turn."""
+        shard = self._shards.get(batch_id.group)
+        if step % batch_id.groups != batch_id.group or shard is None or shard.outgoing is None:
+            return None
+        return self._points.next_piece(batch_id.group, shard.outgoing, floats)
+
+    def end_step(self, own_group: int | None) -> None:
+        """Closes the loaders of other groups that the last step did not use."""
+        for group, shard in list(self._shards.items()):
+            if group != own_group and not shard.is_in_use:
+                self._shards.pop(group).reader.close()
+            shard.is_in_use = False
+
+    def report_unread(self, next_batch: BatchId) -> None:
+        """Logs how much of a stream with an end the group has not trained on."""
+        if self._stream.epochs is None:
+            return
+        reader, deadline = self._shards[next_batch.group].reader, time.monotonic() + _COUNT_UNREAD_S
+        bound = "at least "
+        try:
+            while time.monotonic() < deadline:
+                reader.read()
+        except EndOfStream:
+            bound = ""
+        unread = max(0, reader.batch - next_batch.batch) * (self._stream.microbatches or 1)
+        _log.warning(
+            "shard %d of %d of the stream has %s%d batches left unread, after %d steps",
+            *(reader.shard.index, reader.shard.count, bound),
+            *(unread + reader.left_over, next_batch.batch),
+        )
+
+    def close(self) -> None:
+        while self._shards:
+            self._shards.popitem()[1].reader.close()
+
+    def _seek(self, batch_id: BatchId) -> _OpenShard:
+        shard = self._shards.get(batch_id.group)
+        if shard is None or shard.reader.batch != batch_id.batch:
+            point = self._points.of(batch_id.group)
+            if point is not None and point.checked_until > batch_id.batch:
+                point = None
+            # Reading on is the shorter way, unless a state leads to somewhere ahead.
+            earliest = point.batch if point is not None and point.state else 0
+            if shard is None or not earliest <= shard.reader.batch <= batch_id.batch:
+                if shard is not None:
+                    self._shards.pop(batch_id.group).reader.close()
+                next_point_at = POINT_EVERY_BATCHES + (0 if point is None else point.batch)
+                shard = _OpenShard(self._open(batch_id, point), next_point_at)
+                self._shards[batch_id.group] = shard
+        shard.is_in_use = True
+        while shard.reader.batch < batch_id.batch:
+            self._read(shard)
+        return shard
+
+    def _open(self, batch_id: BatchId, point: ResumePoint | None) -> ShardReader:
+        index, count = batch_id.group * batch_id.ranks + batch_id.rank, batch_id.groups
+        shard = StreamShard(index, count * batch_id.ranks, 0, batch_id.run_seed)
+        if point is None:
+            return ShardReader(self._stream, shard)
+        if point.shard_count != shard.count:
+            raise refusal(
+                f"the stream was split into {point.shard_count} shards, and what is left of it "
+                f"cannot be split into {shard.count}",
+                "keep the data-parallel size, or start a new run with --from-store",
+            )
+        for start in [point, replace(point, state=b"")] if point.state else [point]:
+            reader = ShardReader(self._stream, shard, start)
+            if reader.matches(point):
+                return reader
+            reader.close()
+            if start.state:
+                self._state_is_exact = False
+                _log.warning(
+                    "the loader's state did not resume exactly at batch %d, so this host reads the "
+                    "epoch from its beginning. %s.",
+                    *(point.batch, _SEEK_FASTER),
+                )
+        raise refusal(
+            f"from batch {point.batch} on, shard {index} of the stream has other batches than the "
+            "run trained on, so going on would lose or repeat samples",
+            _MAKE_IT_REPEAT,
+        )
+
+    def _read(self, shard: _OpenShard) -> Any:
+        batch = shard.reader.read()
+        if shard.unchecked is not None:
+            point = shard.unchecked = _extended(shard.unchecked, batch)
+            if point.checked_until >= point.batch + shard.reader.checked_batches:
+                shard.unchecked, shard.outgoing = None, point.encode()
+        return batch
+
+    def _warn_of_costs(self, *, has_all_shards: bool) -> None:
+        if has_all_shards:
+            _log.warning(
+                "Spareline cannot split this dataset, so every host loads all groups' batches and "
+                "keeps its own. To load each batch once, %s.",
+                USE_A_FACTORY,
+            )
+        if not self._state_is_exact:
+            _log.warning(
+                "the loader has no state from which it resumes exactly, so a host that takes over "
+                "reads the epoch from its beginning. %s.",
+                _SEEK_FASTER,
+            )
+
+
+def _first_batch(reader: ShardReader) -> tuple[Any, str]:
+    try:
+        batch = reader.read()
+    except EndOfStream:
+        raise refusal(
+            f"shard {reader.shard.index} of {reader.shard.count} of the stream is empty",
+            "give every shard at least one batch, and build a new iterator each time",
+        ) from None
+    return batch, checksum(batch)
+
+
+def _extended(point: ResumePoint, batch: object) -> ResumePoint:
+    checked_until = point.checked_until + 1
+    return replace(point, checksum=checksum(batch, point.checksum), checked_until=checked_until)

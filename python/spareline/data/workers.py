@@ -1,0 +1,39 @@
+"""Ties a loader's worker processes to the life of the trainer.
+
+A worker that outlived a killed trainer could keep the trainer's sockets open, and hide its death.
+"""
+
+import ctypes
+import os
+import signal
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+_PR_SET_PDEATHSIG = 1
+
+_thread = threading.local()
+
+
+def die_with_parent() -> None:
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+@contextmanager
+def workers_die_with_parent() -> Iterator[None]:
+    """Covers the processes that this thread forks in the block, whichever loader forks them."""
+    _thread.is_loading = True
+    try:
+        yield
+    finally:
+        _thread.is_loading = False
+
+
+def _after_fork() -> None:
+    if getattr(_thread, "is_loading", False):
+        die_with_parent()
+
+
+os.register_at_fork(after_in_child=_after_fork)

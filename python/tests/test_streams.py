@@ -1,0 +1,282 @@
+"""Streams lose and repeat no sample, whichever host reads them and wherever it must begin."""
+
+import os
+import random
+import re
+import signal
+from contextlib import closing
+from functools import cache, reduce
+from itertools import count, islice
+from pathlib import Path
+
+import pytest
+import torch
+from torch.utils.data import DataLoader, IterableDataset
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+import streams
+from cluster import Cluster, lines
+from reference import parts_of
+from spareline import BadInputError, BatchId, Stream, StreamShard
+from spareline.data.loader import open_source
+from spareline.data.resume_points import ResumePoints, floats_for
+from spareline.data.source import EndOfStream
+from streams import BATCH_SIZE, SAMPLES, Numbers
+
+pytestmark = pytest.mark.filterwarnings("ignore:'set_vital' is deprecated")
+
+FLOATS = floats_for(0)
+
+
+class Host:
+    """The data side of a host. It starts with a copy of another's resume points, as by a resync."""
+
+    def __init__(self, data: object, groups: int, donor: "Host | None" = None) -> None:
+        self.points, self.groups = ResumePoints(), groups
+        self.points.install({} if donor is None else donor.points.saved())
+        self.source = open_source(data, self.points)
+        _, self.facts = self.source.probe(BatchId(0, 0, 0, 1, 1, 0))
+
+    def load(self, group: int, batch: int):
+        return self.source(BatchId(group, batch, 0, self.groups, 1, 7))
+
+    def train(self, steps: int) -> list[list]:
+        """Computes all groups' batches, and returns them by step."""
+        batches = []
+        for step in range(steps):
+            batches.append([self.load(group, step) for group in range(self.groups)])
+            batch_ids = [BatchId(group, step, 0, self.groups, 1, 7) for group in range(self.groups)]
+            sent = [self.source.floats_to_send(each, step, FLOATS) for each in batch_ids]
+            self.points.receive(sum((it for it in sent if it is not None), torch.zeros(FLOATS)))
+        return batches
+
+    def close(self) -> None:
+        self.source.close()
+
+
+class RandomOrder(IterableDataset):
+    def __iter__(self):
+        return iter(random.sample(range(SAMPLES), SAMPLES))
+
+
+def hugging_face(kind: type, *, shuffle: bool = False, workers: int = 0):
+    def build(folder: Path) -> DataLoader:
+        dataset = streams.hugging_face(folder)
+        dataset = dataset.shuffle(seed=1, buffer_size=40) if shuffle else dataset
+        return kind(dataset, BATCH_SIZE, collate_fn=streams.ids, num_workers=workers)
+
+    return build
+
+
+#: Each kind of data, and whether a host can seek in it by a loader's state.
+KINDS = {
+    "iterable": (lambda _: DataLoader(Numbers(), BATCH_SIZE), False),
+    "iterable with workers": (lambda _: DataLoader(Numbers(), BATCH_SIZE, num_workers=2), False),
+    "global generator": (lambda _: DataLoader(RandomOrder(), BATCH_SIZE), False),
+    "datasets": (hugging_face(DataLoader), True),
+    "datasets with workers": (hugging_face(StatefulDataLoader, workers=2), True),
+    "shuffle buffer": (hugging_face(StatefulDataLoader, shuffle=True), False),
+    "block shuffle": (lambda folder: Stream(streams.shuffled_in_blocks(folder, 2)), True),
+}
+
+
+@pytest.mark.parametrize("groups", [3, 5])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_new_host_goes_on_with_the_same_batches(kind: str, groups: int, tmp_path: Path):
+    streams.write_files(tmp_path)
+    build, has_state = KINDS[kind]
+    per_epoch = SAMPLES // BATCH_SIZE // groups
+    with closing(Host(build(tmp_path), groups)) as steady:
+        expected = steady.train(2 * per_epoch + 8)
+    samples = torch.cat([batch for step in expected[:per_epoch] for batch in step])
+    # Five groups do not divide the files, so their shards' epochs end at slightly different steps.
+    assert len(samples.unique()) == len(samples) > (SAMPLES - 1 if groups == 3 else 0.9 * SAMPLES)
+
+    for steps in (27, per_epoch + 29):
+        with closing(Host(build(tmp_path), groups)) as donor:
+            donor.train(steps)
+        assert bool(donor.points.of(1).state) == has_state
+        with closing(Host(build(tmp_path), groups, donor)) as new:
+            # A step is redone, some are skipped, and then a restore goes back to the beginning.
+            for batch in [steps, steps, *range(steps + 3, steps + 20), 2]:
+                assert new.load(1, batch).tolist() == expected[batch][1].tolist()
+
+
+class Counter:
+    """An endless loader with a state of any size, which counts what all of its kind have read."""
+
+    reads = 0
+
+    def __init__(self, shard: StreamShard, padding: bytes = b"", first: int = 0) -> None:
+        self.next, self.step, self.padding = shard.index + first, shard.count, padding
+
+    def __iter__(self):
+        while True:
+            Counter.reads += 1
+            self.next += self.step
+            yield self.next - self.step
+
+    def state_dict(self) -> dict:
+        return {"next": self.next, "padding": self.padding}
+
+    def load_state_dict(self, state: dict) -> None:
+        self.next = state["next"]
+
+
+@pytest.mark.parametrize(("state_bytes", "reads_max"), [(0, 25), (100_000, 120)])
+def test_a_seek_reads_no_more_in_a_longer_run(state_bytes: int, reads_max: int):
+    padding = os.urandom(state_bytes)
+    stream = Stream(lambda shard: Counter(shard, padding))
+    for steps in (200, 2000):
+        donor = Host(stream, 3)
+        donor.train(steps)
+        new, Counter.reads = Host(stream, 3, donor), 0
+        assert new.load(2, steps) == 3 * steps + 2
+        assert Counter.reads <= reads_max
+
+
+def test_a_state_that_turns_out_wrong_or_damaged_is_not_relied_on():
+    class Forgetful(Counter):
+        def load_state_dict(self, state: dict) -> None:
+            self.next = min(state["next"], 30)
+
+    donor = Host(Stream(Forgetful), 3)
+    donor.train(60)
+    assert Host(Stream(Forgetful), 3, donor).load(0, 60) == 180
+    new = Host(Stream(Counter), 3)
+    new.points.install({name: data ^ 1 for name, data in donor.points.saved().items()})
+    assert new.load(0, 60) == 180
+
+
+def test_data_that_has_changed_or_is_split_anew_is_refused():
+    donor = Host(Stream(Counter), 3)
+    donor.train(30)
+    changed = Host(Stream(lambda shard: (n * 2 for n in count(shard.index, shard.count))), 3, donor)
+    with pytest.raises(BadInputError, match="other batches than the run trained on"):
+        changed.load(0, 30)
+    assert changed.facts != donor.facts
+    resized = Host(Stream(Counter), 4, donor)
+    assert not resized.source.can_be_resharded
+    with pytest.raises(BadInputError, match="split into 3 shards"):
+        resized.load(0, 30)
+
+
+def test_streams_that_cannot_be_split_or_repeated_are_refused(tmp_path: Path):
+    from datasets.distributed import split_dataset_by_node
+
+    streams.write_files(tmp_path)
+    queue = count()
+    for data, cause in [
+        (Stream(lambda _: queue), "a second time"),
+        (Stream(lambda _: iter(lambda: os.urandom(8), None)), "a second time"),
+        (Stream(lambda _: range(100)), "begin with the same batch"),
+        (Stream(lambda _: []), "no batch in epoch 0"),
+        (DataLoader(Numbers(), num_workers=1, in_order=False), "in_order"),
+        (split_dataset_by_node(streams.hugging_face(tmp_path), 0, 2), "already split"),
+        (Counter(StreamShard(0, 1, 0, 0)), r"spareline\.Stream\(build\)"),
+    ]:
+        with pytest.raises(BadInputError, match=cause):
+            Host(data, 2)
+
+
+def test_microbatches_cross_epochs_until_the_stream_ends():
+    stream = Stream(lambda shard: range(shard.index, 8, shard.count), epochs=2, microbatches=3)
+    host = Host(stream, 2)
+    assert [host.load(1, batch) for batch in range(2)] == [[1, 3, 5], [7, 1, 3]]
+    with pytest.raises(EndOfStream):
+        host.load(1, 2)
+
+
+def test_kills_a_long_absence_and_a_blackout(cluster: Cluster):
+    streams.write_files(cluster.out)
+    script = streams.__file__, cluster.out
+    cluster.launch("--groups 3 --spares 1 --min-groups 2 --checkpoint-every 50", *script)
+    cluster.train(groups=3, steps=30)
+    # The spare takes over group 1. The host that it replaced comes back, and takes over group 0.
+    for group in (1, 0):
+        cluster.until("there was a spare", lambda: spares(cluster))
+        cluster.send(signal.SIGKILL, cluster.holder(group))
+        cluster.train(groups=3, steps=25)
+    paused = [cluster.holder(2), *cluster.until("there was a spare", lambda: spares(cluster))]
+    cluster.send(signal.SIGSTOP, *paused)
+    cluster.train(groups=2, steps=40)
+    cluster.send(signal.SIGCONT, *paused)
+    cluster.train(groups=3, steps=20)
+    # Steps of all three groups must be left to replay.
+    cluster.until("a checkpoint was behind", lambda: 10 < max(cluster.commits()) % 50 < 30)
+    cluster.black_out()
+
+    # Two hosts are late, so two groups replay the batches of three.
+    hung = [cluster.out / f"h{index}.late" for index in (2, 3)]
+    [each.touch() for each in hung]
+    cluster.launch("", *script)
+    cluster.train(groups=2)
+    [each.unlink() for each in hung]
+    cluster.train(groups=3)
+    cluster.stop()
+
+    build = streams.shuffled_in_blocks(cluster.out, workers=2)
+    seen = check(cluster, 3, 1, lambda index, epoch: build(StreamShard(index, 3, epoch, 0)))
+    assert any(group != computed_by for group, *_, computed_by in seen)
+    assert not re.search("did not resume|has no state", logs(cluster))
+
+
+def test_a_sharded_run_ends_with_its_stream_and_says_what_is_left(cluster: Cluster):
+    options = "--groups 2 --hosts-per-group 2 --min-groups 1"
+    cluster.launch(options, streams.__file__, cluster.out, "--fsdp", "--epochs=3")
+    cluster.train(groups=2, steps=20)
+    hang = cluster.out / f"{cluster.holder(1, 1)}.hang"
+    hang.touch()
+    cluster.train(groups=1)
+    hang.unlink()
+    cluster.finish()
+
+    batches = list(DataLoader(Numbers(), BATCH_SIZE))
+    check(cluster, 2, 2, lambda index, _: batches[index::4])
+    steps = [sum(group in listed for listed in cluster.log()) for group in (0, 1)]
+    assert steps[0] == 3 * len(batches) // 4
+    assert len(list(cluster.out.glob("*.finished"))) == 4
+    for index in range(4):
+        unread = steps[0] - steps[index // 2]
+        assert f"shard {index} of 4 of the stream has {unread} batches left unread" in logs(cluster)
+
+
+def spares(cluster: Cluster) -> list[str]:
+    return [h["name"] for h in cluster.status().get("hosts", []) if h["condition"] == "spare"]
+
+
+def logs(cluster: Cluster) -> str:
+    return "".join(file.read_text() for file in cluster.dir.glob("logs/h*"))
+
+
+def check(cluster: Cluster, groups: int, ranks: int, open_epoch) -> list:
+    """Compares with one process that reads each shard once, from its beginning, without faults."""
+    log = cluster.log()
+
+    @cache
+    def shard(index: int) -> list[torch.Tensor]:
+        return list(islice((b for e in count() for b in open_epoch(index, e)), len(log)))
+
+    seen = [line for file in cluster.out.glob("*.seen.jsonl") for line in lines(file)]
+    trained = {(b.group, b.batch) for s in parts_of(log, groups, ranks) for g in s for b in g}
+    for group, batch, rank, numbers, _ in seen:
+        if (group, batch) in trained:
+            assert numbers == shard(group * ranks + rank)[batch].tolist()
+
+    model = streams.build_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+
+    def gradient(batch_id: BatchId) -> torch.Tensor:
+        numbers = shard(batch_id.group * ranks + batch_id.rank)[batch_id.batch]
+        parts = torch.autograd.grad(streams.loss_of(model, numbers), [model.weight, model.bias])
+        return torch.cat([part.flatten() for part in parts])
+
+    def mean(values: list[torch.Tensor]) -> torch.Tensor:
+        return reduce(torch.add, values) / len(values)
+
+    for step in parts_of(log, groups, ranks):
+        total = mean([mean([gradient(batch_id) for batch_id in group]) for group in step])
+        model.weight.grad, model.bias.grad = total[:8].view(2, 4), total[8:]
+        optimizer.step()
+    torch.testing.assert_close(cluster.export(), dict(model.state_dict()), rtol=0, atol=0)
+    return seen
