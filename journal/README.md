@@ -36,6 +36,8 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
 | [Plain PyTorch's result, or a refusal](plain-pytorch-or-refused.md) | Scripts that trained wrongly and exited with 0. |
+| [Stopping early](stopping-early.md) | A finish in place of a commit, and why `break` is refused. |
+| [Seeking in a stream](streams.md) | Loader states as a checked cache that travels in the gradient. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | The first design for FSDP2, which gave wrong answers. |
 | [Replacing one rank](replacing-a-rank.md) | Real collectives in any layout, and set-up for a rank that comes late. |
 | [Catching up when the optimizer communicates](updates-that-communicate.md) | How a group with a sharded Muon rejoins. |

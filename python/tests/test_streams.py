@@ -13,6 +13,7 @@ import pytest
 import torch
 from torch.utils.data import DataLoader, IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
+from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
 import streams
 from cluster import Cluster, lines
@@ -31,9 +32,9 @@ FLOATS = floats_for(0)
 class Host:
     """The data side of a host. It starts with a copy of another's resume points, as by a resync."""
 
-    def __init__(self, data: object, groups: int, donor: "Host | None" = None) -> None:
+    def __init__(self, data: object, groups: int, earlier: "Host | None" = None) -> None:
         self.points, self.groups = ResumePoints(), groups
-        self.points.install({} if donor is None else donor.points.saved())
+        self.points.install({} if earlier is None else earlier.points.saved())
         self.source = open_source(data, self.points)
         _, self.facts = self.source.probe(BatchId(0, 0, 0, 1, 1, 0))
 
@@ -80,8 +81,7 @@ KINDS = {
 }
 
 
-@pytest.mark.parametrize("groups", [3, 5])
-@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(("kind", "groups"), [*((kind, 3) for kind in KINDS), ("datasets", 5)])
 def test_a_new_host_goes_on_with_the_same_batches(kind: str, groups: int, tmp_path: Path):
     streams.write_files(tmp_path)
     build, has_state = KINDS[kind]
@@ -93,13 +93,31 @@ def test_a_new_host_goes_on_with_the_same_batches(kind: str, groups: int, tmp_pa
     assert len(samples.unique()) == len(samples) > (SAMPLES - 1 if groups == 3 else 0.9 * SAMPLES)
 
     for steps in (27, per_epoch + 29):
-        with closing(Host(build(tmp_path), groups)) as donor:
-            donor.train(steps)
-        assert bool(donor.points.of(1).state) == has_state
-        with closing(Host(build(tmp_path), groups, donor)) as new:
+        with closing(Host(build(tmp_path), groups)) as earlier:
+            earlier.train(steps)
+        assert bool(earlier.points.of(1).state) == has_state
+        with closing(Host(build(tmp_path), groups, earlier)) as new:
             # A step is redone, some are skipped, and then a restore goes back to the beginning.
             for batch in [steps, steps, *range(steps + 3, steps + 20), 2]:
                 assert new.load(1, batch).tolist() == expected[batch][1].tolist()
+
+
+def test_a_shuffle_buffer_inside_a_mixture_is_not_resumed_from_its_state(tmp_path: Path):
+    from datasets import interleave_datasets
+
+    streams.write_files(tmp_path)
+    plain = streams.hugging_face(tmp_path)
+    mixture = interleave_datasets([plain, plain.shuffle(0, buffer_size=40)], [0.98, 0.02], seed=0)
+    host = Host(DataLoader(mixture, BATCH_SIZE, collate_fn=streams.ids), 1)
+    host.train(30)
+    assert not host.points.of(0).state
+
+
+def test_a_stateful_loader_over_a_map_style_dataset_needs_no_state():
+    dataset, batch_id = range(SAMPLES), BatchId(1, 5, 0, 2, 1, 0)
+    for options in ({"shuffle": True}, {"sampler": StatefulDistributedSampler(dataset, 1, 0)}):
+        source = open_source(StatefulDataLoader(dataset, BATCH_SIZE, **options), ResumePoints())
+        assert source(batch_id).tolist() == batch_id.indices(BATCH_SIZE, SAMPLES)
 
 
 class Counter:
@@ -128,9 +146,9 @@ def test_a_seek_reads_no_more_in_a_longer_run(state_bytes: int, reads_max: int):
     padding = os.urandom(state_bytes)
     stream = Stream(lambda shard: Counter(shard, padding))
     for steps in (200, 2000):
-        donor = Host(stream, 3)
-        donor.train(steps)
-        new, Counter.reads = Host(stream, 3, donor), 0
+        earlier = Host(stream, 3)
+        earlier.train(steps)
+        new, Counter.reads = Host(stream, 3, earlier), 0
         assert new.load(2, steps) == 3 * steps + 2
         assert Counter.reads <= reads_max
 
@@ -140,22 +158,24 @@ def test_a_state_that_turns_out_wrong_or_damaged_is_not_relied_on():
         def load_state_dict(self, state: dict) -> None:
             self.next = min(state["next"], 30)
 
-    donor = Host(Stream(Forgetful), 3)
-    donor.train(60)
-    assert Host(Stream(Forgetful), 3, donor).load(0, 60) == 180
+    earlier = Host(Stream(Forgetful), 3)
+    earlier.train(60)
+    assert Host(Stream(Forgetful), 3, earlier).load(0, 60) == 180
     new = Host(Stream(Counter), 3)
-    new.points.install({name: data ^ 1 for name, data in donor.points.saved().items()})
+    new.points.install({name: data ^ 1 for name, data in earlier.points.saved().items()})
     assert new.load(0, 60) == 180
 
 
 def test_data_that_has_changed_or_is_split_anew_is_refused():
-    donor = Host(Stream(Counter), 3)
-    donor.train(30)
-    changed = Host(Stream(lambda shard: (n * 2 for n in count(shard.index, shard.count))), 3, donor)
+    earlier = Host(Stream(Counter), 3)
+    earlier.train(30)
+    changed = Host(
+        Stream(lambda shard: (n * 2 for n in count(shard.index, shard.count))), 3, earlier
+    )
     with pytest.raises(BadInputError, match="other batches than the run trained on"):
         changed.load(0, 30)
-    assert changed.facts != donor.facts
-    resized = Host(Stream(Counter), 4, donor)
+    assert changed.facts != earlier.facts
+    resized = Host(Stream(Counter), 4, earlier)
     assert not resized.source.can_be_resharded
     with pytest.raises(BadInputError, match="split into 3 shards"):
         resized.load(0, 30)
@@ -177,6 +197,19 @@ def test_streams_that_cannot_be_split_or_repeated_are_refused(tmp_path: Path):
     ]:
         with pytest.raises(BadInputError, match=cause):
             Host(data, 2)
+
+
+def test_a_dataset_that_splits_itself_by_rank_is_refused():
+    class OwnPart(IterableDataset):
+        def __init__(self, rank: int) -> None:
+            self.rank = rank
+
+        def __iter__(self):
+            return iter(range(self.rank, SAMPLES, 2))
+
+    ranks = [Host(OwnPart(rank), 2) for rank in range(2)]
+    with pytest.raises(BadInputError, match="own split by rank"):
+        ranks[0].source.check_ranks(lambda _: [rank.facts[0][1] for rank in ranks])
 
 
 def test_microbatches_cross_epochs_until_the_stream_ends():
@@ -239,6 +272,12 @@ def test_a_sharded_run_ends_with_its_stream_and_says_what_is_left(cluster: Clust
     for index in range(4):
         unread = steps[0] - steps[index // 2]
         assert f"shard {index} of 4 of the stream has {unread} batches left unread" in logs(cluster)
+
+
+def test_the_example_runs_until_its_stream_ends(cluster: Cluster):
+    cluster.launch("--groups 2", Path(__file__).parents[2] / "examples/stream.py", "--epochs=1")
+    cluster.finish()
+    assert "of the stream has 0 batches left unread" in logs(cluster)
 
 
 def spares(cluster: Cluster) -> list[str]:

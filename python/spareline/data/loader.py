@@ -18,6 +18,10 @@ from spareline.errors import refusal
 
 # These libraries' loaders differ from torch's only in how they save and shard their position.
 _PLAIN_LOADERS = ("torch.", "torchdata.", "accelerate.")
+_SAMPLERS_LIKE_TORCHS: dict[str, Any] = {
+    "torchdata.stateful_dataloader.sampler.RandomSampler": data.RandomSampler,
+    "torchdata.stateful_dataloader.sampler.StatefulDistributedSampler": data.DistributedSampler,
+}
 _USE_A_FUNCTION = (
     "pass DataLoader(dataset, batch_size, shuffle=...) over a map-style dataset, "
     "a function from a spareline.BatchId to its batch, or spareline.Stream(build), where "
@@ -151,6 +155,7 @@ def _shuffles(loader: data.DataLoader[Any]) -> bool:
     sampler: Any = loader.sampler
     dataset: Any = loader.dataset
     kind = type(sampler)
+    kind = _SAMPLERS_LIKE_TORCHS.get(f"{kind.__module__}.{kind.__name__}", kind)
     if not type(loader).__iter__.__module__.startswith(_PLAIN_LOADERS):
         cause = (
             f"Spareline loads the batches itself, so {type(loader).__name__}.__iter__ is not used"
