@@ -76,11 +76,31 @@ as they were at the time. Each case is now a row in a table of `leader/detector/
 | 82012873 | The only peer's time was far too short, and one replacement after another was found late. | Each replacement within a step doubles the margin. |
 | 82073511 | A host that had its gradient hung in a checksum. | Every phase of a participant has a deadline. |
 | 85074913 | Two of three trainers kept failing their own reduction, and were excused as a majority. | That excuse ends after three redos. |
+| 101021614* | As in 33049036, but the rank that had finished voted before its next heartbeat. | A vote counts as finishing too. |
+| 105000857* | With steps of 20 s, a slow host used the longest margin in its update and again in its pass. | The update counts against the margin of the pass. |
 
 **A wrong turn.** Some seeds at 1 Mbit/s failed because a healthy connection was mute for 2 s. We first
 lengthened the hosts' timeouts on capped links. But the silence came from the simulator, which let one
 connection send 256 KiB at a turn, where the real pacer allows a millisecond's worth. We corrected the model
 and took the longer timeouts out again, since they would have slowed real recoveries.
+
+## The last campaign
+
+At the commit "Count a vote as a finished pass, and a slow update against the margin of the pass", 9 of
+1,060,000 fresh seeds failed. The goal was none. No seed committed a wrong step or blamed a healthy host.
+
+    spareline-sim --seeds 200000000..200125000    # and 70,000 to 135,000 from each of 201000000 to 209000000
+
+| Seeds | What is still wrong |
+|---|---|
+| 208022568 | Two of six hosts can send but not receive. Their complaints change the leader every 1.5 s, and no leader lasts long enough to replace them. One group trains on. |
+| 200075023, 204092041, 205004573 | A stop does not end in time after shards were damaged. Not traced further. |
+| 200045643, 202094980, 207064882 | A clean stop ends without saving its last step. In the first, the only other host had just been drained. |
+| 201114504 | Both copies of a shard stay in one rank or domain. Not traced. |
+| 201126183 | A restore does not end in time. Not traced. |
+
+One seed of the campaign before it is also still open. In 105022961 a rank has no parameters, so a resyncing
+host that is cut off from all peers still applies each empty sum, which counts as progress. It is never replaced.
 
 ## Before and after, on real processes
 
@@ -107,9 +127,12 @@ lateness: the old leader timed it by its own clock, while the new one waits for 
 margin is now one heartbeat interval shorter. Goodput among busy neighbours was lower in five of six runs,
 with no eviction in any. We have not found out why.
 
+On a 32-core machine at a load of about 55, the scenario without faults evicted nobody in two runs of 45 s with
+steps of 40 ms, and in one run of 85 s with steps of 20 s.
+
 ## What it cost
 
 We expected `leader/` to shrink by a tenth. The first version was 3,302 lines without tests, against 3,086
 before: evidence, the naming of ranks and the invariants are all new. Merging the deadlines of participants
 and standbys, and reading the history of broken links from the ledger, brought it to 3,069. The fixes above
-have since added some 30 lines, so the folder is no smaller than it was. The table tests are another 500.
+have since added some 50 lines, so the folder is no smaller than it was. The table tests are another 500.
