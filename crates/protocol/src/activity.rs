@@ -106,8 +106,8 @@ impl PhaseTimes {
         (millis > 0).then(|| Duration::from_millis(millis.into()))
     }
 
-    /// Notes a phase that ended without being cancelled. `Init` is several tasks, of which the
-    /// longest counts.
+    /// Records a phase that ended without being cancelled. `Init` consists of several tasks, of
+    /// which the longest counts.
     pub fn record(&mut self, phase: HostPhase, took: Duration) {
         let millis = u32::try_from(took.as_millis()).unwrap_or(u32::MAX).max(1);
         let kept = &mut self.0[phase as usize];

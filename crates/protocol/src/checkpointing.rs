@@ -1,44 +1,57 @@
-//! Checkpoints: their shards, and the orders and reports that move them.
+//! The shards of a checkpoint, and the commands and reports by which the leader moves them.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, GroupSet, LogId, Origin, Peer, Rank, RestoreId, RunId, Step};
 
-/// A larger shard moves to and from the store in parts. S3 wants at least 5 MiB in each.
+/// A shard that is larger than this moves to and from the store in parts of this size. S3 requires
+/// at least 5 MiB in each part.
 pub const STORE_PART_BYTES: u64 = 8 << 20;
 
-/// One of `of` near-equal pieces of a slice. The trainer decides where to cut.
+/// One of `of` pieces of a rank's state, all of about the same size. The trainer decides where to
+/// cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Chunk {
+    /// Which piece this is, from 0.
     pub index: u32,
+    /// How many pieces the state is cut into.
     pub of: u32,
 }
 
-/// Names a shard: one chunk of one slice after one step.
+/// Identifies a shard: one chunk of one rank's state after one step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId {
+    /// The last step that the state includes.
     pub step: Step,
+    /// The rank whose state the shard holds.
     pub rank: Rank,
+    /// The piece of that rank's state.
     pub chunk: Chunk,
 }
 
 /// A safetensors file that holds one chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Shard {
+    /// Which piece of state the file holds.
     pub id: ShardId,
-    /// The parameters in it, as indices into the whole model.
+    /// The index, in the whole model, of the first parameter in the file.
     pub start: u64,
+    /// One past the index of the last parameter in the file.
     pub stop: u64,
+    /// The size of the file.
     pub size_bytes: u64,
-    /// Of the state in it. A slice's shards add up to the digest in the log.
+    /// The digest of the state in the file. The digests of a rank's shards add up to the digest in
+    /// the log.
     pub digest: Digest,
-    /// BLAKE3 of the file.
+    /// The BLAKE3 hash of the file.
     pub checksum: [u8; 32],
 }
 
-/// Tells a checkpoint from any other of the same step, such as one of a log that has lost its end.
+/// Identifies a checkpoint. The step alone does not, because a log that has lost its last entries
+/// can save the same step again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CheckpointId {
+    /// The last step that the checkpoint includes.
     pub step: Step,
     /// The Raft term in which it was saved. Two branches of a log never share a term.
     pub term: u64,
@@ -47,36 +60,48 @@ pub struct CheckpointId {
 /// A shard and the hosts that have it, nearest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
+    /// The shard to fetch.
     pub shard: Shard,
+    /// The hosts to ask for it, in this order.
     pub holders: Vec<Peer>,
 }
 
 /// Checkpoint work that the leader gives to a host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CheckpointCommand {
-    /// Snapshot this chunk once the state is at its step, and store it.
+    /// Take a snapshot of this chunk when the state reaches its step, and write it to disk.
     Save(ShardId),
-    /// Where the shards of the host's slice are. Sent again when that changes. For a restore that
-    /// the log does not have yet, they are those that the leader expects it to need.
-    Load { restore: RestoreId, sources: Vec<Source> },
-    /// Work on files alone, which the host passes on to its shard store.
+    /// Load the host's state from these shards. The leader repeats this when their holders change.
+    /// It may send it before the log has the restore, so that hosts can start on the likely
+    /// checkpoint.
+    Load {
+        /// The restore that the shards are for.
+        restore: RestoreId,
+        /// Each shard of the host's rank, with the hosts that have it.
+        sources: Vec<Source>,
+    },
+    /// Work that involves only files. The host passes it on to its shard store.
     StorageTask(StorageTask),
 }
 
-/// An order for a host's *shard store*, which looks after the shards on its disk.
+/// A command for a host's *shard store*, which manages the shards on that host's disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StorageTask {
-    /// All the jobs that the shard store should have. It starts the new ones and drops the rest, so a
-    /// repeated list does no harm, and a new leader inherits no work that it does not know of.
+    /// The complete list of jobs that the shard store should have. It starts the new ones and
+    /// cancels any that are not listed. Repeating the list is therefore harmless, and a new leader
+    /// cancels its predecessor's jobs.
     Jobs {
+        /// The jobs, each with the ID under which its outcome is reported.
         jobs: Vec<(JobId, Job)>,
-        /// The checkpoints that the log lists in the store. A store that shows none of them, nor a
-        /// newer one, is absent: a job neither writes to it, nor takes what it lacks for damage.
+        /// The checkpoints that the store has according to the log. If the store shows none of them
+        /// and no newer one, it counts as absent: a job then neither writes to it nor reports a
+        /// missing shard as damage.
         in_store: Vec<Step>,
     },
     /// Remove these shards from the disk.
     Remove(Vec<ShardId>),
-    /// Move these shards, which the log does not know, to where nothing removes or replaces them.
+    /// Move these shards, which the log does not know, to a folder where nothing removes or
+    /// overwrites them.
     SetAside(Vec<ShardId>),
     /// Drop the shards of [`Inventory::in_memory`].
     FreeMemory,
@@ -84,37 +109,60 @@ pub enum StorageTask {
     SendInventory,
 }
 
-/// Names one attempt at a [`Job`].
+/// Identifies one attempt at a [`Job`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct JobId {
-    /// The leader's term, which tells its tickets from another's.
+    /// The leader's Raft term, so that two leaders never use the same ID.
     pub term: u64,
+    /// Counts the jobs of that leader.
     pub serial: u64,
 }
 
 /// Work that takes a while, and whose [`Outcome`] the leader waits for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Job {
-    /// Make a copy on this disk.
+    /// Fetch a shard from another host, and write it to this host's disk.
     Copy(Source),
-    /// Read this step's shards back, and remove those that have gone bad.
+    /// Read this step's shards back from the disk, and remove those that are damaged.
     Verify(Step),
-    /// Put a shard from this disk in the store. A rate of 0 is no limit.
-    Upload { shard: Shard, bytes_per_s: u64 },
-    /// Bring a shard from the store to this disk, or into memory if the disk does not take it.
-    Download { shard: Shard, bytes_per_s: u64 },
+    /// Copy a shard from this host's disk to the store.
+    Upload {
+        /// The shard to upload.
+        shard: Shard,
+        /// The rate limit, or 0 for none.
+        bytes_per_s: u64,
+    },
+    /// Copy a shard from the store to this host's disk, or into memory if the disk write fails.
+    Download {
+        /// The shard to download.
+        shard: Shard,
+        /// The rate limit, or 0 for none.
+        bytes_per_s: u64,
+    },
     /// Write the manifest, if the store has every shard that it lists. It replaces the manifest of
     /// another checkpoint only if that is among the `retired`.
-    Publish { manifest: Box<Manifest>, retired: Vec<CheckpointId> },
-    /// Among the steps before the last of `keep`, remove torn uploads and `retired` checkpoints.
-    Sweep { keep: Vec<Step>, retired: Vec<CheckpointId> },
+    Publish {
+        /// The manifest to write.
+        manifest: Box<Manifest>,
+        /// The checkpoints of this step that may be overwritten.
+        retired: Vec<CheckpointId>,
+    },
+    /// Remove unfinished uploads and `retired` checkpoints from the store, among the steps before
+    /// the last of `keep`.
+    Sweep {
+        /// The steps of the checkpoints that the log lists in the store.
+        keep: Vec<Step>,
+        /// The checkpoints that the log has retired.
+        retired: Vec<CheckpointId>,
+    },
 }
 
 /// How a [`Job`] ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
+    /// The job succeeded.
     Done,
-    /// The store is there, and the bytes in it are missing or wrong. Trying again will not help.
+    /// The store is present, but the bytes in it are missing or wrong. Trying again will not help.
     Damaged(String),
     /// The store has another checkpoint of this step, which the log does not know.
     Occupied,
@@ -124,47 +172,60 @@ pub enum Outcome {
     Failed(String),
 }
 
-/// What a shard store has on disk. Each inventory replaces the last.
+/// What a shard store has on disk. Each inventory replaces the previous one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
-    /// Durable, and sound when last read.
+    /// The shards that are synced to disk, and were intact when they were last read.
     pub shards: Vec<Shard>,
-    /// Downloads that the disk did not take. They serve a restore, and count as no copy.
+    /// Downloaded shards that could not be written to disk. A restore can use them, but they do not
+    /// count as copies.
     pub in_memory: Vec<Shard>,
     /// The latest [`StorageTask::Jobs`], with the outcomes of those that have ended.
     pub jobs: Vec<(JobId, Option<Outcome>)>,
-    /// Why the disk takes no writes at present.
+    /// Why writes to the disk fail at present, if they do.
     pub disk_trouble: Option<String>,
     /// How many shards this process has found damaged, and removed.
     pub damaged_count: u64,
-    /// The [`Manifest::log_id`]s that the store had when this host last looked. The coordinators read
-    /// them too, but may not see the store that the hosts see.
+    /// The [`Manifest::log_id`]s that the store had when this host last looked. The coordinators
+    /// read them too, but may not see the store that the hosts see.
     pub store_log_ids: Vec<LogId>,
 }
 
-/// Describes a checkpoint in the store. It is written last: shards without one are a torn upload.
+/// Describes a checkpoint in the store. It is written last, so shards without a manifest are an
+/// unfinished upload.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The run that saved the checkpoint.
     pub run: RunId,
+    /// That run's name.
     pub run_name: String,
+    /// The checkpoint of another run that this run started from, if any.
     pub origin: Option<Origin>,
-    /// The log entry that made the checkpoint complete. A coordinator whose log lacks that entry has
-    /// lost commits. It is no later entry, so that a log can sweep only proof that it agrees with.
+    /// The log entry that made the checkpoint complete. A coordinator whose log lacks that entry
+    /// has lost commits. It is no later entry, so that a log can sweep only proof that it agrees
+    /// with.
     pub log_id: LogId,
+    /// The last step that the checkpoint includes.
     pub step: Step,
     /// See [`CheckpointId::term`].
     pub saved_in_term: u64,
+    /// The run's [`seed`](crate::RunSpec::seed).
     pub seed: u64,
+    /// The number of groups in the run.
     pub groups: u32,
+    /// The number of hosts in each group.
     pub ranks: u32,
+    /// The number of parameters in the whole model.
     pub parameters: u64,
-    /// By rank, then by chunk.
+    /// The checkpoint's shards, ordered by rank and then by chunk.
     pub shards: Vec<Shard>,
-    /// The step log up to `step`: each first step of a span, with the groups of that span.
+    /// The step log up to `step`. Each item is the first step of a span, with the groups that took
+    /// part in that span.
     pub step_log: Vec<(Step, GroupSet)>,
 }
 
 impl Manifest {
+    /// The identity of the checkpoint that this manifest describes.
     pub fn id(&self) -> CheckpointId {
         CheckpointId { step: self.step, term: self.saved_in_term }
     }

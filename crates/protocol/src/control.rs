@@ -13,80 +13,101 @@ use crate::{
     LogId, Model, Peer, Rank, Refusal, RestoreId, Round, RunId, RunSpec, Slot, Step, StepRecord,
 };
 
-/// Sent towards a coordinator.
+/// A message from a host or a relay to a coordinator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Up {
     /// The first message on a connection to a coordinator.
     LastSeen(LastSeen),
     /// The sender has heard from no leader for a while.
     Leaderless,
-    /// Requests to the leader, of one host or of a relay's group.
+    /// Requests to the leader, from one host or from the hosts behind a relay.
     Requests(Vec<(Incarnation, Request)>),
     /// A relay's connection to this host has closed.
     Gone(Incarnation),
 }
 
-/// Sent towards a host.
+/// A message from a coordinator to a host or a relay.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Down {
-    /// A leader has taken office, and wants a [`Hello`] from everyone behind this connection.
+    /// The sender has become the leader, and wants a [`Hello`] from every host behind this
+    /// connection.
     NewLeader {
+        /// The leader's Raft term. Hosts follow the leader with the highest.
         term: u64,
+        /// The current addresses of all coordinators.
         coordinators: Vec<String>,
     },
-    /// Proof of life, with the longest silence that is normal in this cluster at present.
+    /// The leader's heartbeat.
     Heartbeat {
+        /// The longest silence that is normal in this cluster at present.
         heartbeat_timeout: Duration,
     },
+    /// A notice for one host process.
     To(Incarnation, Notice),
+    /// A notice for every host behind this connection.
     All(Notice),
 }
 
-/// What a host knows of the log. A log that lacks this entry is not led from.
+/// The latest committed entry that a host knows of. A coordinator whose log lacks this entry does
+/// not lead.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastSeen {
+    /// The host's name.
     pub name: String,
+    /// The run that the host has taken part in, if any.
     pub run: Option<RunId>,
     /// The latest log entry that the host has acted on.
     pub log_id: LogId,
 }
 
-/// From a host to the leader.
+/// A message from a host to the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
+    /// Opens a session.
     Hello(Box<Hello>),
-    /// Also the heartbeat.
+    /// The host's current condition. This is also its heartbeat.
     Report(Box<Report>),
+    /// The host is ready to commit the step in flight.
     Vote(Vote),
+    /// The checkpoint shards on the host's disk.
     Inventory(Box<Inventory>),
 }
 
-/// Opens a session: at the start, with each new leader, and on each new route.
+/// Opens a session. A host sends it when it starts, to each new leader, and whenever its route to
+/// the leader changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
+    /// Who the host is.
     pub identity: Identity,
+    /// The latest committed entry that the host knows of.
     pub last_seen: LastSeen,
-    /// Left out once this incarnation has been welcomed, as it can be large.
+    /// The host's model. It can be large, so it is left out once a leader has welcomed this
+    /// process.
     pub model: Option<Model>,
-    /// Counts the host's sessions, so that a late `Hello` cannot displace a newer one.
+    /// Counts the host's sessions, so that a delayed `Hello` cannot replace a newer one.
     pub session: u64,
     /// Whether this comes through a relay.
     pub relayed: bool,
-    /// The last step that the host has heard of.
+    /// The last step that the host has heard of. The leader sends it the steps after this one.
     pub heard: (RestoreId, Step),
     /// The version of the [`Lane`] that the host has, or 0.
     pub lane_version: u64,
+    /// The host's current condition.
     pub report: Report,
 }
 
-/// What a host is told about itself when it is started.
+/// A host's name, address and settings, which are fixed when its process starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
+    /// The host's name, which stays the same when its process restarts.
     pub name: String,
+    /// The name of its failure domain.
     pub domain: String,
     /// The name of the run that the host is meant for, if it was given one.
     pub run_name: Option<String>,
+    /// How other hosts reach its process.
     pub peer: Peer,
+    /// Where it would like to start.
     pub placement_hint: PlacementHint,
     /// The run stops cleanly after this step.
     pub last_step: Option<Step>,
@@ -95,17 +116,22 @@ pub struct Identity {
 /// Where a host would like to start. After the first step, any host takes any slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlacementHint {
+    /// The host takes whichever slot is open.
     #[default]
     Any,
+    /// The host takes this slot if it is open.
     Slot(Slot),
+    /// The host starts as a spare.
     Spare,
 }
 
-/// A host's whole condition. Each report replaces the last, so none needs to be acknowledged.
+/// A host's complete condition. Each report replaces the previous one, so none needs to be
+/// acknowledged.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// The restore that `holding` and `computed` belong to.
     pub restore: RestoreId,
+    /// The state that the host has, or `None` while it has no complete state.
     pub holding: Option<Holding>,
     /// The [`Assignment::group_version`] that the host is ready to compute with.
     pub ready_for: Option<u64>,
@@ -113,141 +139,180 @@ pub struct Report {
     pub computed: Option<Step>,
     /// What the host is doing, for the failure detector.
     pub activity: Activity,
-    /// How much of its slice a host without `holding` has gathered, in thousandths.
+    /// How much of its state a host without `holding` has received, in thousandths.
     pub received_permille: u16,
-    /// The recovery source of the latest piece of a resync.
+    /// The host that sent the latest chunk of a resync.
     pub recovery_source: Option<Incarnation>,
     /// The peers that have not answered its pings, and for how long. A host pings only while it
     /// has been waiting for others for longer than usual.
     pub unanswered: Vec<(Incarnation, Duration)>,
-    /// The host has not heard the leader for a while. If this arrives, its path works one way.
+    /// The host has not heard the leader for a while. If this report arrives, its connection works
+    /// in one direction only.
     pub deaf: bool,
+    /// The error that keeps the host from going on, if any.
     pub trouble: Option<Trouble>,
     /// The host was told to save this step, and could not take the snapshot.
     pub unsaved: Option<Step>,
-    /// The host was asked to stop, and waits to be relieved.
+    /// The host was asked to stop, and waits for the leader to replace and dismiss it.
     pub leaving: bool,
-    /// Only from a host that joined before building its model, once it has built it.
+    /// Set by a host that joined before building its model, once it has built it.
     pub built: Option<BuiltModel>,
 }
 
-/// A whole, verified slice of the state.
+/// Describes the complete, verified state of one rank that a host has in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
+    /// The rank that the state belongs to.
     pub rank: Rank,
+    /// The last step that the state includes.
     pub step: Step,
+    /// The digest of the state.
     pub digest: Digest,
-    /// The step that the host can get to without help, by the sums that it holds.
+    /// The furthest step that the host can reach without help, by applying the reduced gradients
+    /// that it already has.
     pub reach: Step,
 }
 
-/// Why a host cannot go on. The leader's answer changes the generation or the group's version, so one
-/// trouble is never counted twice.
+/// An error that a host reports. The leader's response changes the generation or the group's
+/// version, so it never counts the same error twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trouble {
+    /// The generation in which the error occurred.
     pub generation: Generation,
+    /// The version of the host's group when the error occurred.
     pub group_version: u64,
+    /// What went wrong.
     pub kind: TroubleKind,
 }
 
+/// The errors that a host can report.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TroubleKind {
-    /// Its state changed without a step. It has dropped the state.
+    /// The host's state changed outside of an update. The host has discarded it.
     Corrupt,
-    /// Its gradient holds a NaN or an infinity.
+    /// The host's gradient holds a NaN or an infinity.
     NonFinite,
     /// Finite gradients added up to an infinity.
     Overflow,
-    /// The trainer gave up, as when a collective inside its group broke.
+    /// The trainer failed its task, for example because a collective inside its group broke.
     Failed,
-    /// These peers do not answer. None is named if a trainer has given up its own exchange for no
-    /// reason that the host can find.
-    Unreachable { peers: Vec<Incarnation> },
+    /// The host cannot exchange gradients with its lane.
+    Unreachable {
+        /// The peers that do not answer. Empty if the trainer's own reduction failed and the host
+        /// cannot tell why.
+        peers: Vec<Incarnation>,
+    },
 }
 
-/// The host holds the whole sum of this round, and will apply it if the step commits.
+/// A host's promise that it has the whole reduced gradient of a round, and will apply it if the
+/// step commits.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Vote {
+    /// The generation of the round. The leader ignores a vote from any other.
     pub generation: Generation,
+    /// The step that the host votes to commit.
     pub step: Step,
-    /// The state that the host computed from.
+    /// The digest of the state that the host computed its gradient from.
     pub digest: Digest,
+    /// This rank's part of the squared norm of the reduced gradient.
     pub norm_squared: f64,
-    /// For display only.
+    /// The loss of the host's batch. It is only displayed.
     pub loss: Option<f32>,
-    /// From hearing of the step until having the gradient.
+    /// The time from hearing of the step until having the gradient.
     pub took: Duration,
     /// The part of `took` that says nothing about the machine's speed: the time in the phases
     /// `Snapshot`, `UserCode` and `LoadBatch`.
     pub excused: Duration,
     /// The part of `took` for which the trainer was blocked in collectives.
     pub blocked: Duration,
-    /// From a reducer: the group whose parts came last, and how long after all the others.
+    /// If the host reduced blocks: the group whose gradient came last, and how long after all the
+    /// others.
     pub waited: Option<(GroupId, Duration)>,
     /// The training script asked, during this step or an earlier one, that training end. If the
     /// request still stands, the leader finishes the run instead of committing this step.
     pub stop_asked_in: Option<Step>,
 }
 
-/// From the leader to a host. Notices arrive in order and say only what the log holds.
+/// A message from the leader to a host. Notices arrive in order, and the assignments and steps in
+/// them are already committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
-    /// Answers a [`Hello`]. The host's slot and the steps that it missed follow.
+    /// Answers a [`Hello`]. The host's assignment and the steps that it missed follow.
     Welcome {
+        /// The [`Hello::session`] that this answers.
         session: u64,
+        /// The run that the host has joined.
         run: RunId,
+        /// The run's settings.
         spec: Box<RunSpec>,
+        /// The last entry that the leader has applied.
         log_id: LogId,
     },
+    /// The leader does not admit this process.
     Refused(Refusal),
-    /// `None` makes the host a spare.
+    /// The host's slot and group. `None` makes the host a spare.
     Assignment(Option<Assignment>),
+    /// The hosts with which this host exchanges gradients and state.
     Lane(Lane),
-    /// No assigned host has this lane's state, but these do.
+    /// No assigned host of this lane has its state, so a resync must use these hosts without a
+    /// slot.
     UnassignedSources(Vec<Peer>),
-    /// Whom to reach the leader through. `None`: directly.
+    /// The relay through which to reach the leader, or `None` to connect directly.
     Relay(Option<Peer>),
-    /// The steps settled since the last such notice, and the round now in flight. They travel
-    /// together, so that an abort cannot overtake the commit before it.
+    /// The steps that were committed since the last such notice, and the round that is now in
+    /// flight. They travel together, so that an abort cannot overtake the commit before it.
     Advance {
+        /// The last entry that the leader has applied.
         log_id: LogId,
+        /// The newly committed or replayed steps, oldest first.
         records: Vec<StepRecord>,
+        /// The round to work on. It aborts any earlier round.
         round: Round,
     },
-    /// All of the group of this version hold the state, so none will keep the others waiting
-    /// if they warm up together now.
+    /// Form the group's process group now. Every member is ready for it, so none will keep the
+    /// others waiting.
     Rendezvous {
+        /// The version of the group that is to meet.
         group_version: u64,
     },
-    /// The leader does not hear the host.
+    /// The leader is not receiving this host's heartbeats.
     Unheard,
-    /// The host's state at this step lost the digest vote.
+    /// Discard the state, because its digest differs from the one that the log or most of the lane
+    /// has.
     Discard {
+        /// The last step that the wrong state includes.
         step: Step,
+        /// The digest of the wrong state. A host that has another state by now keeps it.
         digest: Digest,
     },
+    /// Save, load or move checkpoint shards.
     CheckpointCommand(CheckpointCommand),
+    /// The host has no more work.
     End(Ending),
 }
 
-/// A host's place in the run.
+/// A host's slot, and the other hosts of its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
+    /// The slot that the host holds, or is preparing to take over.
     pub slot: Slot,
-    /// The first generation in which the host may work in this slot. `None` for an *replacement*,
-    /// which keeps up with the run until it relieves the slot's holder.
+    /// The first generation in which the host may work in this slot. `None` for a *replacement*,
+    /// which keeps up with the run until it takes the slot over.
     pub since: Option<Generation>,
-    /// The hosts of the group by rank, or nothing while one is missing.
+    /// The hosts of the group by rank. Empty while any slot of the group is vacant.
     pub members: Vec<Peer>,
-    /// Changes whenever the group does.
+    /// Changes whenever the group must rendezvous again, as after a change of its members.
     pub group_version: u64,
 }
 
 /// The hosts of one rank, by group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lane {
+    /// The rank that all of these hosts have.
     pub rank: Rank,
+    /// Changes whenever a host of the lane does.
     pub version: u64,
+    /// By group, the host of this rank, or `None` if the slot is vacant.
     pub peers: Vec<Option<Peer>>,
 }
 
@@ -267,16 +332,23 @@ pub enum Ending {
 /// What an operator can ask of the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Pause after this step, or after the one in flight.
-    Hold { after: Option<Step> },
-    /// Finish the step in flight, save, and send the hosts home.
+    /// Pause the run between two steps.
+    Hold {
+        /// The last step to commit, or `None` for the one in flight.
+        after: Option<Step>,
+    },
+    /// Finish the step in flight, save a checkpoint, and dismiss the hosts.
     Stop,
     /// Undo a hold, a stop or a halt.
     Resume,
     /// Save a checkpoint now.
     Save,
-    /// The store has lost its checkpoints for good: stop waiting for them.
+    /// Declare that the store has lost its checkpoints for good, so that the run stops waiting for
+    /// them.
     ForgetStore,
-    /// Hand this host's slot to a spare, then let it go.
-    Drain { host: String },
+    /// Give a host's slot to a spare, and then dismiss the host.
+    Drain {
+        /// The host's name.
+        host: String,
+    },
 }

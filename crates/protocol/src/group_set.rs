@@ -7,15 +7,17 @@ use crate::GroupId;
 /// A set of groups that iterates in ascending order, the order in which gradients are added.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupSet {
-    /// One bit a group. The last word is never zero, so equal sets have equal words.
+    /// One bit for each group. The last word is never zero, so equal sets have equal words.
     words: Vec<u64>,
 }
 
 impl GroupSet {
+    /// Whether the group is in the set.
     pub fn contains(&self, group: GroupId) -> bool {
         self.words.get(group.index() / 64).is_some_and(|word| word >> (group.0 % 64) & 1 == 1)
     }
 
+    /// Adds a group, unless it is in the set already.
     pub fn insert(&mut self, group: GroupId) {
         let word = group.index() / 64;
         if self.words.len() <= word {
@@ -24,6 +26,7 @@ impl GroupSet {
         self.words[word] |= 1 << (group.0 % 64);
     }
 
+    /// Removes a group, if it is in the set.
     pub fn remove(&mut self, group: GroupId) {
         if let Some(word) = self.words.get_mut(group.index() / 64) {
             *word &= !(1 << (group.0 % 64));
@@ -33,14 +36,17 @@ impl GroupSet {
         }
     }
 
+    /// The number of groups in the set.
     pub fn len(&self) -> usize {
         self.words.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    /// Whether the set has no groups.
     pub fn is_empty(&self) -> bool {
         self.words.iter().all(|&word| word == 0)
     }
 
+    /// The groups in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = GroupId> + Clone + '_ {
         self.words.iter().zip(0u32..).flat_map(|(&word, nth)| {
             let without_lowest = |&rest: &u64| Some(rest & rest.wrapping_sub(1));

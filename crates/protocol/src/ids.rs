@@ -32,7 +32,8 @@ identifier!(
     Step(u64), "{}"
 );
 identifier!(
-    /// A version of the participants. Gradients and votes count only in the generation they were made for.
+    /// A version of the set of participating groups. Gradients and votes count only in the
+    /// generation that they were made for.
     Generation(u64), "{}"
 );
 identifier!(
@@ -40,7 +41,8 @@ identifier!(
     GroupId(u32), "g{}"
 );
 identifier!(
-    /// A slice of the model. The hosts of one rank, across all groups, are a *lane*.
+    /// A host's number within its group, which decides its slice of the model. The hosts of one
+    /// rank, across all groups, are a *lane*.
     Rank(u32), "r{}"
 );
 identifier!(
@@ -52,15 +54,17 @@ identifier!(
     DomainId(u32), "d{}"
 );
 identifier!(
-    /// One life of a host process, drawn at random at its start. State dies with it.
+    /// Identifies one process of a node. It is drawn at random when the process starts.
     Incarnation(u64), "{:016x}"
 );
 identifier!(
-    /// A run, drawn at random when its log begins, so that runs of one name cannot mix.
+    /// Identifies a run. It is drawn at random when the log begins, so that two runs with the same
+    /// name cannot be confused.
     RunId(u64), "{:016x}"
 );
 identifier!(
-    /// Counts the run's falls back to a checkpoint. State from before the latest one is void.
+    /// Counts the run's restores from a checkpoint. State from before the latest restore is
+    /// invalid.
     RestoreId(u64), "{}"
 );
 identifier!(
@@ -69,6 +73,7 @@ identifier!(
 );
 
 impl Step {
+    /// The step after this one.
     #[must_use]
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
@@ -82,18 +87,21 @@ impl Step {
 }
 
 impl GroupId {
+    /// The number as an index into a list.
     pub fn index(self) -> usize {
         self.0 as usize
     }
 }
 
 impl Rank {
+    /// The number as an index into a list.
     pub fn index(self) -> usize {
         self.0 as usize
     }
 }
 
 impl HostId {
+    /// The number as an index into a list.
     pub fn index(self) -> usize {
         self.0 as usize
     }
@@ -105,10 +113,12 @@ impl std::iter::Sum for Digest {
     }
 }
 
-/// A place in the run: one rank of one group, written `g3r1`.
+/// One rank of one group, written `g3r1`. At most one host holds a slot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Slot {
+    /// The group that the slot belongs to.
     pub group: GroupId,
+    /// The slot's rank within that group.
     pub rank: Rank,
 }
 
@@ -139,18 +149,24 @@ impl FromStr for Slot {
 /// How to reach a host process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
+    /// The process that is expected at the address.
     pub incarnation: Incarnation,
+    /// Where the host accepts connections from other hosts.
     pub address: SocketAddr,
-    /// A port of the trainer's own at that address, such as a torch.distributed store. Or 0.
+    /// A port that the trainer itself listens on at that address, such as a torch.distributed
+    /// store's. 0 if it has none.
     pub trainer_port: u16,
 }
 
-/// The position of an entry in the replicated log.
+/// Identifies an entry of the replicated log. Terms are partly random, so two logs that have the
+/// same ID also agree on every entry before it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct LogId {
+    /// The Raft term in which the entry was proposed.
     pub term: u64,
+    /// The entry's position in the log, from 1.
     pub index: u64,
 }
 

@@ -2,6 +2,8 @@
 //!
 //! This crate decides nothing and does no I/O. `docs/ARCHITECTURE.md` explains the words.
 
+#![warn(missing_docs)]
+
 mod activity;
 mod checkpointing;
 mod control;
@@ -26,10 +28,10 @@ pub use round::*;
 pub use spec::*;
 pub use timeouts::*;
 
-/// Nodes that differ in this number refuse each other.
+/// The version of the messages. Nodes with different versions refuse to connect to each other.
 pub const PROTOCOL_VERSION: u32 = 13;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///
-/// Readings of different nodes are never compared, and none ever decides what is safe.
+/// Readings of different nodes are never compared. They decide timeouts, and never safety.
 pub type Now = std::time::Duration;

@@ -1,4 +1,4 @@
-//! A model, as far as hosts must agree on it.
+//! The description of a model, which must be the same on all hosts.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +9,7 @@ use crate::Step;
 /// What a host trains, described so that a difference between hosts can be named.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Model {
+    /// The number of parameters in the whole model.
     pub parameters: u64,
     /// Named facts that all hosts must share, such as a tensor's name with its shape.
     pub facts: Vec<(String, String)>,
@@ -22,6 +23,7 @@ pub struct BuiltModel {
     pub rank_parameters: u64,
     /// The run stops cleanly after this step.
     pub last_step: Option<Step>,
+    /// What this rank cannot do alone.
     pub needs_group: NeedsGroup,
 }
 

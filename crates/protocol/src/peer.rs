@@ -7,81 +7,111 @@ use crate::{Chunk, Digest, Generation, GroupId, Rank, RestoreId, Step};
 /// The header of a frame between hosts. Some kinds come with a payload of raw bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
-    /// With one block of one group's gradient, to the host that adds up that block.
+    /// Carries one block of one group's gradient to the host that reduces that block.
     Part {
+        /// The generation of the round. A receiver in a later one drops the frame.
         generation: Generation,
+        /// The step that the gradient is for.
         step: Step,
+        /// The index of the block within the gradient.
         block: u32,
+        /// The group whose batch the gradient is from.
         group: GroupId,
     },
-    /// With one block of the sum, to the rest of the participants.
+    /// Carries one block of the reduced gradient from its reducer to the other participants.
     Summed {
+        /// The generation of the round. A receiver in a later one drops the frame.
         generation: Generation,
+        /// The step that the gradient is for.
         step: Step,
+        /// The index of the block within the gradient.
         block: u32,
     },
-    /// Tells a slow peer from a broken link.
+    /// Asks for a `Pong`, to find out whether a peer is slow or the link to it is broken.
     Ping,
+    /// Answers a `Ping`.
     Pong,
-    /// A host that was not in a step asks for blocks of its committed sum.
+    /// A host that did not take part in a step asks for blocks of that step's reduced gradient.
     WantSum {
+        /// The step whose reduced gradient is meant.
         at: StateId,
+        /// The indices of the blocks that the sender lacks.
         blocks: Vec<u32>,
     },
-    /// With one block of a committed sum.
+    /// Answers `WantSum`, and carries one block of the reduced gradient.
     Sum {
+        /// The step whose reduced gradient is meant.
         at: StateId,
+        /// The index of the block within the gradient.
         block: u32,
     },
+    /// Answers `WantSum` if the sender does not have that gradient.
     NoSum {
+        /// The step whose reduced gradient is meant.
         at: StateId,
     },
-    /// To the host of a lone group: whether the sender needs time to catch up with its steps.
+    /// Tells the only participating group whether the sender needs it to slow down in order to
+    /// catch up.
     Lagging(bool),
-    /// A joiner asks for a chunk of the state, as of `at` or any later step.
+    /// A resyncing host asks for a chunk of the state.
     WantState {
+        /// The oldest state that the sender can use.
         at: StateId,
+        /// The chunk that was asked for.
         chunk: Chunk,
     },
-    /// With one piece of that share, which for a small share is all of it. `digest` is that of the
-    /// recovery source's whole slice.
+    /// Answers `WantState`, and carries one piece of the chunk. A small chunk is a single piece.
     State {
+        /// The state that the chunk was taken from.
         at: StateId,
+        /// The chunk that was asked for.
         chunk: Chunk,
+        /// Which piece of the chunk the payload is.
         piece: Chunk,
+        /// The digest of the sender's whole state at that step.
         digest: Digest,
     },
+    /// Answers `WantState` if the sender cannot provide that chunk.
     NoState {
+        /// The chunk that was asked for.
         chunk: Chunk,
     },
 }
 
-/// Names the state of one slice after one step, and the sum that led to it.
+/// Identifies one rank's state after one step, and the reduced gradient of that step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateId {
+    /// The restore that the state descends from.
     pub restore: RestoreId,
+    /// The rank that the state belongs to.
     pub rank: Rank,
+    /// The last step that the state includes.
     pub step: Step,
 }
 
-/// What an operator who asks a host for a [`Chunk`] of its live state gets, with the snapshot.
+/// Describes the snapshot that an operator gets by asking a host for a [`Chunk`] of its live state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inspected {
+    /// The rank that the state belongs to.
     pub rank: Rank,
+    /// The last step that the state includes.
     pub step: Step,
-    /// The parameters in it, as indices into the whole model.
+    /// The index, in the whole model, of the first parameter in the chunk.
     pub start: u64,
+    /// One past the index of the last parameter in the chunk.
     pub stop: u64,
+    /// The digest of the chunk.
     pub digest: Digest,
 }
 
 impl PeerMessage {
-    /// Whether the frame belongs to a round, and is of no use once that is aborted.
+    /// Whether the frame belongs to a round, and is useless once that round is aborted.
     pub fn is_of_round(&self) -> bool {
         matches!(self, Self::Part { .. } | Self::Summed { .. })
     }
 
-    /// Whether the frame must yield to gradients, on a connection of its own.
+    /// Whether the frame is bulk data, which uses a separate connection so that it does not delay
+    /// gradients.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::State { .. })
     }

@@ -1,14 +1,16 @@
-//! The one form of every error that a user can mend.
+//! The errors that are shown to users, each with a cause, a hint and a kind.
 
 use serde::{Deserialize, Serialize};
 
-/// Why something was turned down, and what to do about it.
+/// Why a request was refused or the run cannot go on, and what to do about it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{cause}\n\nhint: {hint}")]
 pub struct Refusal {
+    /// What is wrong.
     pub cause: String,
+    /// What the user can do about it.
     pub hint: String,
-    /// Code tells refusals apart by this, never by their text.
+    /// Code distinguishes refusals by this, and never by their text.
     pub kind: RefusalKind,
 }
 
@@ -29,7 +31,7 @@ pub enum RefusalKind {
     Replaced,
     /// The run has halted, for a reason that has no kind of its own.
     Halted,
-    /// A node, the store or a resource of the machine is not to be had at present.
+    /// A node, the store or a resource of the machine is unavailable at present.
     Unavailable,
     /// Spareline has a bug.
     Internal,
@@ -40,14 +42,16 @@ pub enum RefusalKind {
 pub enum ErrorClass {
     /// The same input will be refused again.
     BadInput,
-    /// Nothing trains until an operator has mended the cause and resumed the run.
+    /// Nothing trains until an operator has fixed the cause and resumed the run.
     RunHalted,
     /// Trying again later, or in a new process, may succeed.
     Unavailable,
+    /// Spareline has a bug.
     Internal,
 }
 
 impl RefusalKind {
+    /// What a caller can do about a refusal of this kind.
     pub fn class(self) -> ErrorClass {
         match self {
             Self::BadInput | Self::OtherRun => ErrorClass::BadInput,
@@ -59,7 +63,8 @@ impl RefusalKind {
 }
 
 impl ErrorClass {
-    /// The exit code of a process that ends with such an error. Restarting it is of use after 1.
+    /// The exit code of a process that ends with such an error. Only after code 1 can a restart
+    /// help.
     pub fn exit_code(self) -> u8 {
         match self {
             Self::Unavailable | Self::Internal => 1,
@@ -75,19 +80,22 @@ impl Refusal {
         Self { cause: cause.into(), hint: hint.into(), kind: RefusalKind::BadInput }
     }
 
-    /// Why the run halts.
+    /// A reason for halting the run.
     pub fn halted(cause: impl Into<String>, hint: impl Into<String>) -> Self {
         Self::new(cause, hint).of_kind(RefusalKind::Halted)
     }
 
+    /// A failure that may pass, so that trying again is worthwhile.
     pub fn unavailable(cause: impl Into<String>, hint: impl Into<String>) -> Self {
         Self::new(cause, hint).of_kind(RefusalKind::Unavailable)
     }
 
+    /// A failure that is a bug in Spareline.
     pub fn internal(cause: impl Into<String>, hint: impl Into<String>) -> Self {
         Self::new(cause, hint).of_kind(RefusalKind::Internal)
     }
 
+    /// The same refusal with another kind.
     #[must_use]
     pub fn of_kind(self, kind: RefusalKind) -> Self {
         Self { kind, ..self }

@@ -1,4 +1,4 @@
-//! The step in flight and the steps behind it, as hosts hear of them.
+//! The step in flight and the committed steps before it, as hosts are told them.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,35 +7,40 @@ use crate::{Digest, Generation, GroupId, GroupSet, RestoreId, Step};
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
+    /// The restore that the run's state descends from.
     pub restore: RestoreId,
+    /// The generation that gradients and votes of this round must carry.
     pub generation: Generation,
     /// The step to compute. The run's state is at the step before it.
     pub step: Step,
     /// The groups that do the work. Empty while the run is paused.
     pub participants: GroupSet,
-    /// The groups whose batches make up the sum: the participant set, or in a replay the logged groups.
+    /// The groups whose batches make up the sum. These are the participants, or in a replay the
+    /// groups that the log lists for the step.
     pub groups: GroupSet,
-    /// For each of `groups`, how many earlier steps do not list it. These are smaller on the wire
-    /// than the batch numbers that follow from them.
+    /// For each of `groups`, how many earlier steps it missed. Batch numbers follow from these,
+    /// which are smaller on the wire.
     pub absences: Vec<u64>,
-    /// Set until the first step after a start or a restore: the state is then to be had from
-    /// the seed (step 0) or from a checkpoint, not from peers.
+    /// Set until the first step after a start or a restore. Hosts then get their state from the
+    /// seed (step 0) or from a checkpoint, and not from peers.
     pub loading: bool,
 }
 
 /// One group's contribution to a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
+    /// The group whose batch this is.
     pub group: GroupId,
-    /// The number of earlier steps that list the group. The log alone thus decides the data.
+    /// Which of the group's batches to use: the number of earlier steps that it took part in. The
+    /// log alone therefore decides the data.
     pub batch: u64,
 }
 
 impl Round {
     /// Every part of the sum in ascending order, each with the group that computes it.
     ///
-    /// A group computes its own part. In a replay, the parts of absent groups are dealt out to
-    /// the participant set, first to those with none of their own.
+    /// A group computes its own part. In a replay, the parts of absent groups are distributed among
+    /// the participants, first to those that have none of their own.
     pub fn parts(&self) -> impl Iterator<Item = (Part, GroupId)> + '_ {
         let idle = self.participants.iter().filter(|&group| !self.groups.contains(group));
         let mut stand_ins = idle.chain(self.participants.iter().cycle());
@@ -48,12 +53,15 @@ impl Round {
     }
 }
 
-/// A step that the log has settled: committed, or replayed after a restore.
+/// A step that the log has committed, or has replayed after a restore.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StepRecord {
+    /// The restore that the run's state descends from.
     pub restore: RestoreId,
+    /// The step's number.
     pub step: Step,
-    /// Only a sum staged in this generation may be applied.
+    /// The generation in which the step committed. A host may apply only a sum from this
+    /// generation.
     pub generation: Generation,
     /// The groups that voted. They hold the sum.
     pub participants: GroupSet,
@@ -61,7 +69,7 @@ pub struct StepRecord {
     pub groups: GroupSet,
     /// For each rank, the digest of the state *before* this step.
     pub digests: Vec<Digest>,
-    /// What the ranks measured of the sum, added up: the squared norm that clipping needs.
+    /// The squared norm of the reduced gradient, added up over the ranks. Clipping needs it.
     pub norm_squared: f64,
 }
 

@@ -1,4 +1,4 @@
-//! What a run is: its shape, its policies and its coordinators.
+//! The configuration of a run: its shape, its policies and its coordinators.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +10,7 @@ use crate::{GroupId, Rank, Refusal, RunId, Slot, Step, Timeouts, is_valid_name};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ConfigFile {
+    /// The `[run]` table.
     pub run: Option<RunSpec>,
     /// Each coordinator's `host:port`, by name.
     pub coordinators: BTreeMap<String, String>,
@@ -19,37 +20,45 @@ pub struct ConfigFile {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RunSpec {
+    /// The run's name. A host that was given another name is refused.
     pub name: String,
+    /// The seed of the initial state and of the order of the data.
     pub seed: u64,
+    /// The number of data-parallel groups.
     pub groups: u32,
+    /// The number of ranks in each group.
     pub hosts_per_group: u32,
-    /// Active hosts in one failure domain. Divides `hosts_per_group`.
+    /// How many of a group's hosts share a failure domain. It must divide `hosts_per_group`.
     pub hosts_per_domain: u32,
     /// Below this many groups, training pauses.
     pub min_groups: u32,
     /// Whether a domain whose spares are used up may take another's.
     pub borrow_spares: bool,
-    /// If set, a host whose model has another size is refused. Else the first host decides.
+    /// If set, a host whose model has another size is refused. Otherwise the first host decides the
+    /// size.
     pub parameters: Option<u64>,
-    /// 0: save only on request and at a clean stop.
+    /// The steps between two checkpoints. With 0, the run saves only on request and at a clean
+    /// stop.
     pub checkpoint_every_steps: u64,
     /// The durable tier: a folder or an `s3://` URL.
     pub store: Option<String>,
-    /// What one host may send, all traffic together. 0: no cap.
+    /// The limit on all that one host sends, in Mbit/s. 0 means no limit.
     pub link_mbit: u64,
-    /// The state that one joiner may receive. 0: no cap.
+    /// The limit on the state that one resyncing host receives, in Mbit/s. 0 means no limit.
     pub resync_mbit: u64,
-    /// What all hosts together may move to and from the store. 0: no cap.
+    /// The limit on what all hosts together move to and from the store, in Mbit/s. 0 means no
+    /// limit.
     pub store_mbit: u64,
     /// Whether a replay may go on from a state that differs from the logged one.
     pub accept_divergence: bool,
     /// Whether a host that starts after a clean stop, and wants more steps, resumes the run. If
     /// not, only `spareline resume` or a restart of the coordinators does.
     pub new_hosts_resume: bool,
-    /// Whether hosts reach the leader through their group's relay. Unset: in large runs only.
+    /// Whether hosts reach the leader through their group's relay. By default, only large runs use
+    /// relays.
     pub relays: Option<bool>,
-    /// How many coordinators' disks may be old, empty or damaged at once, without the loss of a
-    /// commit. Unset: 1, or 0 with a single coordinator.
+    /// How many coordinators' disks may be old, empty or damaged at once without the loss of a
+    /// commit. The default is 1, or 0 with a single coordinator.
     pub bad_coordinator_disks: Option<u32>,
     /// The checkpoint of another run that is this run's step 0.
     pub origin: Option<Origin>,
@@ -60,8 +69,11 @@ pub struct RunSpec {
 /// A checkpoint in the store that a new run starts from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
+    /// The store that has the checkpoint: a folder or an `s3://` URL.
     pub store: String,
+    /// The run that saved the checkpoint.
     pub run: RunId,
+    /// The checkpoint's step in that run.
     pub step: Step,
 }
 
@@ -138,10 +150,12 @@ impl RunSpec {
         Self { accept_divergence, borrow_spares, checkpoint_every_steps, timeouts, ..self.clone() }
     }
 
+    /// Every group, in ascending order.
     pub fn group_ids(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {
         (0..self.groups).map(GroupId)
     }
 
+    /// Every rank of a group, in ascending order.
     pub fn ranks(&self) -> impl Iterator<Item = Rank> + Clone + use<> {
         (0..self.hosts_per_group).map(Rank)
     }
@@ -163,28 +177,33 @@ impl RunSpec {
             .map(move |i| Slot { group: GroupId(i / ranks), rank: Rank(i % ranks) })
     }
 
+    /// The number of hosts in `min_groups` whole groups.
     pub fn quorum_hosts(&self) -> usize {
         self.min_groups as usize * self.hosts_per_group as usize
     }
 
+    /// The number of hosts that train when the run is at full strength.
     pub fn slot_count(&self) -> usize {
         self.groups as usize * self.hosts_per_group as usize
     }
 
+    /// The slot's position among all slots, ordered by group and then by rank.
     pub fn slot_index(&self, slot: Slot) -> usize {
         slot.group.index() * self.hosts_per_group as usize + slot.rank.index()
     }
 
+    /// Whether the slot exists in a run of this shape.
     pub fn has_slot(&self, slot: Slot) -> bool {
         slot.group.0 < self.groups && slot.rank.0 < self.hosts_per_group
     }
 
-    /// How often hosts and the leader give proof of life.
+    /// The interval at which hosts and the leader send heartbeats.
     pub fn heartbeat(&self) -> std::time::Duration {
         let is_large = self.slot_count() > Self::SLOTS_WITHOUT_RELAYS_MAX;
         std::time::Duration::from_millis(if is_large { 250 } else { 100 })
     }
 
+    /// Whether hosts reach the leader through their group's relay.
     pub fn uses_relays(&self) -> bool {
         self.hosts_per_group > 1
             && self.relays.unwrap_or(self.slot_count() > Self::SLOTS_WITHOUT_RELAYS_MAX)

@@ -1,25 +1,26 @@
-//! Time as a replica lives it. None of this decides what is safe.
+//! A replica's clock, which leaves out its own stalls. It decides timeouts, and never safety.
 //!
-//! A sync holds up the driver, and so does a busy machine. Timeouts therefore stretch with the
-//! stalls that replicas measure in themselves, and a replica does not count its own stall as
-//! another's silence.
+//! A slow sync or a busy machine stalls the driver. Timeouts therefore grow with the stalls that
+//! replicas measure in themselves, and a replica does not count its own stall as a peer's silence.
 
 use std::time::Duration;
 
 use spareline_protocol::Now;
 
-/// How often a replica wants its `tick`.
+/// How often the driver should call [`Replica::tick`](crate::Replica::tick).
 pub const TICK: Duration = Duration::from_millis(25);
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(50);
 
 const TIMEOUT_MIN: Duration = Duration::from_millis(300);
 const TIMEOUT_PER_STALL: u32 = 3;
-/// No gap between two calls counts for more.
+/// The most that the clock advances between two calls. The rest of a longer gap was a stall.
 const STRIDE_MAX: Duration = Duration::from_millis(100);
-/// One long stall is a pause. It takes several, each doubling the estimate, to show a slow disk.
+/// A single long stall may be a paused process, so it counts for at most this. A slow disk causes
+/// several, and each can double the estimate.
 const FIRST_STALL_MAX: Duration = Duration::from_millis(400);
 const STALL_MAX: Duration = Duration::from_secs(5);
-/// Several training steps, so that a slow disk is remembered from one commit to the next.
+/// How slowly the estimate of stalls fades. This spans several training steps, so that a slow disk
+/// is remembered from one commit to the next.
 const STALL_MEMORY: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
@@ -27,7 +28,7 @@ pub(crate) struct Clock {
     called_at: Option<Now>,
     /// The time since the start, less the stalls. All timers run on this.
     pub now: Now,
-    /// The longest recent gap between two calls, fading.
+    /// The longest recent gap between two calls. It fades over time.
     pub stall: Duration,
 }
 
@@ -44,13 +45,13 @@ impl Clock {
         self.now.saturating_sub(then)
     }
 
-    /// The driver's time at which this clock will show `then`, barring a stall.
+    /// The driver's time at which this clock will show `then`, if there is no stall.
     pub fn when(&self, then: Now) -> Now {
         self.called_at.unwrap_or_default() + then.saturating_sub(self.now)
     }
 }
 
-/// How long to wait for a replica that stalls this long.
+/// The timeout for a replica whose stalls last this long.
 pub(crate) fn timeout(stall: Duration) -> Duration {
     TIMEOUT_MIN.max(stall.min(STALL_MAX) * TIMEOUT_PER_STALL)
 }

@@ -1,9 +1,9 @@
 //! The rejoin gate's rule: when a replica that cannot trust its disk may vote again.
 //!
 //! Before it restarted, the replica may have voted and acknowledged entries that its disk no longer
-//! shows. So it asks the others, and counts their answers in a [`AnswerCounts`]. A commit is on a majority
-//! of the disks. If the replicas that are absent and the disks that may be bad are together fewer
-//! than a majority, then a sound disk with that commit is among the answers.
+//! shows. So it asks the others, and counts their answers in a [`AnswerCounts`]. A commit is on a
+//! majority of the disks. If the replicas that are absent and the disks that may be bad are
+//! together fewer than a majority, then a sound disk with that commit is among the answers.
 //!
 //! The count alone is not enough, because a vote or an acknowledgement of the earlier process can
 //! still complete a quorum later. `replica::rejoin` has the steps that rule this out.
@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 /// Terms come in blocks. An election adds one to the term, and the gate moves on to the next block.
 const TERMS_PER_BLOCK: u64 = 2_000_000_000;
 
-/// Where in a block its terms may begin. The gate draws this at random, so that replicas whose disks
-/// all went back do not use their lost terms again. A log ID therefore identifies the whole log up to
-/// it, as a hash would.
+/// Where in a block its terms may begin. The gate draws this at random, so that replicas whose
+/// disks all went back do not use their lost terms again. A log ID therefore identifies the whole
+/// log up to it, as a hash would.
 pub(crate) const TERM_OFFSETS: Range<u64> = 0..TERMS_PER_BLOCK / 2;
 
 pub(crate) fn block_of(term: u64) -> u64 {
@@ -34,18 +34,18 @@ pub(crate) fn majority(replicas: u32) -> u32 {
     replicas / 2 + 1
 }
 
-/// What a replica knows about its own disk.
+/// What a replica knows about whether its own disk is up to date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum DiskState {
     /// The replica has caught up since its process started.
     Verified,
-    /// The disk looks sound, but so does an old one.
+    /// The disk is intact, but may be an old copy.
     Unverified,
     /// The disk was empty or damaged, and has not been refilled completely.
     Incomplete,
 }
 
-/// The answers that a restarted replica has, counting its own.
+/// Counts the answers that a restarted replica has, including its own, by the state of their disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct AnswerCounts {
     verified: u8,
@@ -64,15 +64,17 @@ impl AnswerCounts {
         self
     }
 
-    /// Whether a sound holder of every commit has answered, if at most `bad_disks_max` disks are
-    /// bad. More than that are tolerated where all of them are known to be incomplete.
+    /// Whether every commit must be on an up-to-date disk among the answers, given that at most
+    /// `bad_disks_max` disks are bad. More bad disks are tolerated if all of them are known to be
+    /// incomplete.
     pub fn is_enough(self, replicas: u32, bad_disks_max: u32) -> bool {
         let suspect = u32::from(self.unverified + self.incomplete).min(bad_disks_max);
         self.absent(replicas) + suspect.max(self.incomplete.into()) < majority(replicas)
     }
 
-    /// Whether every replica has answered, and a majority has been verified. No candidate or leader
-    /// is then out of sight, so the asker can join the current term and need not force an election.
+    /// Whether every replica has answered, and a majority is verified. There can then be no
+    /// candidate or leader that the asker has not heard from, so it can join the current term
+    /// without forcing an election.
     pub fn can_keep_term(self, replicas: u32) -> bool {
         self.absent(replicas) == 0 && u32::from(self.verified) >= majority(replicas)
     }
@@ -99,7 +101,8 @@ mod tests {
 
     #[test]
     fn the_rule_for_each_size() {
-        // Replicas, bad disks tolerated, the answers (verified, unverified, incomplete), the verdict.
+        // Replicas, bad disks tolerated, the answers (verified, unverified, incomplete), the
+        // verdict.
         let cases = [
             (1, 0, (0, 1, 0), true),
             (1, 0, (0, 0, 1), false),

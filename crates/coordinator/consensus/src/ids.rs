@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{LogId, RunId};
 
-/// A replica's place in the list of coordinators, from 0. A replacement machine inherits it.
+/// A replica's index in the list of coordinators, from 0. A replacement machine inherits it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -13,7 +13,7 @@ use spareline_protocol::{LogId, RunId};
 pub struct ReplicaId(pub u32);
 
 impl ReplicaId {
-    /// The `raft` crate keeps 0 for "nobody".
+    /// The `raft` crate reserves 0 for "nobody".
     pub(crate) fn to_raft(self) -> u64 {
         u64::from(self.0) + 1
     }
@@ -32,8 +32,10 @@ impl fmt::Display for ReplicaId {
 /// Proof that an entry of a run was committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitEvidence {
+    /// The run whose log has the entry.
     pub run: RunId,
+    /// The committed entry.
     pub log_id: LogId,
-    /// Who says so, for operators: "host h3" or "the store".
+    /// Where the proof comes from, for operators: "host h3" or "the store".
     pub source: String,
 }

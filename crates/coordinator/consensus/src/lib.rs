@@ -3,8 +3,9 @@
 //! A [`Replica`] does no I/O and reads no clock. Its driver feeds it the time, messages and
 //! proposals, and then carries out the [`Output`]s of [`Replica::drain`] in order.
 //!
-//! Raft assumes that a disk never forgets. Ours may come back empty or old, and a replica cannot
-//! tell an old disk from a sound one. So these layers stand between a message and the `raft` crate:
+//! Raft assumes that a disk never loses a write. Ours may come back empty or old, and a replica
+//! cannot tell an old disk from a current one. So these layers stand between a message and the
+//! `raft` crate:
 //!
 //! - `peer` tells the successive processes of a replica apart, and listens only to the latest;
 //! - `gate` and `replica::rejoin` keep a restarted replica from voting until it has caught up;
@@ -12,6 +13,8 @@
 //! - `replica::inbound` refuses whatever contradicts a committed entry.
 //!
 //! `journal/counting-disks.md` gives the reasoning, and lists what is not covered.
+
+#![warn(missing_docs)]
 
 mod clock;
 mod gate;

@@ -1,7 +1,8 @@
 //! What replicas send each other.
 //!
-//! Raft's messages have a form of our own here. It cannot express the requests that the `raft`
-//! crate takes only from its owner, and is checked for everything that the crate would panic on.
+//! Raft's messages have their own encoding here. It cannot express the requests that the `raft`
+//! crate accepts only from its owner, and it is checked for everything that the crate would panic
+//! on.
 
 use std::time::Duration;
 
@@ -19,11 +20,11 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ticket {
     pub incarnation: Incarnation,
-    /// How many of the receiver's lives the issuer has accepted.
+    /// How many of the receiver's incarnations the issuer has accepted.
     pub serial: u64,
 }
 
-/// From one replica to another. It may carry a whole snapshot.
+/// A message from one replica to another. It may carry a whole snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) ticket: Ticket,
@@ -35,16 +36,16 @@ pub struct Message {
     pub(crate) waived_before: u64,
     /// Whether the sender has passed the gate.
     pub(crate) trusted: bool,
-    /// How long the sender's disk or scheduler has lately held it up.
+    /// How long the sender's disk or scheduler has recently stalled it.
     pub(crate) stall: Duration,
     pub(crate) body: Body,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// Answers a message that echoed no valid ticket, in order to hand one over.
+    /// Answers a message that echoed no valid ticket, in order to give its sender one.
     Challenge,
-    /// Answers a life whose place a later one has taken.
+    /// Tells a process that a later process of the same replica has replaced it.
     Superseded,
     /// Asks for a report, and passes on the commits that the sender knows of.
     Ask {
@@ -61,7 +62,7 @@ pub(crate) enum Body {
 /// A replica's answer to [`Body::Ask`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GateReport {
-    /// Repeats the number in the question.
+    /// The number of the query round that this answers.
     pub query_round: u64,
     pub run: Option<RunId>,
     pub disk: DiskState,

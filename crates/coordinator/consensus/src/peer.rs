@@ -1,14 +1,15 @@
-//! Another replica, and which of its lives speaks for it.
+//! What is known about another replica, including which of its processes is the current one.
 //!
-//! Lives are random numbers, since a counter would be rolled back with the disk. To order them, a
-//! new life must echo a ticket that was issued after the last one was accepted:
+//! Each process has a random incarnation number, because a counter would be rolled back with the
+//! disk. To put incarnations in order, a new one must echo a ticket that was issued after the
+//! previous one was accepted:
 //!
 //! ```text
-//! c1, new life                    c0
+//! c1, new incarnation             c0
 //!   Ask, echoing nothing    -->
 //!                           <--   Challenge, ticket 4
-//!   Ask, echoing ticket 4   -->   accepts this life; issues ticket 5
-//! c1, an earlier life
+//!   Ask, echoing ticket 4   -->   accepts this incarnation; issues ticket 5
+//! c1, an earlier incarnation
 //!   a late vote, ticket 4   -->   dropped, and it will never learn ticket 5
 //! ```
 
@@ -24,11 +25,12 @@ const RETIRED_INCARNATIONS_MAX: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Sender {
     Known,
-    /// A later life than any that we knew. It may have forgotten anything.
+    /// A later incarnation than any that we knew. It may have lost any part of its disk.
     Restarted,
-    /// The message may be older than our life, or than the sender's present one.
+    /// The message may be from before our own start, or from an earlier incarnation of the sender.
     Unproven,
-    /// A life that was replaced. If it still runs, two machines claim one place.
+    /// An incarnation that was replaced. If it still runs, two machines claim to be the same
+    /// replica.
     Retired,
 }
 
@@ -36,7 +38,7 @@ pub(crate) enum Sender {
 pub(crate) struct PeerState {
     serial: u64,
     retired: VecDeque<Incarnation>,
-    /// The latest ticket of its present life.
+    /// The latest ticket from the peer's current incarnation.
     pub ticket: Option<Ticket>,
     pub heard_at: Option<Now>,
     pub trusted: bool,

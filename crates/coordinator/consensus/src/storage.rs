@@ -69,7 +69,7 @@ impl raft::Storage for ImageStorage {
     }
 }
 
-/// Membership never changes: a new machine takes over the place of an old one.
+/// Raft's membership never changes, because a new machine takes over the ID of an old one.
 fn voters(replicas: u32) -> eraftpb::ConfState {
     eraftpb::ConfState { voters: (1..=u64::from(replicas)).collect(), ..Default::default() }
 }
@@ -85,7 +85,8 @@ impl LogEntry {
     }
 }
 
-/// Raft's snapshots have no field for ours, so the whole of ours travels as their data.
+/// The `raft` crate's snapshot has no field for `term_ends`, so our whole snapshot is encoded as
+/// its data.
 impl Snapshot {
     pub(crate) fn from_raft(snapshot: &eraftpb::Snapshot) -> Self {
         postcard::from_bytes(&snapshot.data).expect("Raft returns the snapshots that we gave it")

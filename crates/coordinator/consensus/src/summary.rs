@@ -1,4 +1,4 @@
-//! A log without its data: enough to tell whether it holds a given entry.
+//! A summary of a log that is enough to tell whether the log holds a given entry.
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::LogId;
@@ -8,10 +8,11 @@ use crate::{Image, Snapshot};
 /// How many terms a snapshot remembers.
 const TERMS_MAX: usize = 256;
 
-/// Stock Raft compares logs by their last entries, which is sound only while nobody forgets.
+/// The term boundaries of a log. Plain Raft compares logs by their last entries, which is safe only
+/// if no replica ever loses a write.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogSummary {
-    /// The last entry of each term. What came before the first of them is forgotten.
+    /// The last entry of each term. Terms before the first of these are forgotten.
     ends: Vec<LogId>,
 }
 
@@ -39,7 +40,8 @@ impl LogSummary {
         self.ends.last().copied().unwrap_or_default()
     }
 
-    /// Where terms are forgotten, any entry that could be there is taken to be.
+    /// Whether the log holds the entry. Among the forgotten terms, any entry that could be there is
+    /// assumed to be.
     pub fn holds(&self, log_id: LogId) -> bool {
         match self.ends.iter().position(|end| end.index >= log_id.index) {
             Some(0) => log_id.term <= self.ends[0].term,

@@ -8,6 +8,7 @@ use spareline_protocol::{Down, Generation, LogId, Notice};
 
 use crate::run_state::{Entry, RunState};
 
+/// A rule that a test can turn off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Safeguard {
     /// Gradients and votes count only in the generation that they were made for.
@@ -16,7 +17,8 @@ pub enum Safeguard {
     WaitForCommit,
     /// A checkpoint is complete only with each shard on two hosts.
     SecondCopy,
-    /// A coordinator that starts does not trust its disk. Whoever makes the replica must heed this.
+    /// A coordinator that starts does not trust its disk. The code that creates the replica must
+    /// check for this one.
     RejoinGate,
 }
 
@@ -33,17 +35,19 @@ impl Safeguard {
         result
     }
 
+    /// Whether the current thread runs without this safeguard.
     pub fn is_removed(self) -> bool {
         REMOVED.get() == Some(self)
     }
 }
 
-/// The generation that a vote is taken to be from.
+/// The generation that a vote counts for. Without the generation check, an old vote counts as
+/// current.
 pub(crate) fn generation_of(claimed: Generation, current: Generation) -> Generation {
     if Safeguard::GenerationCheck.is_removed() { claimed.max(current) } else { claimed }
 }
 
-/// The news of a commit that has only been proposed.
+/// Without `WaitForCommit`, the notice that announces a commit which has only been proposed.
 pub(crate) fn early_news(run_state: &RunState, entry: &Entry) -> Option<Down> {
     if !Safeguard::WaitForCommit.is_removed() || !matches!(entry, Entry::Commit { .. }) {
         return None;

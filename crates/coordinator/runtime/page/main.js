@@ -107,7 +107,7 @@ function draw(status, timeline) {
   drawChart(byId("chart"), timeline[byId("range").value], timeline);
 }
 
-// Old figures must never pass for live ones.
+// Marks the page as stale, so that old figures are not taken for live ones.
 function drawSilence(error) {
   document.body.classList.add("stale");
   const hint = "The run may be fine: open another coordinator's page, or run `spareline status`.";

@@ -39,7 +39,7 @@ function domain(slots, assigned, absent) {
 function group(id, status, assigned) {
   const slots = Array.from({ length: status.hosts_per_group }, (_, rank) => ({ group: id, rank }));
   const blocks = Map.groupBy(slots, (slot) => Math.floor(slot.rank / status.hosts_per_domain));
-  // An empty slot is no alarm before a run begins or after it ends.
+  // A vacant slot is not shown as a failure before a run begins or after it ends.
   const absent = ["starting", "stopped"].includes(status.state) ? "left" : "down";
   const out = status.participants.length > 0 && !status.participants.includes(id);
   return html(

@@ -12,17 +12,19 @@ use spareline_consensus::{Image, Write};
 use spareline_node::{Hooks, write_atomically};
 use spareline_protocol::{Refusal, RunId, RunSpec};
 
-/// Goes up with every change to what the log holds, be it here, in an entry or in the run state.
+/// The version of the file's format. Raise it with every change to the encoding of this file, of an
+/// entry or of the run state.
 const FORMAT_VERSION: u32 = 8;
 
 const FILE: &str = "log.redb";
 const ROOM_FILE: &str = "room";
 const ROOM_BYTES: usize = 1 << 20;
-/// The log is read once, at the start.
+/// The cache can be small, because the log is read only once, at the start.
 const CACHE_BYTES: usize = 8 << 20;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
-/// Each has a table of its own, or every write would copy the page that holds the snapshot.
+/// Each of these values has its own table. Otherwise every write would copy the page that holds the
+/// snapshot.
 const STATE: Single = TableDefinition::new("state");
 const SNAPSHOT: Single = TableDefinition::new("snapshot");
 const LABEL: Single = TableDefinition::new("label");
@@ -46,16 +48,16 @@ pub struct Disk {
 #[derive(Debug, Default, PartialEq)]
 pub struct Contents {
     pub image: Image,
-    /// Missing until the run's first entry has committed.
+    /// `None` until the run's first entry has committed.
     pub label: Option<Label>,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// A sound log that this version would misread. It must not be taken for a damaged one.
+    /// An intact log in another format. It must not be treated as damaged.
     #[error(transparent)]
     OtherFormat(Refusal),
-    /// This may pass, as when the disk is full.
+    /// The disk failed. This may be temporary, as when it is full.
     #[error(transparent)]
     Disk(redb::Error),
 }
@@ -88,7 +90,8 @@ impl Disk {
         Ok((Self { database, folder: folder.into(), hooks: hooks.clone() }, contents))
     }
 
-    /// Whether there is room to go on. A write to the log proves nothing, as it may reuse pages.
+    /// Checks that the disk has free space. A successful write to the log would not show that,
+    /// because it may reuse pages.
     pub fn check_room(folder: &Path, hooks: &Hooks) -> io::Result<()> {
         hooks.check_disk()?;
         let path = folder.join(ROOM_FILE);
@@ -210,9 +213,9 @@ fn write_single(
 
 /// Commits, and then commits an empty transaction.
 ///
-/// redb takes damage to its latest commit for a torn write, and silently opens the commit before.
-/// After the empty one, both hold the same log: damage then either loses nothing, or spoils both
-/// and is reported. `journal/a-damaged-log.md` compares this with redb's two-phase commit.
+/// redb treats damage to its latest commit as a torn write, and silently opens the commit before
+/// it. After the empty commit, both hold the same log. Damage then either loses nothing, or affects
+/// both and is reported. `journal/a-damaged-log.md` compares this with redb's two-phase commit.
 fn commit(database: &Database, transaction: redb::WriteTransaction) -> Result<(), redb::Error> {
     transaction.commit()?;
     Ok(database.begin_write()?.commit()?)
@@ -235,7 +238,8 @@ fn read_single<T: DeserializeOwned>(
     }
 }
 
-/// An error of the system's says nothing about the file, which must then stay where it is.
+/// Whether the error shows that the file is damaged. An operating system error does not, and the
+/// file must then stay where it is.
 fn is_damage(error: &redb::Error) -> bool {
     match error {
         redb::Error::Io(error) => {
@@ -336,8 +340,8 @@ mod tests {
         assert_eq!(last, reopen(temp.path()));
     }
 
-    /// Damages every kind of byte: redb's flags, header and commit slots, and then each page in use,
-    /// at its start and throughout its contents. It also cuts the file short.
+    /// Damages every kind of byte: redb's flags, header and commit slots, and then each page in
+    /// use, at its start and throughout its contents. It also cuts the file short.
     #[test]
     fn a_damaged_log_is_read_whole_or_set_aside_but_never_as_an_older_one() {
         const FLAGS_AT: usize = 9;

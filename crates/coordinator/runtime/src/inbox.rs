@@ -1,4 +1,4 @@
-//! The messages that the coordinator's other tasks send to the decider.
+//! The messages that the coordinator's other tasks send to the driver.
 
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::machine::{LinkId, ReplicaMessage};
@@ -21,7 +21,8 @@ pub enum Input {
     LinkOpened(LinkId, Link),
     Up(LinkId, Up),
     LinkClosed(LinkId),
-    /// The way to a peer, or that there is none, perhaps because the peer refuses us.
+    /// The connection to a peer has opened or has failed. The error holds the peer's refusal, if it
+    /// sent one.
     PeerLink(usize, Result<Outbox, Option<Refusal>>),
     PeerMoved,
     Peer(usize, CoordinatorMessage),
@@ -32,7 +33,7 @@ pub enum Input {
     Stop,
 }
 
-/// The decider's end of a connection. Dropping it closes the connection.
+/// The driver's end of a host's connection. Dropping it closes the connection.
 pub struct Link {
     pub outbox: Outbox,
     pub _hang_up: oneshot::Sender<()>,
@@ -42,9 +43,10 @@ pub struct Link {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CoordinatorMessage {
     Replica(ReplicaMessage),
-    /// A leader makes sure that it still is one, before it answers an operator.
+    /// Asks for the receiver's term. A leader confirms in this way that it still leads, before it
+    /// answers an operator.
     Probe(u64),
-    /// `term` is missing if the sender is in no state to vouch for it.
+    /// Answers a probe. `term` is `None` if the sender is gated or cannot write to its disk.
     Echo {
         probe: u64,
         term: Option<u64>,

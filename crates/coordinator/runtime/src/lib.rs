@@ -1,16 +1,18 @@
 //! A coordinator's runtime: its disk, its connections, its admin API and its status page.
 //!
-//! Every decision is [`spareline_coordinator_core::machine::Coordinator`]'s. A [`Server`] runs one on three
-//! threads:
+//! [`Coordinator`](spareline_coordinator_core::machine::Coordinator) makes every decision. A
+//! [`Server`] runs one, with three threads:
 //!
 //! ```text
 //! hosts ── links ──┐                ┌── disk
-//! peers ── peers ──┼──── decider ───┤
-//! operators ─ admin┘        ▲       └── chronicle: history, log, timeline
+//! peers ── peers ──┼──── driver ────┤
+//! operators ─ admin┘        ▲       └── recorder: history, log, timeline
 //!                           │
-//! browsers ── http ─────────┤  (the second thread; the decider never waits for it)
-//! the store ─ store_watch ───┘  (the third, likewise)
+//! browsers ── http ─────────┤  (the second thread; the driver never waits for it)
+//! the store ─ store_watch ──┘  (the third, likewise)
 //! ```
+
+#![warn(missing_docs)]
 
 pub mod admin;
 mod disk;

@@ -9,19 +9,21 @@ use tokio::{sync::oneshot, time::timeout};
 
 use crate::inbox::{Inbox, Input, Link};
 
-/// A host that lets this much pile up is cut off, and catches up when it dials again.
+/// A host's connection is closed when this much is queued for it. The host catches up when it
+/// reconnects.
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
 
-/// A thread takes a millisecond or so to tell this many links of a commit.
+/// One thread takes about a millisecond to send a commit on this many connections.
 const LINKS_PER_WRITER: usize = 24;
 const WRITERS_MAX: usize = 8;
 const FLUSH_MAX: Duration = Duration::from_millis(50);
 
-/// Room for the callers that have yet to greet, and for peers, operators and files.
+/// The file descriptors that are reserved for handshakes, peers, operators and files.
 const DESCRIPTORS_KEPT: u64 = 1536;
 
-/// Keeps hosts from taking every descriptor. A large run starts with more hosts at the door than a
-/// process may have sockets, and those that move behind their relays make room for the rest.
+/// Keeps hosts from using up every file descriptor. A large run starts with more hosts than a
+/// process may have sockets. The hosts that are admitted move behind their relays, which makes room
+/// for the rest.
 #[derive(Clone)]
 pub struct ConnectionLimit {
     /// Each open link holds a clone.
@@ -56,7 +58,8 @@ pub fn start_writers(spec: &RunSpec) -> Movers {
     Movers::start(if threads > 1 { threads } else { 0 })
 }
 
-/// Passes on what a host sends, from its testimony until either side closes.
+/// Forwards a host's messages to the driver until either side closes. The first must be
+/// [`Up::LastSeen`].
 pub async fn serve(
     id: LinkId,
     connection: Connection,
@@ -87,7 +90,7 @@ pub async fn serve(
 #[derive(Default)]
 pub struct OpenLinks {
     open: BTreeMap<LinkId, Link>,
-    /// Closed from this end, unknown to the coordinator as yet.
+    /// The links that we have closed, of which the coordinator has not been told yet.
     cut: Vec<LinkId>,
 }
 
@@ -119,7 +122,7 @@ impl OpenLinks {
         }
     }
 
-    /// Waits a moment for what is queued to leave.
+    /// Waits briefly for the queued messages to be sent.
     pub async fn flush(&self) {
         let flushed = async {
             for link in self.open.values() {

@@ -1,4 +1,5 @@
-//! The connections between coordinators. Each dials its own to every other, and only sends on it.
+//! The connections between coordinators. Each coordinator dials every other, and only sends on the
+//! connections that it dialled.
 
 use std::{
     io,
@@ -16,12 +17,13 @@ use tokio::{
 
 use crate::inbox::{CoordinatorMessage, Inbox, Input};
 
-/// Raft sends again whatever is dropped beyond this.
+/// Messages are dropped when this much is queued for a peer. Raft sends them again.
 const OUTBOX_BYTES_MAX: usize = 16 << 20;
 const REDIAL_MIN: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
 
-/// Raft would take another run's entry for its own if the term and the index happened to match.
+/// A message with the ID of its run. Without that, Raft would accept another run's entry whose term
+/// and index happened to match.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub run: Option<RunId>,
@@ -34,7 +36,8 @@ struct PeerHello {
     run_name: String,
     run: Option<RunId>,
     coordinators: Vec<String>,
-    /// Where the sender is now. This is all it takes to replace a coordinator's machine.
+    /// The sender's current address. A coordinator can therefore move to another machine without
+    /// the others being reconfigured.
     address: String,
 }
 
@@ -46,7 +49,7 @@ pub struct Peers {
     pub run: OnceLock<RunId>,
     run_name: String,
     addresses: Vec<watch::Sender<String>>,
-    /// Cuts short the wait before the next dial.
+    /// By peer, ends the wait before the next dial when that peer has dialled us.
     called: Vec<Notify>,
 }
 
@@ -70,7 +73,7 @@ impl Peers {
         self.names.len() / 2 + 1
     }
 
-    /// Keeps a connection to one peer for good.
+    /// Keeps a connection to one peer, and dials again whenever it breaks.
     pub async fn dial(self: Arc<Self>, peer: usize, network: Network, inbox: Inbox) {
         let mut address = self.addresses[peer].subscribe();
         let mut wait = REDIAL_MIN;
@@ -90,7 +93,8 @@ impl Peers {
         }
     }
 
-    /// Sends the decider's messages until the connection breaks. Fails if it never stood.
+    /// Sends the driver's messages until the connection breaks. Fails if it could not be
+    /// established.
     async fn carry(
         &self,
         peer: usize,
@@ -118,7 +122,7 @@ impl Peers {
         Ok(())
     }
 
-    /// Passes on what a peer sends.
+    /// Forwards a peer's messages to the driver.
     pub async fn serve(self: Arc<Self>, connection: Connection, inbox: Inbox) -> io::Result<()> {
         let Connection { peer_name, mut reader, mut writer, .. } = connection;
         let hello: PeerHello = reader.recv().await?;

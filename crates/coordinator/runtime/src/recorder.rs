@@ -1,4 +1,5 @@
-//! Tells of the run state's changes: in the history, in the log for people, and on the timeline.
+//! Records the run state's changes in the history file, in the process's log output and on the
+//! timeline.
 
 use serde_json::json;
 use spareline_coordinator_core::run_state::{CatalogChange, Change, PlacedShard, RunState};
@@ -11,7 +12,7 @@ use crate::timeline::Timeline;
 pub struct Recorder {
     pub timeline: Timeline,
     history: History,
-    /// Entries up to this index are applied again after a start, and are no news to people.
+    /// Entries up to this index were applied before the restart, so they are not logged again.
     known_index: u64,
     is_store_failing: bool,
 }
@@ -21,7 +22,7 @@ impl Recorder {
         Self { timeline: Timeline::default(), history, known_index: 0, is_store_failing: false }
     }
 
-    /// The log is about to be applied again from its snapshot.
+    /// Call this before the log is applied again from its snapshot.
     pub fn begin(&mut self, known_index: u64) {
         (self.timeline, self.known_index) = (Timeline::default(), known_index);
     }
@@ -86,7 +87,7 @@ fn write_history(history: &History, run_state: &RunState, index: u64, change: &C
 
 fn log(run_state: &RunState, change: &Change) {
     let name = |host: &HostId| name(run_state, *host);
-    // A large run's first hosts would fill screens.
+    // Joins before the first step are logged at debug level, because a large run has thousands.
     let has_begun = run_state.committed() > Step(0);
     match change {
         Change::Began => info!(run = run_state.spec().name, id = %run_state.run(), "the run began"),
@@ -96,7 +97,7 @@ fn log(run_state: &RunState, change: &Change) {
         }
         Change::Joined(_) | Change::Assigned { .. } => debug!(?change),
         Change::Replacement { host, slot } => {
-            info!(host = name(host), %slot, "a spare prepares to take over")
+            info!(host = name(host), %slot, "a spare is preparing to take over a slot")
         }
         Change::Dismissed(host) => info!(host = name(host), "a drained host left"),
         Change::Fault { fault, slot, fenced } => {
@@ -122,7 +123,9 @@ fn log(run_state: &RunState, change: &Change) {
             debug!(step = step.0, groups = groups.len(), loss, "committed")
         }
         Change::Replayed { step } => debug!(step = step.0, "replayed"),
-        Change::Diverged { step } => warn!(step = step.0, "a replay left the logged state"),
+        Change::Diverged { step } => {
+            warn!(step = step.0, "a replay diverged from the logged state")
+        }
         Change::Restore { id, step } => {
             warn!(id = id.0, step = step.0, "restoring from a checkpoint")
         }

@@ -26,10 +26,14 @@ use crate::{
     store_watch::StoreWatch,
 };
 
+/// What a coordinator is started with.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
+    /// This coordinator's name among `coordinators`.
     pub name: String,
+    /// The folder that holds its log.
     pub dir: PathBuf,
+    /// The run's settings. Those in the log take precedence once the run has begun.
     pub spec: RunSpec,
     /// Where each coordinator is reached, as `host:port` by name. This one is among them.
     pub coordinators: BTreeMap<String, String>,
@@ -37,18 +41,24 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// Where to serve the status page and the metrics.
     pub http: Option<SocketAddr>,
+    /// How connections are authenticated and encrypted.
     pub security: Security,
+    /// The file in which to record events for the audit, if any.
     pub history: Option<PathBuf>,
-    /// The socket of a drill.
+    /// The socket through which a drill injects faults, if any.
     pub hooks: Option<PathBuf>,
 }
 
+/// Why a coordinator could not start, or stopped by itself.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// Its configuration, its folder or its peers do not let it serve.
     #[error("this coordinator cannot serve")]
     Refused(#[from] Refusal),
+    /// The operating system refused a thread or a runtime.
     #[error("cannot start the coordinator's threads")]
     Threads(#[from] io::Error),
+    /// The driver panicked.
     #[error("the coordinator stopped on an internal error")]
     Crashed,
 }
@@ -154,7 +164,7 @@ async fn accept(
             }
             Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),
             Purpose::Admin => drop(tokio::spawn(admin::serve(connection, inbox))),
-            // The listener turns away whoever is looking for a host.
+            // The listener has already refused the purposes that only a host serves.
             _ => {}
         }
     }

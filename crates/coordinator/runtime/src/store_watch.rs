@@ -26,7 +26,7 @@ const READ_GAP_MAX: Duration = Duration::from_secs(30);
 const FIRST_READ_MAX: Duration = Duration::from_secs(3);
 const CHECKS_WAITING_MAX: usize = 16;
 
-/// The decider's handle on the thread, which ends when this is dropped.
+/// The driver's handle on the thread, which ends when this is dropped.
 pub struct StoreWatch(mpsc::Sender<Check>);
 
 /// `spareline init` asks whether the store lacks the run.
@@ -40,12 +40,14 @@ struct Watcher {
     peers: Arc<Peers>,
     hooks: Hooks,
     index: RunIndex,
-    /// Kept only for a bucket, whose client has connections. A folder may be mounted anew.
+    /// The open store, if it is a bucket, so that its connections are reused. A folder is opened
+    /// each time, because it may have been mounted again.
     bucket: Option<Store>,
 }
 
 impl StoreWatch {
-    /// Returns once the inbox has what the store shows, or the store has had its time.
+    /// Starts the thread. Returns once the first read has reached the inbox, or after
+    /// `FIRST_READ_MAX`.
     pub async fn start(
         spec: RunSpec,
         peers: Arc<Peers>,
@@ -66,7 +68,8 @@ impl StoreWatch {
         Ok(Self(sender))
     }
 
-    /// Answers [`Reply::Done`] if the store lacks the run. If too many are asking, it hangs up.
+    /// Answers [`Reply::Done`] if the store lacks the run. If too many checks are waiting, `asker`
+    /// is dropped.
     pub fn check(&self, may_create: bool, asker: oneshot::Sender<Reply>) {
         let _ = self.0.try_send(Check { may_create, asker });
     }
@@ -83,7 +86,8 @@ impl Watcher {
         loop {
             match self.read().await {
                 Ok(runs) => drop(inbox.send(Input::Stored(runs)).await),
-                // The checkpoint manager warns of a store that fails. Here it only means no evidence.
+                // The checkpoint manager warns of a failing store. Here a failure only means that
+                // there is no evidence.
                 Err(refusal) => tracing::debug!(why = refusal.cause, "cannot read the store"),
             }
             drop(has_read.take());
@@ -99,7 +103,8 @@ impl Watcher {
         }
     }
 
-    /// This coordinator's run as the store has it. Without a log, the runs that it could be.
+    /// What the store has of this coordinator's run or, while it has no log, of every run with the
+    /// same name.
     async fn read(&mut self) -> Result<Vec<StoredRun>, Refusal> {
         let Some(store) = self.open(Store::open)? else { return Ok(Vec::new()) };
         let runs = match self.peers.run.get() {
@@ -111,7 +116,7 @@ impl Watcher {
         runs.map_err(|error| self.unreadable(&error))
     }
 
-    /// Every run that can be read, and why one of the others cannot.
+    /// Every run that can be read, and the error of one that cannot, if there is one.
     async fn read_all(
         &mut self,
         store: &Store,
@@ -156,7 +161,8 @@ impl Watcher {
     }
 }
 
-/// The runs with this spec's name that no other run, nor the spec itself, continues.
+/// The runs with this spec's name, except those that the spec or another of these runs has as its
+/// origin.
 fn runs_of_same_name(spec: &RunSpec, mut runs: Vec<StoredRun>) -> Vec<StoredRun> {
     let own_origin = spec.origin.as_ref().map(|origin| origin.run);
     let successors = runs.iter().filter(|run| run.name == spec.name);

@@ -1,4 +1,4 @@
-//! What a message must pass before Raft sees it.
+//! The checks that a message must pass before Raft sees it.
 
 use raft::{StateRole, eraftpb::MessageType};
 use spareline_protocol::{LogId, Now};
@@ -12,7 +12,7 @@ use crate::{
 };
 
 impl Replica {
-    /// Takes a message from another replica. One that is stale or makes no sense is dropped.
+    /// Handles a message from another replica. A stale or malformed message is dropped.
     pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
         self.clock.advance(now);
         let is_of_another_run = self.run().zip(message.run).is_some_and(|(ours, its)| ours != its);
@@ -48,7 +48,7 @@ impl Replica {
         }
     }
 
-    /// Whether the message is from the sender's present life to ours.
+    /// Whether the message is from the sender's current incarnation to ours.
     fn recognize(&mut self, from: ReplicaId, message: &Message) -> bool {
         let Some(peer) = self.peers.get_mut(&from) else { return false };
         if message.body == Body::Superseded {
@@ -79,7 +79,8 @@ impl Replica {
         false
     }
 
-    /// Raft never takes back an acknowledgement, and would go on counting entries that are gone.
+    /// Forgets what a restarted peer has acknowledged. Raft would otherwise go on counting entries
+    /// that the peer may have lost.
     fn forget_progress(&mut self, id: ReplicaId) {
         let raft = &mut self.node.raft;
         raft.msgs.retain(|message| message.to != id.to_raft());
@@ -92,7 +93,7 @@ impl Replica {
     }
 
     fn on_rpc(&mut self, from: ReplicaId, term: u64, rpc: Rpc) {
-        // Outlines are drawn from the image, which lags behind Raft within a batch of messages.
+        // Log summaries are made from the image, which lags behind Raft within a batch of messages.
         if self.node.snap().is_some() || matches!(rpc, Rpc::RequestVote { .. } | Rpc::TimeoutNow) {
             self.settle();
         }
@@ -113,7 +114,8 @@ impl Replica {
         (message.from, message.to, message.term) = (from.to_raft(), self.config.me.to_raft(), term);
         self.step(message);
 
-        // Raft acknowledges its whole committed log unseen, sure that every leader has it.
+        // Raft acknowledges its whole committed log without comparing it, because it assumes that
+        // every leader has it. We acknowledge only as far as this message was compared.
         for answer in &mut self.node.raft.msgs[queued..] {
             if let (MessageType::MsgAppendResponse, Some(log_id)) = (answer.msg_type, compared_to) {
                 answer.index = answer.index.min(log_id.index);
@@ -139,7 +141,8 @@ impl Replica {
         !is_below_floor && self.known_commits().iter().all(|evidence| log.holds(evidence.log_id))
     }
 
-    /// Two replicas that time out together would both win the pre-vote, and split the real one.
+    /// Gives up our pre-vote for a better rival. Two replicas that time out together would
+    /// otherwise both win the pre-vote, and then split the real vote.
     fn yield_to_rival(&mut self, rival: ReplicaId, log: &LogSummary) {
         if self.node.raft.state == StateRole::PreCandidate
             && (log.last(), rival) > (self.last(), self.config.me)
@@ -148,7 +151,7 @@ impl Replica {
         }
     }
 
-    /// Whether the leader that sent this cannot hold all that was committed here.
+    /// Whether the message shows that its sender's log lacks an entry that was committed here.
     fn is_from_another_branch(&self, rpc: &Rpc) -> bool {
         let commit = self.commit();
         let contradicts = |theirs: LogId| match theirs.index > commit.index {

@@ -32,15 +32,16 @@ pub struct Replica {
     incarnation: Incarnation,
     peers: BTreeMap<ReplicaId, PeerState>,
     gate: GateState,
-    /// Becomes durable in `settle`, as Raft's own state does.
+    /// Saved to disk in `settle`, together with Raft's own state.
     provenance: Provenance,
     query_round: QueryRound,
     vetoes: Vetoes,
-    /// An operator lets this process pass the gate with any majority, until the log goes on.
+    /// Whether an operator has let this process pass the gate with any majority. This ends with the
+    /// next commit.
     is_loss_accepted: bool,
     /// The term of a leader whose log contradicts what was committed here.
     forked_in: Option<u64>,
-    /// The term of the `Leading` that no `Following` has ended yet.
+    /// The term of the last `Output::Leading`, until `Output::Following` has been emitted.
     leading: Option<u64>,
     clock: Clock,
     timers: Timers,
@@ -49,7 +50,8 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Starts gated. The first outputs are the disk's snapshot and its known committed entries.
+    /// Starts a replica behind the gate. Its first outputs are the disk's snapshot and the entries
+    /// that it knows to be committed.
     ///
     /// # Panics
     /// If `config.me` is not one of `config.replicas`, or `config.bad_disks_max` is out of range.
@@ -94,7 +96,7 @@ impl Replica {
         replica
     }
 
-    /// What the driver must now do, in order.
+    /// Returns what the driver must now do, in order.
     #[must_use]
     pub fn drain(&mut self) -> Vec<Output> {
         self.settle();
@@ -117,7 +119,7 @@ impl Replica {
     }
 
     /// Replaces the log up to `index` by `data`, the state machine as of that entry. Does nothing
-    /// unless the entry has been handed out and is newer than the last snapshot.
+    /// unless the entry has been emitted and is newer than the last snapshot.
     pub fn compact(&mut self, index: u64, data: Vec<u8>) {
         self.settle();
         if index > self.image().snapshot.log_id.index && index <= self.node.raft.raft_log.applied {
@@ -128,8 +130,9 @@ impl Replica {
         }
     }
 
-    /// Stops leading in favour of `to`, or of the replica that is furthest along, and names it.
-    /// `Following` comes at once. Should the successor fail, an ordinary election follows.
+    /// Transfers leadership to `to`, or to the replica with the longest log, and returns the
+    /// successor. `Following` is emitted at once. If the successor fails, an ordinary election
+    /// follows.
     pub fn hand_over(&mut self, to: Option<ReplicaId>) -> Result<ReplicaId, Declined> {
         if !self.is_leading() {
             return Err(Declined::NotLeading);
@@ -150,7 +153,7 @@ impl Replica {
         self.provenance.run
     }
 
-    /// Why this replica takes no full part, if it does not.
+    /// Why this replica does not take full part in Raft, or `None` if it does.
     pub fn gated(&self) -> Option<Gated> {
         match self.gate {
             GateState::Superseded => Some(Gated::Superseded),
@@ -162,10 +165,12 @@ impl Replica {
         }
     }
 
+    /// The leader of the current term, if this replica knows one.
     pub fn leader(&self) -> Option<ReplicaId> {
         ReplicaId::from_raft(self.node.raft.leader_id)
     }
 
+    /// This replica's state, for operators.
     pub fn status(&self) -> ReplicaStatus {
         let gated = self.gated();
         let role = match self.node.raft.state {

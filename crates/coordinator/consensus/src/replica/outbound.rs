@@ -11,15 +11,17 @@ use crate::{
 };
 
 impl Replica {
-    /// Afterwards the image is all that Raft knows. Raft is told at once that a write is durable,
-    /// which is true for every output that follows it.
+    /// Emits all of Raft's pending work, so that the image is up to date afterwards. Raft is told
+    /// at once that a write is durable, which is true by the time that any later output is carried
+    /// out.
     pub(super) fn settle(&mut self) {
         if !self.is_leading() && self.leading.take().is_some() {
             self.outputs.push(Output::Following);
         }
         while self.node.has_ready() {
             let mut ready = self.node.ready();
-            // Only a leader has these. Sending first lets its sync overlap its followers'.
+            // Only a leader has messages that may leave before the sync. Sending them first lets
+            // its sync overlap with those of its followers.
             self.send_rpcs(ready.take_messages());
             self.emit_committed(ready.take_committed_entries());
             if ready.must_sync() {
@@ -100,7 +102,8 @@ impl Replica {
             let rpc = Rpc::from_raft(&message, self.image());
             match (&rpc, self.peers.get_mut(&to)) {
                 (Rpc::InstallSnapshot(_), Some(peer)) => peer.snapshot_sent_at = self.clock.now,
-                // The log changed after the campaign began, so the outline would misstate it.
+                // The log has changed since the campaign began, so the summary would not match the
+                // request.
                 (Rpc::RequestVote { log, .. }, _)
                     if (log.last().term, log.last().index) != (message.log_term, message.index) =>
                 {

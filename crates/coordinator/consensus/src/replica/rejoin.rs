@@ -1,4 +1,4 @@
-//! A replica's way through the gate, from its start until it votes as any other.
+//! The steps by which a replica passes the gate, from its start until it votes like any other.
 //!
 //! 1. It takes no part in Raft, and asks the others until their answers satisfy [`crate::gate`].
 //! 2. It moves to a term in the next block, and needs enough answers again in that block. Whoever
@@ -28,11 +28,12 @@ use crate::{
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-/// Until then, missing answers are nothing to tell an operator about.
+/// For this long after a start, missing answers are normal and are not reported to operators.
 const QUIET_START: Duration = Duration::from_secs(1);
-/// In multiples of the timeout due to its sender.
+/// How long a report counts, in multiples of its sender's timeout.
 const REPORT_LIFETIME: u32 = 3;
-/// The time that hosts get to reconnect and veto a log before it is led from.
+/// The time that hosts get to reconnect and veto an old log, before a replica with that log can
+/// lead.
 const WAIT_FOR_HOSTS: Duration = Duration::from_millis(500);
 /// The time that an absent replica gets to answer, which would save an election.
 const WAIT_FOR_REPLICAS: Duration = Duration::from_secs(1);
@@ -96,7 +97,7 @@ impl Replica {
         }
     }
 
-    /// Moves on as far as the answers allow. Raft must have been settled.
+    /// Moves through the gate as far as the answers allow. `settle` must have been called first.
     pub(super) fn try_gate(&mut self) {
         if let GateState::Closed(stage) = self.gate {
             if self.query_round.block != block_of(self.term()) {
@@ -109,7 +110,8 @@ impl Replica {
                 self.gate = GateState::Trusted;
                 self.provenance.is_complete = true;
             } else if self.best_log() < floor {
-                // Whoever held the floor is gone. New answers may be enough without it.
+                // The replica that had the floor's entry is gone. New answers may be enough without
+                // it.
                 self.gate = GateState::START;
                 self.begin_query_round();
             }
@@ -145,7 +147,7 @@ impl Replica {
 
     fn admit(&mut self) -> GateState {
         self.provenance.run = self.presumed_run();
-        // A vote for ourselves gives up the vote in this term.
+        // Recording a vote for ourselves keeps us from voting for anyone else in this term.
         self.node.raft.vote = self.config.me.to_raft();
         self.restart_election_timer();
         GateState::CatchingUp { floor: self.best_log() }
@@ -189,7 +191,7 @@ impl Replica {
         disks.chain([self.disk_state()]).fold(AnswerCounts::default(), AnswerCounts::with)
     }
 
-    /// Where the best log in reach ends, which may be our own.
+    /// The last entry of the best log among the answers and our own.
     pub(super) fn best_log(&self) -> LogId {
         self.answers().map(|report| report.log.last()).fold(self.last(), LogId::max)
     }

@@ -8,9 +8,9 @@ use crate::CommitEvidence;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum GateState {
-    /// Takes no part in Raft.
+    /// The replica takes no part in Raft.
     Closed(Stage),
-    /// Follows a leader, and votes only for a log that ends at `floor` or later.
+    /// The replica follows a leader, and votes only for a log that ends at `floor` or later.
     CatchingUp {
         floor: LogId,
     },
@@ -26,7 +26,7 @@ impl GateState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     Asking,
-    /// The answers have been enough since then.
+    /// The answers are enough, and the replica waits briefly for vetoes and for absent peers.
     Satisfied {
         since: Now,
     },
@@ -37,8 +37,8 @@ pub(super) enum Stage {
 /// One round of questions. Only the answers to the current round are counted.
 ///
 /// A new round begins when the term enters another block, so that every answer is given in that
-/// block. One also begins when a peer restarts. Otherwise the answers could come from more bad disks
-/// than were ever bad at the same time: one answers and catches up, then the next goes bad.
+/// block. One also begins when a peer restarts. Otherwise the answers could come from more bad
+/// disks than were ever bad at the same time: one answers and catches up, then the next goes bad.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct QueryRound {
     pub serial: u64,
@@ -50,13 +50,15 @@ pub(super) struct Timers {
     pub tick_at: Now,
     pub heartbeat_at: Now,
     pub ask_at: Now,
-    /// When the wait began: for a leader's next word, for votes, or for a majority's answers.
+    /// When the current wait began: for the leader's next message, for votes, or for the answers of
+    /// a majority.
     pub waiting_since: Now,
-    /// A share of the timeout that is added to it, so that candidates seldom collide.
+    /// A random fraction of the timeout that is added to it, so that candidates seldom collide.
     pub jitter: f64,
-    /// Cuts the wait short, because the leader has hung up.
+    /// An earlier time to campaign, set when the leader's connection has closed.
     pub campaign_at: Option<Now>,
 }
 
-/// For each run and term, the last commit that we were told of and do not have, and since when.
+/// For each run and term, the latest commit that we were told of and have not committed ourselves,
+/// and when we were told.
 pub(super) type Vetoes = BTreeMap<(RunId, u64), (CommitEvidence, Now)>;

@@ -41,13 +41,15 @@ impl Replica {
         }
     }
 
-    /// The connection to a peer has closed. If that is the leader, its process has most likely
-    /// died, and there is no need to wait out its silence. If it lives, the pre-vote fails.
+    /// Call this when the connection to a peer has closed. If that peer is the leader, its process
+    /// has most likely died, so the election starts without waiting for the timeout. If it is still
+    /// alive, the pre-vote fails.
     pub fn on_hang_up(&mut self, now: Now, peer: ReplicaId) {
         self.clock.advance(now);
         if self.leader() == Some(peer) && self.peers.contains_key(&peer) {
             self.step_down(self.term());
-            // All followers learn of it at once, so they take turns instead of drawing lots.
+            // All followers see the connection close at once, so they campaign in the order of
+            // their IDs instead of at random times.
             let earlier =
                 self.peers.keys().filter(|&&other| other != peer && other < self.config.me);
             self.timers.campaign_at =
@@ -100,7 +102,8 @@ impl Replica {
             || self.clock.since(self.timers.waiting_since) >= timeout
     }
 
-    /// A follower waits for its leader. Everyone else waits for the slowest peer that lives.
+    /// The election timeout. A follower's depends on its leader's stalls, and any other replica's
+    /// on those of its slowest live peer.
     pub(super) fn timeout(&self) -> Duration {
         let leader = self.leader().and_then(|leader| self.peers.get(&leader));
         if let Some(leader) = leader {
@@ -126,8 +129,8 @@ impl Replica {
 
     /// Hands Raft a peer's message, translating between its count of ticks and our timers.
     pub(super) fn step(&mut self, message: eraftpb::Message) {
-        // Raft ignores a pre-vote while its count says that the leader spoke lately, and zeroes
-        // the count whenever the wait should start again.
+        // Raft ignores a pre-vote while `election_elapsed` says that the leader spoke recently, and
+        // sets that count to zero whenever the election timer should restart.
         let lease = self.timeout() - HEARTBEAT;
         let raft = &mut self.node.raft;
         let content =

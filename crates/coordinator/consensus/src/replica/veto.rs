@@ -19,15 +19,16 @@ use crate::{
     image::COUNTER_MAX, summary::LogSummary,
 };
 
-/// Hosts can hear of a commit before a follower does. By this age, the replicas' reports show it.
+/// Hosts can hear of a commit before a follower does. Evidence is reported as missing only after
+/// this long, when the replicas' reports would show the entry.
 const EVIDENCE_SETTLES: Duration = Duration::from_secs(1);
 const EVIDENCE_MAX: usize = 256;
-/// How many blocks of terms an accepted loss skips, to get past those of the logs out of reach. If
-/// a lost log is further ahead than that, it pauses the run again when it turns up.
+/// How many blocks of terms an accepted loss skips, to get past the terms of the unreachable logs.
+/// If a lost log is further ahead than that, it pauses the run again when it reappears.
 const BLOCKS_GIVEN_UP: u64 = 1_000;
 
 impl Replica {
-    /// Takes note of an entry that was committed. Evidence from another run is ignored.
+    /// Records proof that an entry was committed. Evidence from another run is ignored.
     pub fn note_evidence(&mut self, evidence: CommitEvidence) {
         let key = (evidence.run, evidence.log_id.term);
         let is_new = self.vetoes.get(&key).is_none_or(|(known, _)| known.log_id < evidence.log_id);
@@ -102,8 +103,8 @@ impl Replica {
         Some(Gated::EntriesMissing { committed: log_id, shown_by: source, best })
     }
 
-    /// Drops the evidence that our own commits cover, saves what keeps the run paused, and acts on an
-    /// accepted loss.
+    /// Drops the evidence that our own commits cover, saves what keeps the run paused, and acts on
+    /// an accepted loss.
     pub(super) fn review_vetoes(&mut self) {
         let mut vetoes = std::mem::take(&mut self.vetoes);
         vetoes.retain(|_, (evidence, _)| self.is_open(evidence));
@@ -133,7 +134,8 @@ impl Replica {
             && evidence.log_id.term >= self.provenance.waived_before
     }
 
-    /// Whether the evidence may yet matter. An empty disk cannot tell which run is its own.
+    /// Whether the evidence may still matter. A replica with an empty disk keeps all evidence,
+    /// because it does not know its run yet.
     fn is_open(&self, evidence: &CommitEvidence) -> bool {
         let log_id = evidence.log_id;
         let is_covered = || log_id.index <= self.commit().index && self.holds(log_id);

@@ -1,4 +1,4 @@
-//! What the checkpoint manager sees of the run, and what it asks for.
+//! The input and the output of the checkpoint manager.
 
 use std::time::Duration;
 
@@ -12,21 +12,27 @@ use crate::run_state::{Catalog, CatalogEntry};
 /// The run as the leader sees it at one moment.
 #[derive(Clone, Copy)]
 pub struct ClusterView<'a> {
+    /// The run's settings.
     pub spec: &'a RunSpec,
+    /// The run's ID, which manifests record.
     pub run: RunId,
-    /// The size of the model.
+    /// The number of parameters in the model.
     pub parameters: u64,
+    /// The checkpoints that the log lists.
     pub catalog: &'a Catalog,
+    /// The latest restore.
     pub restore: RestoreId,
-    /// The step that the state is at. In a replay it is behind the log.
+    /// The last step that the hosts' state includes. In a replay it is behind `committed`.
     pub position: Step,
-    /// The last step in the log.
+    /// The last committed step.
     pub committed: Step,
     /// The checkpoint that hosts are loading. Step 0 is the seed.
     pub loading: Option<Step>,
+    /// Whether no group is working on a step.
     pub paused: bool,
+    /// How long steps take at present.
     pub step_time: Duration,
-    /// By [`HostId`].
+    /// Every host that has ever joined, by [`HostId`].
     pub hosts: &'a [HostView],
     /// The logged digest of each rank's state after a step. It is known once the next step has
     /// committed, or the run is held.
@@ -35,23 +41,29 @@ pub struct ClusterView<'a> {
     pub step_log: &'a dyn Fn(Step) -> Vec<(Step, GroupSet)>,
 }
 
+/// One host as the checkpoint manager sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HostView {
+    /// How other hosts reach it.
     pub peer: Peer,
+    /// Its failure domain.
     pub domain: DomainId,
+    /// The slot that it holds.
     pub slot: Option<Slot>,
-    /// The slot that it is replacement for. Until a step is settled, it too loads the checkpoint.
+    /// The slot that it is preparing to take over. During a restore, such a host loads the
+    /// checkpoint too.
     pub replaces: Option<Slot>,
     /// The rank whose state it has in memory. A host keeps that for a while after it is unassigned.
     pub state_rank: Option<Rank>,
+    /// Whether the leader hears it, and has not dismissed it.
     pub alive: bool,
-    /// Since the leader last heard of it, or took office.
+    /// The time since the leader last heard from it, or since the leader was elected.
     pub absent_for: Duration,
-    /// It is among the participants, or holds the state at [`ClusterView::position`].
+    /// Whether it is a participant, or has the state at [`ClusterView::position`].
     pub current: bool,
-    /// It has a place, and not yet the state that goes with it.
+    /// Whether it holds or is taking over a slot, and lacks the state for it.
     pub needs_state: bool,
-    /// It was told to save this step, and could not take the snapshot.
+    /// A step that it was told to save, and could not take a snapshot of.
     pub unsaved: Option<Step>,
 }
 
@@ -60,16 +72,19 @@ impl HostView {
         self.slot.or(self.replaces)
     }
 
-    /// The rank that it is in, or is likely to be given.
+    /// The rank that the host has, or is likely to be given.
     pub(super) fn rank(&self) -> Option<Rank> {
         self.target_slot().map(|slot| slot.rank).or(self.state_rank)
     }
 }
 
+/// Something that the checkpoint manager asks the leader to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CheckpointAction {
+    /// Send a command to a host.
     Tell(HostId, CheckpointCommand),
-    /// It may be lost or delayed; the checkpoint manager asks again until the catalog shows it.
+    /// Propose an entry. It may be lost or delayed, so the manager repeats this until the catalog
+    /// shows it.
     Propose(CatalogEntry),
 }
 

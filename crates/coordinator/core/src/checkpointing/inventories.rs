@@ -10,19 +10,20 @@ use spareline_protocol::{HostId, Inventory, Now, Shard, ShardId, Step};
 use super::ClusterView;
 use crate::run_state::PlacedShard;
 
-/// How long a host that failed or lagged is passed over while others can do the work.
+/// How long a host that failed or was slow is avoided, as long as other hosts can do the work.
 const QUARANTINED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Inventories {
-    /// Only hosts that have reported in their present session.
+    /// The inventories of the hosts that have sent one in their current session.
     disks: BTreeMap<HostId, HostDisk>,
     holders: BTreeMap<Shard, Vec<HostId>>,
-    /// Downloads that are in a host's memory only. They serve a restore, and count as no copy.
+    /// Downloaded shards that are only in a host's memory. A restore can use them, but they do not
+    /// count as copies.
     in_memory: BTreeMap<Shard, Vec<HostId>>,
     troubles: BTreeMap<HostId, String>,
     quarantined_until: BTreeMap<HostId, Now>,
-    /// Rises with each inventory, and with each that is forgotten.
+    /// Increases whenever an inventory is added or forgotten.
     pub version: u64,
 }
 
@@ -60,7 +61,7 @@ impl Inventories {
         disk.in_memory.iter().for_each(|shard| unlist(&mut self.in_memory, host, shard));
     }
 
-    /// Strikes out the shards that are in memory, and returns the hosts that have any.
+    /// Forgets the shards that are only in memory, and returns the hosts that have any.
     pub fn take_in_memory(&mut self) -> BTreeSet<HostId> {
         std::mem::take(&mut self.in_memory).into_values().flatten().collect()
     }
@@ -73,7 +74,7 @@ impl Inventories {
         self.holders.keys().next_back().map(|shard| shard.id.step)
     }
 
-    /// Strikes out every shard that `unwanted` names, and returns them by host.
+    /// Forgets the live hosts' copies of every `unwanted` shard, and returns them by host.
     pub fn take_unwanted(
         &mut self,
         cluster: &ClusterView,
@@ -99,7 +100,7 @@ impl Inventories {
         self.disks.get(&host)?.shards.iter().find(|shard| shard.id == id).copied()
     }
 
-    /// The live hosts that report this very file, in ascending order.
+    /// The live hosts that have exactly this file on disk, in ascending order.
     pub fn holders(&self, cluster: &ClusterView, shard: &Shard) -> Vec<HostId> {
         let listed = self.holders.get(shard).into_iter().flatten().copied();
         listed.filter(|&host| cluster.is_alive(host)).collect()
@@ -117,7 +118,7 @@ impl Inventories {
             .is_some_and(|hosts| hosts.iter().any(|&host| cluster.is_alive(host)))
     }
 
-    /// The recorded holders that have not been able to say whether they still have the shard.
+    /// The holders in the catalog that are absent, or have not sent an inventory yet.
     pub fn silent<'a>(
         &'a self,
         cluster: &'a ClusterView,

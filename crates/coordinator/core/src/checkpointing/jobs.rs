@@ -1,4 +1,5 @@
-//! The jobs that shard stores have been given, and the store's budget that some of them draw on.
+//! The jobs that shard stores have been given, and the division of the store's bandwidth among
+//! them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,17 +13,17 @@ use spareline_protocol::{
 use super::{CheckpointAction, ClusterView};
 use crate::run_state::Tier;
 
-/// Transfers to and from the store that the whole cluster has open at once.
+/// The most transfers to and from the store that the whole cluster runs at once.
 const TRANSFERS_MAX: usize = 64;
-/// A job is given up when it takes this long, beside the time that its bytes may need.
+/// A job fails after this long, plus the time that its bytes need at the slowest expected rate.
 const OVERDUE_AFTER: Duration = Duration::from_secs(60);
-/// The rate that is expected of a transfer that has no limit.
+/// The slowest rate that is expected of a transfer without a rate limit.
 const SLOWEST_BYTES_PER_S: u64 = 4 << 20;
 
 pub struct Jobs {
     next: JobId,
     open: BTreeMap<HostId, BTreeMap<JobId, Open>>,
-    /// Hosts whose list differs from the one they last heard.
+    /// The hosts whose list of jobs has changed since it was last sent.
     unsent: BTreeSet<HostId>,
 }
 
@@ -91,7 +92,8 @@ impl Jobs {
         for (job_id, outcome) in progress {
             match self.open.get_mut(&host).and_then(|jobs| jobs.get_mut(&job_id)) {
                 Some(open) => open.outcome = outcome.or(open.outcome.take()),
-                // An earlier leader's upload would spend a budget that is being handed out again.
+                // This job is an earlier leader's. Sending our list cancels it, so that it does not
+                // use bandwidth that we are giving to other jobs.
                 None if outcome.is_none() => _ = self.unsent.insert(host),
                 None => {}
             }
@@ -139,8 +141,9 @@ impl Jobs {
 
     /// How many of `waiting` transfers may begin, and at what rate each.
     ///
-    /// A transfer keeps its rate to the end, so that no message is needed to stay in the budget.
-    /// What is unspent goes to those that begin, so the last few shards of a checkpoint go fast.
+    /// A transfer keeps its rate until it ends, so no further message is needed to stay within the
+    /// budget. New transfers divide all that is unused, so the last few shards of a checkpoint go
+    /// fast.
     pub fn allowance(&self, cluster: &ClusterView, waiting: &[Shard]) -> (usize, u64) {
         let (open, spent) =
             self.transfers().fold((0, 0), |(open, spent), (_, rate)| (open + 1, spent + rate));
@@ -149,13 +152,14 @@ impl Jobs {
         if budget == 0 {
             return (free, 0);
         }
-        // Each transfer gets at least a request a second. So all their first requests together
-        // are about a second of the budget, and none is so slow that the checkpoint waits for it.
+        // Each transfer is fast enough for one request a second. The first requests of all
+        // transfers then add up to about a second of the budget, and none is so slow that the
+        // checkpoint waits for it.
         let largest = waiting.iter().map(|shard| shard.size_bytes).max().unwrap_or(0);
         let mut rate_min =
             largest.min(STORE_PART_BYTES).clamp(budget / TRANSFERS_MAX as u64, budget);
         if cluster.spec.link_mbit > 0 {
-            // A host could not use more beside its gradients.
+            // A host that also sends gradients could not use more than this.
             rate_min = rate_min.min(cluster.spec.link_mbit.saturating_mul(125_000) / 4);
         }
         let unspent = budget.saturating_sub(spent);

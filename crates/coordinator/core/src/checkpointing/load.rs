@@ -1,4 +1,4 @@
-//! Telling each host where the shards of its slice are, while a checkpoint is chosen or loading.
+//! Tells each host where the shards of its rank are, while a checkpoint is being chosen or loaded.
 
 use std::collections::{BTreeSet, btree_map::Entry};
 
@@ -20,7 +20,8 @@ impl CheckpointManager {
         let Some(checkpoint) = cluster.loading.and_then(|step| cluster.catalog.get(step)) else {
             return;
         };
-        // If the leader has turned to an older checkpoint, downloads of this one would cancel those.
+        // If the leader is already considering an older checkpoint, downloads of this one would
+        // cancel the downloads of that one.
         let expected = self.choice.as_ref().and_then(|choice| choice.expected);
         if checkpoint.in_store && expected.is_none_or(|step| step == checkpoint.step) {
             self.download(now, cluster, &self.missing_for_restore(cluster, checkpoint));
@@ -37,7 +38,8 @@ impl CheckpointManager {
         self.load_plan.send(cluster.restore, cluster, actions);
     }
 
-    /// Lets hosts begin on the checkpoint that is likely to be chosen, while its holders check it.
+    /// Lets hosts start fetching the checkpoint that is likely to be chosen, while its holders
+    /// verify it.
     pub(super) fn prefetch(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
         let expected = self.choice.as_ref().filter(|_| cluster.loading.is_none());
         let Some(checkpoint) = expected.and_then(|choice| cluster.catalog.get(choice.expected?))
@@ -51,8 +53,8 @@ impl CheckpointManager {
                 self.inventories.silent(cluster, placed).filter(|&host| cluster.is_alive(host));
             self.inventories.sources(cluster, &placed.shard).into_iter().chain(checking).collect()
         };
-        // After a blackout holders change by the moment. A lane is told once, when all of its shards
-        // have one; the restore itself then corrects that.
+        // While hosts return from a blackout, the holders keep changing. So each lane is told only
+        // once, as soon as each of its shards has a holder. The restore itself corrects the list.
         for (rank, shards) in by_rank(checkpoint) {
             if let Entry::Vacant(lane) = self.load_plan.lanes.entry(rank) {
                 let holders = find(cluster, shards, likely);
@@ -64,7 +66,8 @@ impl CheckpointManager {
         self.load_plan.send(restore, cluster, actions);
     }
 
-    /// One host reads each missing shard from the store, and then serves it like any holder.
+    /// Has one host download each missing shard from the store. That host then serves it like any
+    /// other holder.
     pub(super) fn download(&mut self, now: Now, cluster: &ClusterView, missing: &[&PlacedShard]) {
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| *shard).collect();
         let waiting = missing.iter().filter(|placed| {
@@ -77,16 +80,16 @@ impl CheckpointManager {
         if !self.store.may_try(now) {
             return;
         }
-        // The run stands still for this, so it gets the whole budget.
+        // The run is paused until these downloads finish, so they get the store's whole bandwidth.
         self.jobs.cancel(|_, job| match job {
             Job::Download { shard, .. } => shard.id.step != step,
             _ => matches!(job, Job::Upload { .. }),
         });
         let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
         for shard in waiting.into_iter().take(count) {
-            // A full disk is no obstacle: the shard store then serves the shard from memory.
+            // A host with a full disk is eligible too, because it can serve the shard from memory.
             let able = cluster.living().filter(|&(host, _)| self.inventories.has_reported(host));
-            // A host of the shard's own lane needs the bytes anyway.
+            // A host of the shard's own rank is preferred, because it needs the bytes anyway.
             let best = able.min_by_key(|&(host, view)| {
                 let elsewhere = view.slot.is_none_or(|slot| slot.rank != shard.id.rank);
                 let load = self.jobs.count_on(host) + self.inventories.count_in_memory(host);

@@ -6,10 +6,10 @@ use spareline_protocol::{CheckpointCommand, HostId, Peer, Rank, RestoreId, Shard
 
 use super::{CheckpointAction, ClusterView, HostView};
 
-/// What has been said in the present restore.
+/// The shard locations that have been sent to hosts for the current restore.
 #[derive(Default)]
 pub struct LoadPlan {
-    /// The restore and the checkpoint that they are for.
+    /// The restore and the checkpoint that the plan is for.
     pub target: Option<(RestoreId, Step)>,
     pub lanes: BTreeMap<Rank, LaneSources>,
 }
@@ -34,7 +34,8 @@ impl LoadPlan {
         }
     }
 
-    /// Tells the hosts that need a state what they have not been told.
+    /// Sends the shard locations to each host that needs a state and does not have the current
+    /// list.
     pub fn send(
         &mut self,
         restore: RestoreId,
@@ -55,7 +56,8 @@ impl LoadPlan {
                     host,
                     CheckpointCommand::Load { restore, sources: sources.collect() },
                 ));
-                // A host remembers only its last directions, and may yet return to a former rank.
+                // A host keeps only the latest list, so it must be told again if it returns to a
+                // former rank.
                 let others = self.lanes.iter_mut().filter(|(other, _)| Some(**other) != rank);
                 others.for_each(|(_, lane)| _ = lane.told.remove(&host));
             }
@@ -63,7 +65,8 @@ impl LoadPlan {
     }
 }
 
-/// The host itself, then its domain. Equally near holders take turns, to share the load.
+/// Orders the holders: the host itself, then its domain, then the rest. Equally near holders are
+/// rotated by group, to spread the load.
 fn nearest_first(
     cluster: &ClusterView,
     host: HostId,

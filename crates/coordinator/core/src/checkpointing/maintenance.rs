@@ -1,4 +1,5 @@
-//! Looking after the disks' tier: making lost copies again, and clearing what is not needed.
+//! Maintains the checkpoints on the hosts' disks: replaces lost copies, and removes shards that are
+//! no longer needed.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,10 +14,11 @@ use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 
 /// A holder that is away for less than this is expected back, with its disk.
 pub(super) const BRIEF_ABSENCE: Duration = Duration::from_secs(2);
-/// Repairs share the network with training, so a large loss is mended a little at a time.
+/// The most copies that are made at once to replace lost ones, because they share the network with
+/// training.
 const REPAIRS_MAX: usize = 256;
-/// A survey walks every shard of every checkpoint. These keep it to a small part of the leader's
-/// time when things change, and to next to nothing when they do not.
+/// A scan visits every shard of every checkpoint. These gaps keep it to a small part of the
+/// leader's time while things change, and to almost none while they do not.
 const DISK_SCAN_GAP_PER_HOST: Duration = Duration::from_micros(400);
 const IDLE_DISK_SCAN_GAP_PER_HOST: Duration = Duration::from_millis(4);
 
@@ -30,7 +32,7 @@ impl CheckpointManager {
         copies.collect()
     }
 
-    /// Orders one more copy. Returns false if no host is fit for it.
+    /// Has one more copy of a shard made. Returns false if no host is suitable.
     pub(super) fn copy(
         &mut self,
         now: Now,
@@ -52,7 +54,7 @@ impl CheckpointManager {
         checkpoint.shards.iter().all(|placed| self.inventories.is_held(cluster, &placed.shard))
     }
 
-    /// The recorded holders that are silent, but probably not for long.
+    /// The holders in the catalog that have sent no inventory, but will probably do so soon.
     pub(super) fn expected_back(&self, cluster: &ClusterView, placed: &PlacedShard) -> Vec<HostId> {
         let is_expected = |&host: &HostId| {
             cluster.host(host).is_some_and(|view| view.alive || view.absent_for < BRIEF_ABSENCE)
@@ -60,14 +62,14 @@ impl CheckpointManager {
         self.inventories.silent(cluster, placed).filter(is_expected).collect()
     }
 
-    /// Goes through the checkpoints on disks, newest first.
+    /// Repairs and retires the checkpoints on the disks, newest first.
     pub(super) fn scan_disks(
         &mut self,
         now: Now,
         cluster: &ClusterView,
         actions: &mut Vec<CheckpointAction>,
     ) {
-        // Repairs would take the network from a restore.
+        // Repairs would compete with a restore for the network.
         if self.is_reading_back(cluster) || !self.is_disk_scan_due(now, cluster) {
             return;
         }
@@ -95,7 +97,7 @@ impl CheckpointManager {
             let is_in_use = self.upload.as_ref().is_some_and(|upload| upload.step == step);
             tier.push(TierEntry { step, is_readable, is_in_use });
         }
-        // Until its first step, a restore may still fall back to any older checkpoint.
+        // Nothing is removed during a restore, which may still have to use any older checkpoint.
         if self.is_restoring(cluster) {
             return;
         }
@@ -158,9 +160,10 @@ impl CheckpointManager {
         }
     }
 
-    /// Protects the shards of steps after `known_until`, the log's last step before the commit that
-    /// has just been made. They are from a log that has lost its end, and the run is about to reach
-    /// their steps, where it would replace them or take them for torn saves.
+    /// Sets aside the shards of steps after `known_until`, which was the last committed step before
+    /// the commit that has just been made. Such shards are from a log that has lost its last
+    /// entries. The run is about to reach their steps, where it would overwrite them or remove them
+    /// as failed saves.
     pub(super) fn set_aside_unknown(
         &mut self,
         now: Now,
@@ -184,7 +187,7 @@ impl CheckpointManager {
         }
     }
 
-    /// Removes retired checkpoints and torn saves.
+    /// Removes the shards of retired checkpoints and of failed saves.
     fn clear_disks(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
         let listed = cluster.catalog.in_tier(Tier::Disks).map(|checkpoint| checkpoint.step);
         let mut wanted: Vec<Step> = listed.chain(self.last_loaded).collect();
@@ -192,8 +195,8 @@ impl CheckpointManager {
         self.jobs.cancel(
             |_, job| matches!(job, Job::Copy(source) if !wanted.contains(&source.shard.id.step)),
         );
-        // A step that the run has not passed may be saved again, and a removal still on its way
-        // could then take a shard that was just counted.
+        // A step that the run has not passed may be saved again. A delayed removal could then
+        // delete a shard that the new save has counted.
         let unwanted =
             |shard: &Shard| shard.id.step < cluster.position && !wanted.contains(&shard.id.step);
         for (host, ids) in self.inventories.take_unwanted(cluster, unwanted) {

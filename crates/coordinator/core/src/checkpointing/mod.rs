@@ -1,8 +1,8 @@
-//! Checkpoints: the [`CheckpointManager`] directs the shard stores, and records the results in the run state's
-//! [`Catalog`](crate::ledger::Catalog).
+//! Saves, copies, uploads and restores checkpoints. The [`CheckpointManager`] directs the hosts'
+//! shard stores, and records the results in the run state's [`Catalog`](crate::run_state::Catalog).
 //!
-//! `docs/CHECKPOINTS.md` tells the story. The checkpoint manager keeps nothing that matters: a new leader's
-//! starts from the catalog and the shard stores' inventories, and at worst repeats a save.
+//! `docs/CHECKPOINTS.md` describes the design. The manager's own state is not replicated. A new
+//! leader starts from the catalog and the hosts' inventories, and at worst repeats a save.
 
 mod cluster_view;
 mod inventories;
@@ -47,7 +47,8 @@ use self::{
 };
 use crate::run_state::Checkpoint;
 
-/// A look walks the shards that are being saved or uploaded, so a larger cluster is looked at less often.
+/// Each pass visits every shard that is being saved or uploaded, so passes are less frequent in a
+/// larger cluster.
 const ADVANCE_GAP_PER_HOST: Duration = Duration::from_micros(20);
 const ASK_FOR_INVENTORY_AFTER: Duration = Duration::from_secs(1);
 const INCIDENT_SHOWN_FOR: Duration = Duration::from_secs(300);
@@ -61,7 +62,7 @@ pub struct CheckpointManager {
     proposals: Proposals,
     copy_targets: RoundRobin,
     restore: Option<RestoreId>,
-    /// The log's last step, as last seen.
+    /// The last committed step at the previous call.
     committed: Option<Step>,
     last_advanced: Option<Now>,
     welcomed: BTreeSet<HostId>,
@@ -69,17 +70,18 @@ pub struct CheckpointManager {
     /// Since when enough hosts have been alive to make a quorum.
     quorate_since: Option<Now>,
 
-    /// At most two, oldest first; and then the older is late.
+    /// The saves in progress, oldest first. There are two only if the older one is late, and never
+    /// more.
     saves: Vec<Save>,
     save_requested: bool,
-    /// A request is met by a checkpoint of this step or a later one.
+    /// A requested save is satisfied by a checkpoint of this step or a later one.
     wanted: Option<Step>,
     saves_overtaken: u32,
-    /// Paces the attempts of a paused run, which has no next step to wait for.
+    /// When a paused run may try to save again. A run that trains tries again at its next step.
     retry_at: Now,
-    /// Checkpoints that a restore could not use as things stand.
+    /// The checkpoints that a restore could not use at present.
     unavailable: BTreeSet<Step>,
-    /// When the disks were last surveyed, and a fingerprint of what that depended on.
+    /// When the disks were last scanned, and a fingerprint of the inputs to that scan.
     last_disk_scan: Option<(Now, u64)>,
 
     upload: Option<Upload>,
@@ -92,24 +94,26 @@ pub struct CheckpointManager {
 
     choice: Option<RestoreChoice>,
     load_plan: LoadPlan,
-    /// Kept in both tiers until a newer one is on the disks, for a fault during the replay.
+    /// The checkpoint of the last restore. It is kept in both tiers until a newer one is on the
+    /// disks, in case the replay fails too.
     last_loaded: Option<Step>,
     store_down_since: Option<Now>,
     damaged_in_store: BTreeSet<ShardId>,
 
     save_trouble: Option<String>,
     under_replicated: usize,
-    /// Each is said of a host, or of the run.
+    /// Recent warnings, each with its time and the host that it is about, if any.
     incidents: Vec<(Now, (Option<HostId>, String))>,
 }
 
-/// A host that has a session, and has sent no inventory in it.
+/// A host that has not sent an inventory in its current session.
 struct Unreported {
     since: Now,
     last_asked: Now,
 }
 
 impl CheckpointManager {
+    /// The manager of a leader that was elected in `term`.
     pub fn new(now: Now, term: u64) -> Self {
         Self {
             term,
@@ -146,6 +150,7 @@ impl CheckpointManager {
         }
     }
 
+    /// Records what a host has on its disk, and the outcomes of its jobs.
     pub fn on_inventory(&mut self, now: Now, host: HostId, inventory: Inventory) {
         self.unreported.remove(&host);
         if self.inventories.update(host, &inventory) {
@@ -153,7 +158,8 @@ impl CheckpointManager {
             self.saves.iter_mut().for_each(|save| save.on_disk_error(host, "has a damaged disk"));
         }
         if inventory.disk_trouble.is_some() {
-            // A disk that is nearly full passes the shard store's small test writes.
+            // The host is avoided for a while even if it reports a recovery, because a nearly full
+            // disk passes the shard store's small test writes.
             self.inventories.quarantine(now, host);
             self.saves
                 .iter_mut()
@@ -162,7 +168,8 @@ impl CheckpointManager {
         self.jobs.on_progress(host, inventory.jobs);
     }
 
-    /// The host has a new session, perhaps with a new disk, and may have missed orders.
+    /// Call this when a host opens a new session. It may have a new disk, and may have missed
+    /// commands.
     pub fn on_welcome(&mut self, host: HostId) {
         self.inventories.forget(host);
         self.jobs.resend(host);
@@ -175,7 +182,8 @@ impl CheckpointManager {
         self.save_requested = true;
     }
 
-    /// To be called right after a step is announced, while hosts still have its state.
+    /// Call this right after a step is announced, while hosts still have its state. It begins a
+    /// save if one is due.
     pub fn on_step(&mut self, now: Now, cluster: &ClusterView) -> Vec<CheckpointAction> {
         let mut actions = Vec::new();
         if let Some(before) = self.committed.filter(|&before| before < cluster.committed) {
@@ -183,13 +191,14 @@ impl CheckpointManager {
         }
         self.sync_with_log(now, cluster);
         self.choice = None;
-        // A save that is done or torn must not be in the way of this step's.
+        // A save that has finished or failed is removed first, so that it does not block this
+        // step's.
         self.advance_saves(now, cluster);
         self.begin_save(now, cluster, &mut actions);
         actions
     }
 
-    /// To be called every few tens of milliseconds.
+    /// Advances all work in progress. Call this every few tens of milliseconds.
     pub fn poll(&mut self, now: Now, cluster: &ClusterView) -> Vec<CheckpointAction> {
         self.sync_with_log(now, cluster);
         let mut actions = Vec::new();
@@ -205,7 +214,8 @@ impl CheckpointManager {
         actions
     }
 
-    /// Whether a stop has no save to wait for: the present state is in every tier that it can be.
+    /// Whether a stop may go ahead, because the current state is in the last tier that the run has
+    /// or cannot be saved at all.
     pub fn is_saved(&self, cluster: &ClusterView) -> bool {
         let is_kept = |checkpoint: &Checkpoint| match cluster.spec.store {
             Some(_) => checkpoint.in_store,
@@ -220,7 +230,7 @@ impl CheckpointManager {
         self.store.trouble.as_deref()
     }
 
-    /// What an operator should know, a sentence each.
+    /// The warnings for an operator, each in one sentence.
     pub fn warnings(&self, name: impl Fn(HostId) -> String) -> Vec<String> {
         let store = self.store.trouble.iter().map(|why| format!("the store is failing: {why}"));
         let disks = self.inventories.troubles().iter().take(WARNINGS_OF_A_KIND_MAX);
@@ -242,7 +252,7 @@ impl CheckpointManager {
             .collect()
     }
 
-    /// Catches up with what the log has settled.
+    /// Drops the proposals that have been applied, and the work that a restore has made obsolete.
     fn sync_with_log(&mut self, now: Now, cluster: &ClusterView) {
         self.proposals.settle(cluster);
         self.committed = Some(cluster.committed);

@@ -1,4 +1,5 @@
-//! Shard stores and a store without files, for simulations. The caller decides when each job happens.
+//! In-memory models of a shard store and of the object store, for simulations. The caller decides
+//! when each job runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,19 +7,23 @@ use spareline_protocol::{
     CheckpointId, Inventory, Job, JobId, Outcome, Shard, ShardId, Source, Step, StorageTask,
 };
 
+/// An object store that records which shards and manifests it has, without their bytes.
 #[derive(Clone, Debug, Default)]
 pub struct ModelStore {
+    /// The shards that have been uploaded.
     pub shards: BTreeSet<Shard>,
+    /// The steps that have a manifest.
     pub manifests: BTreeSet<Step>,
     /// Which checkpoint each of the manifests is of.
     pub published: BTreeMap<Step, CheckpointId>,
+    /// Whether the store refuses every request.
     pub is_down: bool,
-    /// It answers, but shows nothing, as a mount point does before the mount.
+    /// Whether the store answers but appears empty, as a mount point does before the mount.
     pub is_absent: bool,
 }
 
 impl ModelStore {
-    /// Whether it has a checkpoint of this step that is none of these.
+    /// Whether the store has a checkpoint of this step that is not among the `known`.
     fn has_other_than(&self, step: Step, known: &[CheckpointId]) -> bool {
         self.manifests.contains(&step)
             && self.published.get(&step).is_none_or(|id| !known.contains(id))
@@ -31,13 +36,18 @@ impl ModelStore {
     }
 }
 
+/// A host's shard store that records which shards it has, without their bytes.
 #[derive(Clone, Debug, Default)]
 pub struct ModelShardStore {
+    /// The shards on the disk.
     pub shards: BTreeMap<ShardId, Shard>,
-    /// Listed as sound until they are read.
+    /// Damaged shards. The inventory lists them as intact until they are read.
     pub rotten: BTreeSet<ShardId>,
+    /// Whether writes to the disk fail.
     pub is_full: bool,
+    /// Downloaded shards that could not be written to the disk.
     pub in_memory: BTreeSet<Shard>,
+    /// The shards that [`StorageTask::SetAside`] has moved away.
     pub set_aside: Vec<Shard>,
     in_store: Vec<Step>,
     has_failed_write: bool,
@@ -46,7 +56,7 @@ pub struct ModelShardStore {
 }
 
 impl ModelShardStore {
-    /// The shard store of the host's next life, on the same disk.
+    /// The shard store after the host has restarted with the same disk.
     #[must_use]
     pub fn restarted(mut self) -> Self {
         self.scrub();
@@ -54,18 +64,22 @@ impl ModelShardStore {
         Self { shards, is_full, set_aside, ..Self::default() }
     }
 
+    /// Reads every shard back, and removes the damaged ones.
     pub fn scrub(&mut self) {
         self.verify(|_| true);
     }
 
+    /// Whether the disk has an intact copy of exactly this shard.
     pub fn has_sound(&self, shard: &Shard) -> bool {
         self.shards.get(&shard.id) == Some(shard) && !self.rotten.contains(&shard.id)
     }
 
+    /// Whether another host could fetch this shard from the disk or from memory.
     pub fn can_serve(&self, shard: &Shard) -> bool {
         self.has_sound(shard) || self.in_memory.contains(shard)
     }
 
+    /// Writes a shard to the disk, unless that is full.
     pub fn store(&mut self, shard: Shard) -> Outcome {
         self.has_failed_write = self.is_full;
         if self.is_full {
@@ -76,6 +90,7 @@ impl ModelShardStore {
         Outcome::Done
     }
 
+    /// Takes a command from the leader. Its jobs run only when [`Self::work`] is called.
     pub fn storage_task(&mut self, storage_task: StorageTask) {
         match storage_task {
             StorageTask::Jobs { jobs, in_store } => {
@@ -93,12 +108,14 @@ impl ModelShardStore {
         }
     }
 
+    /// The jobs that have no outcome yet.
     pub fn open_jobs(&self) -> impl Iterator<Item = (JobId, &Job)> {
         let open = self.jobs.iter().filter(|(_, (_, outcome))| outcome.is_none());
         open.map(|(&job_id, (job, _))| (job_id, job))
     }
 
-    /// Does one job. `can_fetch` says whether some holder of a source would give sound bytes.
+    /// Runs one job to its end. `can_fetch` says whether some holder of a source would send intact
+    /// bytes.
     pub fn work(
         &mut self,
         job_id: JobId,
@@ -165,6 +182,7 @@ impl ModelShardStore {
         Outcome::Done
     }
 
+    /// The inventory that the host would send to the leader now.
     pub fn inventory(&self) -> Inventory {
         Inventory {
             shards: self.shards.values().copied().collect(),

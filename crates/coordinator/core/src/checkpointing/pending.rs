@@ -12,7 +12,8 @@ pub struct Save {
     pub began: Now,
     pub half_took: Option<Duration>,
     pub digests: Option<Vec<Digest>>,
-    /// It no longer holds up the next save, but may still finish first.
+    /// Whether the save is late. It then no longer blocks the next save, but may still finish
+    /// first.
     pub late: bool,
 }
 
@@ -21,7 +22,8 @@ pub struct PendingShard {
     pub writer: HostId,
     pub incarnation: Incarnation,
     pub shard: Option<Shard>,
-    /// What has gone wrong with the writer's disk since, if only between two looks.
+    /// A disk error that the writer has reported since the save began, even if it has recovered
+    /// since.
     pub disk_error: Option<&'static str>,
 }
 
@@ -31,7 +33,7 @@ impl Save {
         own.for_each(|piece| piece.disk_error = Some(what));
     }
 
-    /// The order that a host may have missed while it had no session.
+    /// The save command that a host may have missed while it had no session.
     pub fn command_for(&self, host: HostId) -> Option<CheckpointCommand> {
         let piece = self.pieces.iter().find(|piece| piece.writer == host && piece.shard.is_none());
         piece.map(|piece| CheckpointCommand::Save(piece.id))
@@ -43,13 +45,13 @@ pub struct Upload {
     pub sent: BTreeSet<ShardId>,
 }
 
-/// A choice that is being made.
+/// The state of choosing which checkpoint to restore.
 pub struct RestoreChoice {
     pub began: Now,
     pub last_asked: Now,
-    /// Checkpoints whose holders have been told to read them back.
+    /// The checkpoints whose holders have been told to verify them.
     pub verified: BTreeSet<Step>,
-    /// The step that has been chosen, or that the choice is waiting to be sure of.
+    /// The checkpoint that has been chosen, or that will be chosen if it proves readable.
     pub expected: Option<Step>,
     pub store_wait: Option<StoreWait>,
 }
@@ -57,10 +59,10 @@ pub struct RestoreChoice {
 /// A restore is waiting for a store that is absent or failing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreWait {
-    /// The checkpoint that it needs.
+    /// The checkpoint that the restore needs from the store.
     pub step: Step,
-    /// What it will restore if it gives up.
+    /// The older checkpoint that is restored instead if the wait runs out.
     pub fallback: Step,
-    /// `None`: it does not give up by itself.
+    /// How long the wait may still last, or `None` if it has no limit.
     pub time_left: Option<Duration>,
 }

@@ -1,4 +1,4 @@
-//! Catalog entries on their way into the log.
+//! The catalog entries that have been proposed and not yet applied.
 
 use std::time::Duration;
 
@@ -9,8 +9,8 @@ use crate::run_state::{CatalogEntry, Tier, are_apart};
 
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
-/// Once proposed, an entry may commit at any time. So it is never withdrawn, only repeated until
-/// the catalog shows it, and meanwhile decisions must hold either way.
+/// A proposed entry may commit at any time, so it is never withdrawn. It is repeated until the
+/// catalog shows it. Until then, decisions must be safe whether or not it commits.
 #[derive(Default)]
 pub struct Proposals {
     pending: Vec<(CatalogEntry, Now)>,
@@ -75,7 +75,7 @@ impl Proposals {
         self.entries().any(|entry| *entry == CatalogEntry::Retire { step, tier })
     }
 
-    /// Whether the answer to "what is the newest checkpoint?" may be about to change.
+    /// Whether a pending entry could change which checkpoints a restore may use.
     pub fn is_unsettled(&self) -> bool {
         self.entries().any(|entry| !matches!(entry, CatalogEntry::Moved { .. }))
     }

@@ -1,8 +1,9 @@
-//! Choosing the checkpoint to fall back to.
+//! Chooses the checkpoint to restore.
 //!
 //! A wrong choice costs a second restore, and a needless wait stalls the whole run. So the choice
-//! waits only for answers that could change it, and no longer than going without would cost.
-//! A checkpoint that is passed over stays in the catalog, unless the store has shown it damaged.
+//! waits only for answers that could change it, and no longer than replaying from the next older
+//! checkpoint would take. A checkpoint that is skipped stays in the catalog, unless a download has
+//! shown that it is damaged.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -15,12 +16,13 @@ use super::{
 use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 
 const TIMEOUT_MIN: Duration = Duration::from_secs(10);
-/// The least wait for an absent store when the alternative is step 0. It outlasts a late mount
-/// or the restart of a file server.
+/// The shortest wait for an absent store when the alternative is to replay from step 0. It outlasts
+/// a late mount or the restart of a file server.
 const STORE_TIMEOUT_MIN: Duration = Duration::from_secs(120);
-/// A host that is alive is reading its shards back, which takes longer than a reconnect.
+/// A live host gets this many times as long to send its inventory as an absent one gets to return,
+/// because it is verifying its shards first.
 const REPORT_TIMEOUT_FACTOR: u32 = 6;
-/// The leader has dropped the question if it has not asked for this long.
+/// A choice is abandoned if the leader has not asked for it in this long.
 const CHOICE_LAPSES_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(PartialEq, Eq)]
@@ -31,13 +33,15 @@ enum Availability {
 }
 
 impl CheckpointManager {
-    /// The newest checkpoint that can be loaded, step 0 for the seed, or `None` to ask again.
+    /// Returns the newest checkpoint that can be loaded, step 0 for the seed, or `None` if the
+    /// choice is not made yet.
     ///
-    /// While a checkpoint is loading, an answer below it means that it can no longer be had.
-    /// The answer may depend on jobs, so [`Self::poll`] must go on meanwhile.
+    /// While a checkpoint is loading, an older step means that the checkpoint has become
+    /// unreadable. The answer may depend on jobs, so [`Self::poll`] must be called meanwhile.
     pub fn choose_restore(&mut self, now: Now, cluster: &ClusterView) -> Option<Step> {
         self.sync_with_log(now, cluster);
-        // A save that completed after the choice would make it the wrong one.
+        // Saves are abandoned, because one that completed after the choice would make the choice
+        // out of date.
         self.saves.clear();
         let choice = RestoreChoice {
             began: now,
@@ -59,7 +63,7 @@ impl CheckpointManager {
                 Availability::Undecided => return None,
                 Availability::Lost => {
                     let step = checkpoint.step;
-                    self.report(now, format!("checkpoint {step} could not be had for a restore"));
+                    self.report(now, format!("checkpoint {step} was not available for a restore"));
                 }
             }
         }
@@ -68,12 +72,13 @@ impl CheckpointManager {
         Some(Step(0))
     }
 
+    /// What the choice of a checkpoint is waiting for, if that is the store.
     pub fn store_wait(&self) -> Option<StoreWait> {
         self.choice.as_ref()?.store_wait
     }
 
-    /// Whether hosts still need checkpoint shards. A run that is held right after a restore takes
-    /// no step, so the log goes on calling it loading after every host has its state.
+    /// Whether hosts still need checkpoint shards. The log alone cannot tell: if the run is held
+    /// right after a restore, it counts as loading even after every host has its state.
     pub(super) fn is_reading_back(&self, cluster: &ClusterView) -> bool {
         let has_loaded =
             cluster.loading.is_some() && cluster.living().all(|(_, view)| !view.needs_state);
@@ -106,16 +111,18 @@ impl CheckpointManager {
         let wait_limit = replay_time(cluster, fallback, step).max(TIMEOUT_MIN);
         let is_damaged = |placed: &&PlacedShard| self.damaged_in_store.contains(&placed.shard.id);
         if checkpoint.in_store && !missing.iter().any(is_damaged) {
-            // Only a download proves that the store has the bytes, so it comes before the choice.
+            // Only a download proves that the store has the bytes, so the shards are downloaded
+            // before the checkpoint is chosen.
             self.download(now, cluster, &missing);
             let Some(down_since) = self.store_down_since else { return Availability::Undecided };
             let limit = match fallback {
-                // The other run may have cleared that checkpoint away since.
+                // Step 0 is another run's checkpoint, which that run may have removed since. So the
+                // wait has no limit.
                 Step(0) if cluster.spec.origin.is_some() => None,
                 Step(0) => Some(wait_limit.max(STORE_TIMEOUT_MIN)),
                 _ => Some(wait_limit),
             };
-            // Waiting is free while too few hosts are left to replay anything.
+            // Waiting costs nothing while too few hosts are alive to replay.
             let limit = limit.filter(|_| self.quorate_since.is_some());
             let time_left = limit.map(|limit| limit.saturating_sub(now.saturating_sub(down_since)));
             if time_left != Some(Duration::ZERO) {
@@ -150,7 +157,7 @@ impl CheckpointManager {
             .collect()
     }
 
-    /// The newest checkpoint before `step` that seems to be in reach, or step 0.
+    /// The newest checkpoint before `step` that seems to be readable, or step 0.
     fn fallback(&self, cluster: &ClusterView, step: Step) -> Step {
         let mut older = cluster.catalog.iter().rev().filter(|checkpoint| checkpoint.step < step);
         let fallback = older.find(|checkpoint| {
@@ -167,8 +174,8 @@ impl CheckpointManager {
         placed: &PlacedShard,
         wait_limit: Duration,
     ) -> bool {
-        // Waiting is free while too few hosts are left to replay anything. After a blackout, the
-        // rest get as long to return as if they had only just left.
+        // Waiting costs nothing while too few hosts are alive to replay. After a blackout, the
+        // absent hosts get `TIMEOUT_MIN` from the moment that enough hosts are back.
         let quorate_for = self.quorate_since.map_or(Duration::ZERO, |at| now.saturating_sub(at));
         self.inventories.silent(cluster, placed).any(|host| match cluster.host(host) {
             Some(view) if view.alive => {
@@ -182,8 +189,8 @@ impl CheckpointManager {
         })
     }
 
-    /// Has the holders read their shards back, since damage that the scrub has not reached yet
-    /// would otherwise show only halfway through loading. It also fills their page caches.
+    /// Has the holders verify their shards. Damage that the periodic scrub has not reached yet
+    /// would otherwise show only halfway through loading. Reading also fills their page caches.
     fn verify(&mut self, now: Now, cluster: &ClusterView, checkpoint: &Checkpoint) -> Availability {
         let step = checkpoint.step;
         let Some(choice) = self.choice.as_mut().filter(|_| cluster.loading != Some(step)) else {
@@ -196,7 +203,8 @@ impl CheckpointManager {
                 .collect();
             holders.into_iter().for_each(|host| self.jobs.assign(now, host, Job::Verify(step)));
         }
-        // One host with a stuck disk must not hold up the run: a sound copy of each is enough.
+        // One verified copy of each shard is enough, so that a host with a stuck disk cannot hold
+        // up the run.
         let reading = self.jobs.iter().filter(|(_, job)| **job == Job::Verify(step));
         let reading: BTreeSet<_> = reading.map(|(host, _)| host).collect();
         let in_doubt = checkpoint.shards.iter().any(|placed| {
@@ -224,8 +232,8 @@ impl CheckpointManager {
         }
     }
 
-    /// Frees what the last restore needed. A damaged checkpoint stops counting as durable only now,
-    /// because the restore may have wanted its sound shards.
+    /// Frees what the last restore needed. A checkpoint that is damaged in the store is retired
+    /// only now, because the restore may have needed its intact shards.
     pub(super) fn tidy_after_restore(
         &mut self,
         cluster: &ClusterView,

@@ -5,16 +5,17 @@
 
 use spareline_protocol::Step;
 
-/// The second is for when the newest turns out to be damaged.
+/// How many readable checkpoints a tier keeps. The second is needed if the newest turns out to be
+/// damaged.
 pub const KEPT_PER_TIER: usize = 2;
 
 /// What retention needs to know about one checkpoint in a tier.
 #[derive(Clone, Copy, Debug)]
 pub struct TierEntry {
     pub step: Step,
-    /// A restore could read every shard from this tier now.
+    /// Whether a restore could read every shard from this tier now.
     pub is_readable: bool,
-    /// An upload or a replay depends on it.
+    /// Whether an upload or a replay depends on it.
     pub is_in_use: bool,
 }
 

@@ -1,7 +1,7 @@
-//! From a snapshot to a complete checkpoint.
+//! Saves a checkpoint to the hosts' disks.
 //!
 //! ```text
-//! commit n ──► Save(share) to each writer ──► writer reports the shard ──► Copy to a second host
+//! commit n ──► Save(chunk) to each writer ──► writer reports the shard ──► Copy to a second host
 //! commit n+1 logs the digests of state n ──► they match, both copies reported ──► Complete
 //! ```
 
@@ -16,14 +16,15 @@ use super::{
 };
 use crate::run_state::{CatalogEntry, PlacedShard, Tier};
 
-/// Below this, a chunk costs more in files and messages than spreading it saves.
+/// The smallest chunk. A smaller one would cost more in files and messages than parallel writing
+/// saves.
 const CHUNK_BYTES_MIN: u64 = 256 << 10;
-/// A parameter with its two moments. It only has to be roughly right.
+/// The size of a float32 parameter with Adam's two moments. It only has to be roughly right.
 const BYTES_PER_PARAMETER: u64 = 12;
-/// A save is late at this multiple of the time that half of its shards took, plus the grace.
+/// A save is late after this multiple of the time that half of its shards took, plus `LATE_GRACE`.
 const LATE_FACTOR: u32 = 3;
 const LATE_GRACE: Duration = Duration::from_secs(2);
-/// The limit for a save of which not even half arrives, as a multiple of the grace.
+/// If not even half of its shards arrive, a save is late after this multiple of `LATE_GRACE`.
 const STUCK_GRACES: u32 = 30;
 
 enum Progress {
@@ -36,7 +37,8 @@ fn interval_of(cluster: &ClusterView, step: Step) -> Option<u64> {
     step.0.checked_div(cluster.spec.checkpoint_every_steps)
 }
 
-/// A bit that flipped between a host's vote and its snapshot shows here.
+/// Compares the shards with the logged digests. This catches a bit that flipped between a host's
+/// vote and its snapshot.
 fn check(shards: &[PlacedShard], logged: &[Digest]) -> Result<(), String> {
     for lane in shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank) {
         let rank = lane[0].shard.id.rank;
@@ -49,7 +51,7 @@ fn check(shards: &[PlacedShard], logged: &[Digest]) -> Result<(), String> {
 }
 
 impl CheckpointManager {
-    /// Begins a save of the present state if one is due and none is in the way.
+    /// Begins a save of the current state, if one is due and any earlier save is late.
     pub(super) fn begin_save(
         &mut self,
         now: Now,
@@ -65,8 +67,8 @@ impl CheckpointManager {
         }
         let is_listed = cluster.catalog.get(step).is_some() && !self.unavailable.contains(&step);
         let taken = is_listed || self.is_saving(step);
-        // A replay from far back passes steps whose digests the log has let go of. A save of one
-        // could never be checked, and would keep every later save waiting.
+        // A replay from far back passes steps whose digests the log no longer has. A save of such a
+        // step could never be checked, and would block every later save.
         let is_checkable = (cluster.digests)(step).or((cluster.digests)(step.previous())).is_some();
         if taken
             || !is_checkable
@@ -89,7 +91,8 @@ impl CheckpointManager {
         if self.saves.len() > 1 {
             let oldest = self.saves.remove(0);
             self.save_trouble = Some(format!("the save of step {} took too long", oldest.step));
-            // If every save is slow, one must in the end be left to finish.
+            // Each abandoned save doubles the grace time, so that one finishes even if all are
+            // slow.
             self.saves_overtaken += 1;
         }
         actions.extend(
@@ -105,7 +108,7 @@ impl CheckpointManager {
         self.saves.iter().any(|save| save.step == step) || self.proposals.is_completing(step)
     }
 
-    /// Saves fall on multiples of the interval. One that tore leaves the next step due.
+    /// A save is due at each multiple of the interval. If it fails, one is due at the next step.
     fn is_save_due(&self, cluster: &ClusterView) -> bool {
         let complete = cluster.catalog.iter().map(|checkpoint| checkpoint.step);
         let last = complete
@@ -114,7 +117,8 @@ impl CheckpointManager {
             .filter(|&step| step <= cluster.position)
             .max()
             .unwrap_or_default();
-        // Another run may clear away the checkpoint that this one began from.
+        // A run that starts from another run's checkpoint saves step 1, because the other run may
+        // remove that checkpoint.
         let first = cluster.spec.origin.as_ref().map(|_| Step(1));
         self.wanted
             .into_iter()
@@ -123,7 +127,8 @@ impl CheckpointManager {
             || interval_of(cluster, cluster.position) > interval_of(cluster, last)
     }
 
-    /// Cuts each slice among the hosts that have it, or names a lane that has nobody.
+    /// Divides each rank's state among the hosts that have it. The error is a rank that no host can
+    /// save.
     fn choose_writers(&self, now: Now, cluster: &ClusterView) -> Result<Vec<PendingShard>, Rank> {
         let mut lanes = vec![Vec::new(); cluster.spec.hosts_per_group as usize];
         for (host, view) in cluster.living() {
@@ -144,7 +149,7 @@ impl CheckpointManager {
                 lane.retain(is_sound);
             }
             let of = lane.len().min(chunks_max);
-            // When few are needed, different lanes and steps call on different groups.
+            // If only some hosts are needed, they are rotated by rank and step to spread the work.
             let turn = (cluster.position.0 as usize).wrapping_add(rank.index() * of);
             let first = turn.checked_rem(lane.len()).ok_or(rank)?;
             lane.rotate_left(first);
@@ -166,8 +171,8 @@ impl CheckpointManager {
                     self.save_trouble = Some(format!("the save of step {step} failed: {why}"));
                     self.retry_at = now + LATE_GRACE / 4;
                 }
-                // The step was saved before. Unless this save wrote the same files again, the
-                // earlier checkpoint gives way, now that there is one to replace it.
+                // The catalog already lists this step. If the listed checkpoint is unreadable, it
+                // is retired so that this save can take its place. Otherwise this save is dropped.
                 Progress::Complete(_) if let Some(listed) = cluster.catalog.get(step) => {
                     if !listed.in_store && !self.is_on_live_disks(cluster, listed) {
                         self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
@@ -189,7 +194,8 @@ impl CheckpointManager {
         let copying = self.copying();
         let (mut placed, mut awaited) = (Vec::new(), Vec::new());
         for piece in &mut save.pieces {
-            // A file of this name from a torn attempt may be replaced, so look each time.
+            // The writer may replace a file of this name from a failed attempt, so the shard is
+            // looked up each time.
             piece.shard = self.inventories.find(piece.writer, piece.id).or(piece.shard);
             let holders =
                 piece.shard.map_or(Vec::new(), |shard| self.inventories.holders(cluster, &shard));
@@ -205,7 +211,7 @@ impl CheckpointManager {
             } else if let Some(&copier) = copying.get(&shard) {
                 awaited.push(copier);
             } else if cluster.host(piece.writer).and_then(HostView::rank) != Some(piece.id.rank) {
-                // The copy could now go to the rank that the shard was written in.
+                // The second copy could now end up in the rank that the shard belongs to.
                 return Progress::Torn(format!("a host of {} left its rank", piece.id.rank));
             } else if !self.copy(now, cluster, separation, shard, &holders) {
                 self.save_trouble = Some(format!(
@@ -218,7 +224,8 @@ impl CheckpointManager {
             self.check_lateness(now, save, placed.len(), &awaited);
             let unwritten = save.pieces.iter().any(|piece| piece.shard.is_none());
             if save.late && unwritten && cluster.paused && save.step == cluster.position {
-                // No later step is coming to try again with.
+                // The run is paused, so no later step will replace this save. It is failed so that
+                // it is tried again.
                 self.saves_overtaken += 1;
                 return Progress::Torn("a host is too slow".into());
             }
@@ -246,7 +253,8 @@ impl CheckpointManager {
         }
     }
 
-    /// Slowness is judged against the other hosts, so that there is no timeout to tune.
+    /// Marks a save as late, and avoids the hosts that delay it. Hosts are compared with each
+    /// other, so there is no timeout to tune.
     fn check_lateness(&mut self, now: Now, save: &mut Save, safe_count: usize, awaited: &[HostId]) {
         let elapsed = now.saturating_sub(save.began);
         if save.half_took.is_none() && safe_count * 2 >= save.pieces.len() {
@@ -260,7 +268,8 @@ impl CheckpointManager {
         save.late = true;
         if save.half_took.is_some() {
             awaited.iter().for_each(|&host| self.inventories.quarantine(now, host));
-            // A copy can be made elsewhere; only a snapshot cannot be taken again.
+            // The slow copies are cancelled, so that other hosts make them. A slow snapshot cannot
+            // be moved to another host.
             self.jobs.cancel(
                 |_, job| matches!(job, Job::Copy(source) if source.shard.id.step == save.step),
             );

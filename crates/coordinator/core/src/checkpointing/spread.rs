@@ -1,4 +1,4 @@
-//! Where the two copies of a shard may be, and whose turn it is to take one.
+//! Chooses the hosts that keep the two copies of a shard.
 
 use std::collections::VecDeque;
 
@@ -6,8 +6,8 @@ use spareline_protocol::{HostId, Now};
 
 use super::{ClusterView, inventories::Inventories};
 
-/// How far apart this cluster can keep two copies. It goes by every host that ever joined, so
-/// that an outage delays a checkpoint and does not weaken it.
+/// Whether this cluster can keep two copies in different domains and ranks. Every host that ever
+/// joined counts, so an outage delays a checkpoint and does not weaken it.
 #[derive(Clone, Copy)]
 pub struct Separation {
     domains: bool,
@@ -22,7 +22,8 @@ impl Separation {
         }
     }
 
-    /// The hosts of a domain fail together, and a restore is needed just when those of a rank have.
+    /// Whether two hosts are far enough apart. The hosts of a domain fail together, and a restore
+    /// is needed exactly when all hosts of a rank have failed.
     fn is_between(self, cluster: &ClusterView, one: HostId, other: HostId) -> bool {
         let (Some(a), Some(b)) = (cluster.host(one), cluster.host(other)) else {
             return false;
@@ -31,7 +32,7 @@ impl Separation {
         one != other && !(self.domains && a.domain == b.domain) && !(self.ranks && same_rank)
     }
 
-    /// Those of `holders` that make a shard safe, if any do.
+    /// Two of `holders` that are far enough apart, if there are any.
     pub fn pair(self, cluster: &ClusterView, holders: &[HostId]) -> Option<Vec<HostId>> {
         #[cfg(feature = "sabotage")]
         if crate::sabotage::Safeguard::SecondCopy.is_removed() {
@@ -42,7 +43,7 @@ impl Separation {
     }
 }
 
-/// Hands out copies in turn, so that every disk gets about as many.
+/// Chooses hosts for second copies in turn, so that every disk gets about as many.
 #[derive(Default)]
 pub struct RoundRobin {
     queue: VecDeque<HostId>,
@@ -84,7 +85,8 @@ impl RoundRobin {
             }
         }
         let chosen = best.map(|(_, host)| host);
-        // Those who were merely too near keep their turn. The others would clog the front.
+        // Live, assigned hosts that were skipped keep their turn. The others go to the back, or
+        // every call would have to skip them again.
         for host in passed.into_iter().rev() {
             if Some(host) != chosen && cluster.is_alive(host) && is_assigned(host) {
                 self.queue.push_front(host);

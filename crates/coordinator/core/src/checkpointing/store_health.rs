@@ -6,15 +6,17 @@ use spareline_protocol::{HostId, Now, Outcome};
 
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 
-/// It may be one host that cannot reach the store, so for this long others are asked first.
+/// A host whose request failed is avoided for this long, because it may be the only one that cannot
+/// reach the store.
 const HOST_AVOIDED_FOR: Duration = Duration::from_secs(5);
 
-/// How the store has been answering.
+/// The recent failures of requests to the store.
 #[derive(Default)]
 pub struct StoreHealth {
     pub trouble: Option<String>,
     pub retry_at: Now,
-    /// Picks the host for the next attempt, since it may be one host that cannot reach the store.
+    /// Rotates the host that makes the next attempt, in case only some hosts cannot reach the
+    /// store.
     pub failure_count: usize,
     failed_at: BTreeMap<HostId, Now>,
 }

@@ -1,4 +1,4 @@
-//! Feeding the store from the disks, one checkpoint at a time.
+//! Uploads checkpoints from the hosts' disks to the store, one checkpoint at a time.
 
 use std::collections::BTreeSet;
 
@@ -100,7 +100,8 @@ impl CheckpointManager {
         }
     }
 
-    /// An operator cannot give up the checkpoints of a store that is working.
+    /// Refuses `forget-store` unless the store is failing, so that an operator cannot give up
+    /// checkpoints that still exist.
     pub fn may_forget_store(&self) -> Result<(), Refusal> {
         self.store.trouble.as_ref().map(drop).ok_or_else(|| {
             Refusal::new(
@@ -119,7 +120,8 @@ impl CheckpointManager {
     pub(super) fn on_published(&mut self, now: Now, step: Step, outcome: &Outcome) {
         match outcome {
             Outcome::Done => self.proposals.add(CatalogEntry::Durable { step }),
-            // The store has lost a shard since. Those that it still has are not sent twice.
+            // The store lacks a shard that was uploaded, so the upload starts again. Shards that
+            // the store still has are not sent twice.
             Outcome::Damaged(why) => {
                 self.store.retry_at = now + RETRY_AFTER * 10;
                 self.report(now, format!("{why}; do all hosts see the same store?"));

@@ -48,7 +48,8 @@ use crate::{
 const WAKE_GAP_MIN: Duration = Duration::from_millis(15);
 const WAKE_GAP_PER_HOST: Duration = Duration::from_micros(2);
 const WALKS_PUT_OFF_MAX: u32 = 8;
-/// A new leader gives the hosts this long each, beyond its heartbeat timeout, to introduce themselves.
+/// A new leader gives the hosts this long each, beyond its heartbeat timeout, to introduce
+/// themselves.
 const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
 /// A wake that comes later than this means that the leader itself stood still.
 const OVERSLEPT_MIN: Duration = Duration::from_millis(50);
@@ -66,6 +67,8 @@ pub(crate) enum Action {
     Answer(CommandId, Result<(), Refusal>),
 }
 
+/// The state of the coordinator that leads. None of it is replicated: a new leader rebuilds it from
+/// the run state and from the hosts' reports.
 pub struct Leader {
     sessions: Sessions,
     lobby: BTreeMap<Incarnation, Applicant>,
@@ -141,10 +144,12 @@ impl Leader {
         }
     }
 
+    /// The run state and the hosts' sessions at this time on the coordinator's clock.
     pub fn view<'a>(&'a self, now: Now, run_state: &'a RunState) -> View<'a> {
         self.sessions.view(now.saturating_sub(self.overslept), run_state)
     }
 
+    /// The part of the leader that saves and restores checkpoints.
     pub fn checkpoint_manager(&self) -> &CheckpointManager {
         &self.checkpoint_manager
     }

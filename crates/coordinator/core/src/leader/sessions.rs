@@ -25,6 +25,7 @@ pub(super) struct Applicant {
     pub since: Now,
 }
 
+/// What the leader knows about one host's current process.
 #[derive(Debug, Default)]
 pub struct Session {
     pub(super) link: Option<LinkId>,
@@ -34,6 +35,7 @@ pub struct Session {
     pub(super) heard_at: Now,
     /// Its own connection closed, which nearly always means that the process died.
     pub(super) closed: bool,
+    /// The host's latest report.
     pub report: Report,
     /// When it last connected, was assigned, or was told to restore a checkpoint.
     pub(super) watched_since: Now,
@@ -54,12 +56,16 @@ pub struct Session {
     pub(super) told_rendezvous: Option<u64>,
 }
 
+/// Whether the leader is hearing from a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presence {
+    /// The host has a session, and its heartbeats arrive.
     Alive,
     /// Not yet heard by a leader that has only just taken office.
     Awaited,
+    /// No heartbeat has arrived within the heartbeat timeout.
     Silent,
+    /// The host's own connection has closed, so its process has most likely died.
     Closed,
 }
 
@@ -69,6 +75,7 @@ impl Session {
         Self { since, heard_at, watched_since, hearing_at, staying_at, ..Self::default() }
     }
 
+    /// The time since the host's last heartbeat.
     pub fn silent_for(&self, now: Now) -> Duration {
         now.saturating_sub(self.heard_at)
     }
@@ -104,7 +111,9 @@ impl IndexMut<HostId> for Sessions {
 /// The log and the sessions side by side, at one instant. Every judgement is made from this.
 #[derive(Clone, Copy)]
 pub struct View<'a> {
+    /// The leader's time, which leaves out its own stalls.
     pub now: Now,
+    /// The state after the last applied entry.
     pub run_state: &'a RunState,
     sessions: &'a Sessions,
     /// How long a silence must last to count.
@@ -112,6 +121,7 @@ pub struct View<'a> {
 }
 
 impl<'a> View<'a> {
+    /// What the leader knows about the host's process.
     pub fn session(&self, host: HostId) -> &'a Session {
         &self.sessions[host]
     }
@@ -204,6 +214,7 @@ impl<'a> View<'a> {
         self.run_state.assignments().members(group).iter().all(|host| host.is_some_and(&test))
     }
 
+    /// Whether the leader is hearing from the host.
     pub fn presence(&self, host: HostId) -> Presence {
         let session = self.session(host);
         if session.closed {
@@ -217,6 +228,7 @@ impl<'a> View<'a> {
         }
     }
 
+    /// Whether the host has a session, and its heartbeats arrive.
     pub fn is_alive(&self, host: HostId) -> bool {
         self.presence(host) == Presence::Alive
     }
@@ -239,11 +251,13 @@ impl<'a> View<'a> {
             && self.copy(host).is_some()
     }
 
+    /// Whether the host has its slot's state after the run's latest step.
     pub fn is_current(&self, host: HostId) -> bool {
         self.assigned_holding(host).is_some_and(|holding| holding.step == self.run_state.position())
     }
 
-    /// A host's own placement hint counts only once the others have had time to say that they have it too.
+    /// A host's own placement hint counts only once the others have had time to say that they have
+    /// it too.
     pub(super) fn is_leaving(&self, host: HostId) -> bool {
         let session = self.session(host);
         let is_settled = || self.now > session.staying_at + self.run_state.spec().heartbeat() * 3;
@@ -286,6 +300,7 @@ impl<'a> View<'a> {
         self.absent_groups().filter(move |&it| self.is_every_rank(it, |h| self.is_able(h, it)))
     }
 
+    /// Whether every rank of the group could compute the next step now, and none is in quarantine.
     pub fn is_group_ready(&self, group: GroupId) -> bool {
         self.is_every_rank(group, |host| self.is_ready(host, group))
     }

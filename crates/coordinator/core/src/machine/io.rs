@@ -6,9 +6,11 @@ use spareline_protocol::{Command, Down, HostId, LogId, Refusal, RunId, RunSpec, 
 pub use crate::leader::{CommandId, LinkId};
 use crate::run_state::Change;
 
+/// The settings of one coordinator.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Begins the log. After that the log's own spec counts, but for [`RunSpec::amended`].
+    /// The spec of a new run. Once the log has begun, only the keys of [`RunSpec::amended`] are
+    /// taken from it.
     pub spec: RunSpec,
     /// Where hosts can reach the coordinators, in the order of their indices.
     pub addresses: Vec<String>,
@@ -18,26 +20,32 @@ pub struct Config {
     pub snapshot_every_entries: u64,
 }
 
-/// From one coordinator to another.
+/// A message from one coordinator to another.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub enum ReplicaMessage {
+    /// A message of Raft or of the rejoin gate.
     Consensus(Message),
     /// This many connections have told the sender that they hear no leader.
     Leaderless(u32),
 }
 
-/// Events only gather facts. Decisions are made on `Wake`, so a runtime that hands over all the
-/// events that are waiting before it wakes the coordinator never acts on stale ones.
+/// An input to a coordinator.
+///
+/// Decisions are made only on `Wake`, and the other events record facts. A runtime should pass
+/// every waiting event first, so that no decision rests on stale facts.
 #[derive(Debug)]
 pub enum Event {
     /// The time that [`Coordinator::wake_at`](super::Coordinator::wake_at) named has come.
     Wake,
-    /// A link is known from its first message, which is a testimony.
+    /// A message from a host or a relay. The first on each connection is [`Up::LastSeen`].
     Up(LinkId, Up),
+    /// The connection of a host or a relay has closed.
     LinkClosed(LinkId),
+    /// A message from the coordinator with this index.
     FromReplica(usize, ReplicaMessage),
     /// The connection to another coordinator has closed.
     ReplicaHungUp(usize),
+    /// An operator's command, which [`Effect::Answer`] will answer.
     Command(CommandId, Command),
     /// A replaced coordinator has a new address.
     Addresses(Vec<String>),
@@ -45,32 +53,43 @@ pub enum Event {
     HandOver,
     /// An operator begins this run. Ask [`may_init`](spareline_consensus::Replica::may_init) first.
     Init(RunId),
-    /// The store shows that an entry was committed. A log that lacks it is not led from.
+    /// A manifest in the store proves that an entry was committed. A coordinator whose log lacks it
+    /// does not lead.
     CommitEvidence(CommitEvidence),
     /// An operator accepts that the log may have lost its end.
     AcceptLoss,
 }
 
-/// To be carried out in order.
+/// An output of a coordinator. The runtime must carry effects out in order.
 #[derive(Debug)]
 pub enum Effect {
-    /// Must be on disk before any later effect.
+    /// Write this to the disk, and sync it before carrying out any later effect.
     Persist(Write),
+    /// Send a message to the coordinator with this index.
     ToReplica(usize, ReplicaMessage),
+    /// Send a message to one host or relay.
     Down(LinkId, Down),
-    /// The same message on every link that has sent a testimony.
+    /// Send a message on every connection that has sent [`Up::LastSeen`].
     Broadcast(Down),
-    /// Comes before any host is told. Entries that are applied again after a restart repeat it.
+    /// Record a change of the run state. This comes before any host is told of it, and is repeated
+    /// when the entry is applied again after a restart.
     Changed {
+        /// The entry that caused the change.
         log_id: LogId,
+        /// The leader's wall clock when it proposed the entry.
         unix_ms: u64,
+        /// What changed.
         change: Change,
     },
-    /// A vote from outside the round was refused.
+    /// Record that a vote from a host outside the round was refused.
     Rejected {
+        /// The last entry that had been applied.
         log_id: LogId,
+        /// The host that voted.
         from: HostId,
+        /// The step that it voted for.
         step: Step,
+        /// The reason, for the history.
         why: &'static str,
     },
     /// The command is in the log, or was refused. Each command is answered once.

@@ -1,4 +1,5 @@
-//! The hosts' connections to this coordinator: who is behind each, and who hears no leader.
+//! The hosts' connections to this coordinator: which host has each one, and which hosts hear no
+//! leader.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -6,9 +7,10 @@ use spareline_protocol::Now;
 
 use super::LinkId;
 
-/// A host that is still leaderless says so again sooner than this.
+/// How long a host's report that it hears no leader counts. The host repeats it sooner than this.
 const LEADERLESS_LASTS: Duration = Duration::from_secs(1);
-/// Longer than an election.
+/// How long a closed connection is remembered. This is longer than an election, so that a new
+/// leader learns of it.
 const HANG_UP_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
@@ -40,7 +42,8 @@ impl HostLinks {
         Some(name)
     }
 
-    /// The hosts that a leader which fails now may not have seen off.
+    /// The hosts whose connections closed recently. The previous leader may not have evicted them
+    /// yet.
     pub fn hung_up(&self) -> impl Iterator<Item = &str> {
         self.hung_up.keys().map(String::as_str)
     }

@@ -1,4 +1,5 @@
-//! One coordinator: a replica of the log, the run state that it yields and, in office, the leader.
+//! One coordinator as a state machine: a Raft replica, the run state that results from its log and,
+//! while it leads, the [`Leader`].
 
 #[cfg(test)]
 mod clock_tests;
@@ -23,12 +24,12 @@ use crate::{
     run_state::{Change, Entry, RunState},
 };
 
-/// How often the leader is told of hosts that cannot hear it.
+/// How often a follower tells the leader about the hosts that hear no leader.
 const LEADERLESS_CHECK_GAP: Duration = Duration::from_millis(100);
-/// A new leader gets this long to reach the hosts before their complaints count against it.
+/// A new leader gets this long to reach the hosts, before their complaints can make it hand over.
 const NEW_LEADER_GRACE: Duration = Duration::from_millis(1500);
 
-/// An entry as the log holds it.
+/// An entry with its timestamp, as the Raft log stores it.
 #[derive(Serialize, Deserialize)]
 pub struct StampedEntry {
     /// The leader's wall clock, for display. No decision reads it.
@@ -36,7 +37,7 @@ pub struct StampedEntry {
     entry: Entry,
 }
 
-/// All that the log's entries add up to. A snapshot holds it.
+/// The result of applying the log. A Raft snapshot holds this.
 #[derive(Default, Serialize, Deserialize)]
 pub struct ReplicatedState {
     /// `None` until the log's first entry.
@@ -50,10 +51,12 @@ pub struct ReplicatedState {
 struct Leadership {
     term: u64,
     since: Now,
-    /// `None` while the entry that begins or amends the run is on its way.
+    /// `None` until the entry that begins or amends the run has been applied.
     leader: Option<Leader>,
 }
 
+/// Every decision of one coordinator. A runtime passes [`Event`]s to [`Self::handle`], and carries
+/// out the [`Effect`]s that it returns.
 pub struct Coordinator {
     config: Config,
     replica: Replica,
@@ -69,7 +72,8 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// The first wake reads the replica's log into the run state.
+    /// A coordinator that has applied nothing yet. The first [`Event::Wake`] applies the replica's
+    /// committed entries.
     pub fn new(config: Config, replica: Replica) -> Self {
         Self {
             config,
@@ -84,23 +88,28 @@ impl Coordinator {
         }
     }
 
+    /// This coordinator's Raft replica.
     pub fn replica(&self) -> &Replica {
         &self.replica
     }
 
+    /// The run state, or `None` until the log's first entry has been applied.
     pub fn run_state(&self) -> Option<&RunState> {
         self.state.run_state.as_ref()
     }
 
+    /// The leader's state, if this coordinator leads.
     pub fn leader(&self) -> Option<&Leader> {
         self.leadership.as_ref()?.leader.as_ref()
     }
 
+    /// When the runtime must next pass [`Event::Wake`].
     pub fn wake_at(&self) -> Now {
         let own = self.replica.wake_at().min(self.leaderless_check_at);
         self.leader().map_or(own, |leader| own.min(leader.wake_at()))
     }
 
+    /// Takes one event, and returns the effects to carry out, in order.
     pub fn handle(&mut self, now: Now, event: Event) -> Vec<Effect> {
         if let Some((leader, _)) = self.leading() {
             leader.note_time(now);
@@ -151,7 +160,7 @@ impl Coordinator {
     }
 
     fn wake(&mut self, now: Now) {
-        // A replica that has just started has its log to hand out first.
+        // A replica that has just started must first emit the committed entries on its disk.
         self.settle(now);
         if now >= self.leaderless_check_at {
             self.leaderless_check_at = now + LEADERLESS_CHECK_GAP;
@@ -193,7 +202,8 @@ impl Coordinator {
             Up::Requests(requests) => {
                 for (from, request) in requests {
                     if let Request::Hello(hello) = &request {
-                        // A host behind a relay testifies only here.
+                        // A host behind a relay sends no `Up::LastSeen` of its own, so its hello is
+                        // checked instead.
                         self.note_last_seen(now, &hello.last_seen);
                         if self.has_lost_state(hello) {
                             let refusal = Notice::Refused(lost_state(hello));
@@ -216,14 +226,15 @@ impl Coordinator {
         }
     }
 
-    /// If the host knows of a commit that our log lacks, this coordinator has stopped leading by the
-    /// time this returns, so that it never welcomes the host to a shorter log.
+    /// If the host knows of a commit that our log lacks, this coordinator has stopped leading by
+    /// the time this returns, so that it never welcomes the host to a shorter log.
     fn note_last_seen(&mut self, now: Now, last_seen: &LastSeen) {
         let LastSeen { ref name, run: Some(run), log_id } = *last_seen else { return };
         self.note_commit(now, run, log_id, || format!("host {name}"));
     }
 
-    /// An inventory names no run, so it counts only from a process that this run has admitted.
+    /// An inventory does not name its run, so it counts only if it comes from a process that this
+    /// run has admitted.
     fn note_store_log_ids(&mut self, now: Now, from: Incarnation, log_ids: &[LogId]) {
         let run_state = self
             .run_state()
@@ -247,8 +258,8 @@ impl Coordinator {
         }
     }
 
-    /// Whether the host's process has acted on entries that an operator has since given up. A process
-    /// that has just started brings its model, and has no state that could be wrong.
+    /// Whether the host's process has acted on entries that an operator has since given up. A hello
+    /// with a model comes from a new process, which has no state that could be wrong.
     fn has_lost_state(&self, hello: &Hello) -> bool {
         self.leader().is_some()
             && hello.model.is_none()
@@ -256,8 +267,8 @@ impl Coordinator {
             && !self.replica.holds(hello.last_seen.log_id)
     }
 
-    /// A leader that has its peers but not the hosts would fence healthy groups. It makes way for
-    /// a follower that those hosts do reach.
+    /// Hands over to a follower if many hosts reach that follower but hear no leader. A leader that
+    /// is cut off from the hosts, but not from its followers, would otherwise evict healthy groups.
     fn on_leaderless(&mut self, now: Now, follower: usize, count: u32) {
         let is_settled = self
             .leadership
@@ -265,7 +276,7 @@ impl Coordinator {
             .is_some_and(|leadership| now > leadership.since + NEW_LEADER_GRACE);
         let is_receiving =
             self.leading().is_some_and(|(leader, run_state)| leader.is_receiving(run_state));
-        // One host is not worth a change of leader, unless the run stands still without it.
+        // A single host justifies a change of leader only if the run is stalled.
         let is_stalled =
             self.leading().is_some_and(|(leader, run_state)| leader.is_stalled(run_state));
         let is_many = count as usize * 4 > self.links.count() && (count > 1 || is_stalled);
@@ -274,7 +285,8 @@ impl Coordinator {
         }
     }
 
-    /// Runs the leader's actions and the replica's outputs, which beget each other, to their end.
+    /// Processes the leader's actions and the replica's outputs until neither has any left. Each
+    /// can cause more of the other.
     fn settle(&mut self, now: Now) {
         loop {
             self.act(now);
@@ -316,7 +328,7 @@ impl Coordinator {
         let unix_ms = self.config.started_unix_ms + now.as_millis() as u64;
         let data =
             postcard::to_stdvec(&StampedEntry { unix_ms, entry }).expect("entries always encode");
-        // If this is declined, the news that the office is lost is on its way.
+        // If the replica declines, it has stopped leading, and `Output::Following` comes next.
         let _ = self.replica.propose(data);
     }
 
@@ -348,14 +360,15 @@ impl Coordinator {
         }
     }
 
-    /// What the log must hold before this coordinator leads.
+    /// The entry that must be applied before this coordinator acts as the leader, if there is one.
     fn opening_entry(&self) -> Option<Entry> {
         let run = self.replica.run().expect("a replica passes the gate only with a run");
         let spec = self.config.spec.clone();
         let Some(run_state) = &self.state.run_state else {
             return Some(Entry::Begin { run, spec });
         };
-        // A process that was already running at the last change has the old configuration.
+        // Only a process that started after the spec was last set may amend it. Any other still has
+        // the old configuration.
         let is_newer = self.has_started_after(self.state.specified_index);
         (is_newer && run_state.spec().amended(&spec) != *run_state.spec())
             .then_some(Entry::Amend(spec))
@@ -418,7 +431,7 @@ impl Coordinator {
     }
 }
 
-/// The one refusal that is worth trying again elsewhere.
+/// The refusal that tells a client to ask another coordinator.
 fn not_leading() -> Refusal {
     Refusal::new("this coordinator is not the leader", "try again in a moment")
         .of_kind(RefusalKind::NotLeader)

@@ -1,4 +1,4 @@
-//! Reading the floor: blocks, their homes, and what each group lacks.
+//! Queries on a [`Layout`]: its blocks, their home domains, and the open slots of each group.
 
 use std::cmp::Reverse;
 
@@ -10,7 +10,7 @@ use super::{Health, Layout, Move, Occupant};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Block {
     pub group: GroupId,
-    /// Blocks at one position hold the same ranks.
+    /// The block's index within its group. Blocks with the same position hold the same ranks.
     pub position: u32,
 }
 
@@ -25,7 +25,8 @@ pub(super) struct Opening {
 pub(super) struct Broken {
     pub group: GroupId,
     pub open: usize,
-    /// It has a doubtful occupant: it may need more than it seems to, and nobody may leave it.
+    /// Whether an occupant is suspect. The group may then need more hosts than `open`, and none of
+    /// its hosts is moved away.
     pub unsettled: bool,
 }
 
@@ -105,7 +106,7 @@ impl Layout<'_> {
     }
 }
 
-/// Offers each open slot to `find`, and keeps those for which it has no host.
+/// Fills each open slot for which `find` returns a host, and leaves the others in `open`.
 pub(super) fn assign(
     open: &mut Vec<Opening>,
     moves: &mut Vec<Move>,

@@ -1,4 +1,4 @@
-//! Completing groups when a host of any domain may take any slot.
+//! Completes groups when a host of any domain may take any slot.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ pub(super) fn fill(layout: &Layout, broken: Vec<Broken>) -> Vec<Move> {
     let hosts = layout.spares.len() + settled.iter().map(|group| ranks - group.open).sum::<usize>();
     let (chosen, given_up) = settled.split_at(settled.len().min(hosts / ranks));
 
-    // Spares go to a group that is in doubt only once no other group can use them.
+    // A group with a suspect host gets only the spares that no other group can use.
     let needed: usize = chosen.iter().map(|group| group.open).sum();
     let mut surplus = layout.spares.len().saturating_sub(needed);
     let affordable = unsettled.iter().take_while(|group| {
@@ -34,7 +34,8 @@ pub(super) fn fill(layout: &Layout, broken: Vec<Broken>) -> Vec<Move> {
         endangered.take(&slot.rank)?;
         salvage.take(slot.rank).or_else(|| pool.take_holder(slot.rank, None))
     });
-    // Every slot tries its own domain before any borrows, or one loan would force the next.
+    // Every slot tries its own domain before any slot borrows. Otherwise a borrowed spare could be
+    // missed in its own domain, which would then have to borrow too.
     assign(&mut open, &mut moves, |open| pool.take_holder(open.slot.rank, Some(open.home?)));
     assign(&mut open, &mut moves, |open| pool.take_from(open.home?));
     assign(&mut open, &mut moves, |open| pool.take_holder(open.slot.rank, None));
@@ -46,7 +47,8 @@ pub(super) fn fill(layout: &Layout, broken: Vec<Broken>) -> Vec<Move> {
     moves
 }
 
-/// Borrows spares. A block that has lost all its hosts is kept to as few domains as it can be.
+/// Borrows spares from other domains. A block that has lost all its hosts is refilled from as few
+/// domains as possible.
 fn take_loans(layout: &Layout, pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Move>) {
     let mut last_loan = None;
     assign(open, moves, |open| {
@@ -61,15 +63,15 @@ fn take_loans(layout: &Layout, pool: &mut Pool, open: &mut Vec<Opening>, moves: 
     });
 }
 
-/// The lanes whose state may live only in spares and in the groups that are given up. One such
-/// host must be assigned in its own lane before the others are free to change rank.
+/// The lanes whose state may exist only on spares and in the groups that are given up. One host
+/// with that state must get a slot of its own rank before the others may change rank.
 fn endangered_lanes(layout: &Layout, given_up: &[Broken]) -> BTreeSet<Rank> {
     let given_up: GroupSet = given_up.iter().map(|group| group.group).collect();
     let stays = |slot| layout.healthy(slot).is_some() && !given_up.contains(slot.group);
     layout.spec.ranks().filter(|&rank| !layout.spec.lane(rank).any(stays)).collect()
 }
 
-/// The sound hosts of the groups that cannot be completed, by rank.
+/// The healthy hosts of the groups that cannot be completed, by rank.
 struct Salvage {
     /// The most broken group is last, so that it is used up before the next is touched.
     lanes: Vec<Vec<HostId>>,

@@ -1,4 +1,4 @@
-//! Assigning hosts as they arrive, before the first step.
+//! Assigns hosts as they arrive, before the first step.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,7 +32,8 @@ pub(super) fn fill(layout: &Layout, broken: &[Broken]) -> Vec<Move> {
     moves
 }
 
-/// Assigns the hosts that asked for an open slot, and pools those that will take any.
+/// Assigns the hosts that asked for an open slot, and returns a pool of those that will take any
+/// slot.
 fn grant_hints(layout: &Layout) -> (Vec<Move>, Pool) {
     let mut spares: Vec<_> = layout.spares.iter().collect();
     spares.sort_by_key(|spare| (spare.failure_count, spare.host));
@@ -55,7 +56,7 @@ fn grant_hints(layout: &Layout) -> (Vec<Move>, Pool) {
 /// Chooses a domain for each of up to `wanted` blocks.
 ///
 /// Domains get blocks in turn, so that each keeps some spares. The result is sorted, so that a
-/// domain with several blocks has them in few groups, and its loss costs few.
+/// domain's blocks are in as few groups as possible and its loss takes out few groups.
 fn choose_domains(layout: &Layout, pool: &Pool, wanted: usize) -> Vec<DomainId> {
     let mut assigned = BTreeMap::<DomainId, usize>::new();
     for occupant in layout.assigned_slots.iter().flatten() {

@@ -2,50 +2,64 @@
 
 use spareline_protocol::{DomainId, GroupSet, HostId, PlacementHint, Rank, RunSpec, Slot};
 
-/// The hosts of a run as placement sees them.
+/// The slots and the spares of a run, from which placement decides its moves.
 pub struct Layout<'a> {
+    /// The run's shape and its rule for borrowing spares.
     pub spec: &'a RunSpec,
-    /// By [`RunSpec::slot_index`].
+    /// The occupant of each slot, by [`RunSpec::slot_index`].
     pub assigned_slots: Vec<Option<Occupant>>,
     /// Live hosts without a slot that may be given one.
     pub spares: Vec<Spare>,
-    /// Groups among the participants. Their hosts stay where they are.
+    /// The participating groups, whose hosts are never moved.
     pub training: GroupSet,
-    /// The run is still gathering its hosts for the first time: placement hints count, and a vacant slot
-    /// waits for a host of its own domain instead of borrowing.
+    /// Whether the run is still waiting for its first hosts. Placement hints then count, and a
+    /// vacant slot waits for a host of its own domain instead of borrowing one.
     pub starting_up: bool,
 }
 
+/// The host that holds a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Occupant {
+    /// Which host this is.
     pub host: HostId,
+    /// The host's failure domain.
     pub domain: DomainId,
+    /// Whether the host should be replaced.
     pub health: Health,
 }
 
+/// Whether a slot's occupant should be replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
+    /// The host works. It may be moved if its group cannot be completed.
     Healthy,
-    /// It may yet come back: neither replace it nor move it.
+    /// The host may yet come back, so it is neither replaced nor moved.
     Suspect,
-    /// Replace it if possible.
+    /// The host is replaced if that completes its group.
     Failed,
 }
 
+/// A live host without a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Spare {
+    /// Which host this is.
     pub host: HostId,
+    /// The host's failure domain.
     pub domain: DomainId,
+    /// Where the host asked to start.
     pub placement_hint: PlacementHint,
-    /// The rank whose current state it holds already.
+    /// The rank whose current state the host already has. It needs no resync in that rank.
     pub holds: Option<Rank>,
-    /// How often it has failed lately.
+    /// How often the host has been blamed recently.
     pub failure_count: u32,
 }
 
-/// Puts a host in a slot. Its former slot falls vacant, and the slot's holder becomes a spare.
+/// Puts a host in a slot. The host's former slot becomes vacant, and the slot's former holder
+/// becomes a spare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Move {
+    /// The host that moves.
     pub host: HostId,
+    /// The slot that it takes.
     pub slot: Slot,
 }

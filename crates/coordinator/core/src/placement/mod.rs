@@ -1,12 +1,11 @@
-//! Which host takes which slot.
+//! Decides which host takes which slot.
 //!
-//! A *block* is `hosts_per_domain` consecutive ranks of a group, which normally share a domain.
-//! A slot is *open* if it is vacant or its occupant has failed, and a group is *broken* if it is
-//! that is not participating and has an open slot.
+//! A *block* is `hosts_per_domain` consecutive ranks of a group, which normally share a domain. A
+//! slot is *open* if it is vacant or its occupant has failed. A group is *broken* if it is not
+//! participating and has an open slot.
 //!
-//! Once the run has gathered, hosts move only to leave a group without an open slot, and never out
-//! of such a group. So every move is paid for by one more whole group, and none can be undone
-//! without a new fault.
+//! After start-up, a host is moved only to complete a broken group, and never out of a complete
+//! one. Every set of moves therefore gains a whole group, and only a new fault can undo it.
 
 mod blocks;
 mod borrow;
@@ -25,7 +24,8 @@ use self::pool::Pool;
 impl Layout<'_> {
     /// The moves that complete as many groups as possible, to be made in order.
     ///
-    /// Spares that could not complete a group stay idle, ready for a fault that they can mend.
+    /// Spares that could not complete a group stay idle, so that they are available for the next
+    /// fault.
     pub fn fill(&self) -> Vec<Move> {
         let broken = self.broken_groups();
         if broken.is_empty() {
@@ -39,7 +39,7 @@ impl Layout<'_> {
         }
     }
 
-    /// The spare that is best placed to relieve the holder of a slot.
+    /// The best spare to take over a slot from its current holder.
     pub fn replacement(&self, slot: Slot) -> Option<HostId> {
         if !self.spec.has_slot(slot) {
             return None;

@@ -12,7 +12,8 @@ use super::Spare;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Candidate {
     pub domain: DomainId,
-    /// It has a slot in a broken block, and would give up its state by taking another rank.
+    /// Whether the host has a slot in a broken block, and would lose its state by taking another
+    /// rank.
     pub assigned: bool,
     pub failure_count: u32,
     pub holds: Option<Rank>,
@@ -28,12 +29,13 @@ impl From<&Spare> for Candidate {
 /// One domain's part of the pool.
 struct DomainPool {
     domain: DomainId,
-    /// Indices of its candidates. The first is not taken yet.
+    /// The indices of the domain's candidates. The first one has not been taken yet.
     range: Range<usize>,
     left: usize,
 }
 
-/// How gladly a domain pool lends: by its best host's strikes, then by how many hosts it has left.
+/// Ranks a domain as a lender: first by the failure count of its best host, then by how many hosts
+/// it has left.
 type Offer = (Reverse<u32>, usize, Reverse<usize>);
 
 pub(super) struct Pool {
@@ -41,7 +43,8 @@ pub(super) struct Pool {
     taken: Vec<bool>,
     domain_pools: Vec<DomainPool>,
     holders: BTreeMap<Rank, Vec<usize>>,
-    /// Built at the first loan. An entry may be stale, but never understates its domain pool.
+    /// Built when the first host is borrowed. An entry may be stale, but never ranks its domain too
+    /// low.
     offers: Option<BinaryHeap<Offer>>,
 }
 
@@ -111,7 +114,7 @@ impl Pool {
         Some(self.take(best))
     }
 
-    /// Takes a host from the domain that can best afford to lend one.
+    /// Takes a host from the domain that ranks highest as a lender.
     pub fn take_borrowed(&mut self) -> Option<(HostId, DomainId)> {
         let mut offers = self.offers.take().unwrap_or_else(|| {
             (0..self.domain_pools.len()).filter_map(|domain_pool| self.offer(domain_pool)).collect()
@@ -142,7 +145,8 @@ impl Pool {
     fn take(&mut self, index: usize) -> HostId {
         let Candidate { host, domain, .. } = self.candidates[index];
         self.taken[index] = true;
-        let domain_pool = self.domain_pool(domain).expect("every candidate is on a domain pool");
+        let domain_pool =
+            self.domain_pool(domain).expect("every candidate belongs to a domain's pool");
         let domain_pool = &mut self.domain_pools[domain_pool];
         domain_pool.left -= 1;
         while !domain_pool.range.is_empty() && self.taken[domain_pool.range.start] {

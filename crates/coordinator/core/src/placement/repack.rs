@@ -1,7 +1,7 @@
-//! Completing groups when a block must stay within one domain.
+//! Completes groups when a block must stay within one domain.
 //!
-//! A group is mended with its own domains' spares if it can be. The groups that remain are then
-//! treated as a heap of blocks, from which as many whole groups are built as possible:
+//! A group is completed with the spares of its own domains if there are enough. The blocks of the
+//! remaining broken groups are then recombined into as many whole groups as possible:
 //!
 //! ```text
 //! g0  [ok] [broken]        g0  [ok] [ok, from g1]
@@ -75,7 +75,9 @@ fn repack(layout: &Layout, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move>
     let (chosen, given_up) = groups.split_at(groups.len().min(supply / layout.blocks_per_group()));
     let (mut gaps, mut salvage) = (blocks(chosen, false), blocks(given_up, true));
 
-    // From the cheapest to the dearest: most hosts stay, all keep their state, all resync.
+    // Each gap is filled in the cheapest way that works: from its home domain, so that most hosts
+    // stay; with a whole block of the same ranks, which keep their state; or with hosts that all
+    // resync.
     let (mut rebuilt, mut moves) = (Vec::new(), Vec::new());
     gaps.retain(|&gap| {
         let home = layout.home(gap).filter(|&home| claim(&mut capacity, home));
@@ -131,8 +133,8 @@ fn rebuild(layout: &Layout, blocks: &[(Block, DomainId)], pool: &mut Pool, moves
     assign_from_home(pool, &mut open, moves);
 }
 
-/// Whether each lane keeps a host that it has now. Waiting for a repair beats forcing a restore,
-/// unless a restore is due anyway.
+/// Whether each lane keeps one of its healthy hosts. Otherwise the moves would force a restore, and
+/// it is better to wait for a repair, unless a restore is needed anyway.
 fn keeps_every_lane(layout: &Layout, moves: &[Move]) -> bool {
     let spec = layout.spec;
     let new_rank: BTreeMap<_, _> = moves.iter().map(|to| (to.host, to.slot.rank)).collect();

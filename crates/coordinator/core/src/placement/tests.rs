@@ -1,9 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use spareline_protocol::GroupId;
-
-use spareline_protocol::{DomainId, GroupSet, PlacementHint, Rank, RunSpec};
+use spareline_protocol::{DomainId, GroupId, GroupSet, PlacementHint, Rank, RunSpec};
 
 use super::*;
 

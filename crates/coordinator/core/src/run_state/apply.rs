@@ -10,12 +10,14 @@ use super::{
 };
 use crate::placement::Move;
 
-/// A host that has missed more steps than this resyncs.
+/// How many step records are kept for hosts that reconnect. A host that has missed more must
+/// resync.
 const RECENT_STEPS_MAX: usize = 64;
 const FAULTS_KEPT_MAX: usize = 256;
 
 impl RunState {
-    /// Applies the next entry of the log. One that was overtaken by another changes nothing.
+    /// Applies the next entry of the log, and returns its consequences. An entry that an earlier
+    /// one has made stale, such as a commit for an old generation, changes nothing.
     pub fn apply(&mut self, log_id: LogId, entry: Entry) -> Vec<Change> {
         assert!(log_id.index > self.log_id.index, "entries are applied once, in order");
         self.log_id = log_id;
@@ -41,7 +43,9 @@ impl RunState {
                 self.loading = false;
                 self.set_participants(self.participants.clone(), true, out);
             }
-            // A change of slot, or the first host of a second domain, can overtake the entry.
+            // The checkpoint is refused if two copies of a shard are no longer apart. A host may
+            // have changed its slot, or a second domain may have joined, since the entry was
+            // proposed.
             Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
             Entry::ForgetStore => self.catalog.forget_store(log_id),
             Entry::Catalog(entry) => {
@@ -80,7 +84,7 @@ impl RunState {
         changes
     }
 
-    /// The rule behind the first promise: only the round in flight can commit.
+    /// Only the round in flight can commit. This is what makes every step commit exactly once.
     fn may_commit(&self, vote_result: &VoteResult) -> bool {
         vote_result.generation == self.generation
             && vote_result.step == self.position.next()
@@ -102,7 +106,8 @@ impl RunState {
 
     fn apply_commit(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
         if self.contradicts(&vote_result) {
-            // Whatever was logged or saved from here on describes a state that is no more.
+            // The replay has diverged, so the later digests and checkpoints describe a state that
+            // no longer exists.
             self.steps.forget_digests_from(self.position);
             self.catalog.forget_after(self.position.previous());
             self.diverged.push(self.position);
@@ -139,7 +144,7 @@ impl RunState {
         self.last_step = identity.last_step.or(self.last_step);
         let host = self.assignments.join(identity, self.log_id.index);
         out.push(Change::Joined(host));
-        // A new process has no state, whatever the one before it had.
+        // A restarted process has lost its state, so its group cannot stay among the participants.
         let mut participants = self.participants.clone();
         if let Some(slot) = self.assignments.host(host).slot() {
             participants.remove(slot.group);
@@ -219,7 +224,8 @@ impl RunState {
         out.push(Change::Assigned { host, slot: None });
     }
 
-    /// The rule behind the last promise: a participant set below quorum is no participant set at all.
+    /// Starts a new generation if the participants change or `redo` is set. If they are fewer than
+    /// `min_groups`, or the run is held or has ended, there are none and the run pauses.
     fn set_participants(&mut self, mut participants: GroupSet, redo: bool, out: &mut Vec<Change>) {
         if participants.len() < self.spec.min_groups as usize
             || self.is_held()
@@ -233,12 +239,12 @@ impl RunState {
         let (left, entered) =
             (self.participants.without(&participants), participants.without(&self.participants));
         entered.iter().for_each(|group| self.clear_blame(group));
-        // Through a pause, groups keep their gradients. Once the run moves on without one, its
-        // hosts break off their work.
+        // Groups keep their gradients through a pause. Once the run goes on without a group, that
+        // group gets a new version, which makes its hosts abort their work.
         if !participants.is_empty() {
             let before = &self.participants_before_pause;
-            // In a replay, the parts of absent groups are dealt out anew. The hosts of a group may
-            // have begun on different ones, by the rounds that each has heard of.
+            // In a replay, a change of participants redistributes the batches of absent groups. The
+            // hosts of one group may then be working on different batches, so every group restarts.
             let logged =
                 self.steps.groups(self.position.next()).filter(|_| *before != participants);
             let is_redistributed = logged.is_some_and(|logged| {

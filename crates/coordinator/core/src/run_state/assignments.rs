@@ -1,4 +1,4 @@
-//! The run's hosts, and which of them sits where.
+//! The run's hosts, and the slots that they are assigned to.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -10,40 +10,54 @@ use spareline_protocol::{
 
 use super::{Cause, Evidence, Fault};
 
-/// A host that has done this many steps without a fault starts afresh.
+/// A host's failure count is reset after this many steps without a fault.
 const FAILURES_EXPIRE_AFTER_STEPS: u64 = 2_000;
 
+/// What the log knows about one host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostRecord {
+    /// The host's name, which stays the same when its process restarts.
     pub name: String,
+    /// The host's failure domain.
     pub domain: DomainId,
+    /// How to reach the host's latest process.
     pub peer: Peer,
+    /// Where the host asked to start.
     pub placement_hint: PlacementHint,
+    /// Whether the host has a slot.
     pub role: Role,
-    /// Its latest fault, until it is assigned anew or its group is admitted again.
+    /// The cause of the host's latest fault. It is cleared when the host is assigned again or its
+    /// group is readmitted.
     pub blamed: Option<Cause>,
     /// The measurements behind `blamed`.
     pub evidence: Evidence,
+    /// How often the host has been blamed recently.
     pub failure_count: u32,
     last_failed_step: Step,
-    /// An operator has asked for it to leave.
+    /// Whether an operator has asked for the host to be drained.
     pub draining: bool,
 }
 
+/// What a host is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
+    /// The host has no slot, and may be given one.
     Spare,
+    /// The host holds a slot.
     Assigned {
+        /// The slot that it holds.
         slot: Slot,
+        /// The first generation in which it may work in that slot.
         since: Generation,
     },
+    /// The host resyncs in order to take this slot over, while the current holder keeps working.
     Replacement(Slot),
-    /// This incarnation was sent home. The name can come back with another.
+    /// This process was told to exit. A new process can join under the same name.
     Dismissed,
 }
 
 impl Role {
-    /// The slot that the host holds, or is replacement for.
+    /// The slot that the host holds, or is preparing to take over.
     pub fn target_slot(self) -> Option<Slot> {
         match self {
             Self::Assigned { slot, .. } | Self::Replacement(slot) => Some(slot),
@@ -62,16 +76,19 @@ impl HostRecord {
     }
 }
 
-/// Versions come from the log indices of the entries that last changed a group or a lane.
+/// Every host that has joined, and which of them holds each slot.
+///
+/// The version of a group or a lane is derived from the index of the log entry that last changed
+/// it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignments {
     hosts: Vec<HostRecord>,
     by_name: BTreeMap<String, HostId>,
-    /// Consulted for every message, and never iterated.
+    /// A hash map, because it is consulted for every message. No decision iterates over it.
     #[serde(serialize_with = "in_order")]
     by_incarnation: HashMap<Incarnation, HostId>,
     domains: Vec<String>,
-    /// By group, then by rank.
+    /// The holder of each slot, by group and then by rank.
     assigned_slots: Vec<Vec<Option<HostId>>>,
     replacements: BTreeMap<Slot, HostId>,
     group_versions: Vec<u64>,
@@ -101,26 +118,32 @@ impl Assignments {
         }
     }
 
+    /// The record of a host that has joined.
     pub fn host(&self, host: HostId) -> &HostRecord {
         &self.hosts[host.index()]
     }
 
+    /// Every host that has ever joined, including dismissed ones, in the order of their IDs.
     pub fn hosts(&self) -> impl ExactSizeIterator<Item = (HostId, &HostRecord)> {
         self.hosts.iter().enumerate().map(|(index, record)| (HostId(index as u32), record))
     }
 
+    /// The host with this name.
     pub fn named(&self, name: &str) -> Option<HostId> {
         self.by_name.get(name).copied()
     }
 
+    /// The host whose latest process this is.
     pub fn by_incarnation(&self, incarnation: Incarnation) -> Option<HostId> {
         self.by_incarnation.get(&incarnation).copied()
     }
 
+    /// The name that the domain's hosts gave when they joined.
     pub fn domain_name(&self, domain: DomainId) -> &str {
         &self.domains[domain.0 as usize]
     }
 
+    /// The host that holds the slot, or `None` if it is vacant.
     pub fn holder(&self, slot: Slot) -> Option<HostId> {
         self.assigned_slots[slot.group.index()][slot.rank.index()]
     }
@@ -130,23 +153,27 @@ impl Assignments {
         &self.assigned_slots[group.index()]
     }
 
+    /// The hosts that hold this rank in any group.
     pub fn lane_hosts(&self, rank: Rank) -> impl Iterator<Item = HostId> + '_ {
         self.assigned_slots.iter().filter_map(move |members| members[rank.index()])
     }
 
+    /// The hosts that are preparing to take over a slot.
     pub fn replacements(&self) -> &BTreeMap<Slot, HostId> {
         &self.replacements
     }
 
+    /// A number that changes whenever the group must abort its work and rendezvous again.
     pub fn group_version(&self, group: GroupId) -> u64 {
         self.group_versions[group.index()]
     }
 
+    /// A number that changes whenever a host of this rank does.
     pub fn lane_version(&self, rank: Rank) -> u64 {
         self.lane_versions[rank.index()]
     }
 
-    /// A host's slot, as the host is told it.
+    /// The assignment to send to a host, or `None` if it is a spare or was dismissed.
     pub fn assignment(&self, host: HostId) -> Option<Assignment> {
         let (slot, since) = match self.host(host).role {
             Role::Assigned { slot, since } => (slot, Some(since)),
@@ -159,6 +186,7 @@ impl Assignments {
         Some(Assignment { slot, since, members, group_version: self.group_version(slot.group) })
     }
 
+    /// The list of this rank's hosts, to send to each of them.
     pub fn lane(&self, rank: Rank) -> Lane {
         let peers =
             self.assigned_slots.iter().map(|members| self.peer(members[rank.index()])).collect();
@@ -207,7 +235,7 @@ impl Assignments {
         host
     }
 
-    /// Takes a host out of its role and gives it another. A slot must have been vacated first.
+    /// Changes a host's role. If the new role has a slot, that slot must already be vacant.
     pub(super) fn set_role(&mut self, host: HostId, role: Role, index: u64) {
         match std::mem::replace(&mut self.hosts[host.index()].role, role) {
             Role::Assigned { slot, .. } => self.set_holder(slot, None, index),
@@ -229,12 +257,14 @@ impl Assignments {
 
     fn bump_versions(&mut self, slot: Slot, index: u64) {
         self.bump_group_version(slot.group, index);
-        // A host that changes rank must not take its old lane for the new one.
+        // No two lanes ever have the same version, so a host that changes rank is always sent its
+        // new lane.
         self.lane_versions[slot.rank.index()] =
             index * self.lane_versions.len() as u64 + u64::from(slot.rank.0);
     }
 
-    /// Makes a group start over: its hosts may have left their last collective at different points.
+    /// Makes a group rendezvous again, because its hosts may have left their last collective at
+    /// different points.
     pub(super) fn bump_group_version(&mut self, group: GroupId, index: u64) {
         self.group_versions[group.index()] = index;
     }

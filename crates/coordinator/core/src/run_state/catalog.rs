@@ -8,66 +8,107 @@ use std::{
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{CheckpointId, DomainId, HostId, LogId, Rank, Shard, ShardId, Step};
 
-/// A sweep follows within moments. A checkpoint that no sweep has removed after this many further
-/// retirements stays in the store.
+/// How many retired checkpoints are remembered for the sweep that removes them from the store. One
+/// that has not been swept after this many further retirements stays there.
 const RETIRED_MAX: usize = 256;
 
 /// Every checkpoint that a restore may use.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     checkpoints: BTreeMap<Step, Checkpoint>,
-    /// Oldest first. Only these may be removed from the store.
+    /// The recently retired checkpoints, oldest first. Only these may be removed from the store.
     retired: VecDeque<CheckpointId>,
 }
 
 /// The whole state after one step, in at least one [`Tier`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
+    /// The last step that the checkpoint includes.
     pub step: Step,
     /// The Raft term in which it was saved.
     pub term: u64,
     /// The log entry that made it complete.
     pub log_id: LogId,
-    /// In the order of their ids. Shared, as a large run has thousands and the run state is cloned.
+    /// The shards, sorted by ID. They are shared, because a large run has thousands and the run
+    /// state is cloned.
     pub shards: Arc<Vec<PlacedShard>>,
+    /// Whether the hosts' disks are to keep it.
     pub on_disks: bool,
+    /// Whether the store has all of its shards and its manifest.
     pub in_store: bool,
 }
 
 /// A shard, and the hosts that were last recorded as having it on disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlacedShard {
+    /// The file.
     pub shard: Shard,
+    /// The hosts that have a copy.
     pub holders: Vec<HostId>,
 }
 
+/// Where a checkpoint is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Tier {
+    /// The hosts' local disks, with two copies of each shard.
     Disks,
+    /// The object store or shared folder.
     Store,
 }
 
 /// A change to the catalog, as the log holds it. Applying one twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatalogEntry {
-    /// The manifest of a checkpoint whose copies are all durable.
-    Complete { step: Step, term: u64, shards: Vec<PlacedShard> },
+    /// Every shard of a new checkpoint is on two hosts' disks.
+    Complete {
+        /// The checkpoint's step.
+        step: Step,
+        /// The Raft term in which it was saved.
+        term: u64,
+        /// Its shards and their holders.
+        shards: Vec<PlacedShard>,
+    },
     /// The store has the checkpoint's shards and manifest.
-    Durable { step: Step },
-    /// Copies were made again, on other hosts.
-    Moved { step: Step, holders: Vec<(ShardId, Vec<HostId>)> },
-    /// No file is removed before the log holds this, so the catalog never lists what was cleared.
-    Retire { step: Step, tier: Tier },
+    Durable {
+        /// The checkpoint's step.
+        step: Step,
+    },
+    /// Lost copies were made again on other hosts.
+    Moved {
+        /// The checkpoint's step.
+        step: Step,
+        /// The shards that have moved, each with all of its current holders.
+        holders: Vec<(ShardId, Vec<HostId>)>,
+    },
+    /// A checkpoint leaves a tier. Its files are removed only after this has committed, so the
+    /// catalog never lists removed files.
+    Retire {
+        /// The checkpoint's step.
+        step: Step,
+        /// The tier that it leaves.
+        tier: Tier,
+    },
 }
 
-/// What a coordinator writes in its history.
+/// A change to the catalog that is reported to operators and written to the history.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CatalogChange {
-    Complete { step: Step, shards: Arc<Vec<PlacedShard>> },
-    Durable { step: Step },
+    /// A new checkpoint is on the hosts' disks.
+    Complete {
+        /// The checkpoint's step.
+        step: Step,
+        /// Its shards and their holders.
+        shards: Arc<Vec<PlacedShard>>,
+    },
+    /// A checkpoint has reached the store.
+    Durable {
+        /// The checkpoint's step.
+        step: Step,
+    },
 }
 
 impl Catalog {
+    /// Applies an entry, and returns the change to report, if there is one.
     pub fn apply(&mut self, log_id: LogId, entry: CatalogEntry) -> Option<CatalogChange> {
         match entry {
             CatalogEntry::Complete { step, term, mut shards } => {
@@ -108,7 +149,8 @@ impl Catalog {
                     Tier::Disks => checkpoint.on_disks = false,
                     Tier::Store => checkpoint.in_store = false,
                 }
-                // An upload may have finished without the log hearing of it.
+                // Even a checkpoint that was only on disks is swept, because its upload may have
+                // finished before the log heard of it.
                 let swept = (!checkpoint.in_store).then(|| checkpoint.id());
                 if !checkpoint.on_disks && !checkpoint.in_store {
                     self.checkpoints.remove(&step);
@@ -119,7 +161,7 @@ impl Catalog {
         }
     }
 
-    /// Drops the checkpoints that a diverged replay has made false.
+    /// Drops the checkpoints after `step`, which a diverged replay has made invalid.
     pub fn forget_after(&mut self, step: Step) {
         for checkpoint in self.checkpoints.split_off(&step.next()).values() {
             self.note_retired(checkpoint.id());
@@ -145,29 +187,32 @@ impl Catalog {
         self.retired.iter().copied()
     }
 
-    /// Oldest first.
+    /// The steps of the checkpoints in a tier, oldest first.
     pub fn steps_in(&self, tier: Tier) -> Vec<Step> {
         self.in_tier(tier).map(|checkpoint| checkpoint.step).collect()
     }
 
+    /// The step of the oldest checkpoint in any tier.
     pub fn oldest_step(&self) -> Option<Step> {
         self.checkpoints.keys().next().copied()
     }
 
+    /// The step of the newest checkpoint in a tier.
     pub fn newest_in(&self, tier: Tier) -> Option<Step> {
         self.in_tier(tier).next_back().map(|checkpoint| checkpoint.step)
     }
 
+    /// The checkpoint of this step, in whichever tier.
     pub fn get(&self, step: Step) -> Option<&Checkpoint> {
         self.checkpoints.get(&step)
     }
 
-    /// Oldest first.
+    /// Every checkpoint, oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Checkpoint> {
         self.checkpoints.values()
     }
 
-    /// Oldest first.
+    /// The checkpoints in a tier, oldest first.
     pub fn in_tier(&self, tier: Tier) -> impl DoubleEndedIterator<Item = &Checkpoint> {
         self.iter().filter(move |checkpoint| checkpoint.is_in(tier))
     }
@@ -186,10 +231,12 @@ pub fn are_apart(shards: &[PlacedShard], ranks: u32, hosts: &[(DomainId, Option<
 }
 
 impl Checkpoint {
+    /// The identity that tells this checkpoint from another of the same step.
     pub fn id(&self) -> CheckpointId {
         CheckpointId { step: self.step, term: self.term }
     }
 
+    /// Whether the tier has this checkpoint.
     pub fn is_in(&self, tier: Tier) -> bool {
         match tier {
             Tier::Disks => self.on_disks,
@@ -197,11 +244,12 @@ impl Checkpoint {
         }
     }
 
-    /// Of one copy.
+    /// The size of one copy of the checkpoint.
     pub fn size_bytes(&self) -> u64 {
         self.shards.iter().map(|placed| placed.shard.size_bytes).sum()
     }
 
+    /// Finds one of the checkpoint's shards.
     pub fn shard(&self, id: ShardId) -> Option<&PlacedShard> {
         let at = self.shards.binary_search_by_key(&id, |placed| placed.shard.id).ok()?;
         Some(&self.shards[at])

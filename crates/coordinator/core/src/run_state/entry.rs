@@ -1,4 +1,4 @@
-//! What the log holds, and what applying it brings about.
+//! The entries of the replicated log, and the changes that applying them causes.
 
 use std::time::Duration;
 
@@ -11,49 +11,73 @@ use spareline_protocol::{
 use super::{CatalogChange, CatalogEntry, Fault};
 use crate::placement::Move;
 
-/// One entry of the replicated log. The run state ignores an entry that no longer fits.
+/// One entry of the replicated log. The run state ignores an entry that an earlier one has made
+/// stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
+    /// The log's first entry, which creates the run state.
     Begin {
+        /// The run's random ID.
         run: RunId,
+        /// The run's settings.
         spec: RunSpec,
     },
-    /// New host processes. One that takes over a known name keeps that name's slot.
+    /// Admits new host processes. A process that joins under a known name keeps that name's slot.
     Join {
+        /// The processes to admit.
         hosts: Vec<Identity>,
+        /// The model that all hosts must have, if the run has none yet.
         model: Option<Model>,
     },
     /// Changes the membership in the middle of a step.
     Reconfigure {
+        /// The generation that the change was made for. The entry is ignored in any other.
         generation: Generation,
+        /// The new participants and assignments.
         membership: Membership,
     },
-    /// Settles a step, and names the membership of the next.
+    /// Commits a step, and sets the membership of the next one.
     Commit {
+        /// What the hosts agreed on.
         vote_result: VoteResult,
+        /// The participants and assignments of the next step.
         membership: Membership,
     },
-    /// Logs the digests of the current state when no next step will.
+    /// Records the digests of a held run's state, which the next step's commit would normally do. A
+    /// checkpoint is checked against them.
     LogDigests {
+        /// The last step that the state includes.
         step: Step,
+        /// The digest of each rank's state.
         digests: Vec<Digest>,
     },
+    /// Makes every host discard its state and load a checkpoint. The logged steps after it are then
+    /// replayed.
     Restore {
+        /// The checkpoint's step, or 0 to start again from the seed.
         step: Step,
     },
-    /// The checkpoint can no longer be read, but each lane has loaded it. The rest must resync.
+    /// Ends the loading of a checkpoint that can no longer be read, after some host of each lane
+    /// has loaded it. The other hosts resync from those.
     Loaded,
+    /// Changes the list of checkpoints.
     Catalog(CatalogEntry),
     /// An operator has declared that the store has lost every checkpoint that the log lists in it.
     ForgetStore,
+    /// An operator has asked for this host to be replaced and dismissed.
     Drain(HostId),
     /// The run stops cleanly after this step. Hosts that know it when they join say it in `Join`.
     LastStep(Step),
+    /// Pauses the run between two steps.
     Hold {
+        /// The last step to commit.
         after: Step,
+        /// Whether to save a checkpoint and end the run once it has paused.
         then_stop: bool,
     },
+    /// Ends the run, and dismisses every host.
     End(Ending),
+    /// Undoes a `Hold` or an `End`.
     Resume,
     /// Takes over those keys of this spec that may change during a run.
     Amend(RunSpec),
@@ -64,82 +88,118 @@ pub enum Entry {
 /// The outcome of a round in which every host voted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VoteResult {
+    /// The generation of the round. The commit is ignored in any other.
     pub generation: Generation,
+    /// The step to commit.
     pub step: Step,
-    /// For each rank, of the state before the step.
+    /// For each rank, the digest of the state before the step.
     pub digests: Vec<Digest>,
+    /// The squared norm of the reduced gradient, added up over the ranks.
     pub norm_squared: f64,
+    /// The mean of the losses that the hosts reported.
     pub loss: Option<f32>,
-    /// How long steps take at present, for the next leader's benefit.
+    /// How long steps take at present. A new leader starts with this estimate.
     pub step_time: Duration,
 }
 
-/// Who works next, and who sits where.
+/// A change of the participating groups and of the hosts' slots.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Membership {
+    /// The groups that work in the next round.
     pub participants: GroupSet,
-    /// Start a new generation even if nothing else calls for one.
+    /// Whether to start a new generation even if the participants stay the same.
     pub redo: bool,
+    /// The hosts that are blamed.
     pub faults: Vec<Fault>,
     /// The groups that leave because of an outage, for which no host is blamed.
     pub cut_off: GroupSet,
+    /// The hosts that take a slot, in order.
     pub moves: Vec<Move>,
-    /// `None` sends a slot's replacement back to the spares.
+    /// The slots that get a new replacement. `None` makes the current replacement a spare again.
     pub replacements: Vec<(Slot, Option<HostId>)>,
     /// Drained hosts that may now leave.
     pub dismissed: Vec<HostId>,
 }
 
-/// Something that an entry brought about, for histories and for operators.
+/// A consequence of applying an entry. The leader reacts to these, and operators are shown them.
 #[derive(Clone, Debug)]
 pub enum Change {
+    /// The log's first entry was applied.
     Began,
+    /// A new process of this host was admitted.
     Joined(HostId),
-    /// `None`: the host has become a spare.
+    /// A host has taken a slot, or has lost it.
     Assigned {
+        /// The host whose role changed.
         host: HostId,
+        /// Its new slot, or `None` if it has become a spare.
         slot: Option<Slot>,
     },
+    /// A spare has begun to prepare for taking over a slot.
     Replacement {
+        /// The host whose role changed.
         host: HostId,
+        /// The slot that it will take over.
         slot: Slot,
     },
+    /// A drained host was told to exit.
     Dismissed(HostId),
-    /// A host was blamed. Its group, if it was among the participants, has been fenced.
+    /// A host was blamed for a fault.
     Fault {
+        /// The host, the cause and the evidence.
         fault: Fault,
+        /// The slot that the host held.
         slot: Option<Slot>,
+        /// The host's group, if the fault removed it from the participants.
         fenced: Option<GroupId>,
     },
     /// So many groups fell silent at once that the run pauses, and no host is blamed.
     Outage {
+        /// The groups that fell silent.
         groups: GroupSet,
     },
-    /// A new generation. An empty participant set pauses the run.
+    /// A new generation has begun.
     Participants {
+        /// The generation that begins.
         generation: Generation,
+        /// The groups that now work. Empty if the run pauses.
         participants: GroupSet,
+        /// The groups that were participants in the previous generation, and no longer are.
         left: GroupSet,
+        /// The groups that were not participants in the previous generation.
         entered: GroupSet,
     },
     /// A step number was committed, for the first and only time.
     Committed {
+        /// The committed step.
         step: Step,
+        /// The groups whose batches are in the step.
         groups: GroupSet,
+        /// The mean of the losses that the hosts reported.
         loss: Option<f32>,
     },
+    /// A step that was committed before a restore has been computed again.
     Replayed {
+        /// The replayed step.
         step: Step,
     },
-    /// A replay gave another state at this step than the log has, and the run accepts that.
+    /// A replay produced another state than the log has, and `accept_divergence` lets the run go
+    /// on.
     Diverged {
+        /// The step after which the state differed.
         step: Step,
     },
+    /// The run has gone back to a checkpoint.
     Restore {
+        /// The number of the restore.
         id: RestoreId,
+        /// The checkpoint's step, or 0 for the seed.
         step: Step,
     },
+    /// A checkpoint is complete, or has reached the store.
     Catalog(CatalogChange),
+    /// The run has stopped or halted.
     Ended(Ending),
+    /// An operator or a new host has resumed the run.
     Resumed,
 }

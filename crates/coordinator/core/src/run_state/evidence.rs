@@ -5,33 +5,43 @@ use std::{fmt, time::Duration};
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{HostId, HostPhase, Slot, Step};
 
-/// Why a host's group cannot take part.
+/// The kind of fault that a host is blamed for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
+    /// The host's connection closed, which usually means that its process died.
     Closed,
+    /// The host's heartbeats stopped.
     Silent,
     /// The host missed one deadline, which may only have been a hiccup.
     Late,
+    /// The host sends heartbeats, but its trainer or its resync makes no progress.
     Hung,
+    /// The host is consistently slower than its peers.
     Slow,
+    /// The host cannot exchange data with a peer that it needs.
     Unreachable,
+    /// The leader hears the host, but the host does not hear the leader.
     Deaf,
+    /// The digest of the host's state is wrong.
     Corrupt,
+    /// The host's gradient held a NaN or an infinity.
     NonFinite,
     /// The same batch gave a non-finite gradient on another host before.
     BadBatch,
+    /// The host's trainer reported that it could not finish its task.
     TrainerFailed,
+    /// The host is a participant, but no longer has a state to compute from.
     FellBehind,
 }
 
 impl Cause {
-    /// Whether evicting the host's group does nothing to end the fault.
+    /// Whether the fault goes on after the host's group has been evicted.
     pub fn is_lasting(self) -> bool {
         matches!(self, Self::Hung | Self::Unreachable | Self::Deaf)
     }
 
-    /// Whether only another costly attempt would show that the fault is still there. A crash or an
-    /// outage, by contrast, is over when the host returns.
+    /// Whether the fault could still be there although the host looks healthy, so that only another
+    /// step would show it. A crash or an outage, by contrast, is over when the host returns.
     pub fn may_persist_unseen(self) -> bool {
         matches!(
             self,
@@ -59,10 +69,14 @@ impl fmt::Display for Cause {
     }
 }
 
+/// The leader's finding that a host has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fault {
+    /// The host that is blamed.
     pub host: HostId,
+    /// The kind of fault.
     pub cause: Cause,
+    /// What the leader measured.
     pub evidence: Evidence,
 }
 
@@ -87,6 +101,7 @@ pub struct FaultRecord {
     pub after: Step,
     /// The slot that the host held, or was about to take over.
     pub slot: Option<Slot>,
+    /// The host, the cause and the evidence.
     pub fault: Fault,
 }
 
@@ -97,30 +112,71 @@ pub enum Evidence {
     #[default]
     Reported,
     /// The leader got no heartbeat from the host.
-    Silent { observed: Duration, limit: Duration },
-    /// The host's heartbeats said that it did not hear the leader.
-    Deaf { observed: Duration, limit: Duration },
-    /// The host was in one phase for too long, while `ranks_waiting` ranks of its group were
-    /// blocked in a collective.
-    Overdue {
-        phase: HostPhase,
+    Silent {
+        /// How long the condition had lasted.
         observed: Duration,
+        /// The longest that it was allowed to last.
         limit: Duration,
+    },
+    /// The host's heartbeats said that it did not hear the leader.
+    Deaf {
+        /// How long the condition had lasted.
+        observed: Duration,
+        /// The longest that it was allowed to last.
+        limit: Duration,
+    },
+    /// The host was in one phase for too long.
+    Overdue {
+        /// What the host was doing.
+        phase: HostPhase,
+        /// How long the condition had lasted.
+        observed: Duration,
+        /// The longest that it was allowed to last.
+        limit: Duration,
+        /// How long the same work took on other hosts.
         peers_took: Option<Duration>,
+        /// How many other ranks of the group were blocked in a collective.
         ranks_waiting: u32,
     },
     /// The trainer did not return from a task that it was told to abort.
-    NotAborted { phase: HostPhase, observed: Duration, limit: Duration },
+    NotAborted {
+        /// What the host was doing.
+        phase: HostPhase,
+        /// How long the condition had lasted.
+        observed: Duration,
+        /// The longest that it was allowed to last.
+        limit: Duration,
+    },
     /// The host's gradient was late in several steps in a row. The times are the last step's.
-    Straggler { steps: u32, took: Duration, limit: Duration, peers_took: Duration },
-    /// The host and `peer` could not reach each other, and the host was in this many such pairs.
-    BrokenLink { peer: HostId, peer_slot: Option<Slot>, broken_links: u32 },
+    Straggler {
+        /// How many steps in a row the host was slow in.
+        steps: u32,
+        /// How long the host's gradient took.
+        took: Duration,
+        /// The longest that it was allowed to last.
+        limit: Duration,
+        /// How long the same work took on other hosts.
+        peers_took: Duration,
+    },
+    /// The host and a peer could not reach each other.
+    BrokenLink {
+        /// The host at the other end of the link.
+        peer: HostId,
+        /// That host's slot at the time.
+        peer_slot: Option<Slot>,
+        /// How many broken links the blamed host was an end of.
+        broken_links: u32,
+    },
     /// The trainer's own gradient reduction failed again after it had been redone.
-    GaveUp { redos: u32 },
+    GaveUp {
+        /// How often the reduction had been started again.
+        redos: u32,
+    },
 }
 
 impl Evidence {
-    /// Says why the host was blamed, as in "in update for 4.2 s, limit 1.1 s, its peers took 0.3 s".
+    /// Says why the host was blamed, as in "in update for 4.2 s, limit 1.1 s, its peers took 0.3
+    /// s".
     pub fn explain(self, cause: Cause) -> String {
         let over = |observed, limit| format!("{}, limit {}", Seconds(observed), Seconds(limit));
         let peers = |took| format!(", its peers took {}", Seconds(took));

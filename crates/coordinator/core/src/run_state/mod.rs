@@ -1,7 +1,7 @@
 //! The replicated state machine: what every coordinator knows after applying the same log.
 //!
-//! The leader only proposes. Whether a step commits is decided here, in log order, which is what
-//! settles a race between a commit and a fence, or between two leaders.
+//! The leader only proposes entries. Whether a step commits is decided here, in log order. That
+//! order resolves any race between a commit and an eviction, or between two leaders.
 
 mod apply;
 mod assignments;
@@ -22,6 +22,8 @@ use spareline_protocol::{
 };
 pub use step_log::*;
 
+/// The state of a run that results from applying its log: the committed steps, the hosts and their
+/// slots, and the checkpoints.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunState {
     run: RunId,
@@ -37,18 +39,18 @@ pub struct RunState {
     participants: GroupSet,
     /// The last participant set that was not empty.
     participants_before_pause: GroupSet,
-    /// The run has had no participant set since it began or last ended.
+    /// Whether the run is still waiting for its first participants since it began or last ended.
     starting_up: bool,
     restore: RestoreId,
     /// The checkpoint of the last restore.
     restored_from: Step,
-    /// No step has been settled since the start or the last restore.
+    /// Whether no step has been committed or replayed since the start or the last restore.
     loading: bool,
-    /// The step that the hosts' state is at. Behind the step log only in a replay.
+    /// The last step that the hosts' state includes. It is behind the step log only in a replay.
     position: Step,
-    /// By group, how many of the steps up to `position` do not list it.
+    /// For each group, how many of the steps up to `position` it missed.
     absences: Vec<u64>,
-    /// For hosts that reconnect.
+    /// The records of the latest steps, for hosts that reconnect.
     recent: VecDeque<StepRecord>,
     /// The latest faults, oldest first.
     faults: VecDeque<FaultRecord>,
@@ -69,26 +71,33 @@ pub struct RunState {
     last_ending: Option<Ending>,
 }
 
+/// A request to pause the run between two steps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
+    /// The last step to commit.
     pub after: Step,
+    /// Whether to save a checkpoint and end the run once it has paused.
     pub then_stop: bool,
 }
 
-/// What the run is doing, in a word.
+/// What the run as a whole is doing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// Waiting for the first quorum.
+    /// The run waits for its first `min_groups` groups.
     Starting,
+    /// The participants compute a new step.
     Training,
     /// Fewer than `min_groups` groups are ready.
     BelowQuorum,
     /// Hosts are loading this checkpoint.
     Loading(Step),
+    /// The participants compute a logged step again, after a restore.
     Replaying,
+    /// An operator has paused the run.
     Held,
-    /// Held, and saving in order to stop.
+    /// The run has reached its last step, and saves a checkpoint before it ends.
     Stopping,
+    /// The run has stopped or halted, and its hosts are dismissed.
     Ended(Ending),
 }
 
@@ -100,6 +109,7 @@ impl Phase {
 }
 
 impl RunState {
+    /// The state after the log's first entry, which has the ID `log_id`.
     pub fn new(run: RunId, spec: RunSpec, log_id: LogId) -> Self {
         Self {
             run,
@@ -132,68 +142,85 @@ impl RunState {
         }
     }
 
+    /// The run's random ID.
     pub fn run(&self) -> RunId {
         self.run
     }
 
+    /// The run's settings, including any amendments.
     pub fn spec(&self) -> &RunSpec {
         &self.spec
     }
 
+    /// The model that every host must have, or `None` until the first host has joined.
     pub fn model(&self) -> Option<&Model> {
         self.model.as_ref()
     }
 
+    /// The last entry that was applied.
     pub fn log_id(&self) -> LogId {
         self.log_id
     }
 
+    /// The hosts and their slots.
     pub fn assignments(&self) -> &Assignments {
         &self.assignments
     }
 
+    /// The checkpoints that a restore may use.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
     }
 
+    /// Which groups took part in each committed step.
     pub fn steps(&self) -> &StepLog {
         &self.steps
     }
 
+    /// The last committed step. It never goes down, not even in a restore.
     pub fn committed(&self) -> Step {
         self.steps.last()
     }
 
-    /// The step that the hosts' state is at. Behind [`Self::committed`] only in a replay.
+    /// The last step that the hosts' state includes. It is behind [`Self::committed`] only in a
+    /// replay.
     pub fn position(&self) -> Step {
         self.position
     }
 
+    /// The current generation. Only a round of this generation can commit.
     pub fn generation(&self) -> Generation {
         self.generation
     }
 
+    /// The groups that work on the step in flight. Empty while the run is paused.
     pub fn participants(&self) -> &GroupSet {
         &self.participants
     }
 
+    /// The latest restore, or 0 if there has been none.
     pub fn restore(&self) -> RestoreId {
         self.restore
     }
 
+    /// Whether the run is still waiting for its first participants since it began or last ended.
     pub fn is_starting_up(&self) -> bool {
         self.starting_up
     }
 
+    /// The step of the checkpoint that the latest restore loaded.
     pub fn restored_from(&self) -> Step {
         self.restored_from
     }
 
+    /// Whether hosts get their state from the seed or a checkpoint, because no step has been
+    /// committed or replayed since the start or the last restore.
     pub fn is_loading(&self) -> bool {
         self.loading
     }
 
-    /// The steps at which a replay left the logged state, with the run's consent.
+    /// The steps at which a replay produced another state than the log had, under
+    /// `accept_divergence`.
     pub fn diverged(&self) -> &[Step] {
         &self.diverged
     }
@@ -218,31 +245,38 @@ impl RunState {
         &self.faults
     }
 
+    /// The mean loss of the latest step.
     pub fn loss(&self) -> Option<f32> {
         self.loss
     }
 
+    /// How long steps took when the latest one committed.
     pub fn step_time(&self) -> Duration {
         self.step_time
     }
 
+    /// The operator's request to pause, whether or not the run has reached it.
     pub fn hold(&self) -> Option<Hold> {
         self.hold
     }
 
+    /// Why the run has ended, or `None` if it has not or was resumed.
     pub fn ending(&self) -> Option<&Ending> {
         self.ending.as_ref()
     }
 
+    /// The latest ending, even if the run was resumed since. A host that missed it is told when it
+    /// reconnects.
     pub fn last_ending(&self) -> Option<&Ending> {
         self.last_ending.as_ref()
     }
 
-    /// The settled steps that a host which has heard of `heard` lacks, as far as they are kept.
+    /// The records of the steps after `heard`, as far as they are still kept.
     pub fn records_since(&self, heard: (RestoreId, Step)) -> Vec<StepRecord> {
         self.recent.iter().filter(|record| (record.restore, record.step) > heard).cloned().collect()
     }
 
+    /// The round in flight, as hosts are told it.
     pub fn round(&self) -> Round {
         let step = self.position.next();
         let logged = self.steps.groups(step).filter(|_| !self.participants.is_empty());
@@ -258,6 +292,7 @@ impl RunState {
         }
     }
 
+    /// What the run as a whole is doing.
     pub fn phase(&self) -> Phase {
         let is_paused = self.participants.is_empty();
         if let Some(ending) = &self.ending {
@@ -279,7 +314,7 @@ impl RunState {
         }
     }
 
-    /// Whether the run has got as far as it was asked to. A replay always runs to its end.
+    /// Whether the run has reached a hold or its last step. A replay is never held before its end.
     pub fn is_held(&self) -> bool {
         let mut limits = self.last_step.into_iter().chain(self.hold.map(|hold| hold.after));
         self.position == self.committed()

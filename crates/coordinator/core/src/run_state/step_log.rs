@@ -1,18 +1,21 @@
-//! The record of which groups took part in which step. It is compressed, but never forgotten.
+//! The record of which groups took part in which step.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Digest, GroupSet, Step};
 
-/// A replay from further back is checked from here on, which is enough: errors never heal.
+/// How many steps' digests are kept. A replay from further back is checked only once it reaches
+/// them. That is enough, because a state that has diverged stays different.
 const DIGESTED_STEPS_MAX: usize = 10_000;
 
+/// The groups of every committed step, which are kept for the whole run, and the digests of the
+/// recent ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StepLog {
     last: Step,
-    /// The first step of each stretch with the same groups. The log's size thus follows the
-    /// number of faults, not the number of steps.
+    /// The first step of each span of steps with the same groups. The size therefore grows with the
+    /// number of faults, and not with the number of steps.
     spans: Vec<(Step, GroupSet)>,
     /// By rank, the digests of the state after `first_digested` and the steps that follow it.
     digests: VecDeque<Vec<Digest>>,
@@ -20,10 +23,12 @@ pub struct StepLog {
 }
 
 impl StepLog {
+    /// The last committed step.
     pub fn last(&self) -> Step {
         self.last
     }
 
+    /// The first step of each span of steps with the same groups, with those groups.
     pub fn spans(&self) -> &[(Step, GroupSet)] {
         &self.spans
     }
@@ -33,16 +38,18 @@ impl StepLog {
         &self.spans[..self.spans.partition_point(|(first, _)| *first <= step)]
     }
 
+    /// The groups whose batches are in a committed step.
     pub fn groups(&self, step: Step) -> Option<&GroupSet> {
         self.spans_until(step).last().filter(|_| step <= self.last).map(|(_, groups)| groups)
     }
 
+    /// The digest of each rank's state after `step`, if it is known and still kept.
     pub fn digests(&self, step: Step) -> Option<&[Digest]> {
         let offset = step.0.checked_sub(self.first_digested.0)?;
         self.digests.get(usize::try_from(offset).ok()?).map(Vec::as_slice)
     }
 
-    /// For each of `group_count` groups, how many of the steps up to `step` do not list it.
+    /// For each of `group_count` groups, how many of the steps up to `step` it missed.
     pub(super) fn absences(&self, step: Step, group_count: usize) -> Vec<u64> {
         let spans = self.spans_until(step);
         let ends = spans.iter().skip(1).map(|(first, _)| *first).chain([step.next()]);
@@ -61,7 +68,7 @@ impl StepLog {
         self.last = step;
     }
 
-    /// Logs the digests of a step that has none yet, if it directly follows those that have.
+    /// Records the digests after `step`, if that is the next step to lack them.
     pub(super) fn note_digests(&mut self, step: Step, digests: &[Digest]) {
         if self.digests.is_empty() {
             self.first_digested = step;

@@ -1,4 +1,4 @@
-//! The operator's end.
+//! The client of the admin protocol.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,15 +14,16 @@ use super::messages::{AdminRequest, Reply, Span};
 use crate::status::{Detail, Status};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// How much longer than the first follower a leader may take to answer.
+/// How long to wait for the leader's answer once a follower has answered.
 const LEADER_GRACE: Duration = Duration::from_secs(1);
 /// A leader that takes longer than this has probably been replaced.
 const ATTEMPT: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(50);
 
+/// Why a request to the coordinators failed.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// Asking again will not help.
+    /// The coordinators refused the request. Asking again will not help.
     #[error("the coordinators refused")]
     Refused(#[source] Refusal),
     /// No coordinator answered in time, or none leads. That may change.
@@ -37,7 +38,7 @@ pub struct Client {
     timeout: Duration,
 }
 
-/// The way to one coordinator.
+/// The address of one coordinator, and the connection to it if one is open.
 struct Endpoint {
     address: String,
     network: Network,
@@ -45,6 +46,7 @@ struct Endpoint {
 }
 
 impl Client {
+    /// A client for the coordinators at these addresses. It connects on first use.
     pub fn new(addresses: Vec<String>, network: Network) -> Self {
         let endpoint =
             |address| Endpoint { address, network: network.clone(), connection: None.into() };
@@ -54,14 +56,14 @@ impl Client {
         }
     }
 
-    /// How long each call may take.
+    /// Sets how long each call may take.
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
 
-    /// The leader's status. Without a leader it is the freshest that any coordinator has, and is
-    /// not [`Status::current`].
+    /// The leader's status. Without a leader, this returns the newest status that any coordinator
+    /// has, in which [`Status::current`] is false.
     pub async fn status(&self, detail: Detail) -> Result<Status, Error> {
         Ok(self.best_status(detail, Instant::now() + self.timeout).await?.1)
     }
@@ -87,6 +89,7 @@ impl Client {
         }
     }
 
+    /// The checkpoints that the leader's log lists.
     pub async fn catalog(&self) -> Result<Catalog, Error> {
         match self.ask_leader(AdminRequest::Catalog).await? {
             Reply::Catalog(catalog) => Ok(catalog),
@@ -136,8 +139,8 @@ impl Client {
         stale.into_iter().max_by_key(|(_, status)| status.index).ok_or_else(|| sum_up(errors))
     }
 
-    /// Only the leader is sent the request. A copy that waited in a paused follower's socket
-    /// could take effect long after, and undo a later command.
+    /// Finds the leader, and sends the request only there. A copy that waited in a paused
+    /// follower's socket could take effect much later, and undo a later command.
     async fn ask_leader(&self, request: AdminRequest) -> Result<Reply, Error> {
         let deadline = Instant::now() + self.timeout;
         loop {
@@ -184,7 +187,8 @@ impl Client {
         let (sender, replies) = mpsc::channel(self.endpoints.len().max(1));
         for (nth, endpoint) in self.endpoints.iter().cloned().enumerate() {
             let (sender, request, limit) = (sender.clone(), request.clone(), self.timeout);
-            // A question that is out runs to its end, so that its connection can be used again.
+            // A request that has been sent is awaited even if the caller has gone, so that its
+            // connection can be used again.
             tokio::spawn(async move {
                 let asking = async {
                     let mut connection = tokio::select! {
@@ -210,7 +214,8 @@ impl Endpoint {
         self.exchange(&mut *self.connection.lock().await, request).await
     }
 
-    /// The connection is put back only after a whole exchange, so no reply is ever mistaken.
+    /// Sends a request and reads its reply. The connection is kept only after a complete exchange,
+    /// so a late reply is never taken for that of another request.
     async fn exchange(
         &self,
         kept: &mut Option<Connection>,
@@ -241,7 +246,8 @@ impl Endpoint {
                     *kept = Some(connection);
                     break Ok(reply);
                 }
-                // The coordinator may have restarted since the last question.
+                // The coordinator may have restarted since the last request, so a new connection is
+                // tried.
                 Err(_) if was_kept => {}
                 Err(error) => break Err(unavailable(error.to_string())),
             }
@@ -262,5 +268,5 @@ fn sum_up(errors: Vec<Error>) -> Error {
 
 pub(super) fn unexpected() -> Error {
     let hint = "run the same release of Spareline on every machine";
-    Error::Refused(Refusal::new("a coordinator answered another question than was asked", hint))
+    Error::Refused(Refusal::new("a coordinator sent a reply of the wrong type", hint))
 }

@@ -18,19 +18,24 @@ use super::{
 const RETRY: Duration = Duration::from_millis(50);
 /// Longer than a store's client takes to give up.
 const STORE_CHECK_MAX: Duration = Duration::from_secs(60);
-/// Coordinators that were started together with the command answer sooner than this.
+/// The wait is logged only after this long. Coordinators that were started together with the
+/// command answer sooner.
 const QUIET_WAIT: Duration = Duration::from_secs(2);
 
+/// The options of [`Client::init`].
 #[derive(Clone, Copy, Debug)]
 pub struct Init {
     /// How long to wait for the coordinators.
     pub timeout: Duration,
-    /// Begin even if no coordinator can read the store. One that finds the run there still refuses.
+    /// Whether to begin even if no coordinator can read the store. A coordinator that finds the run
+    /// there still refuses.
     pub skip_store_check: bool,
 }
 
+/// The result of [`Client::init`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Initialized {
+    /// This call has begun a run with this ID.
     Now(RunId),
     /// A coordinator has the log of this run, and nothing was changed.
     Earlier(RunId),
@@ -43,6 +48,7 @@ enum StoreCheck {
 }
 
 impl Init {
+    /// Options with this timeout, and with the check of the store.
     pub fn within(timeout: Duration) -> Self {
         Self { timeout, skip_store_check: false }
     }
@@ -88,7 +94,8 @@ impl Client {
             return Err(Error::Unavailable(absent.join("; ")));
         }
         check_all_are_listed(&disks)?;
-        // A missing folder passes for a new store only while nothing points to an earlier run.
+        // The store's folder is created only if no host knows of an earlier run. Otherwise a
+        // missing folder may be a store that is not mounted.
         let host = disks.iter().find_map(|disk| disk.host_of_a_run.as_ref());
         match (self.check_store(host.is_none()).await?, host) {
             (StoreCheck::LacksTheRun, _) => {}
@@ -102,7 +109,8 @@ impl Client {
             (StoreCheck::Unreadable(error), _) => return Err(error),
         }
         let run = disks.iter().find_map(|disk| disk.run).unwrap_or_else(|| RunId(rand::random()));
-        // In the order of their names, so that the first one decides between two such commands.
+        // Coordinators are told in the order of their names, so that the first one decides between
+        // two concurrent commands.
         let mut order: Vec<_> = (0..disks.len()).collect();
         order.sort_by_key(|&nth| &disks[nth].coordinator);
         for nth in order {

@@ -12,7 +12,7 @@ use crate::status::{Detail, Status};
 pub(crate) enum AdminRequest {
     Status(Detail),
     Log,
-    /// As far as this coordinator has applied it, whether or not it leads.
+    /// The step log as far as this coordinator has applied it, whether or not it leads.
     KnownLog,
     Catalog,
     Command(Command),
@@ -34,7 +34,7 @@ pub(crate) enum Reply {
     Disk(DiskContents),
     Done,
     Refused(Refusal),
-    /// Only the leader can answer, and this coordinator is not sure to be it.
+    /// Only the leader can answer, and this coordinator could not confirm that it leads.
     NotLeader,
 }
 
@@ -53,12 +53,16 @@ pub(crate) struct DiskContents {
 /// Consecutive steps of the log that list the same groups.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
+    /// The first step of the span.
     pub first: Step,
+    /// The last step of the span, inclusive.
     pub last: Step,
+    /// The groups that took part in each of these steps.
     pub groups: Vec<GroupId>,
 }
 
 impl Span {
+    /// Every step of the span, in order.
     pub fn steps(&self) -> impl Iterator<Item = Step> + use<> {
         (self.first.0..=self.last.0).map(Step)
     }

@@ -1,4 +1,4 @@
-//! The coordinator's end.
+//! The server of the admin protocol.
 
 use std::io;
 
@@ -16,7 +16,7 @@ pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
     Ok(())
 }
 
-/// `None` if the decider is too busy, or has stopped.
+/// Passes a request to the driver. Returns `None` if the driver is too busy, or has stopped.
 pub async fn ask(inbox: &Inbox, request: AdminRequest) -> Option<Reply> {
     let (asker, reply) = oneshot::channel();
     inbox.send(Input::Admin(request, asker)).await.ok()?;

@@ -27,9 +27,10 @@ pub struct AdminHandler {
 }
 
 pub struct LeadershipCheck {
-    /// Random, so that an echo meant for an earlier process cannot count.
+    /// Identifies this check. It is random, so that an echo meant for an earlier process cannot
+    /// count.
     pub probe: u64,
-    /// The term that this coordinator led in when the inquiry began.
+    /// The term in which this coordinator led when the check began.
     pub term: Option<u64>,
     pub until: Instant,
     pub confirmed_by: BTreeSet<usize>,
@@ -58,7 +59,7 @@ impl AdminHandler {
         CommandId(self.commands_issued)
     }
 
-    /// A command that fails because its leader was deposed is worth trying on the next.
+    /// Answers a command. If its leader was deposed, the client is told to try the next leader.
     pub fn settle(&mut self, id: CommandId, outcome: Result<(), Refusal>) {
         let reply = match outcome {
             Ok(()) => Reply::Done,

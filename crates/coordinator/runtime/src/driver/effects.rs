@@ -46,7 +46,8 @@ impl Driver {
             let Ok(instance) = &self.instance else { break };
             match (effect, instance.coordinator.run_state()) {
                 (Effect::Persist(write), _) => {
-                    // What is queued leaves first, so that peers sync while we do.
+                    // Queued messages are sent first, so that the peers sync their disks while we
+                    // sync ours.
                     yield_now().await;
                     instance.disk.persist(&write)?;
                 }
@@ -95,7 +96,7 @@ impl Driver {
         }
     }
 
-    /// Writes down whose log this is, as soon as its first entry has been applied.
+    /// Records on disk which run the log belongs to, as soon as its first entry has been applied.
     fn label_disk(&self) -> Result<(), redb::Error> {
         let Ok(instance) = &self.instance else { return Ok(()) };
         let unlabelled =

@@ -1,7 +1,7 @@
 //! The one task that drives the [`Coordinator`]: it feeds it events and carries out its effects.
 //!
-//! It shares a thread with the tasks that read the sockets. That is what lets it know, before it
-//! judges anyone's silence, that no message is waiting unread.
+//! It shares a thread with the tasks that read the sockets. It can therefore make sure that no
+//! message is waiting unread before the coordinator finds a host silent.
 
 mod admin_handler;
 mod effects;
@@ -43,11 +43,11 @@ pub struct Driver {
     dir: PathBuf,
     hooks: Hooks,
     peers: Arc<Peers>,
-    /// By peer.
+    /// By peer, the connection to it, or its refusal if it sent one.
     peer_links: Vec<Result<Outbox, Option<Refusal>>>,
     has_met_a_peer: bool,
     links: OpenLinks,
-    /// What lies on the disk, or why it cannot be written to.
+    /// The running coordinator, or the disk error that has stopped it.
     instance: Result<Instance, DiskFailure>,
     recorder: Recorder,
     admin_handler: AdminHandler,
@@ -57,8 +57,11 @@ pub struct Driver {
     is_stopping: bool,
 }
 
-/// A coordinator that cannot write must not acknowledge, nor go on from what it failed to write.
-/// So its life ends as in a crash, and the next one begins from the disk, behind the gate.
+/// One run of the coordinator's state machine, from opening the disk until a write fails.
+///
+/// A coordinator that cannot write must not acknowledge anything, nor go on from state that it
+/// failed to write. So the instance is dropped as in a crash, and the next one starts from the
+/// disk, behind the gate.
 struct Instance {
     coordinator: Coordinator,
     disk: Disk,
@@ -103,14 +106,16 @@ impl Driver {
         Ok(driver)
     }
 
-    /// Must run as a spawned task: only then does yielding put it behind the readers.
+    /// Runs until told to stop. This must be a spawned task, because only then does yielding let
+    /// the readers run first.
     pub async fn run(
         mut self,
         mut inputs: mpsc::Receiver<Input>,
         store: StoreWatch,
     ) -> Result<(), Refusal> {
         self.startup.store = Some(store);
-        // The gate gives hosts a moment to be heard. The wait for the store must not use it up.
+        // The clock starts again here, so that the wait for the store does not use up the time that
+        // the gate gives hosts to connect.
         self.instance.iter_mut().for_each(|instance| instance.began = Instant::now());
         while !self.may_stop() {
             let until = self.wake_at().min(self.admin_handler.wake_at().unwrap_or(self.wake_at()));
@@ -157,13 +162,15 @@ impl Driver {
         self.leader().filter(|&leader| leader != self.peers.me)
     }
 
-    /// A leader stays until its successor is elected, who may need its vote.
+    /// A leader keeps running until its successor is elected, because the successor may need its
+    /// vote.
     fn may_stop(&self) -> bool {
         let is_over = |deadline| self.successor().is_some() || Instant::now() >= deadline;
         self.is_stopping && self.hand_over_by.is_none_or(is_over)
     }
 
-    /// Takes in all that has arrived, also while this process was paused or waiting for its disk.
+    /// Handles every input that has arrived, including while this process was paused or waiting for
+    /// its disk.
     async fn drain(&mut self, inputs: &mut mpsc::Receiver<Input>) -> Result<(), Refusal> {
         let deadline = Instant::now() + DRAIN_MAX;
         loop {
@@ -228,7 +235,8 @@ impl Driver {
         Ok(())
     }
 
-    /// Fails if a majority has refused this coordinator from the start: the mistake is then ours.
+    /// Fails if a majority has refused this coordinator and none has ever accepted it, because its
+    /// own configuration is then wrong.
     fn set_peer_link(
         &mut self,
         peer: usize,
@@ -267,7 +275,8 @@ impl Driver {
         }
         tracing::info!(entries = image.last().index, "opened the log");
         self.recorder.begin(image.state.commit);
-        // Hosts testify when they connect, and this life has heard no testimony.
+        // Hosts send `LastSeen` only when they connect, and the new instance needs it. So their
+        // connections are closed.
         self.links = OpenLinks::default();
         let config = machine::Config {
             spec: self.spec.clone(),
@@ -286,7 +295,7 @@ impl Driver {
     fn stop_instance(&mut self, error: &redb::Error) {
         let why = format!("cannot write to {}: {error}", self.dir.display());
         if self.instance.as_ref().err().is_none_or(|failure| failure.why != why) {
-            tracing::error!("{why}; taking no part until that changes");
+            tracing::error!("{why}; this coordinator takes no part until it can write again");
         }
         self.instance = Err(DiskFailure { why, retry_at: Instant::now() + REOPEN_AFTER });
         self.admin_handler.forget_commands();

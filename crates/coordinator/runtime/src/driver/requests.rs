@@ -1,8 +1,8 @@
-//! Operators' requests.
+//! Handles the requests of operators.
 //!
-//! A leader that was paused or cut off may not know that it has been replaced. So questions are
-//! answered in *inquiries*: the leader probes its peers after the questions have come, and calls
-//! its answer current only if a majority is still in its term. No clock is trusted for that.
+//! A leader that was paused or cut off may not know that it has been replaced. So, as with Raft's
+//! ReadIndex, it probes its peers after the queries have arrived, and marks its answer as current
+//! only if a majority is still in its term. This does not rely on any clock.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -22,11 +22,13 @@ use crate::{
 
 const WAITING_MAX: usize = 1024;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-/// After an inquiry the admin handler rests this many times as long as it worked, however many are asking.
+/// After answering queries, the driver waits this many times as long as that took before it answers
+/// more. This bounds their cost, however many clients ask.
 const REST_FACTOR: u32 = 20;
 
 impl Driver {
-    /// Dropping `asker` hangs up on it, and it will try again.
+    /// Takes one request. If too many are waiting, `asker` is dropped, which closes the client's
+    /// connection and makes it try again.
     pub(super) async fn receive(&mut self, request: AdminRequest, asker: oneshot::Sender<Reply>) {
         if self.admin_handler.waiting.len() + self.admin_handler.commands.len() >= WAITING_MAX {
             return;

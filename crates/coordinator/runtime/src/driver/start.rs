@@ -63,7 +63,8 @@ impl Driver {
         self.replica().map(drop)
     }
 
-    /// The replica refuses to lead from a log that lacks an entry which the store knows of.
+    /// Passes the commits that the store knows of to the replica, which does not lead if its log
+    /// lacks one.
     pub(super) async fn feed_stored(&mut self) {
         for StoredRun { id: run, log_ids, .. } in self.startup.stored.clone() {
             for log_id in log_ids {

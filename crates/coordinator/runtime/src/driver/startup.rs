@@ -24,7 +24,8 @@ impl Startup {
         }
     }
 
-    /// The sign that empty disks have lost a run, and what to do about that.
+    /// The evidence that this run has begun before although the disks are empty, and what to do
+    /// about it.
     pub fn earlier_run(&self, spec: &RunSpec) -> Option<Refusal> {
         if let Some(run) = self.stored.first() {
             return Some(already_stored(spec, run));

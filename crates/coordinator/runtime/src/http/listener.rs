@@ -31,7 +31,7 @@ pub async fn serve(socket: TcpListener, tls: Option<TlsAcceptor>, router: Router
             continue;
         };
         connections.retain(|connection| !connection.is_finished());
-        // The oldest makes way, so that idle connections cannot lock a probe out.
+        // The oldest connection is closed, so that idle connections cannot lock out a health probe.
         if connections.len() == CONNECTIONS_MAX {
             connections.pop_front().inspect(JoinHandle::abort);
         }

@@ -26,7 +26,8 @@ pub fn render(status: &Status, snapshot: &TimelineSnapshot) -> String {
     let run = [("run".into(), status.run.clone().into())];
     let mut metrics = Metrics(Registry::with_prefix_and_labels("spareline", run.into_iter()));
     metrics.of_coordinator(status);
-    // One voice speaks for the run, so that sums over coordinators come out right.
+    // Only the leader exports the run's metrics, so that a sum over the coordinators counts them
+    // once.
     if status.current {
         metrics.of_run(status);
         metrics.of_hosts(status);
@@ -59,7 +60,7 @@ impl Metrics {
             status.participants.len() as f64,
         );
         self.gauge("warnings", "The warnings in the status", status.warnings.len() as f64);
-        self.counter("restores", "Falls back to a checkpoint", status.restores as f64);
+        self.counter("restores", "Restores from a checkpoint", status.restores as f64);
         let optional = [
             ("loss", "The loss of the last step", status.loss.map(f64::from)),
             ("step_duration_seconds", "The median time between recent commits", status.step_s),

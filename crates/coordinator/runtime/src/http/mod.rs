@@ -36,7 +36,7 @@ use crate::{
     timeline::TimelineSnapshot,
 };
 
-/// A decider that takes longer than this is stuck, most likely on its disk.
+/// A driver that takes longer than this to answer is stuck, most likely on its disk.
 const DRIVER_TIMEOUT: Duration = Duration::from_secs(3);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -64,7 +64,7 @@ struct Backend {
     inbox: Inbox,
     peers: Arc<Peers>,
     network: Network,
-    /// With the addresses that it was made for.
+    /// The client for the other coordinators, with the addresses that it was made for.
     client: Mutex<(Vec<String>, Client)>,
 }
 

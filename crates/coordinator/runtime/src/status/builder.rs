@@ -1,4 +1,4 @@
-//! Draws a [`Status`] from what one coordinator knows.
+//! Builds a [`Status`] from what one coordinator knows.
 
 use spareline_consensus::{Gated, ReplicaRole};
 use spareline_coordinator_core::{
@@ -22,12 +22,13 @@ const PEER_SILENCE_MS: u64 = 2000;
 const GROUPS_NAMED_MAX: usize = 6;
 
 pub struct StatusBuilder<'a> {
-    /// As configured here. Once the log has begun, its own counts.
+    /// The spec in this coordinator's configuration. Once the log has begun, the log's spec is
+    /// shown instead.
     pub spec: &'a RunSpec,
     pub peers: &'a Peers,
     /// By peer, whether there is a connection to it.
     pub connected: Vec<bool>,
-    /// With its clock, or why it is out of service.
+    /// The coordinator and its current time, or the disk error that has stopped it.
     pub coordinator: Result<(&'a Coordinator, Now), &'a str>,
     pub current: bool,
     /// What shows that this run has begun before, in case no coordinator has a log.
@@ -78,7 +79,7 @@ impl StatusBuilder<'_> {
         status
     }
 
-    /// The verdict on a run whose restore is waiting for the store.
+    /// The diagnosis of a run whose restore is waiting for the store.
     fn store_wait(&self, run_state: &RunState) -> Option<Diagnosis> {
         let checkpoint_manager = self.coordinator.ok()?.0.leader()?.checkpoint_manager();
         let is_paused =
@@ -137,7 +138,8 @@ impl StatusBuilder<'_> {
             .collect()
     }
 
-    /// Why this coordinator cannot speak for the run.
+    /// The diagnosis when this coordinator is not a confirmed leader, and so does not know the
+    /// run's state.
     fn of_coordinators(
         &self,
         status: &Status,
@@ -147,7 +149,7 @@ impl StatusBuilder<'_> {
         let is_new = replica.is_some_and(|replica| replica.last.index == 0);
         let gated = replica.and_then(|replica| replica.gated.as_ref());
         let cut_off: Vec<_> = self.peers.others().filter(|&peer| !self.connected[peer]).collect();
-        // The first election is no loss of the majority.
+        // Having no leader before the first election does not mean that the majority is lost.
         let is_unbegun = replica.is_some_and(|replica| replica.commit.index <= 1);
         let (summary, hint) = match (self.coordinator, gated, &status.leader) {
             (Err(why), ..) => {
@@ -168,7 +170,7 @@ impl StatusBuilder<'_> {
             }
             (_, _, Some(leader)) if leader != me => (
                 format!("{me} follows {leader}, which gave no answer; the run may be going on"),
-                format!("check the way to {leader}"),
+                format!("check the network path to {leader}"),
             ),
             _ => (
                 format!(
@@ -183,7 +185,7 @@ impl StatusBuilder<'_> {
         (if is_starting { State::Starting } else { State::Paused }, summary, Some(hint))
     }
 
-    /// No coordinator that answers has a log.
+    /// The diagnosis when no coordinator that answers has a log.
     fn without_log(&self, absent: impl Iterator<Item = usize>) -> Diagnosis {
         let Some(Refusal { cause, hint, .. }) = &self.earlier_run else {
             let hint = "if the run is new, run `spareline init`; if it is not, the coordinators \
@@ -215,7 +217,7 @@ impl StatusBuilder<'_> {
         }
         warnings.extend(self.view(run_state).and_then(|view| overdue_step(status, view)));
         if let Some(step) = run_state.diverged().last() {
-            warnings.push(format!("a replay left the logged state at step {step}"));
+            warnings.push(format!("a replay diverged from the logged state at step {step}"));
         }
         if self.spec != run_state.spec() {
             let me = &status.coordinator;
@@ -282,7 +284,7 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
     let vacancy_hint = (host_counts.vacant_slots > 0 && !will_be_filled)
         .then(|| format!("start or repair hosts; slots without one: {}", host_counts.vacant_slots));
     match run_state.phase() {
-        Phase::Starting => (State::Starting, format!("gathering hosts: {ready}"), vacancy_hint),
+        Phase::Starting => (State::Starting, format!("waiting for hosts: {ready}"), vacancy_hint),
         Phase::Loading(_) if status.restores == 0 => (State::Starting, ready, vacancy_hint),
         Phase::Training if status.participants.len() == groups as usize => (
             State::Training,

@@ -12,7 +12,8 @@ use super::{Condition, Detail, Eviction, HostCounts, HostStatus, Resync, Status}
 const OVERDUE_S: f64 = 5.0;
 const EVICTIONS_IN_SUMMARY: usize = 5;
 
-/// Without a leader's `view`, this goes by the log alone.
+/// Fills in the hosts, their counts, the resyncs and the evictions. Without a leader's `view`, only
+/// the log is used.
 pub fn count_hosts(status: &mut Status, run_state: &RunState, view: Option<View>, detail: Detail) {
     let assignments = run_state.assignments();
     let mut host_counts =

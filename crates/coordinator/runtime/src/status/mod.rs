@@ -1,4 +1,4 @@
-//! How a run is doing, as `spareline status`, the page and the metrics tell it.
+//! The status of a run, as `spareline status`, the page and the metrics show it.
 
 pub(crate) mod builder;
 pub(crate) mod hosts;
@@ -7,16 +7,19 @@ use serde::{Deserialize, Serialize};
 use spareline_protocol::{Generation, GroupId, Slot, Step};
 use strum::{Display, IntoStaticStr, VariantArray};
 
-/// One coordinator's picture of the run.
+/// One coordinator's view of the run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// The coordinator that drew this picture.
+    /// The coordinator that this status is from.
     pub coordinator: String,
-    /// Whether it leads, with a majority behind it. If not, all else here may be out of date.
+    /// Whether that coordinator leads, confirmed by a majority. If not, everything else here may be
+    /// out of date.
     pub current: bool,
+    /// The run's name.
     pub run: String,
-    /// 16 hex digits, once the log has begun.
+    /// The run's ID as 16 hex digits, once the log has begun.
     pub run_id: Option<String>,
+    /// What the run is doing.
     pub state: State,
     /// The reason for the state, or its progress, in one line.
     pub summary: String,
@@ -29,37 +32,52 @@ pub struct Status {
     pub step: Step,
     /// The step after which the training script ends, if it has named one.
     pub last_step: Option<Step>,
+    /// The current generation, which rises with every change of the participants.
     pub generation: Generation,
     /// How often the run has fallen back to a checkpoint.
     pub restores: u64,
+    /// The progress of a restore, while hosts load a checkpoint or replay the log.
     pub restore: Option<RestoreProgress>,
+    /// The number of groups in the run.
     pub groups: u32,
+    /// Below this many groups, training pauses.
     pub min_groups: u32,
+    /// The number of ranks in each group.
     pub hosts_per_group: u32,
+    /// How many of a group's hosts share a failure domain.
     pub hosts_per_domain: u32,
     /// The groups at work on the step in flight.
     pub participants: Vec<GroupId>,
+    /// The mean loss of the latest step, if it is finite.
     pub loss: Option<f32>,
     /// The median time between recent commits.
     pub step_s: Option<f64>,
+    /// The time since the last commit, or `None` if no commit is due.
     pub since_commit_s: Option<f64>,
+    /// The name of the leader, if this coordinator knows one.
     pub leader: Option<String>,
+    /// This coordinator's Raft term.
     pub term: u64,
     /// The last log entry that this coordinator has applied.
     pub index: u64,
+    /// Every coordinator, as this one sees it.
     pub coordinators: Vec<CoordinatorStatus>,
+    /// How many hosts are in each condition.
     pub host_counts: HostCounts,
     /// Every host that has ever joined. Empty at [`Detail::Summary`].
     pub hosts: Vec<HostStatus>,
+    /// The resyncs in progress.
     pub resyncs: Vec<Resync>,
     /// The latest evictions, oldest first: 256 of them, or 5 at [`Detail::Summary`].
     pub evictions: Vec<Eviction>,
+    /// The newest checkpoint of each tier.
     pub checkpoints: Checkpoints,
+    /// Problems that an operator should know of, each in one sentence.
     pub warnings: Vec<String>,
 }
 
 impl Status {
-    /// Whether the coordinator that drew this counts towards a majority.
+    /// Whether the coordinator that this status is from counts towards a majority.
     pub fn is_from_a_voter(&self) -> bool {
         let own = self.coordinators.iter().find(|other| other.name == self.coordinator);
         own.is_some_and(|own| {
@@ -71,11 +89,13 @@ impl Status {
 /// How much of a [`Status`] to ask for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Detail {
-    /// All but the list of hosts, so that its size does not grow with the cluster.
+    /// Everything but the list of hosts, so that the size does not grow with the cluster.
     Summary,
+    /// Everything, including each host's status.
     Hosts,
 }
 
+/// What a run is doing, as operators are shown it.
 #[derive(
     Clone,
     Copy,
@@ -111,54 +131,72 @@ pub enum State {
     Halted,
 }
 
+/// How far a restore has come.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestoreProgress {
     /// The step of the checkpoint, or 0 for the seed.
     pub from: Step,
     /// How far the replay has come. It ends at [`Status::step`].
     pub at: Step,
-    /// The share of the checkpoint that hosts have loaded, from 0 to 1.
+    /// The fraction of the checkpoint that hosts have loaded, from 0 to 1.
     pub loaded: f32,
 }
 
+/// One coordinator, as another sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoordinatorStatus {
+    /// Its name in the configuration.
     pub name: String,
+    /// Where it is reached.
     pub address: String,
+    /// Whether it leads, follows or is missing.
     pub role: CoordinatorRole,
 }
 
+/// What a coordinator currently does in Raft.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, IntoStaticStr, VariantArray,
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum CoordinatorRole {
+    /// It leads the current term.
     Leader,
+    /// It counts towards a majority, and does not lead.
     Follower,
-    /// It has restarted, and may not vote until it is sure that it has forgotten nothing.
+    /// It has restarted, and may not vote until it is sure that its disk lacks no commit.
     Gated,
+    /// It has no connection or has gone silent.
     Unreachable,
 }
 
-/// How many hosts there are of each kind.
+/// How many hosts are in each [`Condition`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostCounts {
+    /// The hosts in [`Condition::Training`].
     pub training: u32,
+    /// The hosts in [`Condition::Standby`].
     pub standby: u32,
+    /// The hosts in [`Condition::Resyncing`].
     pub resyncing: u32,
+    /// The hosts in [`Condition::Loading`].
     pub loading: u32,
+    /// The hosts in [`Condition::Spare`].
     pub spare: u32,
+    /// The hosts in [`Condition::Quarantined`].
     pub quarantined: u32,
+    /// The hosts in [`Condition::Down`].
     pub down: u32,
+    /// The hosts in [`Condition::Left`].
     pub left: u32,
     /// Slots without a live host.
     pub vacant_slots: u32,
-    /// Groups that train, or could.
+    /// The groups that are training, or are ready to.
     pub ready_groups: u32,
 }
 
 impl HostCounts {
+    /// Each condition with its number of hosts.
     pub fn by_condition(mut self) -> impl Iterator<Item = (Condition, u32)> {
         Condition::VARIANTS.iter().map(move |&condition| (condition, *self.count_of(condition)))
     }
@@ -177,23 +215,28 @@ impl HostCounts {
     }
 }
 
+/// One host, as operators are shown it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HostStatus {
+    /// The host's name.
     pub name: String,
+    /// The name of its failure domain.
     pub domain: String,
     /// The slot that it holds. A replacement holds none yet.
     pub slot: Option<Slot>,
+    /// What it is doing.
     pub condition: Condition,
-    /// What it was last blamed for, until it is back at work.
+    /// The fault that it was last blamed for, until it trains again.
     pub fault: Option<String>,
     /// Where its peers reach it.
     pub address: Option<std::net::SocketAddr>,
     /// Its process's [`spareline_protocol::Incarnation`], as 16 hex digits.
     pub incarnation: Option<String>,
-    /// The step of the whole slice that it holds.
+    /// The step of its state, if it has a complete one.
     pub step: Option<Step>,
 }
 
+/// What a host is doing, as operators are shown it.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, IntoStaticStr, VariantArray,
 )]
@@ -202,11 +245,11 @@ pub struct HostStatus {
 pub enum Condition {
     /// Its group is among the participants.
     Training,
-    /// It holds its slice, while its group is out or the run is paused.
+    /// It has its state, but its group is not participating or the run is paused.
     Standby,
-    /// It gathers its slice from peers.
+    /// It fetches its state from peers.
     Resyncing,
-    /// It gets its slice from the seed or from a checkpoint.
+    /// It gets its state from the seed or from a checkpoint.
     Loading,
     /// It is ready to take a slot.
     Spare,
@@ -214,17 +257,20 @@ pub enum Condition {
     Quarantined,
     /// It is dead or silent.
     Down,
-    /// It was drained, or sent home at the end of the run.
+    /// It was drained, or dismissed at the end of the run.
     Left,
 }
 
+/// A host that is fetching its state from peers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resync {
+    /// The host's name.
     pub host: String,
+    /// The slot that it holds, or will take over.
     pub slot: Slot,
-    /// From 0 to 1.
+    /// The fraction of its state that it has received, from 0 to 1.
     pub progress: f32,
-    /// The host that gave the latest share.
+    /// The host that sent the latest chunk.
     pub recovery_source: Option<String>,
 }
 
@@ -235,7 +281,9 @@ pub struct Eviction {
     pub number: u64,
     /// The last step that was committed before it.
     pub after_step: Step,
+    /// The slot that the host held, or was about to take over.
     pub slot: Option<Slot>,
+    /// The host's name.
     pub host: String,
     /// What the leader measured, and the limit that applied.
     pub reason: String,
@@ -253,10 +301,11 @@ impl std::fmt::Display for Eviction {
 /// The newest complete checkpoint of each tier.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoints {
-    /// 0: only on request.
+    /// The steps between two saves, or 0 if the run saves only on request.
     pub every_steps: u64,
+    /// The tier on the hosts' disks.
     pub disks: TierStatus,
-    /// `None` if the run has no store.
+    /// The tier in the store, or `None` if the run has no store.
     pub store: Option<TierStatus>,
 }
 
@@ -274,8 +323,10 @@ impl Checkpoints {
     }
 }
 
+/// The newest complete checkpoint of one tier.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TierStatus {
+    /// Its step, or `None` if the tier has no checkpoint.
     pub step: Option<Step>,
     /// The steps that a restore from this tier would replay.
     pub age_steps: u64,

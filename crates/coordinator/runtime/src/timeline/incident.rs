@@ -19,7 +19,8 @@ pub struct Incident {
     pub started_t: f64,
     pub ended_t: Option<f64>,
     pub phases: Vec<IncidentPhase>,
-    /// In seconds of the whole run's work: a stall counts fully, an absent group by its share.
+    /// The cost in seconds of the whole run's work. A stall counts fully, and an absent group
+    /// counts as its fraction of all groups.
     pub cost_s: f64,
     /// The groups that it took out, and that are not back yet.
     #[serde(skip)]
@@ -56,7 +57,7 @@ impl Incident {
         }
     }
 
-    /// Puts a graver cause before the others.
+    /// Puts a more serious cause before the others.
     pub(super) fn headline(&mut self, cause: String) {
         self.causes.insert(0, cause);
         if self.causes.len() > CAUSES_MAX {

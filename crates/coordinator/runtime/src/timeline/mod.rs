@@ -1,8 +1,8 @@
-//! The run's story for operators: its progress, its incidents, and what they cost.
+//! The run's timeline for operators: its progress, its incidents, and what they cost.
 //!
-//! It is built from the run state's changes and the times that leaders wrote on their entries, so
-//! all coordinators tell the same story of the part of the log that they have applied. It decides
-//! nothing, and is not kept on disk.
+//! It is built from the run state's changes and from the timestamps that leaders wrote on their
+//! entries, so all coordinators show the same timeline for the entries that they have applied. It
+//! decides nothing, and is not kept on disk.
 
 mod incident;
 mod series;
@@ -15,7 +15,8 @@ pub use series::{Point, Series};
 use spareline_coordinator_core::run_state::{Change, RunState};
 use spareline_protocol::{Ending, GroupId, GroupSet, HostId, Slot, Step};
 
-/// Of those that have ended. Each open one waits for a group, so the groups bound those.
+/// How many ended incidents are kept. Each open incident waits for a group, so the number of groups
+/// bounds those.
 const INCIDENTS_MAX: usize = 200;
 const GAPS_MAX: usize = 31;
 /// With no known cause, a step is an incident if it takes this much longer than twice the usual.
@@ -31,15 +32,17 @@ pub struct Timeline {
     /// Whether the last open incident began since the last commit.
     is_stalled: bool,
     last_commit: Option<(Step, Point)>,
-    /// An operator has held or stopped the run, which is no loss.
+    /// Whether the run is held or stopped. That time does not count as lost.
     is_idle: bool,
-    /// The host of the last change, if that was a join. A participant set may follow from it.
+    /// The host of the previous change, if that was a join. A change of participants right after it
+    /// is caused by that host's restart.
     just_joined: Option<HostId>,
     gaps_s: VecDeque<f64>,
     totals: Totals,
     term: u64,
     now_t: f64,
-    /// Added to leaders' times, so that a clock set back does not turn time around.
+    /// Added to the leaders' timestamps, so that time never runs backwards when a clock is set
+    /// back.
     skew_s: f64,
 }
 
@@ -56,12 +59,12 @@ pub struct Totals {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct TimelineSnapshot {
     pub now_t: f64,
-    /// The share of the watched time that was not lost to stalls and absent groups.
+    /// The fraction of the watched time that was not lost to stalls and absent groups.
     pub goodput: Option<f64>,
     #[serde(flatten)]
     pub totals: Totals,
-    /// As of the last commit. Unlike `totals` these never go down, which Prometheus would take
-    /// for a restart.
+    /// The totals as of the last commit. Unlike `totals`, these never go down, which Prometheus
+    /// would take for a restart.
     #[serde(skip)]
     pub settled: Totals,
     #[serde(flatten)]
@@ -147,13 +150,13 @@ impl Timeline {
         gaps_s.get(gaps_s.len().saturating_sub(1) / 2).copied()
     }
 
-    /// `None` if no commit is due, as under a hold.
+    /// The time since the last commit, or `None` if no commit is due, as in a held run.
     pub fn since_commit_s(&self, t: f64) -> Option<f64> {
         let (_, last) = self.last_commit.filter(|_| !self.is_idle)?;
         Some((t + self.skew_s - last.t).max(0.0))
     }
 
-    /// The story until `t`, with a stall that still lasts counted in.
+    /// The timeline until `t`, including a stall that is still going on.
     pub fn snapshot(&self, t: f64) -> TimelineSnapshot {
         let now_t = self.now_t.max(t + self.skew_s);
         let (mut totals, mut open) = (self.totals, self.open.clone());
@@ -182,7 +185,8 @@ impl Timeline {
         let mut stall_s = 0.0;
         match self.last_commit {
             Some((last_step, _)) if step != last_step.next() => {
-                // A snapshot came in place of the entries between.
+                // Steps are missing, because a Raft snapshot was installed in place of their
+                // entries.
                 self.close_all();
                 self.series = Series::default();
             }
@@ -214,7 +218,8 @@ impl Timeline {
         self.last_commit = Some((step, point));
     }
 
-    /// An outage blames no host, but the groups that are out after it are still its doing.
+    /// Charges the groups that are still absent after an outage to that outage's incident, although
+    /// no host was blamed.
     fn adopt_absent(&mut self, groups: &GroupSet, group_count: u32) {
         let Some((stall, earlier)) = self.open.split_last_mut() else { return };
         if self.is_stalled && stall.phases.iter().any(|phase| phase.kind == PhaseKind::Paused) {
@@ -238,7 +243,8 @@ impl Timeline {
         self.gaps_s.push_back(gap_s);
     }
 
-    /// A fault in a group that is out already prolongs the incident that took it out.
+    /// Records a fault. If its group is already absent, the fault is added to the incident that
+    /// took the group out.
     fn fault(&mut self, slot: Slot, was_training: bool, cause: String) {
         let blame = |incident: &mut Incident| {
             incident.groups.insert(slot.group);
@@ -280,7 +286,8 @@ impl Timeline {
     fn amend_incident(&mut self, amend: impl FnOnce(&mut Incident)) {
         let Some((step, last)) = self.last_commit.filter(|_| !self.is_idle) else { return };
         if !std::mem::replace(&mut self.is_stalled, true) {
-            // A silence is noticed late. It has cost time since the step was due.
+            // A silent host is noticed only after a timeout, so the incident starts when the step
+            // was due.
             let started_t = self.now_t.min(last.t + self.step_s().unwrap_or(0.0));
             self.totals.incidents += 1;
             let id = self.totals.incidents;

@@ -7,11 +7,11 @@ use serde::Serialize;
 const POINTS_MAX: usize = 600;
 const SPACING_MIN_S: f64 = 1.0;
 
-/// Totals at one commit. Dropping a point thus loses detail, but no work.
+/// The totals at one commit. They are cumulative, so dropping a point loses only detail.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Point {
     pub t: f64,
-    /// One for each group in each step.
+    /// The batches committed so far: one for each group in each step.
     pub batches: u64,
     pub goodput: f64,
 }
@@ -19,7 +19,7 @@ pub struct Point {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Series {
     recent: VecDeque<Point>,
-    /// From the first commit on. Its spacing grows with the run.
+    /// Points from the first commit on. Their spacing grows with the length of the run.
     whole: Vec<Point>,
 }
 

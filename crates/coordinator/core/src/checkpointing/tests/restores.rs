@@ -96,7 +96,7 @@ fn damage_that_nobody_has_noticed_does_not_mislead_the_choice() {
         rig.shard_stores[host].rotten.insert(id);
     }
     assert_eq!(rig.choose(5), Some((10, 0)));
-    assert!(rig.warnings().contains(&"checkpoint 20 could not be had for a restore".into()));
+    assert!(rig.warnings().contains(&"checkpoint 20 was not available for a restore".into()));
 }
 
 #[test]
