@@ -66,5 +66,5 @@ $(VENV)/.ready: pyproject.toml
 	$(PYTHON) -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet uv
 	$(VENV)/bin/uv pip install --quiet --compile-bytecode \
-		--requirements pyproject.toml --extra torch --group dev --group deploy
+		--requirements pyproject.toml --extra huggingface --extra lightning --group dev --group deploy
 	touch $@

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from spareline.data.stream import Stream, StreamShard
     from spareline.parallel.replica_group import init_process_group
     from spareline.run import Run
+    from spareline.state.model import exclude_from_state
     from spareline.training.update import Commit
 
 __all__ = [
@@ -36,6 +37,7 @@ __all__ = [
     "Stream",
     "StreamShard",
     "UnavailableError",
+    "exclude_from_state",
     "init_process_group",
 ]
 
@@ -47,6 +49,7 @@ _HOMES = {
     "Run": "run",
     "Stream": "data.stream",
     "StreamShard": "data.stream",
+    "exclude_from_state": "state.model",
 }
 
 

@@ -92,6 +92,7 @@ class Task:
         groups: int
         seed: int
         origin: Origin | None
+        run: int
 
     class Seed(Task): ...
 

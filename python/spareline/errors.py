@@ -16,6 +16,8 @@ class ExitReason(Enum):
     NO_FINAL_WEIGHTS = "the run has ended, and this host does not have the final weights"
     #: This host handed over its slot, as on SIGTERM. The run goes on without it.
     RELEASED = "this host has left the run, which goes on without it"
+    #: A trainer has finished, and another group runs the rest of the script and saves the model.
+    NOT_MAIN_GROUP = "training has finished, and another group saves the model"
 
 
 class RunExit(SystemExit):

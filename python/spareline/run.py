@@ -152,6 +152,11 @@ class Run:
         return self.is_main_group and self._rank == 0
 
     @property
+    def id(self) -> str | None:
+        """Tells this run from all others, and survives a resume. `None` in the first warm-up."""
+        return self._trainer.run_id
+
+    @property
     def batch_id(self) -> BatchId:
         """What the loop's body is computing, until it calls `step`."""
         if self._batch_id is None:
@@ -298,6 +303,14 @@ class Run:
         """
         if self._script_step is not None:
             self._stop_asked_in = self._script_step
+
+    def find_changes(self) -> list[str]:
+        """The parts of the state that are not as the latest commit left them.
+
+        It reads the whole state. A library that calls its users' hooks can name the hook that made
+        a change, even through `.data`, which the run would otherwise take for damaged memory.
+        """
+        return self._trainer.find_changes()
 
     @contextmanager
     def evaluating(self) -> Iterator[None]:

@@ -38,7 +38,7 @@ class _Host:
         return lambda *_: None
 
     def _work(self, run: StubRun, steps: int) -> Generator[Task, Done, None]:
-        yield Task.Prepare(0, 1, 1, 0, None)
+        yield Task.Prepare(0, 1, 1, 0, None, 0)
         yield Task.Install(run.shards) if run.shards else Task.Seed()
         digest = (yield Task.Digest()).digest
         assert run.digest in (None, digest), "the state was not put together as it was saved"

@@ -153,7 +153,7 @@ def test_optimizer_state_that_is_replaced_is_read_where_it_now_is(tmp_path, devi
 def test_an_average_of_the_weights_is_resynced_in_one_piece(tmp_path):
     average = AveragedModel(nn.Linear(2, 2))
     host = Host(tmp_path, state={"average": average}, on_step=lambda _: None)
-    assert host.trainer.serve(Task.Prepare(0, 1, 1, 0, None)).chunks_max == 1
+    assert host.trainer.serve(Task.Prepare(0, 1, 1, 0, None, 0)).chunks_max == 1
 
 
 def test_a_frozen_parameter_that_on_step_changes_is_in_the_digest(tmp_path):

@@ -14,6 +14,7 @@ from spareline.tensors import is_sharded
 # torch.compile and activation checkpointing add these. Without them an export fits a plain model.
 _WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module"}
 _PART = "_model_part_"
+_EXCLUDED = "_spareline_excluded"
 _TRAINABLE = {torch.float32, torch.bfloat16, torch.float16}
 
 #: A module, and the name of one of its attributes.
@@ -61,10 +62,21 @@ def parameters(model: nn.Module) -> dict[str, nn.Parameter]:
 
 
 def modules(model: nn.Module) -> Iterator[tuple[str, nn.Module]]:
-    """Every module, with the prefix of its entries in the `state_dict`."""
+    """Every module that has state, with the prefix of its entries in the `state_dict`."""
     for path, module in model.named_modules():
-        name = _plain(path)
-        yield (f"{name}." if name else ""), module
+        if not vars(module).get(_EXCLUDED):
+            name = _plain(path)
+            yield (f"{name}." if name else ""), module
+
+
+def exclude_from_state(module: nn.Module) -> None:
+    """Lets each host keep its own buffers and attributes in this module and its submodules.
+
+    Use it for a part of the model that training does not depend on, such as a torchmetrics metric.
+    Its parameters, if it has any, remain part of the state. Call it before building the `Run`.
+    """
+    for each in module.modules():
+        vars(each)[_EXCLUDED] = True
 
 
 def buffer_places(model: nn.Module) -> dict[str, Place]:

@@ -63,6 +63,7 @@ class Trainer:
     """Owns this host's state, and checks that it changes only when a step is committed."""
 
     def __init__(self, setup: Setup, folder: Path) -> None:
+        _reshard(setup)
         self.state = State(setup.model, setup.optimizers, setup.state, use_kernel=setup.fast_cuda)
         self.sharding = _sharding_of(self.state, setup)
         setup.model.zero_grad()
@@ -92,6 +93,18 @@ class Trainer:
         self.commit: Commit | None = None
         #: Whether this host's group was the lowest of those that computed that step.
         self.is_main_group = False
+
+    @property
+    def run_id(self) -> str | None:
+        return None if self._slot is None else f"{self._slot.run:016x}"
+
+    def find_changes(self) -> list[str]:
+        state = self.state
+        changed = state.changed_extras() + state.buffers.changed()
+        if state.digest().wait() != self._digest:
+            written = [k for k, v in state.versions().items() if v != self._versions[k]]
+            changed += written or ["a tensor's .data"]
+        return changed
 
     def facts(self) -> list[tuple[str, str]]:
         """What must be the same on all hosts, apart from the model's tensors."""
@@ -382,6 +395,15 @@ def _gradients_of(state: State, setup: Setup, metrics_floats: int) -> Gradients:
     if state.device.type == "cpu":
         return CpuGradients(state, metrics_floats)
     return (OverlappedGradients if setup.fast_cuda else CudaGradients)(state, metrics_floats)
+
+
+def _reshard(setup: Setup) -> None:
+    """After an evaluation before the run, FSDP2 shows gathered weights in place of the shards."""
+    if setup.group is not None:
+        from spareline.parallel.recovery import fsdp_modules
+
+        for module in fsdp_modules(setup.model):
+            module.reshard()
 
 
 def _sharding_of(state: State, setup: Setup) -> "Sharding | None":

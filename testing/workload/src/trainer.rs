@@ -88,7 +88,7 @@ impl Trainer {
     fn perform(&mut self, task: Task) -> anyhow::Result<Done> {
         self.suffer_flips();
         let done = match task {
-            Task::Prepare { slot, spec } => Done::Prepared(self.prepare(slot, *spec)?),
+            Task::Prepare { slot, spec, .. } => Done::Prepared(self.prepare(slot, *spec)?),
             Task::Seed => self.seed()?,
             Task::Install(snapshots) => self.install(&snapshots),
             Task::Digest => Done::Digest(self.state.slice.read().digest()),

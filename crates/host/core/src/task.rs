@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    BuiltModel, Digest, GroupId, NeedsGroup, Part, Peer, Round, RunSpec, Slot, Step,
+    BuiltModel, Digest, GroupId, NeedsGroup, Part, Peer, Round, RunId, RunSpec, Slot, Step,
 };
 
 /// Work for a trainer. Each variant names the [`Done`] that answers it.
 #[derive(Clone, Debug)]
 pub enum Task {
     /// Allocate the model state of `slot.rank`. Its content may be anything. Gives `Prepared`.
-    Prepare { slot: Slot, spec: Box<RunSpec> },
+    Prepare { run: RunId, slot: Slot, spec: Box<RunSpec> },
     /// Set the state to step 0: the seed, or the run's origin. Gives `Changed`.
     Seed,
     /// Overwrite parts of the state with these snapshots, in order. Gives `Changed`.

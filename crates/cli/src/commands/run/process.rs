@@ -67,6 +67,7 @@ impl Node {
             ("SPARELINE_COORDINATORS", coordinators.join(",")),
             ("SPARELINE_NAME", name.clone()),
             ("SPARELINE_DOMAIN", domain.clone()),
+            ("SPARELINE_GROUPS", folder.spec.groups.to_string()),
             ("SPARELINE_SLOT", slot.map_or("spare".into(), |slot| slot.to_string())),
         ]);
         // What torchrun would set if this host's group were the whole job. `LOCAL_RANK` counts all

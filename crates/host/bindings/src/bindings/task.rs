@@ -16,6 +16,7 @@ pub enum Task {
         groups: u32,
         seed: u64,
         origin: Option<Origin>,
+        run: u64,
     },
     Seed {},
     Install {
@@ -204,12 +205,13 @@ impl Task {
     /// `own_group` is that of the host's latest slot. `None` if the task cannot be done.
     pub fn new(task: host::Task, own_group: GroupId) -> Option<Self> {
         Some(match task {
-            host::Task::Prepare { slot, spec } => Self::Prepare {
+            host::Task::Prepare { run, slot, spec } => Self::Prepare {
                 rank: slot.rank.0,
                 ranks: spec.hosts_per_group,
                 groups: spec.groups,
                 seed: spec.seed,
                 origin: spec.origin.map(Origin),
+                run: run.0,
             },
             host::Task::Seed => Self::Seed {},
             host::Task::Install(shards) => {

@@ -439,10 +439,12 @@ impl Replica {
         may_start: bool,
     ) -> Result<Option<Order>, Discard> {
         let Some(Memory { slot, state, .. }) = &mut self.memory else {
-            let (Some(slot), Some(spec), true) = (view.slot(), view.spec(), may_start) else {
+            let (Some(run), Some(slot), Some(spec), true) =
+                (view.run(), view.slot(), view.spec(), may_start)
+            else {
                 return Ok(None);
             };
-            let task = Task::Prepare { slot, spec: Box::new(spec.clone()) };
+            let task = Task::Prepare { run, slot, spec: Box::new(spec.clone()) };
             return Ok(Some((Job::Prepare(slot.rank), task)));
         };
         let verify = Some((Job::Verify, Task::Digest));

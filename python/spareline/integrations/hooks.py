@@ -1,0 +1,177 @@
+"""Decides where a trainer's hooks run, and refuses those that would make the hosts differ.
+
+An ordinary hook runs only on the hosts that computed a step. A spare has missed it for all earlier
+steps, so such a hook may observe the model but not change it. A hook that changes something runs
+inside the commit instead, on every host, and what it changes is part of the run's state.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
+from functools import wraps
+from itertools import islice
+from typing import Any, ParamSpec, TypeVar
+
+from torch import Tensor, nn
+
+from spareline.errors import RestartRequired, refusal
+from spareline.run import Run
+from spareline.state.attributes import Attributes, differences
+
+_P = ParamSpec("_P")
+_R = TypeVar("_R")
+
+_MARK = "spareline_at_commit"
+_USE_AT_COMMIT = (
+    "make that change in a hook that is decorated with @spareline.integrations.at_commit, or if "
+    "training does not depend on the value, keep it in a callback"
+)
+# The trainers themselves switch these attributes of a module back and forth.
+_TRAINERS_OWN = ("training", "_current_fx_name")
+# Deep enough for a callback that holds an EMA object, which holds a dict of tensors.
+_SEARCH_DEPTH = 4
+# A callback may also hold a whole dataset.
+_SEARCH_WIDTH = 64
+
+_are_deferred = False
+
+
+def at_commit(hook: Callable[_P, _R]) -> Callable[_P, _R | None]:
+    """Runs this hook of a callback or a LightningModule inside each commit, on every host.
+
+    The hook may change the model, the optimizer and its callback's saved state. The change may
+    depend only on those and on the step. Without Spareline, the decorator has no effect.
+    """
+
+    @wraps(hook)
+    def wrapper(*args: _P.args, **kwargs: _P.kwargs) -> _R | None:
+        return None if _are_deferred else hook(*args, **kwargs)
+
+    setattr(wrapper, _MARK, True)
+    return wrapper
+
+
+@contextmanager
+def deferring(is_on: bool = True) -> Iterator[None]:
+    """While it is on, the trainer's own calls of `at_commit` hooks do nothing."""
+    global _are_deferred
+    outer, _are_deferred = _are_deferred, is_on
+    try:
+        yield
+    finally:
+        _are_deferred = outer
+
+
+def runs_at_commit(owner: object, hook: str) -> bool:
+    return hasattr(getattr(owner, hook, None), _MARK)
+
+
+def overrides(owner: object, base: type, hook: str) -> bool:
+    return hook in vars(owner) or getattr(type(owner), hook) is not getattr(base, hook)
+
+
+def check_marked_hooks(owner: object, allowed: Collection[str]) -> None:
+    for name in dir(type(owner)):
+        if hasattr(getattr(type(owner), name, None), _MARK) and name not in allowed:
+            raise refusal(
+                f"{type(owner).__name__}.{name} cannot run at a commit",
+                f"use @at_commit only on {', '.join(allowed)}",
+            )
+
+
+@contextmanager
+def replaced(owner: object, name: str, value: object) -> Iterator[None]:
+    """Overrides a method of one object, where its library offers no way to subclass it."""
+    attributes = vars(owner)
+    before = {name: attributes[name]} if name in attributes else {}
+    attributes[name] = value
+    try:
+        yield
+    finally:
+        del attributes[name]
+        attributes.update(before)
+
+
+class HookChecks:
+    """Refuses ordinary hooks that change the model, or that keep a copy of its weights."""
+
+    def __init__(self, run: Run, model: nn.Module, observers: Iterable[object]) -> None:
+        self._run, self._model, self._observers = run, model, list(observers)
+        self._attributes = Attributes(model, [])
+        self._expected = self._attributes.read()
+        self._check_no_copies()
+
+    def accept_changes(self) -> None:
+        """Call it after code that may set attributes, such as a forward pass or a commit."""
+        self._expected = self._attributes.read()
+
+    def changed_attributes(self) -> list[str]:
+        changed = differences(self._expected, self._attributes.read())
+        return [name for name in changed if name.rpartition(".")[2] not in _TRAINERS_OWN]
+
+    def check(self, hooks: str, *, thorough: bool = False) -> None:
+        """A thorough check reads all of the state, which is too slow for every step."""
+        changed = self.changed_attributes() + (self._run.find_changes() if thorough else [])
+        if changed:
+            raise refusal(
+                f"{hooks} changed `{changed[0]}`, which a host that joins later would miss",
+                _USE_AT_COMMIT,
+            )
+        if thorough:
+            self._check_no_copies()
+
+    def _check_no_copies(self) -> None:
+        shapes = {p.shape for p in self._model.parameters() if p.dim() > 1}
+        known = {id(each) for each in (*self._model.modules(), *self._model.parameters())}
+        for callback in self._observers:
+            for name, value in vars(callback).items():
+                if any(t.shape in shapes for t in _tensors_in(value, known, _SEARCH_DEPTH)):
+                    raise refusal(
+                        f"{type(callback).__name__}.{name} seems to keep a copy or an average of "
+                        "the weights, which would be out of date on a host that joins later",
+                        "decorate the hook that updates it with @spareline.integrations.at_commit, "
+                        "and give the callback state_dict() and load_state_dict()",
+                    )
+
+
+class EpochStarts:
+    """Runs the hooks that begin an epoch, including those of the epochs that this host missed.
+
+    These hooks may therefore set attributes of the model and unfreeze its layers on any host.
+    """
+
+    def __init__(self, checks: HookChecks, begin: Callable[[int], None], *, latest: int) -> None:
+        self._checks, self._begin, self._latest = checks, begin, latest
+        self._have_changed_the_model = False
+
+    def reach(self, epoch: int) -> None:
+        if epoch < self._latest:
+            if self._have_changed_the_model:
+                raise RestartRequired("the run went back to an epoch whose hooks it cannot undo")
+            self._latest = epoch - 1
+        while self._latest < epoch:
+            self._latest += 1
+            self._checks.accept_changes()
+            self._begin(self._latest)
+            self._have_changed_the_model |= bool(self._checks.changed_attributes())
+            self._checks.accept_changes()
+            if self._latest == epoch:
+                self._checks.check("a hook at the start of an epoch", thorough=True)
+
+
+def _tensors_in(value: Any, known: set[int], depth: int) -> Iterator[Tensor]:
+    # A callback may refer to the trainer or the optimizer, whose tensors are not its own.
+    if id(value) in known or hasattr(type(value), "add_param_group") or _is_trainer(value):
+        return
+    if isinstance(value, Tensor):
+        yield value
+    elif isinstance(value, nn.Module):
+        yield from (p for p in value.parameters() if id(p) not in known)
+    elif depth > 0 and not isinstance(value, type):
+        is_sequence = isinstance(value, list | tuple)
+        items = value if isinstance(value, dict) else getattr(value, "__dict__", {})
+        for item in islice(value if is_sequence else items.values(), _SEARCH_WIDTH):
+            yield from _tensors_in(item, known, depth - 1)
+
+
+def _is_trainer(value: object) -> bool:
+    return any(base.__name__ == "Trainer" for base in type(value).__mro__)

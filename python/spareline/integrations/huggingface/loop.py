@@ -1,0 +1,335 @@
+"""Drives a Hugging Face `Trainer` from a Spareline run.
+
+A step has three parts. The *pass* computes a gradient, and may be thrown away or repeated. The
+*commit* changes the state, on every host. *After the commit*, the hosts that computed the step call
+the callbacks, and the main group logs, evaluates and saves.
+"""
+
+import math
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from transformers import TrainerCallback
+from transformers.trainer_callback import ExportableState
+
+from spareline.errors import ExitReason, RunExit, refusal
+from spareline.integrations.batches import TrainingData
+from spareline.integrations.hooks import (
+    EpochStarts,
+    HookChecks,
+    check_marked_hooks,
+    deferring,
+    overrides,
+    replaced,
+    runs_at_commit,
+)
+from spareline.integrations.huggingface.arguments import check_prepared
+from spareline.integrations.records import Records
+from spareline.run import Run
+from spareline.training.update import Commit
+
+_MAY_RUN_AT_COMMIT = ("on_step_end", "on_epoch_end", "on_epoch_begin")
+# These need the averaged gradient, which exists only inside the commit.
+_OPTIMIZER_HOOKS = ("on_pre_optimizer_step", "on_optimizer_step")
+_RECORDED_STATE = ("log_history", "best_metric", "best_global_step", "best_model_checkpoint")
+_RECORDED_TRAINER = ("_total_loss_scalar", "_globalstep_last_logged")
+# A hook that changes the weights in every step shows itself at once.
+_THOROUGH_STEPS = 2
+
+
+class Loop:
+    def __init__(
+        self,
+        trainer: Any,
+        model: nn.Module,
+        options: Mapping[str, Any],
+        set_main: Callable[[bool], None],
+        reporters: list[TrainerCallback],
+    ) -> None:
+        self._trainer, self._model, self._options = trainer, model, options
+        self._set_main, self._reporters = set_main, reporters
+        self._args, self._state, self._handler = (
+            trainer.args,
+            trainer.state,
+            trainer.callback_handler,
+        )
+        self._data: TrainingData = options["train_dataloader"]
+        self._steps_per_epoch: int = options["num_update_steps_per_epoch"]
+        optimizer = getattr(trainer.optimizer, "optimizer", trainer.optimizer)
+        check_prepared(trainer, optimizer)
+
+        callbacks = self._handler.callbacks
+        for callback in callbacks:
+            check_marked_hooks(callback, _MAY_RUN_AT_COMMIT)
+        self._committers = [each for each in callbacks if _has_commit_hook(each)]
+        self._observers = [each for each in callbacks if not _has_commit_hook(each)]
+        #: Totals over the whole run. They are part of its state, so a spare has them too.
+        self._totals: dict[str, Any] = {"step": 0, "loss": 0.0, "flos": 0.0, "tokens": 0}
+        self._learning_rate = 0.0
+        self._steps_observed = 0
+        self._was_elected = False
+        self._is_stopping = False
+        self.is_running = False
+
+        self._call_at_commit("on_epoch_begin")
+        if self._committers:
+            optimizer.register_step_pre_hook(lambda *_: self._around_update(_OPTIMIZER_HOOKS[0]))
+            optimizer.register_step_post_hook(lambda *_: self._around_update(_OPTIMIZER_HOOKS[1]))
+        limit = self._args.max_grad_norm
+        state = {"lr_scheduler": trainer.lr_scheduler, "totals": self._totals}
+        self.run = Run(
+            model,
+            optimizer,
+            state=state | _saved_states(self._committers),
+            schedulers=[],
+            # The trainer logs the gradient's norm even if it does not clip.
+            clip_norm=limit if limit > 0 else math.inf,
+            on_step=self._commit,
+        )
+        self._checks = HookChecks(self.run, model, self._observers)
+        # The trainer has begun the first epoch itself.
+        self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=0)
+        folder, device = self._args.output_dir, self._args.device
+        self.records = Records(self.run, folder, device, self._save_records, self._load_records)
+
+    def train(self) -> None:
+        self.is_running = True
+        self.run.train(self._step, self._data.source(), steps=self._state.max_steps)
+        self.is_running = False
+        if not self.run.is_main_group:
+            raise RunExit(ExitReason.NOT_MAIN_GROUP)
+        self._seek(self._totals["step"])
+        if self._totals["step"] % self._steps_per_epoch:
+            self._call_at_commit("on_epoch_end")
+        self._elect()
+        self._sync_loss()
+
+    @contextmanager
+    def evaluating(self) -> Iterator[None]:
+        self._checks.check("the code before an evaluation", thorough=True)
+        with self.run.evaluating():
+            yield
+        self._checks.accept_changes()
+
+    def _step(self, batches: list[Any]) -> None:
+        run, step = self.run, self.run.current_step
+        if run.is_warmup_pass:
+            self.records.note_warmup_pass()
+        else:
+            self._data.check(run.batch_id)
+        if run.is_warmup_pass or not self.records.is_next(step):
+            self._set_main(False)
+        if not run.is_warmup_pass:
+            self._epochs.reach((step - 1) // self._steps_per_epoch)
+        self._seek(step - 1)
+        self._trainer.control.should_training_stop = False
+        self._checks.accept_changes()
+        self._call("on_step_begin")
+        self._checks.check("on_step_begin")
+
+        loss, items, stats = self._compute_gradient(batches)
+        commit = run.step(loss, divide_by=items, stats=stats)
+        if commit is None:
+            return
+        if self.records.catch_up(commit.step):
+            self._observe(commit)
+        if self._is_stopping and run.is_main_group:
+            run.stop()
+
+    def _compute_gradient(self, batches: list[Any]) -> tuple[Tensor, Tensor | None, dict[str, Any]]:
+        """Returns the arguments of `Run.step`."""
+        trainer, args = self._trainer, self._args
+        batches, items = trainer.get_batch_samples(iter(batches), len(batches), args.device)
+        trainer.current_gradient_accumulation_steps = len(batches)
+        # The trainer divides the loss by this group's tokens, where DDP would use those of all
+        # groups. So that division is undone here, and the commit divides by the total.
+        is_per_token = items is not None and args.average_tokens_across_devices
+        is_per_token = is_per_token and trainer.loss_is_scaled_for_ga is not False
+        at_least_one = torch.as_tensor(items).clamp(min=1) if is_per_token else items
+        weight = at_least_one if is_per_token else 1
+        backward = trainer.accelerator.backward
+
+        def weighted_backward(loss: Tensor, **options: Any) -> None:
+            backward(loss * weight, **options)
+
+        loss, flos = torch.zeros((), device=args.device), 0.0
+        with replaced(trainer.accelerator, "backward", weighted_backward):
+            for number, batch in enumerate(batches, 1):
+                loss += trainer.training_step(self._model, batch, at_least_one)
+                flos += float(trainer.floating_point_ops(batch))
+                trainer._track_num_input_tokens(batch)
+                if number < len(batches):
+                    self._checks.accept_changes()
+                    self._call("on_substep_end")
+                    self._checks.check("on_substep_end")
+        # The trainer has already summed the tokens over the ranks of this group.
+        tokens = self._state.num_input_tokens_seen - self._totals["tokens"]
+        stats = {"flos": flos, "tokens": tokens if args.process_index == 0 else 0}
+        return loss * weight, items if is_per_token else None, stats
+
+    def _around_update(self, hook: str) -> None:
+        self._seek(self._totals["step"])
+        self._call(hook, self._committers)
+
+    def _commit(self, commit: Commit) -> None:
+        totals = self._totals
+        totals["step"] = commit.step
+        totals["loss"] += commit.loss
+        totals["flos"] += commit.stats["flos"]
+        totals["tokens"] += commit.stats["tokens"]
+        self._learning_rate = self._trainer._get_learning_rate()
+        self._trainer.lr_scheduler.step()
+        self._seek(commit.step)
+        if not self.run.is_main:
+            self._set_main(False)
+        self._call_at_commit("on_step_end")
+        if commit.step % self._steps_per_epoch == 0:
+            self._call_at_commit("on_epoch_end")
+            if commit.step < self._state.max_steps:
+                self._call_at_commit("on_epoch_begin")
+
+    def _observe(self, commit: Commit) -> None:
+        trainer = self._trainer
+        self._seek(commit.step)
+        is_first_record = self._elect()
+        self._checks.accept_changes()
+        self._call("on_step_end")
+        self._steps_observed += 1
+        self._checks.check("on_step_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
+        has_news = self._log_evaluate_save(commit) or is_first_record
+        if trainer.control.should_epoch_stop:
+            raise refusal(
+                "a callback set should_epoch_stop, but every epoch has the same number of steps",
+                "use should_training_stop, or a smaller dataset",
+            )
+        if commit.step % self._steps_per_epoch == 0 or trainer.control.should_training_stop:
+            with self.run.evaluating():
+                self._call("on_epoch_end")
+                self._checks.check("on_epoch_end", thorough=True)
+            has_news |= self._log_evaluate_save(commit)
+        is_early = trainer.control.should_training_stop and commit.step < self._state.max_steps
+        self._is_stopping = is_early or (self._is_stopping and self.run.is_main_group)
+        if has_news or self._is_stopping:
+            with self.run.evaluating():
+                self.records.write()
+
+    def _log_evaluate_save(self, commit: Commit) -> bool:
+        trainer, options, control = self._trainer, self._options, self._trainer.control
+        is_slow = control.should_evaluate or control.should_save
+        if not (self.run.is_main_group and (is_slow or control.should_log)):
+            return False
+        self._sync_loss()
+        with self.run.evaluating():
+            trainer._maybe_log_save_evaluate(
+                trainer._tr_loss,
+                commit.grad_norm,
+                self._model,
+                None,
+                (commit.step - 1) // self._steps_per_epoch,
+                options["ignore_keys_for_eval"],
+                options["start_time"],
+                learning_rate=self._learning_rate,
+            )
+            self._checks.check("on_log, on_evaluate or on_save", thorough=is_slow)
+        return True
+
+    def _elect(self) -> bool:
+        """Returns whether this process has just become the main one for the first time."""
+        self._set_main(self.run.is_main)
+        if not self.run.is_main or self._was_elected:
+            return False
+        self._was_elected = True
+        # Callbacks open their logs in `on_train_begin`, if they are on the main process. At the
+        # start no process was. The call must not reset what they have counted since.
+        counted = self._save_records()
+        with self.run.evaluating():
+            self._call("on_train_begin", self._observers + self._reporters)
+            if self._state.global_step == 1:
+                for logs in self._state.log_history:  # These are from `eval_on_start`.
+                    self._log_initial(logs)
+        self._load_records(counted)
+        self._handler.callbacks += self._reporters
+        return True
+
+    def _log_initial(self, logs: dict[str, Any]) -> None:
+        step = self._state.global_step
+        self._seek(0)
+        self._call("on_log", self._reporters, logs={k: v for k, v in logs.items() if k != "step"})
+        self._seek(step)
+
+    def _begin_epoch(self, epoch: int) -> None:
+        self._seek(epoch * self._steps_per_epoch)
+        self._call("on_epoch_begin")
+
+    def _seek(self, step: int) -> None:
+        """Sets the trainer's counters to what they are once this step is complete."""
+        state = self._state
+        state.global_step, state.epoch = step, step / self._steps_per_epoch
+        state.num_input_tokens_seen, state.total_flos = self._totals["tokens"], self._totals["flos"]
+
+    def _sync_loss(self) -> None:
+        """The trainer logs the sum of the losses since its last log, over the number of steps."""
+        self._trainer._tr_loss.fill_(self._totals["loss"] - self._trainer._total_loss_scalar)
+
+    def _call(self, hook: str, callbacks: list[Any] | None = None, **extra: Any) -> None:
+        trainer, handler = self._trainer, self._handler
+        arguments = self._args, self._state, trainer.control
+        if callbacks is None:
+            trainer.control = getattr(handler, hook)(*arguments)
+        else:
+            with replaced(handler, "callbacks", callbacks):
+                trainer.control = handler.call_event(hook, *arguments, **extra)
+
+    def _call_at_commit(self, hook: str) -> None:
+        with deferring(False):
+            self._call(hook, [each for each in self._committers if runs_at_commit(each, hook)])
+
+    def _save_records(self) -> dict[str, Any]:
+        return {
+            "state": {name: getattr(self._state, name) for name in _RECORDED_STATE},
+            "trainer": {name: getattr(self._trainer, name) for name in _RECORDED_TRAINER},
+            "callbacks": {k: v.state_dict() for k, v in _saved_states(self._observers).items()},
+            "is_stopping": self._is_stopping,
+        }
+
+    def _load_records(self, records: dict[str, Any]) -> None:
+        vars(self._state).update(records["state"])
+        vars(self._trainer).update(records["trainer"])
+        for name, holder in _saved_states(self._observers).items():
+            if name in records["callbacks"]:
+                holder.load_state_dict(records["callbacks"][name])
+        self._is_stopping = records["is_stopping"]
+
+
+class _Exported:
+    """Gives an `ExportableState` the methods that PyTorch's objects have."""
+
+    def __init__(self, callback: ExportableState) -> None:
+        self._callback = callback
+
+    def state_dict(self) -> Any:
+        return self._callback.state()["attributes"]
+
+    def load_state_dict(self, attributes: Mapping[str, Any]) -> None:
+        for name, value in attributes.items():
+            setattr(self._callback, name, value)
+
+
+def _saved_states(callbacks: list[Any]) -> dict[str, Any]:
+    states: dict[str, Any] = {}
+    for index, callback in enumerate(callbacks):
+        name = f"{type(callback).__name__}[{index}]"
+        if hasattr(callback, "state_dict"):
+            states[name] = callback
+        elif isinstance(callback, ExportableState):
+            states[name] = _Exported(callback)
+    return states
+
+
+def _has_commit_hook(callback: object) -> bool:
+    return any(runs_at_commit(callback, hook) for hook in _MAY_RUN_AT_COMMIT) or any(
+        overrides(callback, TrainerCallback, hook) for hook in _OPTIMIZER_HOOKS
+    )

@@ -1,0 +1,109 @@
+"""The Hugging Face `Trainer`, with Spareline's loop in place of its own."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
+from functools import partial
+from typing import Any
+
+import transformers
+
+from spareline.errors import refusal
+from spareline.integrations.batches import TrainingData, count_groups
+from spareline.integrations.hooks import deferring, replaced
+from spareline.integrations.huggingface.arguments import check_arguments
+from spareline.integrations.huggingface.loop import Loop
+from spareline.run import Run
+
+
+class Trainer(transformers.Trainer):
+    """Trains as one host of a Spareline run.
+
+    To combine it with another subclass, list it first: `class Ours(Trainer, Seq2SeqTrainer)`.
+    `train` returns only in the main group. In every other process it raises `spareline.RunExit`.
+    """
+
+    _loop: Loop | None = None
+    #: Whether this process logs and saves. `None` outside training, when its rank decides.
+    _is_main: bool | None = None
+
+    @property
+    def run(self) -> Run:
+        """The Spareline run, during training. A slow callback needs its `evaluating()`."""
+        if self._loop is None:
+            raise refusal("training has not begun", "use `trainer.run` inside a callback")
+        return self._loop.run
+
+    def create_accelerator_and_postprocess(self) -> None:
+        check_arguments(self.args)
+        super().create_accelerator_and_postprocess()
+        # This flag only leaves out the DistributedDataParallel wrapper. FSDP2 takes another path.
+        prepare = partial(self.accelerator.prepare_model, evaluation_mode=True)
+        vars(self.accelerator)["prepare_model"] = prepare
+
+    def train(
+        self, resume_from_checkpoint: Any = None, trial: Any = None, *a: Any, **k: Any
+    ) -> Any:
+        if resume_from_checkpoint:
+            raise refusal(
+                "resume_from_checkpoint is not supported: Spareline restores its own checkpoints",
+                "remove it: starting the same run again resumes it",
+            )
+        if trial is not None or self._loop is not None:
+            raise refusal(
+                "a process can train only once, so it cannot run a hyperparameter_search either",
+                "start one run for each training",
+            )
+        load = partial(self._get_training_data, self.get_train_dataloader)
+        with self._electing(), deferring(), replaced(self, "get_train_dataloader", load):
+            return super().train(None, None, *a, **k)
+
+    def get_total_train_batch_size(self, args: Any) -> int:
+        return super().get_total_train_batch_size(args) * count_groups()
+
+    def is_world_process_zero(self) -> bool:
+        return super().is_world_process_zero() if self._is_main is None else self._is_main
+
+    def is_local_process_zero(self) -> bool:
+        return self.is_world_process_zero()
+
+    def evaluation_loop(self, *args: Any, **kwargs: Any) -> Any:
+        loop = self._loop
+        with loop.evaluating() if loop is not None and loop.is_running else nullcontext():
+            return super().evaluation_loop(*args, **kwargs)
+
+    def _run_epoch(self, *_: Any, model: Any = None, **options: Any) -> None:
+        """Runs all epochs, because a host may join in any of them."""
+        self._loop = Loop(self, model, options, self._set_main, self._reporters)
+        self._loop.train()
+        self.control.should_training_stop = True
+
+    def _save_checkpoint(self, *args: Any, **kwargs: Any) -> None:
+        # A process that wakes up from a pause would delete newer checkpoints to make room.
+        if self._loop is None or not self._loop.records.is_superseded():
+            super()._save_checkpoint(*args, **kwargs)
+
+    def _set_main(self, is_main: bool) -> None:
+        self._is_main = is_main
+        self.state.is_world_process_zero = self.state.is_local_process_zero = is_main
+
+    @contextmanager
+    def _electing(self) -> Iterator[None]:
+        """Holds back the callbacks that open a log, until this process is the one that logs."""
+        callbacks = self.callback_handler.callbacks
+        self._reporters = [each for each in callbacks if _is_reporter(each)]
+        callbacks[:] = [each for each in callbacks if not _is_reporter(each)]
+        self._is_main = False
+        yield
+        self._is_main = None
+
+    def _get_training_data(self, get_loader: Any) -> TrainingData:
+        with replaced(self.accelerator, "prepare_data_loader", lambda loader, **_: loader):
+            loader = get_loader()
+        ranks = self.args.world_size // self.get_tp_size()
+        return TrainingData(loader, accumulation=self.args.gradient_accumulation_steps, ranks=ranks)
+
+
+def _is_reporter(callback: object) -> bool:
+    return isinstance(callback, transformers.ProgressCallback) or any(
+        base.__module__.startswith("transformers.integrations") for base in type(callback).__mro__
+    )

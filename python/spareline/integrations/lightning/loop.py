@@ -1,0 +1,340 @@
+"""Drives Lightning's own training loop from a Spareline run, one optimizer step at a time.
+
+A step has three parts. The *pass* computes a gradient, and may be thrown away or repeated. The
+*commit* changes the state, on every host. *After the commit*, the hosts that computed the step go
+on with Lightning's hooks and its validation, and the main process logs and saves.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from typing import Any
+
+import torch
+from lightning.pytorch import Callback, LightningModule
+from lightning.pytorch.callbacks import ModelCheckpoint, WeightAveraging
+from lightning.pytorch.loggers.utilities import _log_hyperparams
+from torch import Tensor
+from torchmetrics import Metric
+
+from spareline.errors import ExitReason, RunExit, refusal
+from spareline.integrations.batches import TrainingData
+from spareline.integrations.hooks import (
+    EpochStarts,
+    HookChecks,
+    check_marked_hooks,
+    deferring,
+    overrides,
+    replaced,
+    runs_at_commit,
+)
+from spareline.integrations.lightning import logs
+from spareline.integrations.lightning.averaging import Average
+from spareline.integrations.lightning.position import Position
+from spareline.integrations.lightning.support import check_prepared
+from spareline.integrations.records import Records
+from spareline.run import Run
+from spareline.state.model import exclude_from_state
+from spareline.training.update import Commit
+
+_MAY_RUN_AT_COMMIT = ("on_train_batch_end", "on_train_epoch_end", "on_train_epoch_start")
+# A hook that changes the weights in every step shows itself at once.
+_THOROUGH_STEPS = 2
+
+
+class _NothingToObserve(BaseException):
+    """Leaves Lightning's loop after a pass that was thrown away, or whose step is a replay."""
+
+
+class _MicroBatches:
+    """Takes the place of Lightning's data fetcher for one step."""
+
+    def __init__(self, batches: list[Any], *, ends_epoch: bool) -> None:
+        self._left, self._ends_epoch = list(batches), ends_epoch
+
+    @property
+    def done(self) -> bool:
+        return self._ends_epoch and not self._left
+
+    def __next__(self) -> tuple[Any, int, int]:
+        return self._left.pop(0), 0, 0
+
+
+class Loop:
+    def __init__(
+        self,
+        trainer: Any,
+        data: TrainingData,
+        set_main: Callable[[bool], None],
+        *,
+        is_sharded: bool,
+    ) -> None:
+        self._trainer, self._data, self._set_main = trainer, data, set_main
+        self._module, self._fit = trainer.lightning_module, trainer.fit_loop
+        check_prepared(trainer, data.source())
+        self._position = Position(trainer)
+        self._logs = logs.HeldLogs(trainer)
+        self._step_schedulers = self._fit.epoch_loop.update_lr_schedulers
+        steps = trainer.estimated_stepping_batches
+        self._last_step: int | None = steps if 0 < steps < math.inf else None
+        #: Part of the run's state, because the optimizer's hook is not told the step.
+        self._progress = {"step": 0}
+        self._losses: list[Tensor] = []
+        #: Holds the contexts that last from a commit to the end of its step.
+        self._after_commit = ExitStack()
+        self._steps_observed = 0
+        self._was_main = self._was_elected = False
+        self._is_validation_checked = False
+        self._recorded = ""
+        self.is_running = False
+
+        device = trainer.strategy.root_device
+        self._averages = {
+            each.state_key: Average(each, device)
+            for each in trainer.callbacks
+            if isinstance(each, WeightAveraging)
+        }
+        for owner in (*trainer.callbacks, self._module):
+            check_marked_hooks(owner, _MAY_RUN_AT_COMMIT)
+        for module in self._module.modules():
+            if isinstance(module, Metric):
+                exclude_from_state(module)
+        self._observers = [each for each in trainer.callbacks if not _has_commit_hook(each)]
+        state: dict[str, Any] = {"progress": self._progress}
+        for index, config in enumerate(trainer.lr_scheduler_configs):
+            state[f"lr_scheduler[{index}]"] = config.scheduler
+        state |= {each.state_key: each for each in trainer.callbacks if _has_commit_hook(each)}
+
+        self._position.before_step(1)
+        with replaced(self._fit.epoch_loop._results, "log", self._logs.log):
+            self._call_at_commit("on_train_epoch_start")
+        by_norm = trainer.gradient_clip_algorithm in (None, "norm")
+        self._clip_norm = (trainer.gradient_clip_val or None) if is_sharded and by_norm else None
+        trainer.optimizers[0].register_step_pre_hook(self._before_update)
+        self.run = Run(
+            self._module,
+            trainer.optimizers[0],
+            state=state | self._averages,
+            schedulers=[],
+            clip_norm=self._clip_norm,
+            on_step=self._commit,
+        )
+        self._checks = HookChecks(self.run, self._module, self._observers)
+        self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
+        folder = trainer.default_root_dir
+        self.records = Records(self.run, folder, device, self._save_records, self._load_records)
+
+    def train(self) -> None:
+        loop = self._fit.epoch_loop
+        self.is_running = True
+        with (
+            deferring(),
+            replaced(loop, "update_lr_schedulers", lambda *_, **__: None),
+            replaced(loop._results, "log", self._logs.log),
+        ):
+            try:
+                self.run.train(self._step, self._data.source(), steps=self._last_step)
+            finally:
+                self.is_running = False
+            if not self.run.is_main_group:
+                raise RunExit(ExitReason.NOT_MAIN_GROUP)
+            step = self._progress["step"]
+            if not self._position.ends_epoch(step):
+                self._position.after_update(step)
+                self._call_at_commit("on_train_epoch_end")
+        self._position.after_training(step)
+        self._elect()
+
+    def on_batch_start(self) -> None:
+        self._checks.check("on_train_batch_start or on_train_batch_end")
+
+    def on_backward(self, loss: Tensor) -> None:
+        self._losses.append(loss)
+        self._checks.accept_changes()
+
+    def hand_in_gradient(self) -> None:
+        """Takes the place of the optimizer's step."""
+        if len(self._losses) != self._data.accumulation:
+            raise _skipped_batch()
+        commit = self.run.step(torch.stack(self._losses).sum(), stats=self._logs.end_pass())
+        if commit is None or not self.records.catch_up(commit.step):
+            raise _NothingToObserve
+        self._position.before_update(commit.step)
+        self._elect()
+        self._checks.accept_changes()
+        self._after_commit.enter_context(self._logs.releasing(commit.stats))
+
+    @contextmanager
+    def validating_batch(self) -> Iterator[None]:
+        is_swapped = any(average.is_swapped for average in self._averages.values())
+        thorough = not (self._is_validation_checked or is_swapped)
+        self._checks.check("a validation hook", thorough=thorough)
+        self._is_validation_checked = True
+        yield
+        self._checks.accept_changes()
+
+    def _step(self, batches: list[Any]) -> None:
+        run, trainer, step = self.run, self._trainer, self.run.current_step
+        if run.is_warmup_pass:
+            self.records.note_warmup_pass()
+        else:
+            self._data.check(run.batch_id)
+        if run.is_warmup_pass or not self.records.is_next(step):
+            self._resign()
+        self._logs.discard()
+        if not run.is_warmup_pass or run.id is None:
+            self._epochs.reach(self._position.epoch_of(step))
+        self._position.before_step(step)
+        for callback in trainer.checkpoint_callbacks:
+            # A host that has just joined must not take the previous step for one to save.
+            callback._last_global_step_saved = step - 1
+        self._checks.accept_changes()
+        self._losses = []
+        fetcher = _MicroBatches(batches, ends_epoch=self._position.ends_epoch(step))
+        try:
+            with self._after_commit:
+                for _ in batches:
+                    self._fit.epoch_loop.advance(fetcher)
+                self._observe(step, fetcher)
+        except _NothingToObserve:
+            pass
+        except StopIteration:
+            raise _skipped_batch() from None
+        finally:
+            self._module._current_fx_name = None
+        if not run.is_main_group:
+            trainer.should_stop = False
+        elif self._is_stopping():
+            run.stop()
+
+    def _observe(self, step: int, fetcher: _MicroBatches) -> None:
+        trainer, loop = self._trainer, self._fit.epoch_loop
+        self._steps_observed += 1
+        self._checks.check("on_train_batch_end", thorough=self._steps_observed <= _THOROUGH_STEPS)
+        has_logged = trainer._logger_connector.should_update_logs
+        if validates := loop._should_check_val_fx(fetcher):
+            self._validate(fetcher)
+        else:
+            loop.on_advance_end(fetcher)
+        if ends_epoch := fetcher.done or step == self._last_step or self._is_stopping():
+            with self.run.evaluating():
+                self._fit.on_advance_end()
+                self._checks.check("on_train_epoch_end", thorough=True)
+        if self.run.is_main:
+            # Tensors print with few digits, so this alone could miss a change.
+            records = repr(self._save_records())
+            if has_logged or validates or ends_epoch or records != self._recorded:
+                with self.run.evaluating():
+                    self.records.write()
+            self._recorded = records
+
+    def _validate(self, fetcher: _MicroBatches) -> None:
+        trainer, loop = self._trainer, self._fit.epoch_loop
+        self._is_validation_checked = False
+        try:
+            with self.run.evaluating():
+                loop.on_advance_end(fetcher)
+        finally:
+            if trainer.validating:  # A rank was lost, and this process goes on without it.
+                trainer._logger_connector.reset_results()
+                loop.val_loop._module_mode.restore(self._module)
+                trainer.training = True
+        self._checks.check("a validation hook", thorough=True)
+
+    def _is_stopping(self) -> bool:
+        return bool(self._trainer.should_stop and self._fit._can_stop_early)
+
+    def _before_update(self, optimizer: Any, *_: object) -> None:
+        """Calls `on_before_optimizer_step` and clips, now that the gradient is the average."""
+        self._logs.discard()
+        self._position.before_update(self._progress["step"] + 1)
+        if not self.run.is_main:
+            self._resign()
+        if self._clip_norm is None:
+            self._trainer.precision_plugin._after_closure(self._module, optimizer)
+
+    def _commit(self, commit: Commit) -> None:
+        step = self._progress["step"] = commit.step
+        self._position.after_update(step)
+        ends_epoch = self._position.ends_epoch(step)
+        self._step_schedulers("step", update_plateau_schedulers=False)
+        if ends_epoch:
+            self._step_schedulers("epoch", update_plateau_schedulers=False)
+        outputs = {"loss": torch.tensor(commit.loss)}
+        self._call_at_commit("on_train_batch_end", outputs, None, self._fit.batch_idx)
+        if ends_epoch:
+            self._call_at_commit("on_train_epoch_end")
+        if ends_epoch and step != self._last_step:
+            self._position.before_step(step + 1)
+            self._call_at_commit("on_train_epoch_start")
+
+    def _call_at_commit(self, hook: str, *args: Any) -> None:
+        trainer, module = self._trainer, self._module
+        # `self.log` takes its defaults from the name of the hook.
+        with deferring(False), replaced(module, "_current_fx_name", hook):
+            for callback in trainer.callbacks:
+                if runs_at_commit(callback, hook):
+                    getattr(callback, hook)(trainer, module, *args)
+            if runs_at_commit(module, hook):
+                getattr(module, hook)(*args)
+
+    def _begin_epoch(self, epoch: int) -> None:
+        self._logs.discard()
+        self._trainer._logger_connector.reset_results()
+        self._position.before_epoch(epoch)
+        self._fit.on_advance_start()
+
+    def _resign(self) -> None:
+        self._was_main = False
+        self._set_main(False)
+
+    def _elect(self) -> None:
+        trainer, is_new = self._trainer, self.run.is_main and not self._was_main
+        self._was_main = self.run.is_main
+        self._set_main(self.run.is_main)
+        if not is_new:
+            return
+        with self.run.evaluating():
+            logs.reopen(trainer)
+            if self._was_elected:
+                return
+            self._was_elected = True
+            if trainer.enable_autolog_hparams:
+                _log_hyperparams(trainer)
+            # Callbacks open their logs in these hooks, if they are on the main process. At the
+            # start no process was. The calls must not reset what they have counted since.
+            counted = self._save_records()
+            for callback in self._observers:
+                if not type(callback).__module__.startswith("lightning."):
+                    callback.on_fit_start(trainer, self._module)
+                    callback.on_train_start(trainer, self._module)
+            self._load_records(counted)
+
+    def _save_records(self) -> dict[str, Any]:
+        return {
+            "callbacks": {each.state_key: each.state_dict() for each in self._observers},
+            "versions": logs.versions_of(self._trainer),
+            "should_stop": self._trainer.should_stop,
+        }
+
+    def _load_records(self, records: dict[str, Any]) -> None:
+        logs.set_versions(self._trainer, records["versions"])
+        self._trainer.should_stop = records["should_stop"]
+        for callback in self._observers:
+            if saved := records["callbacks"].get(callback.state_key):
+                if isinstance(callback, ModelCheckpoint):
+                    callback.dirpath = saved["dirpath"]
+                callback.load_state_dict(saved)
+
+
+def _has_commit_hook(callback: Callback | LightningModule) -> bool:
+    is_marked = any(runs_at_commit(callback, hook) for hook in _MAY_RUN_AT_COMMIT)
+    return is_marked or overrides(callback, Callback, "on_before_optimizer_step")
+
+
+def _skipped_batch() -> Exception:
+    return refusal(
+        "a batch was skipped, by a training_step that returned None or an on_train_batch_start "
+        "that returned -1, but every group must hand in a gradient",
+        "return a loss of zero for such a batch, and use trainer.should_stop to end training",
+    )

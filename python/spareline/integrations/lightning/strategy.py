@@ -1,0 +1,247 @@
+"""Lightning strategies whose data-parallel ranks are the replica groups of a Spareline run."""
+
+import fcntl
+import os
+from collections.abc import Callable
+from contextlib import ExitStack, nullcontext
+from functools import partial
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from lightning.pytorch.accelerators import CPUAccelerator, CUDAAccelerator
+from lightning.pytorch.plugins.environments import TorchElasticEnvironment
+from lightning.pytorch.strategies import ModelParallelStrategy, SingleDeviceStrategy, Strategy
+from lightning.pytorch.trainer.states import TrainerFn
+from lightning.pytorch.utilities import rank_zero_only
+from lightning.pytorch.utilities.model_helpers import is_overridden
+from torch import Tensor
+
+from spareline.connection import host_folder
+from spareline.errors import refusal
+from spareline.integrations.batches import TrainingData
+from spareline.integrations.lightning.loop import Loop
+from spareline.integrations.lightning.support import check_trainer
+from spareline.parallel import replica_group
+from spareline.run import Run
+
+
+class _Strategy(Strategy):
+    """What the two strategies share: it connects Lightning's extension points to the `Loop`."""
+
+    _is_sharded = False
+    _loop: Loop | None = None
+    _data: TrainingData | None = None
+    #: Whether this process logs and saves. `None` outside `fit`, when its rank decides.
+    _is_main: bool | None = None
+
+    @property
+    def run(self) -> Run:
+        """The Spareline run, during `fit`. A slow hook needs its `evaluating()`."""
+        if self._loop is None:
+            raise refusal("training has not begun", "use `trainer.strategy.run` inside a hook")
+        return self._loop.run
+
+    @property
+    def root_device(self) -> torch.device:
+        if isinstance(self.accelerator, CUDAAccelerator):
+            index = int(os.environ.get("LOCAL_RANK", "0")) % torch.cuda.device_count()
+            return torch.device("cuda", index)
+        if not isinstance(self.accelerator, CPUAccelerator | None):
+            name = type(self.accelerator).__name__
+            raise refusal(f"{name} is not supported", 'use accelerator="cuda" or "cpu"')
+        return torch.device("cpu")
+
+    @property
+    def is_global_zero(self) -> bool:
+        return self._group_rank() == 0 if self._is_main is None else self._is_main
+
+    def setup_environment(self) -> None:
+        trainer = self._trainer
+        if trainer.state.fn == TrainerFn.FITTING:
+            if self._loop is not None:
+                raise refusal("a process can call fit() only once", "start another run")
+            check_trainer(trainer, is_sharded=self._is_sharded)
+        super().setup_environment()
+        if trainer.state.fn == TrainerFn.FITTING:
+            self._set_main(False)
+            vars(trainer.fit_loop)["run"] = partial(self._fit, trainer)
+
+    def process_dataloader(self, dataloader: object) -> object:
+        trainer = self._trainer
+        if not trainer.training:
+            return dataloader
+        if self._data is not None:
+            raise refusal("there are several training loaders", "combine their datasets in one")
+        accumulation, ranks = trainer.accumulate_grad_batches, self._data_parallel_ranks()
+        self._data = TrainingData(dataloader, accumulation=accumulation, ranks=ranks)
+        return self._data
+
+    def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
+        assert self._loop is not None
+        self._loop.on_batch_start()
+
+    def post_backward(self, closure_loss: Tensor) -> None:
+        assert self._loop is not None
+        self._loop.on_backward(closure_loss)
+
+    def optimizer_step(self, optimizer: Any, closure: Callable[[], Any], *_: Any, **__: Any) -> Any:
+        assert self._loop is not None
+        loss = closure()
+        self._loop.hand_in_gradient()
+        return loss
+
+    def validation_step(self, *args: Any, **kwargs: Any) -> Any:
+        loop = self._running_loop()
+        with nullcontext() if loop is None else loop.validating_batch():
+            return super().validation_step(*args, **kwargs)
+
+    def load_checkpoint(self, *args: Any, **kwargs: Any) -> dict[str, Any]:
+        if self._trainer.state.fn == TrainerFn.FITTING:
+            raise refusal(
+                "fit(ckpt_path=...) is not supported: Spareline restores its own checkpoints",
+                "starting the same run again resumes it; to begin a run from the weights in a "
+                "Lightning checkpoint, use load_from_checkpoint",
+            )
+        return super().load_checkpoint(*args, **kwargs)
+
+    def save_checkpoint(self, *args: Any, **kwargs: Any) -> None:
+        self._in_main_group(partial(super().save_checkpoint, *args, **kwargs))
+
+    def remove_checkpoint(self, *args: Any, **kwargs: Any) -> None:
+        self._in_main_group(partial(super().remove_checkpoint, *args, **kwargs))
+
+    def _fit(self, trainer: Any) -> None:
+        fit = trainer.fit_loop
+        fit.setup_data()
+        if fit.skip:
+            return
+        assert self._data is not None
+        fit.reset()
+        fit.on_run_start()
+        # On SIGTERM Lightning would stop training. Spareline hands this host's slot to a spare.
+        trainer._signal_connector.teardown()
+        self._loop = Loop(trainer, self._data, self._set_main, is_sharded=self._is_sharded)
+        self._loop.train()
+        self._is_main = None
+        fit.on_run_end()
+
+    def _in_main_group(self, write: Callable[[], None]) -> None:
+        loop = self._running_loop()
+        if loop is None:
+            if self._is_main is None:
+                write()
+        # A process that wakes up from a pause must not replace or remove newer checkpoints.
+        elif loop.run.is_main_group and not loop.records.is_superseded():
+            with loop.run.evaluating():
+                write()
+
+    def _running_loop(self) -> Loop | None:
+        return self._loop if self._loop is not None and self._loop.is_running else None
+
+    def _set_main(self, is_main: bool) -> None:
+        self._is_main = is_main
+        _set_logging_rank(0 if is_main else max(1, self._group_rank()))
+
+    @property
+    def _trainer(self) -> Any:
+        assert self.lightning_module is not None
+        return self.lightning_module.trainer
+
+    def _group_rank(self) -> int:
+        return 0
+
+    def _data_parallel_ranks(self) -> int:
+        return 1
+
+
+class SparelineStrategy(_Strategy, SingleDeviceStrategy):
+    """Takes the place of DDP. Each process is one replica group, and has the whole model.
+
+    `fit` returns only in the main process. In every other it raises `spareline.RunExit`.
+    """
+
+    strategy_name = "spareline"
+    #: Without this, Lightning would drop `sync_dist` from each call of `self.log`.
+    is_distributed = True
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._preparing_data = ExitStack()
+
+    def setup_environment(self) -> None:
+        super().setup_environment()
+        # Spareline deals out the training data itself, and each group evaluates on all the rest.
+        self._trainer._accelerator_connector.use_distributed_sampler = False
+        owners = self.lightning_module, self._trainer.datamodule
+        if any(is_overridden("prepare_data", each) for each in owners if each is not None):
+            # Any process may be the first on its machine, so all call `prepare_data`, in turn.
+            folder = host_folder().parent
+            folder.mkdir(parents=True, exist_ok=True)
+            lock = self._preparing_data.enter_context((folder / "prepare_data.lock").open("w"))
+            fcntl.flock(lock, fcntl.LOCK_EX)
+
+    def barrier(self, *_: Any, **__: Any) -> None:
+        """Lightning calls this right after `prepare_data`."""
+        self._preparing_data.close()
+
+    def _set_main(self, is_main: bool) -> None:
+        super()._set_main(is_main)
+        self.global_rank = 0 if is_main else 1
+
+
+class SparelineModelParallelStrategy(_Strategy, ModelParallelStrategy):
+    """Takes the place of `ModelParallelStrategy`. Each replica group has a device mesh of its own.
+
+    By default all hosts of a group are data-parallel ranks, for `fully_shard` in `configure_model`.
+    `fit` returns only in the main group. In every other process it raises `spareline.RunExit`.
+    """
+
+    _is_sharded = True
+
+    def __init__(self, data_parallel_size: Any = "auto", tensor_parallel_size: Any = 1, **kw: Any):
+        super().__init__(data_parallel_size, tensor_parallel_size, **kw)
+        self.cluster_environment = _GroupEnvironment()
+
+    def _setup_distributed(self) -> None:
+        if replica_group.current() is None:
+            device = self.root_device if self.root_device.type == "cuda" else None
+            backend = self._process_group_backend or (None if device else "gloo")
+            replica_group.init_process_group(backend, timeout=self._timeout, device_id=device)
+        _set_logging_rank(self._group_rank())
+        if self._data_parallel_size == "auto" and self._tensor_parallel_size != "auto":
+            self._data_parallel_size = self.world_size // self._tensor_parallel_size
+
+    @property
+    def num_processes(self) -> int:
+        return self.world_size
+
+    def set_world_ranks(self) -> None:
+        """The run decides this host's rank, when it gives it a slot."""
+
+    def _group_rank(self) -> int:
+        return self.global_rank
+
+    def _data_parallel_ranks(self) -> int:
+        return self.device_mesh["data_parallel"].size()
+
+
+class _GroupEnvironment(TorchElasticEnvironment):
+    """Presents a replica group as one machine whose processes have been started already."""
+
+    def world_size(self) -> int:
+        return dist.get_world_size() if dist.is_initialized() else 1
+
+    def global_rank(self) -> int:
+        return dist.get_rank() if dist.is_initialized() else 0
+
+    def local_rank(self) -> int:
+        return self.global_rank()
+
+    def node_rank(self) -> int:
+        return 0
+
+
+def _set_logging_rank(rank: int) -> None:
+    """Lightning's loggers write only where this is 0."""
+    vars(rank_zero_only)["rank"] = rank

@@ -1,0 +1,197 @@
+"""Spareline's Hugging Face `Trainer` must give what the plain one gives on the same samples."""
+
+import dataclasses
+import json
+import re
+from pathlib import Path
+from signal import SIGKILL
+
+import pytest
+import torch
+import transformers
+from safetensors.torch import load_file
+from torch.utils.data import DataLoader
+
+import huggingface_script as script
+import spareline
+import trainer_faults
+from cluster import Cluster, lines
+from spareline.integrations import at_commit, huggingface
+
+COMPARED = ("loss", "grad_norm", "learning_rate", "eval_loss", "num_input_tokens_seen")
+
+
+@pytest.fixture
+def stub(monkeypatch, tmp_path):
+    yield trainer_faults.use_stub(monkeypatch, tmp_path)
+    if torch.distributed.is_initialized():
+        torch.distributed.destroy_process_group()
+
+
+def curves(history: list[dict], keys=COMPARED) -> dict:
+    return {(line["step"], key): line[key] for line in history for key in keys if key in line}
+
+
+def follow(cluster: Cluster, groups: int, ranks: int = 1) -> transformers.Trainer:
+    """The plain trainer in one process, with each step's samples as one batch."""
+    size = script.BATCH_SIZE * script.ACCUMULATION
+    batches = trainer_faults.global_batches(cluster, size, script.SAMPLES, groups, ranks)
+
+    class Following(transformers.Trainer):
+        def get_train_dataloader(self):
+            return DataLoader(self.train_dataset, batch_sampler=batches)
+
+    class Stop(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            control.should_training_stop = state.global_step == len(batches)
+
+    options = {"trainer": Following, "gradient_accumulation_steps": 1, "max_steps": 10_000}
+    plain = script.build(transformers, cluster.out / "plain", [Stop()], **options)
+    plain.train()
+    return plain
+
+
+def check_against(plain: transformers.Trainer, cluster: Cluster) -> dict:
+    weights = load_file(cluster.out / "model/model.safetensors")
+    torch.testing.assert_close(weights, dict(plain.model.state_dict()), atol=2e-4, rtol=0)
+    expected = curves(plain.state.log_history)
+    history = json.loads((cluster.out / "model/trainer_state.json").read_text())["log_history"]
+    logged = lines(cluster.out / "logs.jsonl")
+    assert len({line["host"] for line in logged}) > 1
+    for found in curves(history), curves(logged):
+        # A process that is killed may take the log of one step with it. The next loss covers both.
+        lost = {step for step, _ in expected.keys() - found.keys()}
+        assert len(lost) <= 2
+        wider = {(step + 2, "loss") for step in lost}
+        same = [key for key in found if key not in wider]
+        assert {k: found[k] for k in same} == pytest.approx({k: expected[k] for k in same}, 2e-3)
+    return weights
+
+
+def test_a_kill_and_a_blackout(cluster: Cluster):
+    options, command = "--groups 3 --spares 1 --checkpoint-every 20", [script.__file__, cluster.out]
+    trainer_faults.kill_and_black_out(cluster, options, command, groups=3)
+    weights = check_against(follow(cluster, groups=3), cluster)
+    trainer_faults.assert_replicas_equal(cluster, weights, count=2)
+
+
+def test_fsdp2_through_a_kill(cluster: Cluster):
+    script.build_model().save_pretrained(cluster.out / "pretrained")
+    options = "--groups 2 --hosts-per-group 2 --spares 1"
+    cluster.launch(options, script.__file__, cluster.out, cluster.out / "pretrained")
+    cluster.train(groups=2, steps=8)
+    cluster.send(SIGKILL, cluster.holder(0, rank=0))
+    cluster.until("a spare had resynced", lambda: cluster.events("resynced"))
+    cluster.train(groups=2, steps=8)
+    trainer_faults.finish(cluster, groups=2)
+    check_against(follow(cluster, groups=2, ranks=2), cluster)
+
+
+class Average(transformers.TrainerCallback):
+    """Keeps state, and changes the weights."""
+
+    def __init__(self) -> None:
+        self.state = {"head": torch.zeros(32, 16)}
+
+    @at_commit
+    def on_step_end(self, args, state, control, model, **_):
+        self.state["head"].lerp_(model.lm_head.weight.detach(), 0.1)
+
+    @at_commit
+    def on_epoch_end(self, args, state, control, model, **_):
+        model.lm_head.weight.data.lerp_(self.state["head"], 0.5)
+
+    def on_pre_optimizer_step(self, args, state, control, model, **_):
+        model.model.norm.weight.grad *= state.global_step % 2
+
+    def state_dict(self) -> dict:
+        return self.state
+
+    def load_state_dict(self, state: dict) -> None:
+        self.state = state
+
+
+class Freeze(transformers.TrainerCallback):
+    """Acts in one epoch only, which a host that joins later has missed."""
+
+    def on_epoch_begin(self, args, state, control, model, **_):
+        if state.epoch == 1:
+            model.model.embed_tokens.requires_grad_(False)
+
+
+@pytest.mark.parametrize(
+    ("callbacks", "changes", "tolerance"),
+    [
+        (lambda: [Average(), Freeze()], {"eval_strategy": "no", "eval_on_start": True}, 1e-4),
+        (
+            lambda: [transformers.EarlyStoppingCallback(6, early_stopping_threshold=1)],
+            {"load_best_model_at_end": True, "num_train_epochs": 9, "max_grad_norm": 0},
+            1e-4,
+        ),
+        (
+            lambda: [],
+            {"bf16": True, "activation_checkpointing": True, "label_smoothing_factor": 0.1}
+            | {"eval_strategy": "epoch", "save_strategy": "epoch", "disable_tqdm": False},
+            2e-2,
+        ),
+    ],
+    ids=["callbacks", "early stopping", "bf16"],
+)
+def test_a_new_host_carries_on_like_the_plain_trainer(
+    stub, monkeypatch, tmp_path, callbacks, changes: dict, tolerance: float
+):
+    changes = changes | {"train_sampling_strategy": "sequential"}
+    plain = script.build(transformers, tmp_path / "plain", callbacks(), **changes)
+    expected = plain.train()
+    with trainer_faults.stopping_after(monkeypatch, stub, 27):
+        script.build(huggingface, tmp_path / "ours", callbacks(), **changes).train()
+    ours = script.build(huggingface, tmp_path / "ours", callbacks(), **changes)
+    result = ours.train()
+
+    assert result.global_step == expected.global_step == stub.step
+    keys = (*COMPARED, "epoch", "total_flos", "train_loss")
+    found = curves(ours.state.log_history, keys)
+    assert found == pytest.approx(curves(plain.state.log_history, keys), tolerance)
+    assert ours.state.best_global_step == plain.state.best_global_step
+    weights = ours.model.state_dict(), plain.model.state_dict()
+    torch.testing.assert_close(*weights, atol=tolerance, rtol=0)
+    saved = [sorted(p.name for p in (tmp_path / d).glob("checkpoint-*")) for d in ("ours", "plain")]
+    assert saved[0] == saved[1]
+
+
+class Clamp(transformers.TrainerCallback):
+    def on_step_end(self, args, state, control, model, **_):
+        model.lm_head.weight.data.clamp_(-0.01, 0.01)
+
+
+class Unfreeze(transformers.TrainerCallback):
+    def on_step_begin(self, args, state, control, model, **_):
+        model.lm_head.requires_grad_(state.global_step < 4)
+
+
+class Shadow(transformers.TrainerCallback):
+    def on_step_end(self, args, state, control, model, **_):
+        self.shadow = {name: value.clone() for name, value in model.state_dict().items()}
+
+
+@pytest.mark.parametrize(
+    ("callbacks", "changes", "message"),
+    [
+        ([Clamp], {}, "on_step_end changed"),
+        ([Unfreeze], {}, "on_step_begin changed `lm_head.weight.requires_grad`"),
+        ([Shadow], {}, "Shadow.shadow seems to keep a copy"),
+        ([], {"auto_find_batch_size": True}, "auto_find_batch_size"),
+        ([], {"train_sampling_strategy": "group_by_length"}, "group_by_length"),
+        ([], {"lr_scheduler_type": "reduce_lr_on_plateau"}, "reduce_lr_on_plateau"),
+    ],
+)
+def test_what_would_differ_is_refused(stub, tmp_path, callbacks, changes, message: str):
+    with pytest.raises(spareline.BadInputError, match=re.escape(message)):
+        script.build(huggingface, tmp_path, callbacks, **changes).train()
+
+
+def test_the_guide_decides_on_every_argument():
+    guide = (Path(__file__).parents[2] / "docs/HUGGINGFACE.md").read_text()
+    patterns = [each.replace("*", ".*") for each in re.findall(r"`(\*?\w+\*?)[`=]", guide)]
+    names = [field.name for field in dataclasses.fields(transformers.TrainingArguments)]
+    assert [name for name in names if not any(re.fullmatch(p, name) for p in patterns)] == []

@@ -1,0 +1,218 @@
+"""Lightning must give under Spareline's strategies what it gives alone on the same samples."""
+
+import csv
+import inspect
+import re
+from pathlib import Path
+from signal import SIGKILL
+
+import lightning.pytorch as pl
+import pytest
+import torch
+from lightning.pytorch import callbacks
+from lightning.pytorch.utilities import rank_zero_only
+from torch.utils.data import DataLoader
+
+import lightning_script as script
+import spareline
+import trainer_faults
+from cluster import Cluster
+from spareline.integrations import at_commit
+from spareline.integrations.lightning import SparelineStrategy
+
+pytestmark = pytest.mark.filterwarnings("ignore:::lightning")
+
+
+@pytest.fixture
+def stub(monkeypatch, tmp_path):
+    yield trainer_faults.use_stub(monkeypatch, tmp_path)
+    rank_zero_only.rank = 0
+
+
+def curves(out: Path, *keys: str) -> dict:
+    (file,) = out.glob("lightning_logs/*/metrics.csv")
+    with file.open() as text:
+        rows = list(csv.DictReader(text))
+    return {(int(row["step"]), key): float(row[key]) for row in rows for key in keys if row[key]}
+
+
+def best_checkpoints(out: Path) -> list[str]:
+    return sorted(file.name for file in out.glob("lightning_logs/*/checkpoints/*"))
+
+
+def check(cluster: Cluster, extra: list, groups: int, ranks: int = 1) -> dict:
+    """Compares with plain Lightning in one process, which takes the same micro-batches."""
+    size, accumulation = script.BATCH_SIZE, script.ACCUMULATION
+    steps = trainer_faults.global_batches(
+        cluster, size * accumulation, script.SAMPLES, groups, ranks
+    )
+    batches = iter(
+        [index for place, index in enumerate(step) if place // size % accumulation == part]
+        for step in steps
+        for part in range(accumulation)
+    )
+
+    class Epoch:
+        def __len__(self) -> int:
+            return script.SAMPLES // (size * groups * ranks)
+
+        def __iter__(self):
+            return (batch for _, batch in zip(range(len(self)), batches, strict=False))
+
+    class Stop(pl.Callback):
+        def on_train_batch_end(self, trainer, *_):
+            trainer.should_stop = trainer.global_step == len(steps)
+
+    model = script.Classifier()
+    plain = script.build("auto", cluster.out / "plain", [*extra, Stop()])
+    script.fit(plain, model, DataLoader(script.points(), batch_sampler=Epoch()))
+    plain.save_checkpoint(cluster.out / "plain.ckpt")
+
+    ours, theirs = (torch.load(cluster.out / name) for name in ("final.ckpt", "plain.ckpt"))
+    assert (ours["global_step"], ours["epoch"]) == (theirs["global_step"], theirs["epoch"])
+    raw = [torch.load(cluster.out / name / "raw.pt") for name in ("ours", "plain")]
+    for first, second in raw, (ours["state_dict"], theirs["state_dict"]):
+        torch.testing.assert_close(dict(first), dict(second), atol=1e-5, rtol=0)
+    keys = "train_loss", "val_loss", "epoch"
+    found, expected = curves(cluster.out / "ours", *keys), curves(cluster.out / "plain", *keys)
+    # A process that is killed may take the log of one step with it.
+    assert len({step for step, _ in expected.keys() - found.keys()}) <= 2
+    assert found == pytest.approx({key: expected[key] for key in found}, rel=1e-3, abs=1e-5)
+    return raw[0]
+
+
+def test_a_kill_and_a_blackout(cluster: Cluster):
+    options, command = "--groups 3 --spares 1 --checkpoint-every 20", [script.__file__, cluster.out]
+    trainer_faults.kill_and_black_out(cluster, options, command, groups=3)
+    final = check(cluster, [callbacks.EMAWeightAveraging(decay=0.9)], groups=3)
+    trainer_faults.assert_replicas_equal(cluster, final, count=2)
+
+
+def test_fsdp2_through_a_kill(cluster: Cluster):
+    cluster.launch("--groups 2 --hosts-per-group 2 --spares 1", script.__file__, cluster.out, "yes")
+    cluster.train(groups=2, steps=8)
+    cluster.send(SIGKILL, cluster.holder(0, rank=0))
+    cluster.until("a spare had resynced", lambda: cluster.events("resynced"))
+    cluster.train(groups=2, steps=8)
+    trainer_faults.finish(cluster, groups=2)
+    check(cluster, [], groups=2, ranks=2)
+
+
+class Hooked(script.Classifier):
+    """Changes itself in each of the ways that a host that joins later can follow."""
+
+    scale = 1.0
+
+    def training_step(self, batch, batch_idx):
+        return super().training_step(batch, batch_idx) * self.scale * (1 + batch_idx % 3)
+
+    def on_train_epoch_start(self):
+        self.scale *= 0.9
+        if self.current_epoch == 1:
+            self.layers[0].requires_grad_(False)
+
+    def on_before_optimizer_step(self, optimizer):
+        self.log("norm", self.layers[2].weight.grad.norm())
+
+    @at_commit
+    def on_train_batch_end(self, outputs, batch, batch_idx):
+        if batch_idx % script.ACCUMULATION == script.ACCUMULATION - 1:
+            self.layers[2].weight.data.clamp_(-0.3, 0.3)
+
+
+@pytest.mark.parametrize(
+    ("model", "extra", "changes"),
+    [
+        (lambda: Hooked("epoch"), lambda: [], {"max_epochs": 4, "max_steps": -1}),
+        (
+            script.Classifier,
+            lambda: [callbacks.EarlyStopping("val_loss", min_delta=9, patience=7)],
+            {"val_check_interval": 8, "gradient_clip_algorithm": "value", "log_every_n_steps": 5},
+        ),
+        (
+            script.Classifier,
+            lambda: [callbacks.EMAWeightAveraging(decay=0.8)],
+            {"precision": "bf16-mixed", "max_steps": 41},
+        ),
+    ],
+    ids=["hooks", "early stopping", "bf16 and an average"],
+)
+def test_a_new_host_carries_on_like_plain_lightning(
+    stub, monkeypatch, tmp_path, model, extra, changes: dict
+):
+    plain, expected = script.build("auto", tmp_path / "plain", extra(), **changes), model()
+    script.fit(plain, expected)
+    with trainer_faults.stopping_after(monkeypatch, stub, 27):
+        script.fit(
+            script.build(SparelineStrategy(), tmp_path / "ours", extra(), **changes), model()
+        )
+    ours, found = script.build(SparelineStrategy(), tmp_path / "ours", extra(), **changes), model()
+    script.fit(ours, found)
+
+    assert ours.global_step == plain.global_step == stub.step
+    assert ours.current_epoch == plain.current_epoch
+    torch.testing.assert_close(found.state_dict(), expected.state_dict(), atol=0, rtol=0)
+    keys = ["train_loss", "val_loss", "val_accuracy", "epoch"] + ["norm"] * (type(found) is Hooked)
+    assert curves(tmp_path / "ours", *keys) == curves(tmp_path / "plain", *keys)
+    assert best_checkpoints(tmp_path / "ours") == best_checkpoints(tmp_path / "plain")
+    tested = [
+        each.validate(verbose=False, dataloaders=each.val_dataloaders, ckpt_path="best")
+        for each in (ours, plain)
+    ]
+    assert tested[0] == tested[1]
+
+
+class Anneal(script.Classifier):
+    weight = 0.0
+
+    def on_validation_epoch_end(self):
+        self.weight += 0.1
+
+
+class Teacher(script.Classifier):
+    def on_train_batch_end(self, *_):
+        self.layers[0].weight.data *= 0.99
+
+
+class Manual(script.Classifier):
+    automatic_optimization = False
+
+
+class Shadow(pl.Callback):
+    def on_train_start(self, trainer, module):
+        self.average = torch.optim.swa_utils.AveragedModel(module.layers)
+
+
+@pytest.mark.parametrize(
+    ("model", "extra", "changes", "message"),
+    [
+        (Anneal, [], {}, "a validation hook changed `weight`"),
+        (Teacher, [], {}, "changed"),
+        (Manual, [], {"accumulate_grad_batches": 1, "gradient_clip_val": None}, "automatic_opt"),
+        (script.Classifier, [Shadow()], {}, "Shadow.average seems to keep a copy"),
+        (script.Classifier, [callbacks.StochasticWeightAveraging(0.1)], {}, "StochasticWeight"),
+        (script.Classifier, [], {"max_time": "00:01:00:00"}, "max_time"),
+        (script.Classifier, [], {"val_check_interval": 3}, "val_check_interval"),
+    ],
+)
+def test_what_would_differ_is_refused(stub, tmp_path, model, extra, changes, message: str):
+    with pytest.raises(spareline.BadInputError, match=re.escape(message)):
+        script.fit(script.build(SparelineStrategy(), tmp_path, extra, **changes), model())
+
+
+def test_a_lightning_checkpoint_is_not_resumed(stub, tmp_path):
+    plain = script.build("auto", tmp_path, max_steps=1)
+    script.fit(plain, script.Classifier())
+    plain.save_checkpoint(tmp_path / "old.ckpt")
+    trainer, loader = script.build(SparelineStrategy(), tmp_path), DataLoader(script.points())
+    with pytest.raises(spareline.BadInputError, match="ckpt_path"):
+        trainer.fit(script.Classifier(), loader, ckpt_path=tmp_path / "old.ckpt")
+
+
+def test_the_guide_decides_on_every_argument_and_hook():
+    guide = (Path(__file__).parents[2] / "docs/LIGHTNING.md").read_text()
+    patterns = [each.replace("*", ".*") for each in re.findall(r"`(\*?\w+\*?)[`=(]", guide)]
+    names = [*inspect.signature(pl.Trainer).parameters]
+    names += [name for name in dir(pl.LightningModule) if name.startswith(("on_", "configure_"))]
+    names.remove("on_gpu")
+    assert [name for name in names if not any(re.fullmatch(p, name) for p in patterns)] == []

@@ -1,0 +1,90 @@
+"""The faults that each trainer must survive, and what its script does to make that testable."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from signal import SIGKILL
+
+import torch
+from torch import Tensor
+
+import spareline
+from cluster import Cluster
+from reference import parts_of
+from spareline.connection import host_name
+from stub_host import StubRun
+
+
+def kill_and_black_out(cluster: Cluster, options: str, script: list, *, groups: int) -> None:
+    """Kills the main process, and later all of them. Ends the run at full strength."""
+    cluster.launch(options, *script)
+    cluster.train(groups=groups, steps=12)
+    cluster.send(SIGKILL, cluster.holder(0))
+    cluster.until("a spare had resynced", lambda: cluster.events("resynced"))
+    cluster.train(groups=groups, steps=12)
+    cluster.black_out()
+    cluster.launch(options, *script)
+    cluster.train(groups=groups, steps=12)
+    finish(cluster, groups=groups)
+    assert cluster.events("restore")
+
+
+def finish(cluster: Cluster, *, groups: int) -> None:
+    (cluster.out / "finish").touch()
+    cluster.finish()
+    assert len(cluster.log()[-1]) == groups
+    assert any(len(listed) < groups for listed in cluster.log())
+
+
+def should_finish(out: Path) -> bool:
+    """For the script, after each step. It is slowed down so that the reference stays short."""
+    time.sleep(0.1)
+    return (out / "finish").exists()
+
+
+@contextmanager
+def saving_replica(out: Path, model: torch.nn.Module) -> Iterator[None]:
+    """For the script: saves the weights of each process that is not in the main group."""
+    try:
+        yield
+    except spareline.RunExit as end:
+        if end.reason is spareline.ExitReason.NOT_MAIN_GROUP:
+            torch.save(dict(model.named_parameters()), out / f"{host_name()}.replica")
+        raise
+
+
+def assert_replicas_equal(cluster: Cluster, weights: dict[str, Tensor], *, count: int) -> None:
+    files = list(cluster.out.glob("*.replica"))
+    assert len(files) >= count
+    for file in files:
+        for name, value in torch.load(file).items():
+            assert value.equal(weights[name]), (file, name)
+
+
+def global_batches(cluster: Cluster, size: int, samples: int, groups: int, ranks: int = 1) -> list:
+    """The indices of each step's samples. `size` is what one rank takes in one step."""
+    return [
+        [index for group in step for part in group for index in part.indices(size, samples)]
+        for step in parts_of(cluster.log(), groups, ranks)
+    ]
+
+
+def use_stub(monkeypatch, folder: Path) -> StubRun:
+    stub = StubRun()
+    monkeypatch.setenv("SPARELINE_DIR", str(folder))
+    monkeypatch.setenv("SPARELINE_GROUPS", "1")
+    monkeypatch.setattr("spareline.run.Connection", stub.connect)
+    return stub
+
+
+@contextmanager
+def stopping_after(monkeypatch, stub: StubRun, step: int) -> Iterator[None]:
+    """The stub's host leaves after this step, and the next one resumes as a spare would."""
+    with monkeypatch.context() as patch:
+        patch.setattr("spareline.run.Connection", lambda a, b, _, **__: stub.connect(a, b, step))
+        try:
+            yield
+        except spareline.RunExit as end:
+            assert end.reason is spareline.ExitReason.STOPPED_EARLY
+    assert stub.step == step
