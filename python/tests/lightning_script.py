@@ -80,7 +80,8 @@ def build(strategy, out: Path, callbacks=(), **changes) -> pl.Trainer:
 
 
 def fit(trainer: pl.Trainer, model: pl.LightningModule, loader=None, *, shuffle=False) -> None:
-    loader = loader or DataLoader(points(), BATCH_SIZE, shuffle=shuffle)
+    if loader is None:
+        loader = DataLoader(points(), BATCH_SIZE, shuffle=shuffle)
     trainer.fit(model, loader, DataLoader(points(16, seed=1), 8))
 
 

@@ -5,7 +5,9 @@ import json
 import re
 from pathlib import Path
 from signal import SIGKILL
+from types import SimpleNamespace
 
+import datasets
 import pytest
 import torch
 import transformers
@@ -157,6 +159,31 @@ def test_a_new_host_carries_on_like_the_plain_trainer(
     torch.testing.assert_close(*weights, atol=tolerance, rtol=0)
     saved = [sorted(p.name for p in (tmp_path / d).glob("checkpoint-*")) for d in ("ours", "plain")]
     assert saved[0] == saved[1]
+
+
+class Ours(huggingface.Trainer, transformers.Seq2SeqTrainer):
+    pass
+
+
+class Arguments(huggingface.TrainingArguments, transformers.Seq2SeqTrainingArguments):
+    pass
+
+
+def test_a_stream_under_a_subclass_of_the_trainer(stub, monkeypatch, tmp_path):
+    def train(trainer: type, arguments: type, name: str) -> transformers.Trainer:
+        library = SimpleNamespace(Trainer=trainer, TrainingArguments=arguments)
+        built = script.build(library, tmp_path / name, max_steps=30)
+        built.train_dataset = datasets.Dataset.from_list(
+            [script.Tokens()[index] for index in range(script.SAMPLES)]
+        ).to_iterable_dataset()
+        built.train()
+        return built
+
+    plain = train(transformers.Seq2SeqTrainer, transformers.Seq2SeqTrainingArguments, "plain")
+    with trainer_faults.stopping_after(monkeypatch, stub, 17):
+        train(Ours, Arguments, "ours")
+    found = curves(train(Ours, Arguments, "ours").state.log_history)
+    assert found == pytest.approx(curves(plain.state.log_history), 1e-4)
 
 
 class Clamp(transformers.TrainerCallback):

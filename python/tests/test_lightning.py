@@ -11,7 +11,7 @@ import pytest
 import torch
 from lightning.pytorch import callbacks
 from lightning.pytorch.utilities import rank_zero_only
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 import lightning_script as script
 import spareline
@@ -160,6 +160,28 @@ def test_a_new_host_carries_on_like_plain_lightning(
         for each in (ours, plain)
     ]
     assert tested[0] == tested[1]
+
+
+class Points(IterableDataset):
+    def __iter__(self):
+        return iter(script.points())
+
+
+def test_a_stream(stub, monkeypatch, tmp_path):
+    def train(strategy, name: str, **changes) -> pl.LightningModule:
+        model, loader = script.Classifier(), DataLoader(Points(), script.BATCH_SIZE)
+        script.fit(script.build(strategy, tmp_path / name, max_steps=30, **changes), model, loader)
+        return model
+
+    with pytest.raises(spareline.BadInputError, match="the stream has no length"):
+        train(SparelineStrategy(), "refused")
+    by_steps = {"val_check_interval": 10, "check_val_every_n_epoch": None}
+    with trainer_faults.stopping_after(monkeypatch, stub, 17):
+        train(SparelineStrategy(), "ours", **by_steps)
+    train(SparelineStrategy(), "ours", **by_steps)
+    train("auto", "plain", **by_steps)
+    keys = "train_loss", "val_loss"
+    assert curves(tmp_path / "ours", *keys) == curves(tmp_path / "plain", *keys)
 
 
 class Anneal(script.Classifier):

@@ -9,6 +9,7 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from spareline.connection import setting
 from spareline.data.batch import BatchId
+from spareline.data.stream import Stream
 from spareline.errors import refusal
 
 
@@ -38,27 +39,28 @@ class TrainingData:
         self.dataset: Any = loader.dataset
         self.batch_size = loader.batch_size
         self.accumulation = accumulation
-        self._loader = loader
+        self.loader = loader
         self._groups, self._ranks = count_groups(), ranks
 
     def __len__(self) -> int:
-        if isinstance(self.dataset, IterableDataset):
-            raise TypeError("a stream has no length")
+        # For a stream without a length this raises the TypeError that the trainers expect.
         batches = len(self.dataset) / (self.batch_size * self._groups * self._ranks)
-        whole = math.floor(batches) if self._loader.drop_last else math.ceil(batches)
+        whole = math.floor(batches) if self.loader.drop_last else math.ceil(batches)
         return math.ceil(whole / self.accumulation) * self.accumulation
 
     def __iter__(self) -> Iterator[Any]:
         """The trainer's own loop gets nothing, because the run decides which batch comes next."""
         return iter(())
 
-    def source(self) -> DataLoader[Any]:
-        """A loader for `Run.train`, each of whose batches is a step's list of micro-batches."""
-        loader = copy.copy(self._loader)
+    def source(self) -> DataLoader[Any] | Stream:
+        """A source for `Run.train`, each of whose batches is a step's list of micro-batches."""
+        if isinstance(self.dataset, IterableDataset):
+            return Stream(self.loader, microbatches=self.accumulation)
+        loader = copy.copy(self.loader)
         # A DataLoader refuses assignments to these attributes.
         vars(loader).update(
             batch_size=self.batch_size * self.accumulation,
-            collate_fn=_Split(self._loader.collate_fn, self.batch_size, self.accumulation),
+            collate_fn=_Split(self.loader.collate_fn, self.batch_size, self.accumulation),
         )
         return loader
 

@@ -6,6 +6,7 @@ import torch.distributed as dist
 import transformers
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers.optimization import GreedyLR
+from transformers.trainer_utils import has_length
 
 from spareline.errors import refusal
 from spareline.parallel import replica_group
@@ -74,10 +75,17 @@ def check_arguments(args: Any) -> None:
         )
 
 
-def check_prepared(trainer: Any, optimizer: Any) -> None:
+def check_prepared(trainer: Any, optimizer: Any, data: object) -> None:
     """Refuses what an accelerate config file or the script's own objects have brought in."""
     if trainer.accelerator.scaler is not None or trainer.is_deepspeed_enabled:
         raise refusal("accelerate is configured for fp16 or DeepSpeed", "use bf16, and FSDP2")
+    for name in "eval_strategy", "save_strategy", "logging_strategy":
+        if getattr(trainer.args, name) == "epoch" and not has_length(data):
+            raise refusal(
+                f'{name} is "epoch", but the stream has no length, and each group reaches its end '
+                "at another step",
+                'use "steps"',
+            )
     if callable(getattr(optimizer, "eval", None)):
         raise refusal(
             f"{type(optimizer).__name__}.eval() changes the weights outside a step",

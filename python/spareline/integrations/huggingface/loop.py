@@ -59,7 +59,7 @@ class Loop:
         self._data: TrainingData = options["train_dataloader"]
         self._steps_per_epoch: int = options["num_update_steps_per_epoch"]
         optimizer = getattr(trainer.optimizer, "optimizer", trainer.optimizer)
-        check_prepared(trainer, optimizer)
+        check_prepared(trainer, optimizer, self._data)
 
         callbacks = self._handler.callbacks
         for callback in callbacks:

@@ -71,7 +71,7 @@ class Loop:
     ) -> None:
         self._trainer, self._data, self._set_main = trainer, data, set_main
         self._module, self._fit = trainer.lightning_module, trainer.fit_loop
-        check_prepared(trainer, data.source())
+        check_prepared(trainer, data.loader)
         self._position = Position(trainer)
         self._logs = logs.HeldLogs(trainer)
         self._step_schedulers = self._fit.epoch_loop.update_lr_schedulers

@@ -95,6 +95,16 @@ def check_prepared(trainer: Any, loader: Any) -> None:
                 f"{type(config.scheduler).__name__} depends on a metric that not every host has",
                 "use a schedule that depends only on the step",
             )
+    if trainer.num_training_batches == math.inf:
+        validates_by_epoch = trainer.enable_validation and trainer.val_check_batch == math.inf
+        by_epoch = any(config.interval == "epoch" for config in trainer.lr_scheduler_configs)
+        if trainer.max_epochs != -1 or validates_by_epoch or by_epoch:
+            raise refusal(
+                "max_epochs, validation or a scheduler counts epochs, but the stream has no "
+                "length, and each group reaches its end at another step",
+                "set limit_train_batches to the length of an epoch, or count in steps with "
+                "max_steps and val_check_interval",
+            )
     accumulation = trainer.accumulate_grad_batches
     intervals = {"limit_train_batches": trainer.num_training_batches}
     if trainer.enable_validation:
