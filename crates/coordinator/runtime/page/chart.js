@@ -29,13 +29,13 @@ function axes({ x, y, start, end, top }) {
     svg("text", { x: left, y: down, "text-anchor": anchor }, words);
   const when = (t) =>
     end - start > DAY_S ? new Date(t * 1000).toLocaleString("en-GB").slice(0, -3) : clock(t);
-  return [0, 0.25, 0.5, 0.75, 1].flatMap((share) => {
-    const t = start + share * (end - start);
-    const anchor = { 0: "start", 1: "end" }[share] ?? "middle";
+  return [0, 0.25, 0.5, 0.75, 1].flatMap((fraction) => {
+    const t = start + fraction * (end - start);
+    const anchor = { 0: "start", 1: "end" }[fraction] ?? "middle";
     return [
-      svg("line", { class: "grid", x1: x(start), x2: x(end), y1: y(share), y2: y(share) }),
-      text(x(start) - 6, y(share) + 4, "end", `${Number((share * top).toPrecision(3))}`),
-      text(x(end) + 6, y(share) + 4, "start", `${share * 100}%`),
+      svg("line", { class: "grid", x1: x(start), x2: x(end), y1: y(fraction), y2: y(fraction) }),
+      text(x(start) - 6, y(fraction) + 4, "end", `${Number((fraction * top).toPrecision(3))}`),
+      text(x(end) + 6, y(fraction) + 4, "start", `${fraction * 100}%`),
       text(x(t), y(0) + 16, anchor, when(t)),
     ];
   });
@@ -70,7 +70,7 @@ export function drawChart(chart, points, timeline) {
   const [start, end] = [points[0].t, spans.at(-1).to];
   const top = ceiling(1.1 * Math.max(1e-6, ...spans.map((span) => span.rate)));
   const x = (t) => MARGIN.left + ((t - start) / (end - start)) * (width - MARGIN.left - MARGIN.right);
-  const y = (share) => MARGIN.top + (1 - share) * (height - MARGIN.top - MARGIN.bottom);
+  const y = (fraction) => MARGIN.top + (1 - fraction) * (height - MARGIN.top - MARGIN.bottom);
   const frame = { x, y, start, end, top };
 
   const steps = spans.map((s) => `${x(s.from)},${y(s.rate / top)} ${x(s.to)},${y(s.rate / top)}`);

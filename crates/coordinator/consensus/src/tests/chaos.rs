@@ -14,7 +14,7 @@ const FAULTS: usize = 40;
 
 /// What may happen to disks and hosts. Each has its own promise.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Regime {
+enum FaultMix {
     /// No more disks are bad at a time than the gate allows for, and no host testifies. No commit
     /// is lost, and the group resumes by itself.
     WithinBound,
@@ -26,14 +26,14 @@ enum Regime {
 
 struct Chaos {
     world: World,
-    regime: Regime,
+    fault_mix: FaultMix,
     backups: Vec<Vec<Image>>,
     /// Machines that have not caught up since their disks were swapped.
     amnesiac: Vec<bool>,
 }
 
 impl Chaos {
-    fn new(regime: Regime, seed: u64, without_gate: bool) -> Self {
+    fn new(fault_mix: FaultMix, seed: u64, without_gate: bool) -> Self {
         let replicas = [3, 5, 3, 5, 3, 5, 1, 2, 4][(seed % 9) as usize];
         let mut world = World::new(replicas, seed);
         world.without_gate = without_gate;
@@ -50,13 +50,13 @@ impl Chaos {
             delay_ms_max: draw([0.0, 20.0, 80.0]) as u64,
         };
         world.load = draw([0.005, 0.03, 0.1]);
-        world.checker.strict = regime != Regime::AnyDisks;
-        world.checker.hosts_testify = regime == Regime::AnyDisks;
+        world.checker.strict = fault_mix != FaultMix::AnyDisks;
+        world.checker.hosts_testify = fault_mix == FaultMix::AnyDisks;
         let backups = vec![vec![Image::default()]; replicas];
-        Self { world, regime, backups, amnesiac: vec![false; replicas] }
+        Self { world, fault_mix, backups, amnesiac: vec![false; replicas] }
     }
 
-    fn strike(&mut self) {
+    fn inject_fault(&mut self) {
         let world = &mut self.world;
         let all = world.all();
         let anyone = world.rng.random_range(all.clone());
@@ -86,9 +86,9 @@ impl Chaos {
     fn swap_disk(&mut self, victim: usize) {
         let others_lost = self.world.all().filter(|i| *i != victim && self.amnesiac[*i]).count();
         let is_within_bound = Some(others_lost as u32) < self.world.bad_disks_max;
-        if self.regime == Regime::EmptyDisks {
+        if self.fault_mix == FaultMix::EmptyDisks {
             self.world.machines[victim].disk = Image::default();
-        } else if self.regime == Regime::AnyDisks || is_within_bound {
+        } else if self.fault_mix == FaultMix::AnyDisks || is_within_bound {
             let backups = &self.backups[victim];
             let age =
                 self.world.rng.random_range(0..backups.len()) >> self.world.rng.random_range(0..4);
@@ -112,14 +112,14 @@ impl Chaos {
     }
 
     fn heal(self) -> World {
-        let Self { mut world, regime, .. } = self;
+        let Self { mut world, fault_mix, .. } = self;
         world.cuts.clear();
         world.weather = Weather::default();
         world.load = 0.1;
         world.start_all();
         // An operator accepts a loss whenever the group asks for it.
         for _ in 0..3 {
-            if regime == Regime::WithinBound || world.makes_progress(20_000) {
+            if fault_mix == FaultMix::WithinBound || world.makes_progress(20_000) {
                 break;
             }
             assert_eq!(world.checker.breach, None);
@@ -133,10 +133,10 @@ impl Chaos {
     }
 }
 
-fn simulate(regime: Regime, seed: u64, without_gate: bool) -> World {
-    let mut chaos = Chaos::new(regime, seed, without_gate);
+fn simulate(fault_mix: FaultMix, seed: u64, without_gate: bool) -> World {
+    let mut chaos = Chaos::new(fault_mix, seed, without_gate);
     for _ in 0..FAULTS {
-        chaos.strike();
+        chaos.inject_fault();
         chaos.pass_time();
         assert_eq!(chaos.world.checker.breach, None);
     }
@@ -149,10 +149,10 @@ fn seeds() -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-fn failing_seeds(regime: Regime, seeds: Range<u64>, without_gate: bool) -> Vec<u64> {
+fn failing_seeds(fault_mix: FaultMix, seeds: Range<u64>, without_gate: bool) -> Vec<u64> {
     let fails = |seed: &u64| {
-        let run = || catch_unwind(|| simulate(regime, *seed, without_gate)).is_err();
-        let named = thread::Builder::new().name(format!("{regime:?} seed {seed}"));
+        let run = || catch_unwind(|| simulate(fault_mix, *seed, without_gate)).is_err();
+        let named = thread::Builder::new().name(format!("{fault_mix:?} seed {seed}"));
         thread::scope(|scope| named.spawn_scoped(scope, run).unwrap().join().unwrap())
     };
     seeds.filter(fails).collect()
@@ -160,25 +160,25 @@ fn failing_seeds(regime: Regime, seeds: Range<u64>, without_gate: bool) -> Vec<u
 
 #[test]
 fn few_bad_disks_lose_nothing_and_the_group_resumes_unattended() {
-    assert_eq!(failing_seeds(Regime::WithinBound, seeds(), false), [0; 0]);
+    assert_eq!(failing_seeds(FaultMix::WithinBound, seeds(), false), [0; 0]);
 }
 
 #[test]
 fn any_number_of_empty_disks_loses_nothing_without_an_operator() {
-    assert_eq!(failing_seeds(Regime::EmptyDisks, seeds(), false), [0; 0]);
+    assert_eq!(failing_seeds(FaultMix::EmptyDisks, seeds(), false), [0; 0]);
 }
 
 #[test]
 fn no_disk_fault_silently_loses_what_a_host_acted_on() {
-    assert_eq!(failing_seeds(Regime::AnyDisks, seeds(), false), [0; 0]);
+    assert_eq!(failing_seeds(FaultMix::AnyDisks, seeds(), false), [0; 0]);
 }
 
 #[test]
 fn the_judge_notices_a_missing_gate() {
     let is_caught = |seed: &u64| {
-        let mut chaos = Chaos::new(Regime::WithinBound, *seed, true);
+        let mut chaos = Chaos::new(FaultMix::WithinBound, *seed, true);
         (0..FAULTS).any(|_| {
-            chaos.strike();
+            chaos.inject_fault();
             chaos.pass_time();
             chaos.world.checker.breach.is_some()
         })
@@ -190,7 +190,7 @@ fn the_judge_notices_a_missing_gate() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let [first, second] = [(); 2].map(|()| simulate(Regime::AnyDisks, 1, false));
+    let [first, second] = [(); 2].map(|()| simulate(FaultMix::AnyDisks, 1, false));
     assert_eq!((first.now_ms, first.describe()), (second.now_ms, second.describe()));
     assert_eq!(first.checker.acted, second.checker.acted);
 }

@@ -7,14 +7,14 @@ use spareline_protocol::{
     RefusalKind, is_valid_name,
 };
 
-use super::{Action, Leader, LinkId, Presence, Session, sessions::Applicant};
+use super::{Action, Leader, LinkId, Presence, Session, sessions::PendingJoin};
 use crate::run_state::{Entry, Role, RunState};
 
 /// A host that has no relay after this long holds up no other.
-const MOVING_IN_MAX: Duration = Duration::from_secs(2);
+const RELAY_WAIT_MAX: Duration = Duration::from_secs(2);
 const JOINS_PER_ENTRY_MAX: usize = 2048;
 /// Far beyond any cluster, but a bound.
-const CALLERS_MAX: usize = 1 << 22;
+const HELLOS_MAX: usize = 1 << 22;
 
 impl Leader {
     pub(super) fn on_hello(
@@ -28,20 +28,20 @@ impl Leader {
         if let Err(refusal) = vet(run_state, &hello) {
             return self.tell_at(link, incarnation, Notice::Refused(refusal));
         }
-        if self.callers.len() >= CALLERS_MAX {
+        if self.hellos.len() >= HELLOS_MAX {
             return;
         }
-        self.callers.insert((link, incarnation));
+        self.hellos.insert((link, incarnation));
         if let Some(host) = run_state.assignments().by_incarnation(incarnation) {
             self.welcome(now, run_state, host, link, *hello);
         } else if hello.model.is_none() {
             self.tell_at(link, incarnation, Notice::Refused(forgotten(&hello)));
-        } else if let Some(waiting) = self.lobby.get_mut(&incarnation) {
+        } else if let Some(waiting) = self.pending_joins.get_mut(&incarnation) {
             if hello.session >= waiting.hello.session {
                 (waiting.link, waiting.hello) = (link, hello);
             }
         } else {
-            self.lobby.insert(incarnation, Applicant { link, hello, since: now });
+            self.pending_joins.insert(incarnation, PendingJoin { link, hello, since: now });
         }
     }
 
@@ -55,12 +55,12 @@ impl Leader {
         let (first, last) = only.map_or((Incarnation(0), Incarnation(u64::MAX)), |one| (one, one));
         let (now, heartbeat_timeout) = (self.now(), self.sessions.timing.heartbeat_timeout);
         let mut is_urgent = false;
-        for (_, caller) in self.callers.extract_if((link, first)..=(link, last), |_| true) {
-            if self.lobby.get(&caller).is_some_and(|applicant| applicant.link == link) {
-                self.lobby.remove(&caller);
+        for (_, sender) in self.hellos.extract_if((link, first)..=(link, last), |_| true) {
+            if self.pending_joins.get(&sender).is_some_and(|join| join.link == link) {
+                self.pending_joins.remove(&sender);
             }
             let session =
-                run_state.assignments().by_incarnation(caller).map(|host| &mut self.sessions[host]);
+                run_state.assignments().by_incarnation(sender).map(|host| &mut self.sessions[host]);
             if let Some(session) = session.filter(|session| session.link == Some(link)) {
                 session.link = None;
                 // A relay's death says nothing about its group, who will call in themselves.
@@ -71,7 +71,7 @@ impl Leader {
             }
         }
         if is_urgent {
-            self.hurry();
+            self.wake_now();
         }
     }
 
@@ -95,43 +95,46 @@ impl Leader {
     /// How many to admit now. In a crowd, those who are in must be assigned and move behind their
     /// relays first, or their heartbeats leave the leader no time to assign anyone.
     fn room(&self, now: Now, run_state: &RunState) -> usize {
-        if self.lobby.is_empty() || !(run_state.is_starting_up() && run_state.spec().uses_relays())
+        if self.pending_joins.is_empty()
+            || !(run_state.is_starting_up() && run_state.spec().uses_relays())
         {
             return JOINS_PER_ENTRY_MAX;
         }
-        let is_in_the_door =
-            |session: &&Session| !session.relayed && now < session.since + MOVING_IN_MAX;
-        let in_the_door = self.sessions.all.iter().filter(is_in_the_door).count();
-        if in_the_door * 2 < JOINS_PER_ENTRY_MAX { JOINS_PER_ENTRY_MAX } else { 0 }
+        let is_connecting =
+            |session: &&Session| !session.relayed && now < session.since + RELAY_WAIT_MAX;
+        let connecting = self.sessions.all.iter().filter(is_connecting).count();
+        if connecting * 2 < JOINS_PER_ENTRY_MAX { JOINS_PER_ENTRY_MAX } else { 0 }
     }
 
     /// The entry that lets the waiting hosts in, if there are any.
     pub(super) fn admit(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let mut model = run_state.model().cloned();
-        let (mut hosts, mut refused, mut ghosts) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut hosts, mut refused, mut stale) = (Vec::new(), Vec::new(), Vec::new());
         let mut names = BTreeMap::new();
         let view = self.sessions.view(now, run_state);
-        for Applicant { hello, since, .. } in self.lobby.values().take(self.room(now, run_state)) {
+        for PendingJoin { hello, since, .. } in
+            self.pending_joins.values().take(self.room(now, run_state))
+        {
             let (identity, Some(own)) = (&hello.identity, &hello.model) else { continue };
-            let namesake = run_state.assignments().named(&identity.name);
+            let same_name = run_state.assignments().named(&identity.name);
             if let Some(difference) = own.difference(model.get_or_insert_with(|| own.clone())) {
                 let hint = "start every host with the same model and the same initial state";
                 refused.push((identity.peer.incarnation, Refusal::new(difference, hint)));
-            } else if namesake.is_some_and(|host| view.is_alive(host)) {
+            } else if same_name.is_some_and(|host| view.is_alive(host)) {
                 if now > *since + view.timeouts().duplicate_name {
                     refused.push((identity.peer.incarnation, name_taken(hello)));
                 }
             } else if let Some(chosen_since) = names.get(&identity.name) {
                 // An earlier life that lost power here would later oust its successor.
-                ghosts.extend((since < chosen_since).then_some(identity.peer.incarnation));
+                stale.extend((since < chosen_since).then_some(identity.peer.incarnation));
             } else {
                 names.insert(&identity.name, *since);
                 hosts.push(identity.clone());
             }
         }
-        ghosts.iter().for_each(|ghost| drop(self.lobby.remove(ghost)));
+        stale.iter().for_each(|it| drop(self.pending_joins.remove(it)));
         for (incarnation, refusal) in refused {
-            self.turn_away(incarnation, Notice::Refused(refusal));
+            self.reject_join(incarnation, Notice::Refused(refusal));
         }
         let model = model.filter(|_| run_state.model().is_none());
         (!hosts.is_empty()).then_some(Entry::Join { hosts, model })
@@ -140,21 +143,20 @@ impl Leader {
     /// A run that has ended starts again when it is started again: new hosts are the sign. If it
     /// failed, or has done all that they ask for, its coordinators must be new too.
     pub(super) fn reopen(&mut self, run_state: &RunState, ending: &Ending) -> Option<Entry> {
-        let wants_more = |applicant: &Applicant| {
+        let wants_more = |join: &PendingJoin| {
             // A host without a model has not reached its loop. It is taken to run the same script.
-            let Hello { identity, model, .. } = &*applicant.hello;
+            let Hello { identity, model, .. } = &*join.hello;
             let is_pending = model.as_ref().is_some_and(Model::is_pending);
             let last_step = identity.last_step.or(run_state.last_step().filter(|_| is_pending));
             last_step.is_none_or(|last| last > run_state.committed())
         };
         let may_resume = matches!(ending, Ending::Stopped(_)) && run_state.spec().new_hosts_resume;
-        let mut applicants = self.lobby.values();
-        if applicants.any(|applicant| self.inherited_ending || may_resume && wants_more(applicant))
-        {
+        let mut joins = self.pending_joins.values();
+        if joins.any(|join| self.inherited_ending || may_resume && wants_more(join)) {
             return Some(Entry::Resume);
         }
-        while let Some((&incarnation, _)) = self.lobby.first_key_value() {
-            self.turn_away(incarnation, Notice::End(ending.clone()));
+        while let Some((&incarnation, _)) = self.pending_joins.first_key_value() {
+            self.reject_join(incarnation, Notice::End(ending.clone()));
         }
         None
     }
@@ -169,7 +171,7 @@ impl Leader {
         }
         self.recovery.note_arrival(now);
         let incarnation = run_state.assignments().host(host).peer.incarnation;
-        if let Some(Applicant { link, hello, .. }) = self.lobby.remove(&incarnation) {
+        if let Some(PendingJoin { link, hello, .. }) = self.pending_joins.remove(&incarnation) {
             self.welcome(now, run_state, host, link, *hello);
         }
     }
@@ -201,10 +203,10 @@ impl Leader {
         let (run, spec, log_id) =
             (run_state.run(), Box::new(run_state.spec().clone()), run_state.log_id());
         self.tell(run_state, host, Notice::Welcome { session: hello.session, run, spec, log_id });
-        self.brief(run_state, host);
+        self.notify_changes(run_state, host);
         let records = run_state.records_since(hello.heard);
         self.tell(run_state, host, Notice::Advance { log_id, records, round: run_state.round() });
-        self.see_home(run_state, host);
+        self.notify_if_dismissed(run_state, host);
     }
 
     /// Has each group warm up, once all of it is there to do so. A host cannot tell by itself that
@@ -239,7 +241,7 @@ impl Leader {
 
     /// If many hosts are silent, the fault may be on this side. Those who hear this complain to
     /// the followers, and the leader hands over.
-    pub(super) fn call_out(&mut self, now: Now, run_state: &RunState) {
+    pub(super) fn notify_unheard(&mut self, now: Now, run_state: &RunState) {
         let view = self.sessions.view(now, run_state);
         let hosts = run_state.assignments().hosts().map(|(host, _)| host);
         let silent: Vec<_> =
@@ -249,7 +251,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn see_home(&mut self, run_state: &RunState, host: HostId) {
+    pub(super) fn notify_if_dismissed(&mut self, run_state: &RunState, host: HostId) {
         let record = run_state.assignments().host(host);
         if record.role == Role::Dismissed {
             let was_drained = record.draining || self.sessions[host].report.leaving;
@@ -259,9 +261,9 @@ impl Leader {
         }
     }
 
-    fn turn_away(&mut self, incarnation: Incarnation, notice: Notice) {
-        if let Some(applicant) = self.lobby.remove(&incarnation) {
-            self.tell_at(applicant.link, incarnation, notice);
+    fn reject_join(&mut self, incarnation: Incarnation, notice: Notice) {
+        if let Some(join) = self.pending_joins.remove(&incarnation) {
+            self.tell_at(join.link, incarnation, notice);
         }
     }
 

@@ -4,11 +4,11 @@ use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Refusal, Step};
 
 use super::{
     Leader, View,
-    ballot::Verdict,
     detector::{Severity, Suspicion, detect, is_reduction_stalled},
     recovery::{lost_lane, ready_groups, settled_digests},
     response::{evict, evict_above_quorum, ready_replacements, respond},
-    staffing::Staffing,
+    scheduling::Scheduler,
+    votes::DigestCheck,
 };
 use crate::run_state::{Cause, Entry, Fault, Membership, Phase, Role, RunState, VoteResult};
 
@@ -24,12 +24,12 @@ impl Leader {
         if let Some(entry) = self.built.entry(run_state) {
             return Some(entry);
         }
-        if self.ballot.is_complete() {
+        if self.votes.is_complete() {
             return Some(self.count(now, run_state));
         }
         self.recovery.observe(self.sessions.view(now, run_state));
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
-        match self.non_finite.judge(self.sessions.view(now, run_state)) {
+        match self.non_finite.check(self.sessions.view(now, run_state)) {
             Err(refusal) => return Some(Entry::End(Ending::Failed(refusal))),
             Ok(faults) => suspicions.extend(
                 faults.into_iter().map(|fault| Suspicion { fault, severity: Severity::Failed }),
@@ -37,24 +37,24 @@ impl Leader {
         }
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.admit(now, run_state))
-            .or_else(|| self.wind_down(now, run_state))
+            .or_else(|| self.finish_hold(now, run_state))
             .or_else(|| self.restore(now, run_state))
-            .or_else(|| self.staff(now, run_state, &suspicions))
+            .or_else(|| self.schedule(now, run_state, &suspicions))
             .or_else(|| self.unpause(now, run_state))
     }
 
     fn count(&mut self, now: Now, run_state: &RunState) -> Entry {
         let step = run_state.position();
-        match self.ballot.verdict(run_state) {
+        match self.votes.check_digests(run_state) {
             // The step is dropped only now that every host has finished its pass, so that the end
             // of the run interrupts no collective.
-            Verdict::Agreed(_)
-                if self.ballot.stop_asked_in().is_some_and(|it| run_state.accepts_stop(it)) =>
+            DigestCheck::Agreed(_)
+                if self.votes.stop_asked_in().is_some_and(|it| run_state.accepts_stop(it)) =>
             {
                 Entry::Finish(step)
             }
-            Verdict::Agreed(digests) => self.commit(now, run_state, digests),
-            Verdict::Outvoted(hosts) => {
+            DigestCheck::Agreed(digests) => self.commit(now, run_state, digests),
+            DigestCheck::Outvoted(hosts) => {
                 let mut membership = unchanged(run_state);
                 for (host, digest) in hosts {
                     self.tell(run_state, host, Notice::Discard { step, digest });
@@ -67,7 +67,7 @@ impl Leader {
                 }
                 reconfigure(run_state, membership)
             }
-            Verdict::Diverged(rank) => Entry::End(Ending::Failed(Refusal::halted(
+            DigestCheck::Diverged(rank) => Entry::End(Ending::Failed(Refusal::halted(
                 format!(
                     "replaying step {step} gave rank {} another state than the log has",
                     rank.0
@@ -84,7 +84,7 @@ impl Leader {
         if let Some(began) = self.step_began {
             self.sessions.timing.step.push(now.saturating_sub(began));
         }
-        self.stragglers.record(run_state, &self.ballot, &mut self.sessions.timing);
+        self.stragglers.record(run_state, &self.votes, &mut self.sessions.timing);
         let view = self.sessions.view(now, run_state);
         let agrees = |host| {
             view.holding(host)
@@ -96,13 +96,14 @@ impl Leader {
             view.is_group_ready(group)
                 && view.members(group).all(|host| agrees(host) && !view.is_leaving(host))
         }));
-        membership.moves = ready_replacements(view).filter(|relief| agrees(relief.host)).collect();
+        membership.moves =
+            ready_replacements(view).filter(|replacement| agrees(replacement.host)).collect();
         for straggler in self.stragglers.suspicions(view) {
             evict_above_quorum(view, &mut membership, &[straggler.fault]);
         }
         // A host that wants to leave, and for which there is no replacement, takes its group out.
-        for group in self.unrelieved.iter() {
-            if is_unrelieved(view, group) && membership.participants.len() > view.quorum() {
+        for group in self.unreplaced.iter() {
+            if is_unreplaced(view, group) && membership.participants.len() > view.quorum() {
                 membership.participants.remove(group);
             }
         }
@@ -111,8 +112,8 @@ impl Leader {
             generation: run_state.generation(),
             step: run_state.position().next(),
             digests,
-            norm_squared: self.ballot.norm_squared(),
-            loss: self.ballot.loss(),
+            norm_squared: self.votes.norm_squared(),
+            loss: self.votes.loss(),
             step_time: self.sessions.timing.step.get(),
         };
         Entry::Commit { vote_result, membership }
@@ -133,7 +134,7 @@ impl Leader {
             && !membership.participants.iter().all(|group| view.has_gradients(group))
             && view.is_long_overdue()
         {
-            membership.participants.extend(view.reserve());
+            membership.participants.extend(view.able_standbys());
         }
         let has_change =
             !membership.faults.is_empty() || membership.participants != *run_state.participants();
@@ -142,7 +143,7 @@ impl Leader {
     }
 
     /// Brings a held run to rest and, if it is to stop, to its end.
-    fn wind_down(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+    fn finish_hold(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let view = self.sessions.view(now, run_state);
         let step = run_state.position();
         let stop = Entry::Hold { after: run_state.committed(), then_stop: true };
@@ -178,12 +179,12 @@ impl Leader {
         let mut staying =
             run_state.assignments().hosts().filter(|(_, host)| host.role != Role::Dismissed);
         let can_save = digests.is_some() && staying.nth(1).is_some();
-        let heartbeat_timeout =
+        let save_timeout =
             if can_save { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
         let is_saved = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
             checkpoint_manager.is_saved(cluster)
         });
-        let is_over = is_saved || waited > heartbeat_timeout + self.sessions.timing.step.get() * 2;
+        let is_over = is_saved || waited > save_timeout + self.sessions.timing.step.get() * 2;
         let ending = if run_state.is_finishing() { Ending::Finished } else { Ending::Stopped };
         is_over.then_some(Entry::End(ending(step)))
     }
@@ -195,7 +196,7 @@ impl Leader {
         let is_wanted = self.recovery.needs_restore(view)
             || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
         // With most hosts away, so are their disks, and a good checkpoint would look lost.
-        if !is_wanted || !view.has_hands_for_quorum() {
+        if !is_wanted || !view.has_hosts_for_quorum() {
             return None;
         }
         let step = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
@@ -210,20 +211,25 @@ impl Leader {
         }
     }
 
-    fn staff(&mut self, now: Now, run_state: &RunState, suspicions: &[Suspicion]) -> Option<Entry> {
+    fn schedule(
+        &mut self,
+        now: Now,
+        run_state: &RunState,
+        suspicions: &[Suspicion],
+    ) -> Option<Entry> {
         let view = self.sessions.view(now, run_state);
-        let staffing = Staffing {
+        let scheduler = Scheduler {
             view,
             suspicions,
             starting_up: self.recovery.is_starting_up(view),
             expects_returns: self.recovery.expects_returns(now),
         };
         let mut membership = unchanged(run_state);
-        if staffing.plan(&mut membership) {
+        if scheduler.plan(&mut membership) {
             return Some(reconfigure(run_state, membership));
         }
-        self.unrelieved =
-            run_state.participants().iter().filter(|&group| is_unrelieved(view, group)).collect();
+        self.unreplaced =
+            run_state.participants().iter().filter(|&group| is_unreplaced(view, group)).collect();
         None
     }
 
@@ -240,7 +246,7 @@ impl Leader {
             return None;
         }
         if !self.tell_lanes(run_state) {
-            self.hurry();
+            self.wake_now();
             return None;
         }
         Some(reconfigure(run_state, Membership { participants, ..Membership::default() }))
@@ -256,7 +262,7 @@ fn reconfigure(run_state: &RunState, membership: Membership) -> Entry {
 }
 
 /// Whether a host of the group wants to leave, and no replacement is on its way.
-fn is_unrelieved(view: View, group: GroupId) -> bool {
+fn is_unreplaced(view: View, group: GroupId) -> bool {
     let assignments = view.run_state.assignments();
     let mut slots = view
         .run_state

@@ -6,21 +6,21 @@
 //! deposed leader can do no harm: it gets nothing applied.
 
 mod admission;
-mod ballot;
-mod briefing;
 mod built;
 mod copies;
 mod decide;
 mod detector;
 mod non_finite;
+mod notify;
 mod recovery;
 mod requests;
 mod response;
+mod scheduling;
 mod sessions;
-mod staffing;
 #[cfg(test)]
 mod testing;
 mod timing;
+mod votes;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -31,13 +31,13 @@ use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refus
 
 pub use self::sessions::{LinkId, Presence, Session, View};
 use self::{
-    ballot::Ballot,
     detector::Stragglers,
     non_finite::NonFinite,
     recovery::Recovery,
     response::quarantine_steps,
-    sessions::{Applicant, Sessions},
+    sessions::{PendingJoin, Sessions},
     timing::TimingStats,
+    votes::Votes,
 };
 use crate::{
     checkpointing::{CheckpointAction, CheckpointManager, ClusterView, HostView},
@@ -47,12 +47,12 @@ use crate::{
 /// Each wake walks over every host, so a larger run is looked at less often.
 const WAKE_GAP_MIN: Duration = Duration::from_millis(15);
 const WAKE_GAP_PER_HOST: Duration = Duration::from_micros(2);
-const WALKS_PUT_OFF_MAX: u32 = 8;
+const SCANS_PUT_OFF_MAX: u32 = 8;
 /// A new leader gives the hosts this long each, beyond its heartbeat timeout, to introduce
 /// themselves.
 const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
 /// A wake that comes later than this means that the leader itself stood still.
-const OVERSLEPT_MIN: Duration = Duration::from_millis(50);
+const STALLED_FOR_MIN: Duration = Duration::from_millis(50);
 
 /// Pairs a [`Command`] with its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -71,20 +71,20 @@ pub(crate) enum Action {
 /// the run state and from the hosts' reports.
 pub struct Leader {
     sessions: Sessions,
-    lobby: BTreeMap<Incarnation, Applicant>,
+    pending_joins: BTreeMap<Incarnation, PendingJoin>,
     /// Who has said hello on each link, so that its closing costs no walk over all hosts.
-    callers: BTreeSet<(LinkId, Incarnation)>,
+    hellos: BTreeSet<(LinkId, Incarnation)>,
     checkpoint_manager: CheckpointManager,
     recovery: Recovery,
     built: built::BuiltModels,
 
-    ballot: Ballot,
+    votes: Votes,
     /// Unknown if the step began under another leader, or was interrupted by a pause.
     step_began: Option<Now>,
     stragglers: Stragglers,
     non_finite: NonFinite,
     /// Groups with a host that wants to leave, and for which no replacement was to be had.
-    unrelieved: GroupSet,
+    unreplaced: GroupSet,
 
     halt: Option<Refusal>,
     stopping_since: Option<Now>,
@@ -96,14 +96,14 @@ pub struct Leader {
     proposal: Option<Option<CommandId>>,
     /// The checkpoint manager hears of it on the next wake, so that the news leaves first.
     has_announced_step: bool,
-    is_hurried: bool,
+    is_wake_urgent: bool,
     /// The coordinator's clock, by which the four times below are set.
     clock: Now,
     /// How much of that the leader has missed.
-    overslept: Duration,
+    stalled_for: Duration,
     wake_at: Now,
     poll_at: Now,
-    beat_at: Now,
+    heartbeat_at: Now,
     /// When the last vote of this round came.
     voted_at: Option<Now>,
     actions: Vec<Action>,
@@ -117,28 +117,28 @@ impl Leader {
         let all = (0..hosts).map(|_| Session::awaited(heard_at)).collect();
         Self {
             sessions: Sessions { all, timing },
-            lobby: BTreeMap::new(),
-            callers: BTreeSet::new(),
+            pending_joins: BTreeMap::new(),
+            hellos: BTreeSet::new(),
             checkpoint_manager: CheckpointManager::new(now, term),
             recovery: Recovery::new(now, run_state),
             built: built::BuiltModels::default(),
-            ballot: Ballot::new(run_state),
+            votes: Votes::new(run_state),
             step_began: None,
             stragglers: Stragglers::default(),
             non_finite: NonFinite::default(),
-            unrelieved: GroupSet::default(),
+            unreplaced: GroupSet::default(),
             halt: None,
             stopping_since: None,
             inherited_ending,
             commands: VecDeque::new(),
             proposal: None,
             has_announced_step: false,
-            is_hurried: false,
+            is_wake_urgent: false,
             clock: now,
-            overslept: Duration::ZERO,
+            stalled_for: Duration::ZERO,
             wake_at: now,
             poll_at: now,
-            beat_at: now,
+            heartbeat_at: now,
             voted_at: None,
             actions: Vec::new(),
         }
@@ -146,7 +146,7 @@ impl Leader {
 
     /// The run state and the hosts' sessions at this time on the coordinator's clock.
     pub fn view<'a>(&'a self, now: Now, run_state: &'a RunState) -> View<'a> {
-        self.sessions.view(now.saturating_sub(self.overslept), run_state)
+        self.sessions.view(now.saturating_sub(self.stalled_for), run_state)
     }
 
     /// The part of the leader that saves and restores checkpoints.
@@ -167,17 +167,17 @@ impl Leader {
             .hosts()
             .zip(all)
             .filter_map(|((_, it), s)| Some((s.link?, it.peer.incarnation)));
-        let mut callers =
-            connected.chain(self.lobby.iter().map(|(&it, waiting)| (waiting.link, it)));
+        let mut hellos =
+            connected.chain(self.pending_joins.iter().map(|(&it, waiting)| (waiting.link, it)));
         let rules = [
             (all.len() == assignments.hosts().len(), "each host has one session"),
             (all.iter().all(|it| !it.closed || it.link.is_none()), "a closed host has no link"),
-            (callers.all(|it| self.callers.contains(&it)), "a link that closes is noticed"),
+            (hellos.all(|it| self.hellos.contains(&it)), "a link that closes is noticed"),
             (
-                self.lobby.keys().all(|&it| assignments.by_incarnation(it).is_none()),
+                self.pending_joins.keys().all(|&it| assignments.by_incarnation(it).is_none()),
                 "no host joins twice",
             ),
-            (self.ballot.fits(run_state), "only the participants vote, and each is counted once"),
+            (self.votes.fits(run_state), "only the participants vote, and each is counted once"),
             (
                 run_state.phase().is_working() != run_state.participants().is_empty(),
                 "a paused run is idle",
@@ -204,8 +204,8 @@ impl Leader {
     pub(crate) fn note_time(&mut self, clock: Now) {
         self.clock = clock;
         let lost = clock.saturating_sub(self.wake_at);
-        if lost > OVERSLEPT_MIN {
-            self.overslept += lost;
+        if lost > STALLED_FOR_MIN {
+            self.stalled_for += lost;
             self.wake_at = clock;
         }
     }
@@ -213,11 +213,11 @@ impl Leader {
     /// The time by which everything is judged. It stands still while the leader is not listening,
     /// or one that was paused would wake up to find every deadline missed.
     fn now(&self) -> Now {
-        self.clock.saturating_sub(self.overslept)
+        self.clock.saturating_sub(self.stalled_for)
     }
 
     pub(crate) fn wake(&mut self, run_state: &RunState, link_count: usize) {
-        let (now, is_hurried) = (self.now(), std::mem::take(&mut self.is_hurried));
+        let (now, is_wake_urgent) = (self.now(), std::mem::take(&mut self.is_wake_urgent));
         self.wake_at = Now::MAX;
         if std::mem::take(&mut self.has_announced_step) {
             let actions = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
@@ -225,29 +225,29 @@ impl Leader {
             });
             self.send_checkpoint_actions(run_state, actions);
         }
-        if self.clock >= self.beat_at {
+        if self.clock >= self.heartbeat_at {
             let timing = &mut self.sessions.timing;
-            self.beat_at = self.clock + timing.beat_gap(link_count);
+            self.heartbeat_at = self.clock + timing.heartbeat_gap(link_count);
             timing.update(now, &run_state.spec().timeouts, link_count);
             self.actions.push(Action::Broadcast(Down::Heartbeat {
                 heartbeat_timeout: timing.heartbeat_timeout,
             }));
-            self.call_out(now, run_state);
+            self.notify_unheard(now, run_state);
             self.name_unassigned_sources(now, run_state);
         }
-        if self.proposal.is_none() && (is_hurried || self.walks_put_off_until().is_none()) {
+        if self.proposal.is_none() && (is_wake_urgent || self.scans_put_off_until().is_none()) {
             self.propose(now, run_state);
         }
-        let poll_at = self.walks_put_off_until().unwrap_or_else(|| self.poll(now, run_state));
-        self.wake_at = self.wake_at.min(poll_at).min(self.beat_at);
+        let poll_at = self.scans_put_off_until().unwrap_or_else(|| self.poll(now, run_state));
+        self.wake_at = self.wake_at.min(poll_at).min(self.heartbeat_at);
     }
 
     /// From the stream of votes until the commit is announced, every host would have to wait for
     /// a walk over all of them. There is a limit, as a run of short steps is never past that.
-    fn walks_put_off_until(&self) -> Option<Now> {
-        let limit = self.poll_at + self.walk_gap() * WALKS_PUT_OFF_MAX;
-        let is_committing = self.proposal.is_some() && self.ballot.is_complete();
-        let until = if is_committing { limit } else { limit.min(self.voted_at? + self.walk_gap()) };
+    fn scans_put_off_until(&self) -> Option<Now> {
+        let limit = self.poll_at + self.scan_gap() * SCANS_PUT_OFF_MAX;
+        let is_committing = self.proposal.is_some() && self.votes.is_complete();
+        let until = if is_committing { limit } else { limit.min(self.voted_at? + self.scan_gap()) };
         (self.clock < until).then_some(until)
     }
 
@@ -265,7 +265,7 @@ impl Leader {
     /// Looks after checkpoints and groups if that is due, and returns when it next is.
     fn poll(&mut self, now: Now, run_state: &RunState) -> Now {
         if self.clock >= self.poll_at {
-            self.poll_at = self.clock + WAKE_GAP_MIN + self.walk_gap();
+            self.poll_at = self.clock + WAKE_GAP_MIN + self.scan_gap();
             let actions = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
                 checkpoint_manager.poll(now, cluster)
             });
@@ -275,12 +275,12 @@ impl Leader {
         self.poll_at
     }
 
-    fn walk_gap(&self) -> Duration {
+    fn scan_gap(&self) -> Duration {
         WAKE_GAP_PER_HOST * self.sessions.all.len() as u32
     }
 
-    fn hurry(&mut self) {
-        self.is_hurried = true;
+    fn wake_now(&mut self) {
+        self.is_wake_urgent = true;
         self.wake_at = self.wake_at.min(self.clock);
     }
 
@@ -290,7 +290,7 @@ impl Leader {
         if let Some(Some(id)) = self.proposal.take() {
             self.actions.push(Action::Answer(id, Ok(())));
         }
-        self.hurry();
+        self.wake_now();
         let (mut is_new_round, mut is_new_step, mut is_routine) = (false, false, true);
         for change in changes {
             match *change {
@@ -322,7 +322,10 @@ impl Leader {
         }
         // Slots go first, so that a replaced host never sees its old group's new round as its own.
         if !is_routine {
-            run_state.assignments().hosts().for_each(|(host, _)| self.brief(run_state, host));
+            run_state
+                .assignments()
+                .hosts()
+                .for_each(|(host, _)| self.notify_changes(run_state, host));
         }
         if is_new_round || is_new_step {
             self.open_round(now, run_state, is_new_step);
@@ -332,7 +335,7 @@ impl Leader {
         }
         for change in changes {
             match change {
-                Change::Dismissed(host) => self.see_home(run_state, *host),
+                Change::Dismissed(host) => self.notify_if_dismissed(run_state, *host),
                 Change::Ended(ending) => {
                     self.actions.push(Action::Broadcast(Down::All(Notice::End(ending.clone()))));
                 }
@@ -348,7 +351,7 @@ impl Leader {
         let advance =
             Notice::Advance { log_id: run_state.log_id(), records, round: run_state.round() };
         self.actions.push(Action::Broadcast(Down::All(advance)));
-        self.ballot = Ballot::new(run_state);
+        self.votes = Votes::new(run_state);
         self.voted_at = None;
         if is_new_step {
             self.sessions.timing.begin_step(now);

@@ -31,7 +31,7 @@ struct Retries {
 
 impl Retries {
     /// The groups with work that has failed on two hosts, once there has been time to try them all.
-    fn hopeless(&self, view: View) -> impl Iterator<Item = GroupId> {
+    fn exhausted(&self, view: View) -> impl Iterator<Item = GroupId> {
         let is_time_up = view.now > self.since + view.timeouts().non_finite_retry;
         let slots = self.failed_on.iter().filter(move |(_, hosts)| is_time_up && hosts.len() > 1);
         slots.map(|(slot, _)| slot.group)
@@ -40,12 +40,14 @@ impl Retries {
 
 impl NonFinite {
     /// Blames nobody until some group has shown that a finite gradient is to be had.
-    pub fn judge(&mut self, view: View) -> Result<Vec<Fault>, Refusal> {
+    pub fn check(&mut self, view: View) -> Result<Vec<Fault>, Refusal> {
         let (participants, step) =
             (view.run_state.participants(), view.run_state.position().next());
         let has = |host, kind| view.trouble(host) == Some(&kind);
         if view.workers().any(|(_, host)| has(host, TroubleKind::Overflow)) {
-            return Err(blown_up(format!("the gradients of step {step} add up to infinity")));
+            return Err(non_finite_error(format!(
+                "the gradients of step {step} add up to infinity"
+            )));
         }
         self.suspects.retain(|&host, _| !view.has_gradient(host));
         let failed: Vec<_> =
@@ -60,7 +62,9 @@ impl NonFinite {
             step <= view.run_state.committed() && !view.run_state.spec().accept_divergence;
         let has_spoken_for_all = participants.len() > 1 || view.run_state.spec().groups == 1;
         if sound.is_empty() && has_spoken_for_all && !is_known_finite {
-            return Err(blown_up(format!("every group's gradient for step {step} is not finite")));
+            return Err(non_finite_error(format!(
+                "every group's gradient for step {step} is not finite"
+            )));
         }
         let is_done = |group| view.has_gradients(group);
         if !sound.is_empty() && !sound.iter().any(is_done) {
@@ -94,16 +98,16 @@ impl NonFinite {
             let assigned_slots = hosts.iter().filter_map(|&host| Some((slot(host)?, host)));
             let mut cause = Cause::NonFinite;
             for (slot, host) in assigned_slots {
-                if !is_known_finite && self.convicts_batch(slot, batch, host) {
+                if !is_known_finite && self.is_bad_batch(slot, batch, host) {
                     poisoned.insert(group);
                     cause = Cause::BadBatch;
                 }
             }
             faults.extend(hosts.into_iter().map(|host| Fault::new(host, cause)));
         }
-        poisoned.extend(self.retries.hopeless(view));
+        poisoned.extend(self.retries.exhausted(view));
         if view.run_state.spec().groups as usize - poisoned.len() < view.quorum() {
-            return Err(blown_up(format!(
+            return Err(non_finite_error(format!(
                 "at step {}, the gradients of {poisoned:?} are not finite on any host, and too \
                  few groups remain",
                 round.step
@@ -113,7 +117,7 @@ impl NonFinite {
     }
 
     /// Notes a failure. True if the same work has now failed on two hosts that were thought sound.
-    fn convicts_batch(&mut self, slot: Slot, batch: u64, host: HostId) -> bool {
+    fn is_bad_batch(&mut self, slot: Slot, batch: u64, host: HostId) -> bool {
         if !self.retries.discounted.contains(&host) {
             self.retries.failed_on.entry(slot).or_default().insert(host);
         }
@@ -128,7 +132,7 @@ impl NonFinite {
     }
 }
 
-fn blown_up(cause: String) -> Refusal {
+fn non_finite_error(cause: String) -> Refusal {
     Refusal::new(
         cause,
         "the model or the data is at fault, not the machines, and nothing of this step was \

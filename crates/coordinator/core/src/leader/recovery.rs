@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank, Timeouts};
 
-use super::{Presence, View, ballot::majority, detector::check_last_copy};
+use super::{Presence, View, detector::check_last_copy, votes::majority};
 use crate::run_state::{Cause, RunState};
 
 #[derive(Debug)]
@@ -71,7 +71,7 @@ impl Recovery {
     /// Whether a run that is being started should wait for more hosts before it fills empty slots.
     pub fn is_starting_up(&self, view: View) -> bool {
         view.run_state.is_starting_up()
-            && (self.has_arrivals(view.now, view.timeouts()) || !view.has_hands_for_quorum())
+            && (self.has_arrivals(view.now, view.timeouts()) || !view.has_hosts_for_quorum())
     }
 
     pub fn has_arrivals(&self, now: Now, timeouts: &Timeouts) -> bool {
@@ -133,13 +133,13 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
             }
         }
     };
-    let hopes = assignments.hosts().filter(|&(host, _)| may_have_copy(host));
-    let hopes: BTreeSet<_> = hopes
+    let possible_copies = assignments.hosts().filter(|&(host, _)| may_have_copy(host));
+    let possible_copies: BTreeSet<_> = possible_copies
         .filter_map(|(host, record)| {
             record.role.target_slot().map(|slot| slot.rank).or(view.copy(host))
         })
         .collect();
-    view.run_state.spec().ranks().find(|rank| !hopes.contains(rank))
+    view.run_state.spec().ranks().find(|rank| !possible_copies.contains(rank))
 }
 
 /// By rank, the digests of a held run's state, once its hosts have caught up and agree.

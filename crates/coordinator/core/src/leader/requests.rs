@@ -58,7 +58,7 @@ impl Leader {
         let is_urgent = report.trouble != session.report.trouble;
         session.report = report;
         if is_urgent {
-            self.hurry();
+            self.wake_now();
         }
     }
 
@@ -91,10 +91,10 @@ impl Leader {
             (holding.step, holding.digest, holding.reach) =
                 (run_state.position(), vote.digest, vote.step);
         }
-        self.ballot.cast(slot, vote);
+        self.votes.record(slot, vote);
         self.voted_at = Some(self.clock);
-        if self.ballot.is_complete() {
-            self.hurry();
+        if self.votes.is_complete() {
+            self.wake_now();
         }
     }
 
@@ -130,6 +130,6 @@ impl Leader {
             Ok(entry) => self.commands.push_back((id, entry)),
             Err(refusal) => self.actions.push(Action::Answer(id, Err(refusal))),
         }
-        self.hurry();
+        self.wake_now();
     }
 }

@@ -56,17 +56,18 @@ pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &
     for group in blocking.chunk_by(|a, b| view.group(a.host) == view.group(b.host)) {
         // Groups normally return at a commit, which this one may keep from ever coming.
         if membership.participants.len() == view.quorum() {
-            let reserve = view.reserve().filter(|&group| !membership.participants.contains(group));
+            let able_standbys =
+                view.able_standbys().filter(|&group| !membership.participants.contains(group));
             let last_failure = |&it: &_| view.members(it).map(|h| view.quarantined_until(h)).max();
-            membership.participants.extend(reserve.min_by_key(last_failure));
+            membership.participants.extend(able_standbys.min_by_key(last_failure));
         }
         evict_above_quorum(view, membership, group);
     }
     // For the same reason, a replacement that is ready does not wait for the commit.
-    for relief in ready_replacements(view) {
-        let holder = view.run_state.assignments().holder(relief.slot);
+    for replacement in ready_replacements(view) {
+        let holder = view.run_state.assignments().holder(replacement.slot);
         if let Some(fault) = blocking.iter().find(|fault| Some(fault.host) == holder) {
-            membership.moves.push(relief);
+            membership.moves.push(replacement);
             membership.faults.extend((!membership.faults.contains(fault)).then_some(fault));
         }
     }
@@ -85,17 +86,18 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
     let alive = || view.run_state.assignments().hosts().filter(|&(host, _)| view.is_alive(host));
     let deaf = alive().filter(|&(host, _)| view.session(host).report.deaf);
     let is_leader_mute = deaf.count() * 2 > alive().count();
-    let quitters = suspicions.iter().filter(|it| it.fault.cause == Cause::TrainerFailed);
-    let quitters: GroupSet = quitters.filter_map(|it| view.group(it.fault.host)).collect();
+    let failed_trainers = suspicions.iter().filter(|it| it.fault.cause == Cause::TrainerFailed);
+    let failed_trainers: GroupSet =
+        failed_trainers.filter_map(|it| view.group(it.fault.host)).collect();
     suspicions.retain(|it| match (it.fault.cause, it.severity) {
         // At the quorum, only the full heartbeat timeout counts.
         (Cause::Silent, Severity::Blocking) => !is_hiccup && participants > view.quorum(),
         (Cause::Late | Cause::Hung, Severity::Blocking) => !is_hiccup,
         // If most reductions fail, some may be the victims of others. That excuse wears off.
         (Cause::TrainerFailed, Severity::Blocking) if view.timing().redos < 3 => {
-            quitters.len() * 2 <= participants
+            failed_trainers.len() * 2 <= participants
         }
-        (Cause::TrainerFailed, Severity::Blocking) => quitters.len() < participants,
+        (Cause::TrainerFailed, Severity::Blocking) => failed_trainers.len() < participants,
         (Cause::Deaf, _) => !is_leader_mute,
         _ => true,
     });
@@ -121,9 +123,9 @@ pub(super) fn quarantine_steps(cause: Cause, failures: u32) -> u32 {
 /// The replacements that are ready to take over a participant's slot.
 pub(super) fn ready_replacements(view: View<'_>) -> impl Iterator<Item = Move> + '_ {
     let replacements = view.run_state.assignments().replacements().iter();
-    replacements.map(|(&slot, &host)| Move { host, slot }).filter(move |relief| {
-        view.run_state.participants().contains(relief.slot.group)
-            && view.is_ready(relief.host, relief.slot.group)
+    replacements.map(|(&slot, &host)| Move { host, slot }).filter(move |replacement| {
+        view.run_state.participants().contains(replacement.slot.group)
+            && view.is_ready(replacement.host, replacement.slot.group)
     })
 }
 
@@ -135,7 +137,7 @@ pub(super) fn evict(view: View, membership: &mut Membership, fault: Fault) {
     let record = view.run_state.assignments().host(fault.host);
     match (record.slot(), record.role.target_slot()) {
         (Some(slot), _) => membership.participants.remove(slot.group),
-        (None, relieved) => membership.replacements.extend(relieved.map(|slot| (slot, None))),
+        (None, target) => membership.replacements.extend(target.map(|slot| (slot, None))),
     }
     membership.faults.push(fault);
 }

@@ -19,7 +19,7 @@ pub struct LinkId(pub u64);
 
 /// A new process, waiting for the log to take note of it.
 #[derive(Debug)]
-pub(super) struct Applicant {
+pub(super) struct PendingJoin {
     pub link: LinkId,
     pub hello: Box<Hello>,
     pub since: Now,
@@ -296,7 +296,7 @@ impl<'a> View<'a> {
     }
 
     /// The absent groups that could work now, even if they are in quarantine.
-    pub(super) fn reserve(self) -> impl Iterator<Item = GroupId> + use<'a> {
+    pub(super) fn able_standbys(self) -> impl Iterator<Item = GroupId> + use<'a> {
         self.absent_groups().filter(move |&it| self.is_every_rank(it, |h| self.is_able(h, it)))
     }
 
@@ -327,7 +327,7 @@ impl<'a> View<'a> {
     }
 
     /// Whether enough hosts are alive to make up a quorum, were they assigned well.
-    pub(super) fn has_hands_for_quorum(&self) -> bool {
+    pub(super) fn has_hosts_for_quorum(&self) -> bool {
         let alive =
             self.run_state.assignments().hosts().filter(|&(host, _)| self.is_alive(host)).count();
         alive >= self.run_state.spec().quorum_hosts()

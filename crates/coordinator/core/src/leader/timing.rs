@@ -9,7 +9,7 @@ use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 /// A new leader uses the short timeouts only after it has seen this many rounds of heartbeats.
 const HEARTBEATS_TO_LEARN: u32 = 30;
 /// Keeps the leader's own heartbeats to a small share of a core when it has many connections.
-const BEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
+const HEARTBEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
 const SAMPLES_MAX: usize = 9;
 
 pub(super) fn median(values: impl IntoIterator<Item = Duration>) -> Option<Duration> {
@@ -114,8 +114,8 @@ impl TimingStats {
     }
 
     /// The time between the leader's own heartbeats, when it has this many connections.
-    pub fn beat_gap(&self, link_count: usize) -> Duration {
-        self.heartbeat_interval.max(BEAT_GAP_PER_LINK * link_count as u32)
+    pub fn heartbeat_gap(&self, link_count: usize) -> Duration {
+        self.heartbeat_interval.max(HEARTBEAT_GAP_PER_LINK * link_count as u32)
     }
 
     /// Records the time between two heartbeats of a host. A very long gap was an outage, and
@@ -138,7 +138,7 @@ impl TimingStats {
         gaps.sort_unstable();
         let (usual, interval) = (gaps[(gaps.len() - 1) / 2], self.heartbeat_interval);
         let noise = self.noise(gaps[gaps.len().saturating_sub(2)]);
-        let heartbeat = (usual * 5 / 2).max(self.beat_gap(link_count) * 4);
+        let heartbeat = (usual * 5 / 2).max(self.heartbeat_gap(link_count) * 4);
         let heartbeat = heartbeat.max(timeouts.heartbeat_min).min(timeouts.heartbeat_max);
         let blocking = (interval + noise).max(interval * 3).max(timeouts.blocking_min);
         let has_learnt = now >= self.began + interval * HEARTBEATS_TO_LEARN;

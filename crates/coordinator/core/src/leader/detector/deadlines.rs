@@ -258,8 +258,9 @@ fn check_group(
     let is_just_released = |&Deadline { host, activity, limit, .. }: &Deadline| {
         let mut group = view.group(host).into_iter().flat_map(|group| view.members(group));
         activity.elapsed.saturating_sub(activity.blocked) <= limit
-            && group
-                .any(|mate| view.session(host).heard_at < view.session(mate).finished_at + limit)
+            && group.any(|member| {
+                view.session(host).heard_at < view.session(member).finished_at + limit
+            })
     };
     let missed = ranks.map(|it| (it.is_missed() && !is_just_released(&it)).then_some(it));
     let mut ranks = missed.collect::<Option<Vec<_>>>().unwrap_or_default();
@@ -267,7 +268,7 @@ fn check_group(
     let has_collectives =
         |it: &Deadline| it.activity.collectives > 0 || it.activity.phase == HostPhase::Rendezvous;
     if waiting > 0 || ranks.iter().any(has_collectives) {
-        ranks = Vec::from_iter(ranks.iter().copied().max_by_key(|rank| guilt(view, rank)));
+        ranks = Vec::from_iter(ranks.iter().copied().max_by_key(|rank| blame_order(view, rank)));
     }
     // The first lateness may be a hiccup. A host that is late alone, and again, is replaced.
     let is_repeated = matches!(ranks[..], [only] if view.failures(only.host) > 0);
@@ -283,7 +284,7 @@ fn check_group(
 }
 
 /// Orders the ranks of a stuck group by how likely the others are waiting for them.
-fn guilt(view: View, rank: &Deadline) -> impl Ord + use<> {
+fn blame_order(view: View, rank: &Deadline) -> impl Ord + use<> {
     let Activity { elapsed, blocked, collectives, .. } = rank.activity;
     // With tensor, pipeline or expert parallelism, the ranks of a group enter different numbers of
     // collectives. Each is therefore compared with the same rank of the other groups.

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Pairs of hosts, each pair in both orders.
-type Links = BTreeSet<(HostId, HostId)>;
+type HostPairs = BTreeSet<(HostId, HostId)>;
 
 /// Suspects as few hosts as will leave no broken link that a step or a collective needs.
 pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
@@ -20,9 +20,10 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     // suspected if it fails again after the reduction was redone.
     if timing.redos > 0 && view.now >= timing.round_began_at + view.heartbeat_timeout * 2 {
         let (cause, evidence) = (Cause::TrainerFailed, Evidence::GaveUp { redos: timing.redos });
-        let quitters = view.workers().filter(|&(_, host)| has_given_up(view, host));
+        let failed_trainers = view.workers().filter(|&(_, host)| has_given_up(view, host));
         out.extend(
-            quitters.map(|(_, host)| Suspicion::new(Severity::Blocking, host, cause, evidence)),
+            failed_trainers
+                .map(|(_, host)| Suspicion::new(Severity::Blocking, host, cause, evidence)),
         );
     }
 
@@ -40,15 +41,15 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     }
     let mut counts = BTreeMap::<HostId, u32>::new();
     known.union(&needed).for_each(|&(end, _)| *counts.entry(end).or_default() += 1);
-    let guilt = |&(host, _): &(HostId, HostId)| {
+    let blame_order = |&(host, _): &(HostId, HostId)| {
         let mut group = view.group(host).into_iter().flat_map(|group| view.members(group));
         // A group that does not hear the leader, or still owes its gradient, is no loss.
-        let is_deaf = group.clone().any(|mate| view.session(mate).report.deaf);
-        let is_unfinished = group.any(|mate| !view.has_gradient(mate));
+        let is_deaf = group.clone().any(|member| view.session(member).report.deaf);
+        let is_unfinished = group.any(|member| !view.has_gradient(member));
         // A host that waits has pinged its neighbours, so its count is known to be no higher.
         (is_deaf, counts[&host], is_unfinished, view.activity(host).waits_for.is_none())
     };
-    while let Some((host, peer)) = needed.iter().copied().max_by_key(guilt) {
+    while let Some((host, peer)) = needed.iter().copied().max_by_key(blame_order) {
         needed.retain(|&(a, b)| ![view.group(a), view.group(b)].contains(&view.group(host)));
         let peer_slot = run_state.assignments().host(peer).slot();
         let evidence = Evidence::BrokenLink { peer, peer_slot, broken_links: counts[&host] };
@@ -59,12 +60,12 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
 
 /// Returns the broken links that hold up a reduction or a collective, and those that pings have
 /// shown. Only hosts that the leader hears count, because a silent host explains itself.
-fn broken_links(view: View) -> (Links, Links) {
+fn broken_links(view: View) -> (HostPairs, HostPairs) {
     let is_heard = |&host: &HostId| {
         view.is_alive(host) && view.session(host).silent_for(view.now) < view.heartbeat_timeout / 2
     };
     let find = |&peer| view.run_state.assignments().by_incarnation(peer).filter(is_heard);
-    let (mut needed, mut known) = (Links::new(), Links::new());
+    let (mut needed, mut known) = (HostPairs::new(), HostPairs::new());
     for host in view.run_state.spec().group_ids().flat_map(|it| view.members(it)).filter(is_heard) {
         let (activity, unanswered) = (view.activity(host), &view.session(host).report.unanswered);
         for (peer, silence) in unanswered.iter().filter_map(|(it, time)| Some((find(it)?, *time))) {

@@ -8,8 +8,8 @@ use super::{Severity, Suspicion};
 use crate::{
     leader::{
         View,
-        ballot::Ballot,
         timing::{TimingStats, median},
+        votes::Votes,
     },
     run_state::{Cause, Evidence, RunState},
 };
@@ -32,13 +32,13 @@ struct Streak {
 
 impl Stragglers {
     /// Records the times in a complete ballot, here and in `timing`.
-    pub fn record(&mut self, run_state: &RunState, ballot: &Ballot, timing: &mut TimingStats) {
+    pub fn record(&mut self, run_state: &RunState, votes: &Votes, timing: &mut TimingStats) {
         // A replay deals out work unevenly.
         if run_state.position() < run_state.committed() {
             return;
         }
         let groups: Vec<_> =
-            run_state.participants().iter().filter_map(|it| ballot.slowest(it)).collect();
+            run_state.participants().iter().filter_map(|it| votes.slowest(it)).collect();
         let times = groups.iter().map(|&(_, took)| took);
         let peers_took = median(times.clone()).unwrap_or_default();
         let longest = times.max().unwrap_or_default();
@@ -50,8 +50,7 @@ impl Stragglers {
         let pays_from = step / (groups.len() as u32 - 1).max(1);
         let limit =
             peers_took + pays_from.max(peers_took / 4).max(run_state.spec().timeouts.straggler_min);
-        let senders: Vec<_> =
-            run_state.spec().ranks().filter_map(|it| ballot.laggard(it)).collect();
+        let senders: Vec<_> = run_state.spec().ranks().filter_map(|it| votes.laggard(it)).collect();
         let earlier = std::mem::take(&mut self.0);
         for (slot, computed) in groups {
             // A slow link delays the step as a slow processor does, but only receivers can see it.

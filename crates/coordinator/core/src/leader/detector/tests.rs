@@ -12,8 +12,8 @@ use super::{
 };
 use crate::{
     leader::{
-        ballot::Ballot,
         testing::{Cluster, NOW, ms},
+        votes::Votes,
     },
     run_state::Cause::{
         self, Closed, Corrupt, Deaf, FellBehind, Hung, Late, Silent, TrainerFailed, Unreachable,
@@ -61,7 +61,7 @@ fn unanswered(cluster: &mut Cluster, slot: &str, peers: &[&str], millis: u64) {
 /// Records steps in which g1r1 takes this long, of which some is excused, and its group waits for it.
 fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
     let Cluster { run_state, leader } = cluster;
-    let mut ballot = Ballot::new(run_state);
+    let mut votes = Votes::new(run_state);
     for slot in run_state.spec().slots() {
         let (took, excused, blocked) = match (slot.group, slot.rank.0) {
             (GroupId(1), 1) => (took_ms, excused_ms, 0),
@@ -71,7 +71,7 @@ fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
         let [took, excused, blocked] = [took, excused, blocked].map(ms);
         let (generation, step, digest) = (run_state.generation(), Step(2), Digest(0));
         let (norm_squared, loss, waited) = (0.0, None, None);
-        ballot.cast(
+        votes.record(
             slot,
             Vote {
                 generation,
@@ -88,7 +88,7 @@ fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
         );
     }
     (0..count)
-        .for_each(|_| leader.stragglers.record(run_state, &ballot, &mut leader.sessions.timing));
+        .for_each(|_| leader.stragglers.record(run_state, &votes, &mut leader.sessions.timing));
 }
 
 #[test]

@@ -11,7 +11,7 @@ const LANE_PEERS_PER_WAKE_MAX: usize = 250_000;
 
 impl Leader {
     /// Tells a host what has changed.
-    pub(super) fn brief(&mut self, run_state: &RunState, host: HostId) {
+    pub(super) fn notify_changes(&mut self, run_state: &RunState, host: HostId) {
         let assignments = run_state.assignments();
         let role = assignments.host(host).role;
         // A dismissed host keeps its slot until it has applied the last step and hears the ending.

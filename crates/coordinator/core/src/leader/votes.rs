@@ -8,14 +8,14 @@ use super::timing::median;
 use crate::run_state::RunState;
 
 #[derive(Debug)]
-pub(super) struct Ballot {
+pub(super) struct Votes {
     /// By group, then by rank.
-    votes: Vec<Vec<Option<Vote>>>,
+    by_group: Vec<Vec<Option<Vote>>>,
     missing: usize,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum DigestCheck {
     /// By rank, the state that every host computed from.
     Agreed(Vec<Digest>),
     /// These hosts hold the given wrong state. If a lane is split evenly, that is all of it.
@@ -24,56 +24,56 @@ pub(super) enum Verdict {
     Diverged(Rank),
 }
 
-impl Ballot {
+impl Votes {
     pub fn new(run_state: &RunState) -> Self {
         let (spec, participants) = (run_state.spec(), run_state.participants());
         let ranks = spec.hosts_per_group as usize;
         let row = |group| vec![None; if participants.contains(group) { ranks } else { 0 }];
-        Self { votes: spec.group_ids().map(row).collect(), missing: participants.len() * ranks }
+        Self { by_group: spec.group_ids().map(row).collect(), missing: participants.len() * ranks }
     }
 
     /// Counts the vote of a slot among the participants.
-    pub fn cast(&mut self, slot: Slot, vote: Vote) {
-        if self.votes[slot.group.index()][slot.rank.index()].replace(vote).is_none() {
+    pub fn record(&mut self, slot: Slot, vote: Vote) {
+        if self.by_group[slot.group.index()][slot.rank.index()].replace(vote).is_none() {
             self.missing -= 1;
         }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.missing == 0 && self.votes.iter().any(|members| !members.is_empty())
+        self.missing == 0 && self.by_group.iter().any(|members| !members.is_empty())
     }
 
     /// Whether there is a place for each slot of the participants, and `missing` counts the empty ones.
     pub fn fits(&self, run_state: &RunState) -> bool {
-        let mut rows = run_state.spec().group_ids().zip(&self.votes);
+        let mut rows = run_state.spec().group_ids().zip(&self.by_group);
         rows.all(|(group, row)| row.is_empty() != run_state.participants().contains(group))
-            && self.votes.iter().flatten().filter(|vote| vote.is_none()).count() == self.missing
+            && self.by_group.iter().flatten().filter(|vote| vote.is_none()).count() == self.missing
     }
 
     fn all(&self) -> impl Iterator<Item = &Vote> {
-        self.votes.iter().flatten().flatten()
+        self.by_group.iter().flatten().flatten()
     }
 
     /// The slowest rank of a group, and how long the group took for its gradient. Time in user
     /// code, data loading or a snapshot does not count, and a rank that waited is not the slowest.
     pub fn slowest(&self, group: GroupId) -> Option<(Slot, Duration)> {
-        let votes =
-            || self.votes[group.index()].iter().zip(0..).filter_map(|(it, n)| it.zip(Some(n)));
+        let by_group =
+            || self.by_group[group.index()].iter().zip(0..).filter_map(|(it, n)| it.zip(Some(n)));
         let own_time = |(it, _): &(Vote, u32)| it.took.saturating_sub(it.excused + it.blocked);
-        let (_, rank) = votes().max_by_key(own_time)?;
-        let took = votes().map(|(vote, _)| vote.took).max()?;
+        let (_, rank) = by_group().max_by_key(own_time)?;
+        let took = by_group().map(|(vote, _)| vote.took).max()?;
         Some((Slot { group, rank: Rank(rank) }, took.saturating_sub(self.excused(group))))
     }
 
     fn excused(&self, group: GroupId) -> Duration {
-        let votes = self.votes.get(group.index()).into_iter().flatten().flatten();
-        votes.map(|vote| vote.excused).max().unwrap_or_default()
+        let by_group = self.by_group.get(group.index()).into_iter().flatten().flatten();
+        by_group.map(|vote| vote.excused).max().unwrap_or_default()
     }
 
     /// The host whose parts most of a lane's reducers had to wait for, and for how long.
     pub fn laggard(&self, rank: Rank) -> Option<(Slot, Duration)> {
         let waits =
-            self.votes.iter().filter_map(|members| members.get(rank.index())?.as_ref()?.waited);
+            self.by_group.iter().filter_map(|members| members.get(rank.index())?.as_ref()?.waited);
         let group = majority(waits.clone().map(|(group, _)| group))?;
         let lags = waits.filter_map(|(named, lag)| (named == group).then_some(lag));
         Some((Slot { group, rank }, median(lags)?.saturating_sub(self.excused(group))))
@@ -81,7 +81,7 @@ impl Ballot {
 
     /// The hosts of a lane measured the same sum, so any will do. Ranks are added in order.
     pub fn norm_squared(&self) -> f64 {
-        let any_vote = |rank| self.votes.iter().find_map(|members| *members.get(rank)?);
+        let any_vote = |rank| self.by_group.iter().find_map(|members| *members.get(rank)?);
         (0..).map_while(any_vote).map(|vote: Vote| vote.norm_squared).sum()
     }
 
@@ -97,24 +97,30 @@ impl Ballot {
         self.all().filter_map(|vote| vote.stop_asked_in).max()
     }
 
-    pub fn verdict(&self, run_state: &RunState) -> Verdict {
+    pub fn check_digests(&self, run_state: &RunState) -> DigestCheck {
         let logged = run_state.steps().digests(run_state.position());
         let (mut agreed, mut outvoted) = (Vec::new(), Vec::new());
         for rank in run_state.spec().ranks() {
             let lane = run_state.participants().iter().filter_map(|group| {
                 let host = run_state.assignments().holder(Slot { group, rank })?;
-                Some((host, self.votes[group.index()][rank.index()]?.digest))
+                Some((host, self.by_group[group.index()][rank.index()]?.digest))
             });
             let digests = lane.clone().map(|(_, digest)| digest);
             let right = match logged.map(|logged| logged[rank.index()]) {
                 Some(logged) if digests.clone().any(|digest| digest == logged) => Some(logged),
-                Some(_) if !run_state.spec().accept_divergence => return Verdict::Diverged(rank),
+                Some(_) if !run_state.spec().accept_divergence => {
+                    return DigestCheck::Diverged(rank);
+                }
                 _ => majority(digests),
             };
             agreed.extend(right);
             outvoted.extend(lane.filter(|&(_, digest)| Some(digest) != right));
         }
-        if outvoted.is_empty() { Verdict::Agreed(agreed) } else { Verdict::Outvoted(outvoted) }
+        if outvoted.is_empty() {
+            DigestCheck::Agreed(agreed)
+        } else {
+            DigestCheck::Outvoted(outvoted)
+        }
     }
 }
 

@@ -16,28 +16,28 @@ use crate::{
 };
 
 /// A host with more recent failures than this is replaced whatever their cause.
-const ACCIDENTS_MAX: u32 = 2;
+const FAILURES_TOLERATED_MAX: u32 = 2;
 
 /// Leaves out the spares with a habit of failing, as far as enough others remain.
-fn keep_the_best(spares: &mut Vec<Spare>, needed: usize) {
+fn drop_unreliable(spares: &mut Vec<Spare>, needed: usize) {
     let mut failure_count: Vec<_> = spares.iter().map(|spare| spare.failure_count).collect();
     failure_count.sort_unstable();
     if let Some(&worst_needed) = failure_count.get(needed - 1) {
         spares.retain(|spare| {
-            spare.failure_count < ACCIDENTS_MAX || spare.failure_count <= worst_needed
+            spare.failure_count < FAILURES_TOLERATED_MAX || spare.failure_count <= worst_needed
         });
     }
 }
 
 /// Decides the slots of groups that is not participating, and the replacements of those in it.
-pub(super) struct Staffing<'a> {
+pub(super) struct Scheduler<'a> {
     pub view: View<'a>,
     pub suspicions: &'a [Suspicion],
     pub starting_up: bool,
     pub expects_returns: bool,
 }
 
-impl Staffing<'_> {
+impl Scheduler<'_> {
     /// Adds what there is to do to `membership`, and says whether there was anything.
     pub fn plan(&self, membership: &mut Membership) -> bool {
         let view = self.view;
@@ -58,18 +58,18 @@ impl Staffing<'_> {
         if !self.review_replacements(&copies, membership) {
             let layout = self.layout(&copies);
             if !is_whole {
-                membership.moves = self.sparing(&mut copies, layout.fill());
+                membership.moves = self.protect_last_copies(&mut copies, layout.fill());
                 // A replacement was chosen for the slot's former holder, and that one's domain.
                 let refilled = membership.moves.iter().map(|to| to.slot);
-                let is_studied =
+                let has_replacement =
                     |slot: &Slot| run_state.assignments().replacements().contains_key(slot);
                 membership
                     .replacements
-                    .extend(refilled.filter(is_studied).map(|slot| (slot, None)));
+                    .extend(refilled.filter(has_replacement).map(|slot| (slot, None)));
             }
             // A run that stops needs every disk for its last save.
             if membership.moves.is_empty() && run_state.phase() != Phase::Stopping {
-                self.see_off(&layout, &leavers, &mut copies, membership);
+                self.replace_or_dismiss(&layout, &leavers, &mut copies, membership);
             }
         }
         let Membership { moves, replacements, dismissed, .. } = membership;
@@ -82,7 +82,7 @@ impl Staffing<'_> {
 
     /// Holds back the moves that would cost a lane its last copy, until a joiner has taken it.
     /// The rest of such a move's block waits too, or the block would be left with two domains.
-    fn sparing(&self, copies: &mut Copies, mut moves: Vec<Move>) -> Vec<Move> {
+    fn protect_last_copies(&self, copies: &mut Copies, mut moves: Vec<Move>) -> Vec<Move> {
         let spec = self.view.run_state.spec();
         let size = if spec.borrow_spares { 1 } else { spec.hosts_per_domain };
         let block = |to: &Move| (to.slot.group, to.slot.rank.0 / size);
@@ -121,7 +121,7 @@ impl Staffing<'_> {
     }
 
     /// Finds replacements for hosts that may have to go, and lets go of those that are not needed.
-    fn see_off(
+    fn replace_or_dismiss(
         &self,
         layout: &Layout,
         leavers: &[HostId],
@@ -144,14 +144,14 @@ impl Staffing<'_> {
             }
         }
         // A leaver's successor may still have to fetch the last sum from it.
-        let is_fed = |rank| {
+        let has_caught_up = |rank| {
             let working = view.run_state.participants().iter();
             let mut lane = working.filter_map(|group| assignments.holder(Slot { group, rank }));
             lane.all(|host| view.has_copy(host))
         };
         membership.dismissed.extend(leavers.iter().copied().filter(|&host| {
             !assignments.host(host).slot().is_some_and(|slot| self.is_working(slot))
-                && view.copy(host).is_none_or(is_fed)
+                && view.copy(host).is_none_or(has_caught_up)
                 && copies.release(host, None)
         }));
     }
@@ -202,7 +202,7 @@ impl Staffing<'_> {
             assignment.is_none_or(|assigned| assigned.health == Health::Failed)
         });
         if spec.borrow_spares {
-            keep_the_best(&mut spares, open.count().max(1));
+            drop_unreliable(&mut spares, open.count().max(1));
         }
         // Once blocks have been repacked, a latecomer's placement hint could put two domains in one.
         let is_displaced = |(_, record): (_, &HostRecord)| {
@@ -232,7 +232,7 @@ impl Staffing<'_> {
                 | Cause::TrainerFailed
                 | Cause::FellBehind
                 | Cause::BadBatch,
-            ) => record.failure_count > ACCIDENTS_MAX,
+            ) => record.failure_count > FAILURES_TOLERATED_MAX,
             Some(Cause::Closed | Cause::Silent) | None => false,
         };
         // A silent relay silences its group, who need time to notice and call in themselves.
