@@ -15,10 +15,10 @@ const FAULTS: usize = 40;
 /// What may happen to disks and hosts. Each has its own promise.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum FaultMix {
-    /// No more disks are bad at a time than the gate allows for, and no host testifies. No commit
-    /// is lost, and the group resumes by itself.
+    /// No more disks are bad at a time than the gate allows for, and no host vetoes. No commit is
+    /// lost, and the group resumes by itself.
     WithinBound,
-    /// Any disk is emptied at any time, and no host testifies. The group pauses and loses nothing.
+    /// Any disk is emptied at any time, and no host vetoes. The group pauses and loses nothing.
     EmptyDisks,
     /// Any disk goes back at any time. Nothing that a host acted on is lost without an operator.
     AnyDisks,

@@ -1,4 +1,4 @@
-//! The gate, case by case. No host testifies here.
+//! The gate, case by case. No host vetoes here.
 
 use spareline_protocol::RunId;
 

@@ -17,14 +17,14 @@ use spareline_protocol::RunId;
 pub const RUN: RunId = RunId(1);
 const STRIDE_MS: u64 = 5;
 
-/// Chances per message, or per stride.
+/// Probabilities per message, or per step of simulated time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
     pub loss: f64,
     pub duplication: f64,
-    /// Of a delay of seconds, which can outlast the lives of sender and receiver.
+    /// The chance of a delay of seconds, which can outlast the processes of sender and receiver.
     pub straggling: f64,
-    /// Of the hosts not hearing the leader.
+    /// The chance that the hosts do not hear the leader.
     pub deafness: f64,
     pub compaction: f64,
     pub delay_ms_max: u64,
@@ -41,7 +41,7 @@ pub struct World {
     /// The chance per stride that a leader proposes.
     pub load: f64,
     pub without_gate: bool,
-    /// In place of the default.
+    /// Overrides the default `bad_disks_max`.
     pub bad_disks_max: Option<u32>,
     /// By arrival time and a serial number.
     pub in_flight: BTreeMap<(u64, u64), (ReplicaId, ReplicaId, Message)>,
@@ -122,7 +122,7 @@ impl World {
         self.start(index);
     }
 
-    /// Puts back a process whose clock stood still, so that no timeout can be what saves the day.
+    /// Puts back a process whose clock stood still, so that the test cannot pass by a timeout.
     pub fn wake(&mut self, index: usize, mut process: Process) {
         process.started_ms = self.now_ms - process.replica.wake_at().as_millis() as u64;
         self.machines[index].process = Some(process);

@@ -1,4 +1,4 @@
-//! Letting hosts in, and seeing them out.
+//! Admits and dismisses hosts, opens their sessions, and calls groups to their rendezvous.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,10 +10,10 @@ use spareline_protocol::{
 use super::{Action, Leader, LinkId, Presence, Session, sessions::PendingJoin};
 use crate::run_state::{Entry, Role, RunState};
 
-/// A host that has no relay after this long holds up no other.
+/// A new host that is not behind a relay after this long no longer delays the admission of others.
 const RELAY_WAIT_MAX: Duration = Duration::from_secs(2);
 const JOINS_PER_ENTRY_MAX: usize = 2048;
-/// Far beyond any cluster, but a bound.
+/// Bounds the memory that hellos can take. No real cluster comes near it.
 const HELLOS_MAX: usize = 1 << 22;
 
 impl Leader {
@@ -63,8 +63,9 @@ impl Leader {
                 run_state.assignments().by_incarnation(sender).map(|host| &mut self.sessions[host]);
             if let Some(session) = session.filter(|session| session.link == Some(link)) {
                 session.link = None;
-                // A relay's death says nothing about its group, who will call in themselves.
-                // Nor does a close after a silence: that is TCP giving up on a partition.
+                // A relay's death says nothing about the hosts behind it, which will connect
+                // directly. Nor does a close after a silence, which is TCP giving up on a
+                // partition.
                 let was_heard = session.silent_for(now) < heartbeat_timeout;
                 session.closed = was_heard && (only.is_some() || !session.relayed);
                 is_urgent |= session.closed;
@@ -75,25 +76,27 @@ impl Leader {
         }
     }
 
-    /// A host that had no session here has closed its connection, as when it died together with
-    /// the last leader. Without this, a new leader could not tell it from one that is cut off.
+    /// Records that a host without a session has closed its connection, as when it died together
+    /// with the previous leader. A new leader could otherwise not tell it from a host that is cut
+    /// off.
     pub(crate) fn on_hung_up(&mut self, run_state: &RunState, name: &str) {
-        // With relays, a host also hangs up when it moves behind one.
+        // With relays, a host also closes its connection when it moves behind one.
         let host = run_state.assignments().named(name).filter(|_| !run_state.spec().uses_relays());
         if let Some(host) = host.filter(|&host| self.sessions[host].number == 0) {
             self.sessions[host].closed = true;
         }
     }
 
-    /// Whether hosts are streaming in. Those that still wait for room hear no leader, and a
-    /// change of leader would not help them.
+    /// Whether hosts are still arriving at the start of a run. Those that wait to be admitted hear
+    /// no leader, and a change of leader would not help them.
     pub(crate) fn is_receiving(&self, run_state: &RunState) -> bool {
         run_state.is_starting_up()
             && self.recovery.has_arrivals(self.now(), &run_state.spec().timeouts)
     }
 
-    /// How many to admit now. In a crowd, those who are in must be assigned and move behind their
-    /// relays first, or their heartbeats leave the leader no time to assign anyone.
+    /// How many hosts to admit now. When thousands arrive at once, those already admitted must
+    /// first get their slots and move behind their relays. Otherwise their heartbeats would leave
+    /// the leader no time to assign anyone.
     fn room(&self, now: Now, run_state: &RunState) -> usize {
         if self.pending_joins.is_empty()
             || !(run_state.is_starting_up() && run_state.spec().uses_relays())
@@ -106,7 +109,7 @@ impl Leader {
         if connecting * 2 < JOINS_PER_ENTRY_MAX { JOINS_PER_ENTRY_MAX } else { 0 }
     }
 
-    /// The entry that lets the waiting hosts in, if there are any.
+    /// The entry that admits the waiting hosts, if there are any.
     pub(super) fn admit(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let mut model = run_state.model().cloned();
         let (mut hosts, mut refused, mut stale) = (Vec::new(), Vec::new(), Vec::new());
@@ -125,7 +128,8 @@ impl Leader {
                     refused.push((identity.peer.incarnation, name_taken(hello)));
                 }
             } else if let Some(chosen_since) = names.get(&identity.name) {
-                // An earlier life that lost power here would later oust its successor.
+                // Two waiting processes have this name. The older one is dropped, because it has
+                // probably lost power and would otherwise displace its successor later.
                 stale.extend((since < chosen_since).then_some(identity.peer.incarnation));
             } else {
                 names.insert(&identity.name, *since);
@@ -140,11 +144,13 @@ impl Leader {
         (!hosts.is_empty()).then_some(Entry::Join { hosts, model })
     }
 
-    /// A run that has ended starts again when it is started again: new hosts are the sign. If it
-    /// failed, or has done all that they ask for, its coordinators must be new too.
+    /// Resumes a run that has ended when new hosts arrive, or else sends them the ending. If the
+    /// run has halted, or has already done all the steps that they ask for, it resumes only if this
+    /// coordinator was restarted too.
     pub(super) fn reopen(&mut self, run_state: &RunState, ending: &Ending) -> Option<Entry> {
         let wants_more = |join: &PendingJoin| {
-            // A host without a model has not reached its loop. It is taken to run the same script.
+            // A host that has not built its model does not know its last step yet. It is assumed to
+            // run the same script as before.
             let Hello { identity, model, .. } = &*join.hello;
             let is_pending = model.as_ref().is_some_and(Model::is_pending);
             let last_step = identity.last_step.or(run_state.last_step().filter(|_| is_pending));
@@ -209,13 +215,15 @@ impl Leader {
         self.notify_if_dismissed(run_state, host);
     }
 
-    /// Has each group warm up, once all of it is there to do so. A host cannot tell by itself that
-    /// it is among the participants, as it hears of its slot before it hears of a fence.
+    /// Calls each group to its rendezvous once all of its hosts are ready for it. A host cannot
+    /// decide this by itself, because it hears of a new assignment before it hears that its group
+    /// was evicted.
     pub(super) fn start_rendezvous(&mut self, now: Now, run_state: &RunState) {
         for group in run_state.spec().group_ids() {
             let (view, members) =
                 (self.sessions.view(now, run_state), run_state.assignments().members(group));
-            // Where a lone group waits for its followers, they are current only for an instant.
+            // A standby that follows a single participant is current only for an instant, so one
+            // step behind is near enough.
             let is_near = |held: Holding| held.reach.next() >= run_state.position();
             let meets_first = |host| view.needs_group(host) == NeedsGroup::ToUpdate;
             let is_there = |host| {
@@ -239,8 +247,9 @@ impl Leader {
         }
     }
 
-    /// If many hosts are silent, the fault may be on this side. Those who hear this complain to
-    /// the followers, and the leader hands over.
+    /// Tells the silent hosts that they are not heard, if there are many, because the fault may
+    /// then be the leader's. Hosts that receive this complain to the followers, and the leader
+    /// hands over.
     pub(super) fn notify_unheard(&mut self, now: Now, run_state: &RunState) {
         let view = self.sessions.view(now, run_state);
         let hosts = run_state.assignments().hosts().map(|(host, _)| host);
@@ -312,7 +321,7 @@ fn name_taken(hello: &Hello) -> Refusal {
     )
 }
 
-/// A process that was let in once, and that the run state does not know.
+/// The refusal for a process that was admitted once, and that the run state no longer knows.
 fn forgotten(hello: &Hello) -> Refusal {
     Refusal::new(
         format!("this process is no longer in the run as `{}`", hello.identity.name),

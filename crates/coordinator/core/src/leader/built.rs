@@ -16,7 +16,8 @@ impl View<'_> {
 #[derive(Debug, Default)]
 pub(super) struct BuiltModels {
     parameters: BTreeMap<Rank, u64>,
-    /// From the host that built its model last, as the last host to join decides it otherwise.
+    /// The last step according to the host that built its model most recently. For other hosts, the
+    /// one that joined most recently decides it in the same way.
     last_step: Option<Step>,
 }
 

@@ -1,7 +1,8 @@
-//! Which hosts have the run's state, and the one rule that keeps a membership from throwing it away.
+//! Which hosts have the run's state, and the rule that keeps a change of membership from discarding
+//! the last copy.
 //!
-//! A host loses its copy only by taking another rank or by going home. One that is merely
-//! unassigned keeps it until the run moves on, and *lends* it to its lane meanwhile.
+//! A host loses its copy only by taking another rank or by being dismissed. A host that merely
+//! loses its slot keeps the copy until the run moves on, and serves as a recovery source meanwhile.
 
 use std::collections::BTreeSet;
 
@@ -34,11 +35,12 @@ impl<'a> Copies<'a> {
         self.by_rank[rank.index()].iter().any(|&other| other != host)
     }
 
-    /// Whether `host` may take the rank `next`, or go home if there is none. A yes counts its copy
-    /// as gone, so that two hosts cannot each go on the strength of the other's.
+    /// Whether `host` may take the rank `next`, or be dismissed if `next` is `None`. If so, its
+    /// copy is counted as gone, so that two hosts cannot each be released because of the other's
+    /// copy.
     ///
-    /// The copy that stays must have applied the step. The reach of one that has not may rest on a
-    /// vote in a generation that it does not yet know to have ended.
+    /// The host that keeps a copy must have applied the latest step. If it has not, its `reach` may
+    /// rest on a vote in a generation that has ended without its knowing.
     pub fn release(&mut self, host: HostId, next: Option<Rank>) -> bool {
         let view = self.view;
         let lost =
@@ -66,7 +68,8 @@ impl<'a> Copies<'a> {
 }
 
 impl View<'_> {
-    /// The rank whose state the host has, or is about to have without anyone's help, assigned or not.
+    /// The rank whose current state the host has or can reach without help, whether or not it has a
+    /// slot.
     pub(super) fn copy(&self, host: HostId) -> Option<Rank> {
         let held = self.holding(host).filter(|held| held.reach >= self.run_state.position())?;
         let role = self.run_state.assignments().host(host).role;

@@ -1,4 +1,4 @@
-//! The one entry that the log needs most, given what the leader knows now.
+//! Decides which entry the leader proposes next. `decide` tries the candidates in order of urgency.
 
 use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Refusal, Step};
 
@@ -101,7 +101,8 @@ impl Leader {
         for straggler in self.stragglers.suspicions(view) {
             evict_above_quorum(view, &mut membership, &[straggler.fault]);
         }
-        // A host that wants to leave, and for which there is no replacement, takes its group out.
+        // If a host wants to leave and has no replacement, its group leaves the participants, as
+        // long as a quorum remains.
         for group in self.unreplaced.iter() {
             if is_unreplaced(view, group) && membership.participants.len() > view.quorum() {
                 membership.participants.remove(group);
@@ -119,7 +120,7 @@ impl Leader {
         Entry::Commit { vote_result, membership }
     }
 
-    /// Gives up the round in flight, if it cannot finish or is not worth waiting for.
+    /// Aborts the round in flight, if it cannot finish or is not worth waiting for.
     fn fence(
         &self,
         now: Now,
@@ -128,7 +129,8 @@ impl Leader {
     ) -> Option<Entry> {
         let (view, mut membership) = (self.sessions.view(now, run_state), unchanged(run_state));
         respond(view, suspicions, &mut membership);
-        // A lone group has no peer to be compared with, until it is given one.
+        // If the only participant is overdue, the ready standby groups are admitted, so that the
+        // detector has peers to compare it with.
         if membership.faults.is_empty()
             && membership.participants.len() == 1
             && !membership.participants.iter().all(|group| view.has_gradients(group))
@@ -142,14 +144,15 @@ impl Leader {
         (has_change || membership.redo).then(|| reconfigure(run_state, membership))
     }
 
-    /// Brings a held run to rest and, if it is to stop, to its end.
+    /// Logs the digests of a held run and, if the run is to stop, saves a checkpoint and ends it.
     fn finish_hold(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let view = self.sessions.view(now, run_state);
         let step = run_state.position();
         let stop = Entry::Hold { after: run_state.committed(), then_stop: true };
         let is_asked_to_stop = run_state.hold().is_some_and(|hold| hold.then_stop);
         if !run_state.is_held() {
-            // The step that a stop waits for will not come while the run is paused.
+            // A paused run will not reach the step that a stop is waiting for, so it stops where it
+            // is.
             if is_asked_to_stop && view.is_paused() {
                 let is_replay = step < run_state.committed();
                 let end = Entry::End(Ending::Stopped(run_state.committed()));
@@ -166,8 +169,8 @@ impl Leader {
         if run_state.phase() != Phase::Stopping {
             return is_everyone_leaving(view).then_some(stop);
         }
-        // A script that has run to its end expects to find the final state in its model, even if
-        // that takes a restore. An operator's stop waits for nothing but the save.
+        // A script that has reached its last step expects the final state in its model, even if
+        // that needs a restore. An operator's stop waits only for the save.
         let view = self.sessions.view(now, run_state);
         let is_arriving = run_state.is_starting_up() && self.recovery.participants(view).is_none();
         if !is_asked_to_stop && (is_arriving || digests.is_none()) {
@@ -189,13 +192,15 @@ impl Leader {
         is_over.then_some(Entry::End(ending(step)))
     }
 
-    /// Falls back to a checkpoint if a lane is lost, or to an older one if that cannot be read.
+    /// Restores a checkpoint if a rank has no live copy of its state, or an older one if the
+    /// checkpoint that is loading cannot be read.
     fn restore(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let view = self.sessions.view(now, run_state);
         let is_loading = run_state.is_loading() && run_state.position() > Step(0);
         let is_wanted = self.recovery.needs_restore(view)
             || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
-        // With most hosts away, so are their disks, and a good checkpoint would look lost.
+        // While most hosts are absent, so are their disks, and an intact checkpoint would seem to
+        // be lost.
         if !is_wanted || !view.has_hosts_for_quorum() {
             return None;
         }
@@ -261,7 +266,7 @@ fn reconfigure(run_state: &RunState, membership: Membership) -> Entry {
     Entry::Reconfigure { generation: run_state.generation(), membership }
 }
 
-/// Whether a host of the group wants to leave, and no replacement is on its way.
+/// Whether a host of the group wants to leave, and no replacement is preparing for its slot.
 fn is_unreplaced(view: View, group: GroupId) -> bool {
     let assignments = view.run_state.assignments();
     let mut slots = view
@@ -272,8 +277,8 @@ fn is_unreplaced(view: View, group: GroupId) -> bool {
     slots.any(|slot| assignments.holder(slot).is_some_and(|host| view.is_leaving(host)))
 }
 
-/// A scheduler that ends the job asks every host to stop at once. That is a clean stop, unless
-/// enough spares stay to carry on.
+/// Whether every assigned host has asked to leave, as when a scheduler ends the job. The run then
+/// stops cleanly, unless enough spares stay to carry on.
 fn is_everyone_leaving(view: View) -> bool {
     let alive = view
         .run_state

@@ -1,9 +1,9 @@
-//! What the leading coordinator decides.
+//! The decisions of the coordinator that leads.
 //!
-//! A [`Leader`] gathers facts from hosts, and on each wake proposes the one entry that the log
-//! needs most (see `decide`). It has one such entry open at a time, so each is made from the
-//! run state that it will be applied to. Hosts are told only what has been applied, which is why a
-//! deposed leader can do no harm: it gets nothing applied.
+//! A [`Leader`] records what hosts report, and on each wake proposes the most urgent entry (see
+//! `decide`). Apart from catalog entries, only one proposal is open at a time, so each is made from
+//! the run state that it will be applied to. Hosts are told of a step or an assignment only after
+//! it has been applied. A deposed leader gets nothing applied, and so cannot mislead them.
 
 mod admission;
 mod built;
@@ -44,14 +44,14 @@ use crate::{
     run_state::{Change, Entry, Phase, Role, RunState},
 };
 
-/// Each wake walks over every host, so a larger run is looked at less often.
+/// A poll scans every host, so a larger run is polled less often.
 const WAKE_GAP_MIN: Duration = Duration::from_millis(15);
 const WAKE_GAP_PER_HOST: Duration = Duration::from_micros(2);
 const SCANS_PUT_OFF_MAX: u32 = 8;
-/// A new leader gives the hosts this long each, beyond its heartbeat timeout, to introduce
-/// themselves.
+/// A new leader waits this much longer than its heartbeat timeout, for each host in the run, before
+/// it counts any host as silent.
 const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
-/// A wake that comes later than this means that the leader itself stood still.
+/// A wake that is later than this means that the leader's own process was stalled.
 const STALLED_FOR_MIN: Duration = Duration::from_millis(50);
 
 /// Pairs a [`Command`] with its answer.
@@ -72,39 +72,44 @@ pub(crate) enum Action {
 pub struct Leader {
     sessions: Sessions,
     pending_joins: BTreeMap<Incarnation, PendingJoin>,
-    /// Who has said hello on each link, so that its closing costs no walk over all hosts.
+    /// The processes that have said hello on each link, so that a closing link needs no scan of all
+    /// hosts.
     hellos: BTreeSet<(LinkId, Incarnation)>,
     checkpoint_manager: CheckpointManager,
     recovery: Recovery,
     built: built::BuiltModels,
 
     votes: Votes,
-    /// Unknown if the step began under another leader, or was interrupted by a pause.
+    /// When the step in flight began. `None` if it began under another leader, or was interrupted
+    /// by a pause.
     step_began: Option<Now>,
     stragglers: Stragglers,
     non_finite: NonFinite,
-    /// Groups with a host that wants to leave, and for which no replacement was to be had.
+    /// The groups with a host that wants to leave and has no replacement.
     unreplaced: GroupSet,
 
     halt: Option<Refusal>,
     stopping_since: Option<Now>,
-    /// The run had ended before this coordinator's process began.
+    /// Whether the run had already ended when this coordinator's process started.
     inherited_ending: bool,
 
     commands: VecDeque<(CommandId, Entry)>,
-    /// The open proposal, and the command that it is for.
+    /// `Some` while a proposal is open. It holds the operator's command that the proposal is for,
+    /// if any.
     proposal: Option<Option<CommandId>>,
-    /// The checkpoint manager hears of it on the next wake, so that the news leaves first.
+    /// Whether a step has just been announced. The checkpoint manager is told on the next wake, so
+    /// that it does not delay the announcement.
     has_announced_step: bool,
     is_wake_urgent: bool,
-    /// The coordinator's clock, by which the four times below are set.
+    /// The coordinator's clock. `wake_at`, `poll_at`, `heartbeat_at` and `voted_at` are on this
+    /// clock.
     clock: Now,
-    /// How much of that the leader has missed.
+    /// For how much of that time the leader's process was stalled.
     stalled_for: Duration,
     wake_at: Now,
     poll_at: Now,
     heartbeat_at: Now,
-    /// When the last vote of this round came.
+    /// When the latest vote of this round arrived.
     voted_at: Option<Now>,
     actions: Vec<Action>,
 }
@@ -154,7 +159,7 @@ impl Leader {
         &self.checkpoint_manager
     }
 
-    /// Whether the run ought to be training, and is not.
+    /// Whether the run should be training, and is not.
     pub(crate) fn is_stalled(&self, run_state: &RunState) -> bool {
         run_state.phase() == Phase::BelowQuorum
             || self.sessions.view(self.now(), run_state).is_long_overdue()
@@ -172,7 +177,10 @@ impl Leader {
         let rules = [
             (all.len() == assignments.hosts().len(), "each host has one session"),
             (all.iter().all(|it| !it.closed || it.link.is_none()), "a closed host has no link"),
-            (hellos.all(|it| self.hellos.contains(&it)), "a link that closes is noticed"),
+            (
+                hellos.all(|it| self.hellos.contains(&it)),
+                "every connected process is listed under its link",
+            ),
             (
                 self.pending_joins.keys().all(|&it| assignments.by_incarnation(it).is_none()),
                 "no host joins twice",
@@ -180,7 +188,7 @@ impl Leader {
             (self.votes.fits(run_state), "only the participants vote, and each is counted once"),
             (
                 run_state.phase().is_working() != run_state.participants().is_empty(),
-                "a paused run is idle",
+                "the run has participants exactly while it works",
             ),
             (timing.blocking_timeout <= timing.heartbeat_timeout, "the timeouts are in order"),
         ];
@@ -195,12 +203,12 @@ impl Leader {
         std::mem::take(&mut self.actions)
     }
 
-    /// The commands that will get no answer from this leader.
+    /// Ends this leader, and returns the commands that it has not answered.
     pub(crate) fn resign(self) -> impl Iterator<Item = CommandId> {
         self.proposal.flatten().into_iter().chain(self.commands.into_iter().map(|(id, _)| id))
     }
 
-    /// To be called before anything else.
+    /// Updates the clock. Call this before every other method.
     pub(crate) fn note_time(&mut self, clock: Now) {
         self.clock = clock;
         let lost = clock.saturating_sub(self.wake_at);
@@ -210,8 +218,8 @@ impl Leader {
         }
     }
 
-    /// The time by which everything is judged. It stands still while the leader is not listening,
-    /// or one that was paused would wake up to find every deadline missed.
+    /// The time that all deadlines use. It leaves out the leader's own stalls. Otherwise a leader
+    /// that was paused would wake up to find every deadline missed.
     fn now(&self) -> Now {
         self.clock.saturating_sub(self.stalled_for)
     }
@@ -242,8 +250,9 @@ impl Leader {
         self.wake_at = self.wake_at.min(poll_at).min(self.heartbeat_at);
     }
 
-    /// From the stream of votes until the commit is announced, every host would have to wait for
-    /// a walk over all of them. There is a limit, as a run of short steps is never past that.
+    /// Until when scans of all hosts are postponed. While votes arrive and the commit is being
+    /// logged, a scan would delay every host. The delay is bounded, because a run with short steps
+    /// is nearly always in that state.
     fn scans_put_off_until(&self) -> Option<Now> {
         let limit = self.poll_at + self.scan_gap() * SCANS_PUT_OFF_MAX;
         let is_committing = self.proposal.is_some() && self.votes.is_complete();
@@ -262,7 +271,7 @@ impl Leader {
         }
     }
 
-    /// Looks after checkpoints and groups if that is due, and returns when it next is.
+    /// Advances checkpoints and rendezvous if a poll is due, and returns when the next is.
     fn poll(&mut self, now: Now, run_state: &RunState) -> Now {
         if self.clock >= self.poll_at {
             self.poll_at = self.clock + WAKE_GAP_MIN + self.scan_gap();
@@ -284,7 +293,8 @@ impl Leader {
         self.wake_at = self.wake_at.min(self.clock);
     }
 
-    /// An entry other than the catalog's was applied. It can only be the open proposal.
+    /// Call this when an entry other than a catalog entry has been applied, which can only be the
+    /// open proposal. It tells the hosts what has changed.
     pub(crate) fn on_applied(&mut self, run_state: &RunState, changes: &[Change]) {
         let now = self.now();
         if let Some(Some(id)) = self.proposal.take() {
@@ -320,7 +330,8 @@ impl Leader {
             }
             is_routine &= matches!(change, Change::Committed { .. } | Change::Replayed { .. });
         }
-        // Slots go first, so that a replaced host never sees its old group's new round as its own.
+        // Assignments are sent before the round, so that a replaced host never takes its old
+        // group's new round for its own.
         if !is_routine {
             run_state
                 .assignments()

@@ -1,4 +1,4 @@
-//! Tells a host that produces NaNs from a model that has blown up.
+//! Decides whether a non-finite gradient is the fault of a host, or of the model or the data.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,13 +13,14 @@ use crate::run_state::{Cause, Fault};
 pub(super) struct NonFinite {
     /// By slot, the last batch that failed and the host that it failed on.
     last: BTreeMap<Slot, (u64, HostId)>,
-    /// Hosts that have failed, and have not had a finite gradient since. They prove nothing.
+    /// The hosts that have failed and have not had a finite gradient since. A further failure on
+    /// them says nothing about the batch.
     suspects: BTreeMap<HostId, (Slot, u64)>,
     retries: Retries,
 }
 
-/// All that has failed at one step. Groups fail one by one, and each failure ends the round, so no
-/// single round may ever show that too few are left.
+/// Every failure at one step. Groups fail one by one and each failure ends the round, so a single
+/// round may never show that too few groups are left.
 #[derive(Debug, Default)]
 struct Retries {
     step: Step,
@@ -30,7 +31,7 @@ struct Retries {
 }
 
 impl Retries {
-    /// The groups with work that has failed on two hosts, once there has been time to try them all.
+    /// The groups with a slot that has failed on two hosts, once the time for retries is over.
     fn exhausted(&self, view: View) -> impl Iterator<Item = GroupId> {
         let is_time_up = view.now > self.since + view.timeouts().non_finite_retry;
         let slots = self.failed_on.iter().filter(move |(_, hosts)| is_time_up && hosts.len() > 1);
@@ -39,7 +40,8 @@ impl Retries {
 }
 
 impl NonFinite {
-    /// Blames nobody until some group has shown that a finite gradient is to be had.
+    /// Returns the faults to log, or the reason to halt the run. No host is blamed until some group
+    /// has shown that a finite gradient is possible.
     pub fn check(&mut self, view: View) -> Result<Vec<Fault>, Refusal> {
         let (participants, step) =
             (view.run_state.participants(), view.run_state.position().next());
@@ -81,7 +83,8 @@ impl NonFinite {
         self.blame(view, &failed, is_known_finite)
     }
 
-    /// Blames each host that has failed, or its batch. Gives up if too few batches are sound.
+    /// Blames each host that has failed, or its batch. Halts the run if too few groups have a
+    /// usable batch.
     fn blame(
         &mut self,
         view: View,
@@ -116,7 +119,8 @@ impl NonFinite {
         Ok(faults)
     }
 
-    /// Notes a failure. True if the same work has now failed on two hosts that were thought sound.
+    /// Records a failure. Returns true if the same batch has now failed on two hosts that were
+    /// thought to be healthy.
     fn is_bad_batch(&mut self, slot: Slot, batch: u64, host: HostId) -> bool {
         if !self.retries.discounted.contains(&host) {
             self.retries.failed_on.entry(slot).or_default().insert(host);

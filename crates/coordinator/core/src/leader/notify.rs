@@ -1,20 +1,21 @@
-//! Keeping each host told of its slot, its relay and its lane.
+//! Tells each host its slot, its relay and its lane whenever they change.
 
 use spareline_protocol::{GroupId, HostId, Notice, Now, Peer, PlacementHint, Rank, Slot};
 
 use super::{Leader, copies::Copies};
 use crate::run_state::{Role, RunState};
 
-/// All lanes together grow with the square of the groups. Telling them at once would keep the
-/// leader of a large run from its other checkpoint commands for long enough to be deposed.
+/// Sending every host its lane costs the square of the number of groups. Doing that in one wake
+/// would block the leader of a large run for long enough to be deposed.
 const LANE_PEERS_PER_WAKE_MAX: usize = 250_000;
 
 impl Leader {
-    /// Tells a host what has changed.
+    /// Sends a host whatever has changed since it was last told.
     pub(super) fn notify_changes(&mut self, run_state: &RunState, host: HostId) {
         let assignments = run_state.assignments();
         let role = assignments.host(host).role;
-        // A dismissed host keeps its slot until it has applied the last step and hears the ending.
+        // A dismissed host is not told that it has lost its slot, because it must first apply the
+        // last step. It is sent the ending instead.
         if self.sessions[host].link.is_none() || role == Role::Dismissed {
             return;
         }
@@ -30,7 +31,8 @@ impl Leader {
                 self.tell(run_state, host, Notice::Relay(relay));
             }
         }
-        // While a run gathers, its lanes change with every arrival and are of no use yet.
+        // Lanes are not sent while the run is loading and paused, because they change with every
+        // host that arrives and are not needed yet.
         if slot.is_none() {
             self.sessions[host].told_lane = 0;
         } else if !run_state.is_loading() || run_state.phase().is_working() {
@@ -38,7 +40,7 @@ impl Leader {
         }
     }
 
-    /// Catches up on the lanes that were held back, and says whether that is finished.
+    /// Sends one batch of the lanes that were held back, and returns whether all have been sent.
     pub(super) fn tell_lanes(&mut self, run_state: &RunState) -> bool {
         let batch = LANE_PEERS_PER_WAKE_MAX.div_ceil(run_state.spec().groups as usize);
         let told =
@@ -46,7 +48,7 @@ impl Leader {
         told.take(batch).count() < batch
     }
 
-    /// Returns whether there was anything to tell.
+    /// Sends a host its lane if that has changed, and returns whether it had.
     fn tell_lane(&mut self, run_state: &RunState, host: HostId) -> bool {
         let (assignments, session) = (run_state.assignments(), &mut self.sessions[host]);
         let target_slot =
@@ -60,8 +62,9 @@ impl Leader {
         is_news
     }
 
-    /// Joiners look to their lane, so they must be told when the state is elsewhere. This is
-    /// repeated with every beat for as long as it is true.
+    /// Tells the hosts of a lane which unassigned hosts have its state, if no assigned host does.
+    /// They would otherwise ask only each other. This is repeated with every heartbeat for as long
+    /// as it is true.
     pub(super) fn name_unassigned_sources(&mut self, now: Now, run_state: &RunState) {
         if run_state.participants().len() == run_state.spec().groups as usize
             || run_state.is_loading()
@@ -85,19 +88,21 @@ impl Leader {
     }
 }
 
-/// Rank 0, or until that has come, the first of the group to have joined. Hosts thus leave the
-/// coordinators' doors as fast as they arrive, in whatever order that is.
+/// The host's relay: rank 0 of its group or, while that slot is vacant, the member that joined
+/// first. Hosts can thus close their connections to the coordinators as soon as they arrive, in
+/// whatever order that is.
 fn relay_of(run_state: &RunState, host: HostId) -> Option<Peer> {
     let (assignments, record) = (run_state.assignments(), run_state.assignments().host(host));
     let group = match record.role {
         Role::Assigned { slot, .. } => slot.group,
-        // It is about to be assigned, and would have to move again.
+        // This spare is about to get a slot, and would then have to change its relay.
         Role::Spare
             if run_state.is_starting_up() && record.placement_hint != PlacementHint::Spare =>
         {
             return None;
         }
-        // Not by domain: a relay's death should not cut off the very spare that replaces it.
+        // A spare's relay is not chosen by domain, so that a relay's death does not cut off the
+        // spare that should replace it.
         Role::Spare => GroupId(host.0 % run_state.spec().groups),
         Role::Replacement(_) | Role::Dismissed => return None,
     };

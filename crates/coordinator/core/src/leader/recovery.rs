@@ -1,4 +1,4 @@
-//! Ending a pause: with the groups that are ready, or by falling back to a checkpoint.
+//! Decides how a pause ends: with the groups that are ready, or by restoring a checkpoint.
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
@@ -16,14 +16,15 @@ pub(super) struct Recovery {
     ready_count: usize,
     /// Since when some rank has had no live copy of its state.
     lost_since: Option<Now>,
-    /// From the first return of a silent host to a paused run, until no more are expected. TCP
-    /// backs off during an outage, so hosts return from one seconds apart.
+    /// The period in which further silent hosts are expected back, from the first that returned to
+    /// a paused run. TCP backs off during an outage, so hosts return seconds apart.
     returns: Option<Range<Now>>,
 }
 
 impl Recovery {
     pub fn new(now: Now, run_state: &RunState) -> Self {
-        // The first hosts to come back from an outage may well have brought on this election.
+        // A leader that is elected in a paused run expects returns, because the end of an outage
+        // may have caused its election.
         let is_paused = !run_state.phase().is_working() && !run_state.is_starting_up();
         let returns = is_paused.then(|| now..now + run_state.spec().timeouts.outage_return);
         Self { arrival_at: now, start_up: None, ready_count: 0, lost_since: None, returns }
@@ -58,12 +59,13 @@ impl Recovery {
         self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(view.now));
     }
 
-    /// Whether an outage is ending, so that the hosts that are still silent are about to speak.
+    /// Whether an outage is ending, so that the hosts that are still silent are expected back soon.
     pub fn expects_returns(&self, now: Now) -> bool {
         self.returns.as_ref().is_some_and(|returns| returns.contains(&now))
     }
 
-    /// Hosts that are slow to start, as when they import PyTorch, also arrive further apart.
+    /// How long to wait for further hosts at the start. Hosts that are slow to start, as when they
+    /// import PyTorch, also arrive further apart.
     fn start_wait(&self, timeouts: &Timeouts) -> Duration {
         (self.start_up.unwrap_or_default() * 3).max(timeouts.start_min).min(timeouts.start_max)
     }
@@ -78,7 +80,8 @@ impl Recovery {
         now < self.arrival_at + self.start_wait(timeouts)
     }
 
-    /// The groups that a paused run can go on with, once it is no use waiting for more.
+    /// The groups that a paused run resumes with, or `None` if they are too few or more are worth
+    /// waiting for.
     pub fn participants(&self, view: View) -> Option<GroupSet> {
         let (spec, ready) = (view.run_state.spec(), ready_groups(view));
         let wait = match (view.run_state.is_starting_up(), view.run_state.is_loading()) {
@@ -93,7 +96,8 @@ impl Recovery {
 
     /// Whether a rank has been without a live copy for long enough to be sure.
     pub fn needs_restore(&self, view: View) -> bool {
-        // A copy may have moved since the last reports, and hosts are checking their disks.
+        // A copy may have moved since the last reports, so three more heartbeats are awaited. Hosts
+        // verify their shards meanwhile.
         let is_sure = |since| view.now > since + view.run_state.spec().heartbeat() * 3;
         let is_away = |(host, _)| !view.is_alive(host);
         self.lost_since.is_some_and(is_sure)
@@ -106,8 +110,9 @@ pub(super) fn ready_groups(view: View) -> GroupSet {
     view.run_state.spec().group_ids().filter(|&group| view.is_group_ready(group)).collect()
 }
 
-/// Whether a quorum's worth of slots have lost their state, and no host has shown this leader any.
-/// Those that it has not heard from are then hardly just cut off.
+/// Whether enough slots for a quorum are vacant or have a live host, and no host has reported any
+/// state to this leader. The hosts that it has not heard from have then most likely lost power too,
+/// and are not merely cut off.
 fn is_blackout(view: View) -> bool {
     let (spec, assignments) = (view.run_state.spec(), view.run_state.assignments());
     let emptied = spec
@@ -117,7 +122,7 @@ fn is_blackout(view: View) -> bool {
         && assignments.hosts().all(|(host, _)| view.holding(host).is_none())
 }
 
-/// A rank of which no host has the run's state, or can be hoped to come back with it.
+/// A rank whose state no live host has, and no absent host is expected to bring back.
 pub(super) fn lost_lane(view: View) -> Option<Rank> {
     let assignments = view.run_state.assignments();
     let may_have_copy = |host: HostId| {

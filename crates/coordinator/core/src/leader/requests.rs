@@ -1,4 +1,5 @@
-//! What hosts and operators tell the leader. It takes note here, and decides on its next wake.
+//! Handles the messages of hosts and the commands of operators. The leader only records them here,
+//! and decides on its next wake.
 
 use spareline_protocol::{
     Activity, Blocker, Command, HostId, Incarnation, Now, Refusal, Report, Request, Step, Vote,
@@ -73,11 +74,13 @@ impl Leader {
             generation: crate::sabotage::generation_of(vote.generation, run_state.generation()),
             ..vote
         };
-        // A survivor's vote may cross the abort. It will vote again.
+        // This vote was sent before its host heard that the round was aborted. The host will vote
+        // again.
         if (vote.generation, vote.step) != (run_state.generation(), run_state.position().next()) {
             return;
         }
-        // The vote says more than the last heartbeat did.
+        // The vote is newer than the host's last report, so the report is brought up to date from
+        // it.
         if self.sessions[host].report.computed != Some(vote.step) {
             self.sessions[host].finished_at = self.now();
         }

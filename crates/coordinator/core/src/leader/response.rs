@@ -17,8 +17,8 @@ use crate::{
     run_state::{Cause, Fault, Membership},
 };
 
-/// Adds to `membership` the evictions and replacements that the suspicions call for, and removes from
-/// `suspicions` those that an outage explains.
+/// Adds to `membership` the evictions and replacements that the suspicions call for, and removes
+/// from `suspicions` those that an outage explains.
 pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &mut Membership) {
     discount_outages(view, suspicions);
     let of = |severity| suspicions.iter().filter(move |it| it.severity == severity);
@@ -54,7 +54,8 @@ pub(super) fn respond(view: View, suspicions: &mut Vec<Suspicion>, membership: &
     blocking.sort_by_key(|fault| (view.group(fault.host), fault.host));
     blocking.dedup_by_key(|fault| fault.host);
     for group in blocking.chunk_by(|a, b| view.group(a.host) == view.group(b.host)) {
-        // Groups normally return at a commit, which this one may keep from ever coming.
+        // Groups normally return at a commit, which the blocking host may prevent for ever. So a
+        // ready standby is admitted now, in order to keep the quorum.
         if membership.participants.len() == view.quorum() {
             let able_standbys =
                 view.able_standbys().filter(|&group| !membership.participants.contains(group));
@@ -79,7 +80,8 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
         return;
     }
     let participants = view.run_state.participants().len();
-    // Heartbeats are not in step, so the groups whose timeout is nearly due count too.
+    // Hosts do not send their heartbeats at the same moment, so the groups whose timeout is nearly
+    // due count too.
     let nearly_silent =
         view.timing().blocking_timeout.saturating_sub(view.run_state.spec().heartbeat());
     let is_hiccup = view.quiet_groups(nearly_silent).len() > (participants / 8).max(1);
@@ -93,7 +95,8 @@ fn discount_outages(view: View, suspicions: &mut Vec<Suspicion>) {
         // At the quorum, only the full heartbeat timeout counts.
         (Cause::Silent, Severity::Blocking) => !is_hiccup && participants > view.quorum(),
         (Cause::Late | Cause::Hung, Severity::Blocking) => !is_hiccup,
-        // If most reductions fail, some may be the victims of others. That excuse wears off.
+        // If most groups' reductions fail, some may be failing only because of the others. They are
+        // excused only for the first attempts.
         (Cause::TrainerFailed, Severity::Blocking) if view.timing().redos < 3 => {
             failed_trainers.len() * 2 <= participants
         }
@@ -114,7 +117,7 @@ pub(super) fn replacement_timeout(view: View) -> Duration {
     }
 }
 
-/// For how many steps a host is not relied on after its latest failure.
+/// For how many steps a host is quarantined after its latest failure.
 pub(super) fn quarantine_steps(cause: Cause, failures: u32) -> u32 {
     let free_failures = u32::from(!cause.may_persist_unseen());
     failures.min(5).checked_sub(1 + free_failures).map_or(0, |doublings| 1 << doublings)

@@ -1,4 +1,4 @@
-//! Which hosts to give up on, and who takes over from them.
+//! Decides which hosts lose their slots, and which spares take over from them.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -18,7 +18,7 @@ use crate::{
 /// A host with more recent failures than this is replaced whatever their cause.
 const FAILURES_TOLERATED_MAX: u32 = 2;
 
-/// Leaves out the spares with a habit of failing, as far as enough others remain.
+/// Removes the spares that have failed repeatedly, as long as `needed` others remain.
 fn drop_unreliable(spares: &mut Vec<Spare>, needed: usize) {
     let mut failure_count: Vec<_> = spares.iter().map(|spare| spare.failure_count).collect();
     failure_count.sort_unstable();
@@ -29,7 +29,8 @@ fn drop_unreliable(spares: &mut Vec<Spare>, needed: usize) {
     }
 }
 
-/// Decides the slots of groups that is not participating, and the replacements of those in it.
+/// Fills the slots of the groups that are not participating, and chooses replacements for the hosts
+/// of those that are.
 pub(super) struct Scheduler<'a> {
     pub view: View<'a>,
     pub suspicions: &'a [Suspicion],
@@ -38,7 +39,7 @@ pub(super) struct Scheduler<'a> {
 }
 
 impl Scheduler<'_> {
-    /// Adds what there is to do to `membership`, and says whether there was anything.
+    /// Adds the necessary changes to `membership`, and returns whether there were any.
     pub fn plan(&self, membership: &mut Membership) -> bool {
         let view = self.view;
         let run_state = view.run_state;
@@ -53,13 +54,14 @@ impl Scheduler<'_> {
             return false;
         }
 
-        // One kind of change an entry, so that none of them can undo another.
+        // Each entry has only one kind of change, so that no change can undo another.
         let mut copies = Copies::of(view);
         if !self.review_replacements(&copies, membership) {
             let layout = self.layout(&copies);
             if !is_whole {
                 membership.moves = self.protect_last_copies(&mut copies, layout.fill());
-                // A replacement was chosen for the slot's former holder, and that one's domain.
+                // A refilled slot loses its replacement, which was chosen for the former holder's
+                // domain.
                 let refilled = membership.moves.iter().map(|to| to.slot);
                 let has_replacement =
                     |slot: &Slot| run_state.assignments().replacements().contains_key(slot);
@@ -67,7 +69,8 @@ impl Scheduler<'_> {
                     .replacements
                     .extend(refilled.filter(has_replacement).map(|slot| (slot, None)));
             }
-            // A run that stops needs every disk for its last save.
+            // No host is dismissed while the run is stopping, because the last save needs their
+            // disks.
             if membership.moves.is_empty() && run_state.phase() != Phase::Stopping {
                 self.replace_or_dismiss(&layout, &leavers, &mut copies, membership);
             }
@@ -80,8 +83,9 @@ impl Scheduler<'_> {
         self.view.run_state.participants().contains(slot.group)
     }
 
-    /// Holds back the moves that would cost a lane its last copy, until a joiner has taken it.
-    /// The rest of such a move's block waits too, or the block would be left with two domains.
+    /// Postpones the moves that would discard the last copy of a rank's state, until another host
+    /// has resynced from it. The other moves of the same block wait too, or the block would span
+    /// two domains.
     fn protect_last_copies(&self, copies: &mut Copies, mut moves: Vec<Move>) -> Vec<Move> {
         let spec = self.view.run_state.spec();
         let size = if spec.borrow_spares { 1 } else { spec.hosts_per_domain };
@@ -92,14 +96,14 @@ impl Scheduler<'_> {
         moves
     }
 
-    /// Drops the replacements that have failed or are not needed after all, and promotes those
-    /// whose group is out anyway.
+    /// Withdraws the replacements that have failed or are no longer needed, and gives the slot at
+    /// once to those whose group is not participating.
     fn review_replacements(&self, copies: &Copies, membership: &mut Membership) -> bool {
         let (view, assignments) = (self.view, self.view.run_state.assignments());
         for (&slot, &host) in assignments.replacements() {
             let is_gone = matches!(view.presence(host), Presence::Closed | Presence::Silent);
             let holder = assignments.holder(slot);
-            // A holder that only dawdles keeps the slot if it is the first to be set.
+            // A holder that is merely slow keeps its slot if it is ready before the replacement is.
             let rival = holder.filter(|&holder| {
                 view.is_alive(holder)
                     && !view.is_leaving(holder)
@@ -120,7 +124,8 @@ impl Scheduler<'_> {
         membership.replacements.len() + membership.moves.len() > 0
     }
 
-    /// Finds replacements for hosts that may have to go, and lets go of those that are not needed.
+    /// Finds a replacement for a host that is leaving or suspected. If there is none to find,
+    /// dismisses the leaving hosts that are no longer needed.
     fn replace_or_dismiss(
         &self,
         layout: &Layout,
@@ -143,7 +148,8 @@ impl Scheduler<'_> {
                 return;
             }
         }
-        // A leaver's successor may still have to fetch the last sum from it.
+        // A leaving host stays until the participants of its rank have the state, because its
+        // successor may still have to fetch the last reduced gradient from it.
         let has_caught_up = |rank| {
             let working = view.run_state.participants().iter();
             let mut lane = working.filter_map(|group| assignments.holder(Slot { group, rank }));
@@ -156,8 +162,8 @@ impl Scheduler<'_> {
         }));
     }
 
-    /// Whether the lane can do without this host. If not, it keeps its slot, since a new leader
-    /// would know nothing of a silent spare's copy.
+    /// Whether the lane can do without this host's state. If not, the host keeps its slot, because
+    /// a new leader would not know that a silent spare has a copy.
     fn is_dispensable(&self, copies: &Copies, host: HostId, rank: Rank) -> bool {
         let view = self.view;
         view.run_state.is_loading()
@@ -183,7 +189,8 @@ impl Scheduler<'_> {
             record.role == Role::Spare
                 && view.is_alive(host)
                 && !view.is_quarantined(host)
-                // Nobody is seen off during a stop, which may need every hand for a last restore.
+                // A leaving host may still get a slot during a stop, which may need every host for
+                // a last restore.
                 && (!view.is_leaving(host) || run_state.phase() == Phase::Stopping)
                 && !view.session(host).report.deaf
  && !is_busy(view, host)
@@ -197,14 +204,16 @@ impl Scheduler<'_> {
         });
         let assigned_slots: Vec<_> = spec.slots().map(occupant).collect();
         let mut spares: Vec<_> = spares.collect();
-        // Placement prefers a slot's own domain, where two bad hosts would take turns for ever.
+        // Placement prefers a slot's own domain, so two bad hosts of that domain would otherwise
+        // replace each other for ever.
         let open = assigned_slots.iter().filter(|assignment| {
             assignment.is_none_or(|assigned| assigned.health == Health::Failed)
         });
         if spec.borrow_spares {
             drop_unreliable(&mut spares, open.count().max(1));
         }
-        // Once blocks have been repacked, a latecomer's placement hint could put two domains in one.
+        // Once blocks have been repacked, following a late host's placement hint could put two
+        // domains in one block.
         let is_displaced = |(_, record): (_, &HostRecord)| {
             record.placement_hint != PlacementHint::Any
                 && record.slot().map(PlacementHint::Slot) != Some(record.placement_hint)
@@ -235,19 +244,22 @@ impl Scheduler<'_> {
             ) => record.failure_count > FAILURES_TOLERATED_MAX,
             Some(Cause::Closed | Cause::Silent) | None => false,
         };
-        // A silent relay silences its group, who need time to notice and call in themselves.
+        // When a relay goes silent, so does its group. Those hosts need time to notice, and to
+        // connect directly.
         let is_muted = session.relayed
             && view.members(slot.group).next().is_some_and(|relay| !view.is_alive(relay));
         let grace = if is_muted { grace * 3 } else { grace };
         let is_stuck = |it: &Suspicion| it.fault.host == host && it.is_lasting();
         match view.presence(host) {
             _ if self.is_working(slot) => Health::Healthy,
-            // A connection that an outage has worn out may deliver its backlog and then close.
+            // At the end of an outage, a connection may deliver its backlog and then close although
+            // its host is alive.
             Presence::Closed | Presence::Silent if self.expects_returns => Health::Suspect,
             Presence::Closed => Health::Failed,
             Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
             Presence::Silent | Presence::Awaited => Health::Suspect,
-            // Without a spare, even an unfit host gets another chance once it is off the bench.
+            // If no spare has replaced an unfit host soon after its quarantine ends, it gets
+            // another chance.
             Presence::Alive if is_unfit() && view.now < view.quarantined_until(host) + grace => {
                 Health::Failed
             }

@@ -17,7 +17,7 @@ use crate::run_state::{Role, RunState};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-/// A new process, waiting for the log to take note of it.
+/// A new process that waits for its `Join` entry.
 #[derive(Debug)]
 pub(super) struct PendingJoin {
     pub link: LinkId,
@@ -33,7 +33,8 @@ pub struct Session {
     pub(super) relayed: bool,
     pub(super) since: Now,
     pub(super) heard_at: Now,
-    /// Its own connection closed, which nearly always means that the process died.
+    /// Whether the host's own connection has closed, which nearly always means that its process
+    /// died.
     pub(super) closed: bool,
     /// The host's latest report.
     pub report: Report,
@@ -49,7 +50,8 @@ pub struct Session {
     pub(super) staying_at: Now,
     /// When the host last failed, and for how many steps it is quarantined from then on.
     pub(super) quarantine: (Now, u32),
-    /// What the host has been told: its role with its group's version, and its lane's version.
+    /// What the host was last sent: its role with its group's version and, below, the version of
+    /// its lane, its relay and the group version of its rendezvous.
     pub(super) told_assignment: Option<(Role, u64)>,
     pub(super) told_lane: u64,
     pub(super) told_relay: Option<Option<Incarnation>>,
@@ -61,7 +63,7 @@ pub struct Session {
 pub enum Presence {
     /// The host has a session, and its heartbeats arrive.
     Alive,
-    /// Not yet heard by a leader that has only just taken office.
+    /// The host has no session with this leader, and its heartbeat timeout has not run out yet.
     Awaited,
     /// No heartbeat has arrived within the heartbeat timeout.
     Silent,
@@ -108,7 +110,8 @@ impl IndexMut<HostId> for Sessions {
     }
 }
 
-/// The log and the sessions side by side, at one instant. Every judgement is made from this.
+/// The run state and the hosts' sessions at one instant. The leader makes every decision about
+/// hosts from this.
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     /// The leader's time, which leaves out its own stalls.
@@ -116,7 +119,7 @@ pub struct View<'a> {
     /// The state after the last applied entry.
     pub run_state: &'a RunState,
     sessions: &'a Sessions,
-    /// How long a silence must last to count.
+    /// A host that sends no heartbeat for this long counts as silent.
     pub heartbeat_timeout: Duration,
 }
 
@@ -139,12 +142,13 @@ impl<'a> View<'a> {
         !self.run_state.phase().is_working()
     }
 
-    /// In the first step of a run, hosts are also busy opening all of their connections.
+    /// The extra time for the first step of a run, in which hosts also open all of their
+    /// connections.
     pub(super) fn start_up_allowance(&self) -> Duration {
         self.timeouts().first_step * (self.run_state.committed().0 == 0).into()
     }
 
-    /// Whether the round in flight has had the time for several steps.
+    /// Whether the round in flight has already lasted as long as several steps.
     pub(super) fn is_long_overdue(&self) -> bool {
         let (run_state, participants) = (self.run_state, self.run_state.participants().len());
         // In a replay, the participants also compute the batches of absent groups.
@@ -186,7 +190,7 @@ impl<'a> View<'a> {
         phase == HostPhase::Rendezvous && cancelled_for.is_none()
     }
 
-    /// What the host says has gone wrong, unless the leader has dealt with it already.
+    /// The error that the host reports, unless the leader has already responded to it.
     pub(super) fn trouble(&self, host: HostId) -> Option<&'a TroubleKind> {
         let trouble = self.session(host).report.trouble.as_ref()?;
         let version = self.run_state.assignments().group_version(self.group(host)?);
@@ -233,19 +237,20 @@ impl<'a> View<'a> {
         self.presence(host) == Presence::Alive
     }
 
-    /// The state that the host last reported, unless a restore has made it void.
+    /// The state that the host last reported, unless a restore has made it invalid.
     pub fn holding(&self, host: HostId) -> Option<Holding> {
         let report = &self.session(host).report;
         report.holding.filter(|_| report.restore == self.run_state.restore())
     }
 
-    /// The state that the host holds for the slot that it has, or is replacement for.
+    /// The host's state, if it is of the rank that the host holds or is taking over.
     pub fn assigned_holding(&self, host: HostId) -> Option<Holding> {
         let slot = self.run_state.assignments().host(host).role.target_slot()?;
         self.holding(host).filter(|holding| holding.rank == slot.rank)
     }
 
-    /// Whether the host has a [copy](Self::copy) for the slot that it has, or is replacement for.
+    /// Whether the host holds or is taking over a slot, and has that rank's current state or can
+    /// reach it without help.
     pub fn has_copy(&self, host: HostId) -> bool {
         self.run_state.assignments().host(host).role.target_slot().is_some()
             && self.copy(host).is_some()
@@ -256,15 +261,17 @@ impl<'a> View<'a> {
         self.assigned_holding(host).is_some_and(|holding| holding.step == self.run_state.position())
     }
 
-    /// A host's own placement hint counts only once the others have had time to say that they have
-    /// it too.
+    /// Whether the host is being drained, or has asked to leave. Its own request counts only after
+    /// three heartbeats. If a scheduler is stopping the whole job, the other hosts have asked by
+    /// then too.
     pub(super) fn is_leaving(&self, host: HostId) -> bool {
         let session = self.session(host);
         let is_settled = || self.now > session.staying_at + self.run_state.spec().heartbeat() * 3;
         session.report.leaving && is_settled() || self.run_state.assignments().host(host).draining
     }
 
-    /// This follows the current step time, because the fault may have distorted an earlier one.
+    /// When the host's quarantine ends. This uses the current step time, because the fault may have
+    /// distorted the step time at the moment of the failure.
     pub(super) fn quarantined_until(&self, host: HostId) -> Now {
         let (since, steps) = self.session(host).quarantine;
         since + self.timing().step.get().max(self.timeouts().quarantine_min) * steps
@@ -275,7 +282,8 @@ impl<'a> View<'a> {
         self.now < self.quarantined_until(host) && !self.is_paused()
     }
 
-    /// The rule behind the fourth promise: only a host with the current state may contribute.
+    /// Whether the host could compute the next step. It needs the current state, so that no stale
+    /// gradient ever enters a sum.
     fn is_able(&self, host: HostId, group: GroupId) -> bool {
         let report = &self.session(host).report;
         self.is_alive(host)
@@ -326,7 +334,7 @@ impl<'a> View<'a> {
         self.run_state.spec().min_groups as usize
     }
 
-    /// Whether enough hosts are alive to make up a quorum, were they assigned well.
+    /// Whether enough hosts are alive for `min_groups` groups, whichever slots they have now.
     pub(super) fn has_hosts_for_quorum(&self) -> bool {
         let alive =
             self.run_state.assignments().hosts().filter(|&(host, _)| self.is_alive(host)).count();

@@ -8,7 +8,7 @@ use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 
 /// A new leader uses the short timeouts only after it has seen this many rounds of heartbeats.
 const HEARTBEATS_TO_LEARN: u32 = 30;
-/// Keeps the leader's own heartbeats to a small share of a core when it has many connections.
+/// Keeps the leader's own heartbeats to a small fraction of a core when it has many connections.
 const HEARTBEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
 const SAMPLES_MAX: usize = 9;
 
@@ -101,8 +101,8 @@ impl TimingStats {
         }
     }
 
-    /// The least that a host of this group may be late by. Whatever has recently delayed
-    /// heartbeats, in this group or in two others, may delay a trainer too.
+    /// The shortest margin for a late host of this group. Whatever has recently delayed heartbeats,
+    /// in this group or in two others, may delay a trainer too.
     pub fn grace(&self, group: GroupId) -> Duration {
         let [recent, earlier] = self.gaps[group.index()];
         self.grace.max(self.noise(recent.max(earlier)))
@@ -154,7 +154,8 @@ mod tests {
 
     #[test]
     fn noise_in_several_groups_raises_the_timeouts_but_one_failing_group_does_not() {
-        // The gaps of four groups; then the blocking timeout, the heartbeat timeout, and the grace of g0 and g1.
+        // The gaps of four groups; then the blocking timeout, the heartbeat timeout, and the grace
+        // of g0 and g1.
         for (gaps_ms, expected_ms) in [
             ([600, 600, 100, 600], [1500, 1500, 2000, 2000]),
             ([100, 200, 100, 220], [500, 700, 400, 400]),

@@ -1,4 +1,4 @@
-//! The votes of the round in flight, and what their digests say.
+//! Collects the votes of the round in flight, and compares their digests.
 
 use std::time::Duration;
 
@@ -16,9 +16,10 @@ pub(super) struct Votes {
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum DigestCheck {
-    /// By rank, the state that every host computed from.
+    /// Every lane agrees. This holds each rank's digest.
     Agreed(Vec<Digest>),
-    /// These hosts hold the given wrong state. If a lane is split evenly, that is all of it.
+    /// These hosts have a wrong state, with the given digests. If a lane has no majority, all of
+    /// its hosts are listed.
     Outvoted(Vec<(HostId, Digest)>),
     /// A whole lane disagrees with the digest that the log has for this state.
     Diverged(Rank),
@@ -43,7 +44,8 @@ impl Votes {
         self.missing == 0 && self.by_group.iter().any(|members| !members.is_empty())
     }
 
-    /// Whether there is a place for each slot of the participants, and `missing` counts the empty ones.
+    /// Whether there is an entry for each slot of the participants, and `missing` counts the empty
+    /// ones.
     pub fn fits(&self, run_state: &RunState) -> bool {
         let mut rows = run_state.spec().group_ids().zip(&self.by_group);
         rows.all(|(group, row)| row.is_empty() != run_state.participants().contains(group))
@@ -70,7 +72,7 @@ impl Votes {
         by_group.map(|vote| vote.excused).max().unwrap_or_default()
     }
 
-    /// The host whose parts most of a lane's reducers had to wait for, and for how long.
+    /// The host whose gradient most of a lane's reducers had to wait for, and for how long.
     pub fn laggard(&self, rank: Rank) -> Option<(Slot, Duration)> {
         let waits =
             self.by_group.iter().filter_map(|members| members.get(rank.index())?.as_ref()?.waited);
@@ -79,7 +81,8 @@ impl Votes {
         Some((Slot { group, rank }, median(lags)?.saturating_sub(self.excused(group))))
     }
 
-    /// The hosts of a lane measured the same sum, so any will do. Ranks are added in order.
+    /// The squared norm of the whole reduced gradient. The hosts of a lane have measured the same
+    /// sum, so one vote of each rank is enough. Ranks are added in order.
     pub fn norm_squared(&self) -> f64 {
         let any_vote = |rank| self.by_group.iter().find_map(|members| *members.get(rank)?);
         (0..).map_while(any_vote).map(|vote: Vote| vote.norm_squared).sum()

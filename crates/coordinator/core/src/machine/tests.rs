@@ -1,4 +1,4 @@
-//! What a single coordinator makes of the hosts' testimony.
+//! How a single coordinator reacts to the commits that hosts say they have seen.
 
 use std::time::Duration;
 

@@ -1,10 +1,11 @@
 //! An exhaustive check of the gate, on a model of Raft whose disks go back.
 //!
-//! The model decides with the gate's own [`AnswerCounts`]. The steps around that decision are written out
-//! again in `replica.rs`, so that every order of them can be tried, and so that each safeguard can be
-//! taken away. The checks below find a loss without any one of them.
+//! The model decides with the gate's own [`AnswerCounts`]. The steps around that decision are
+//! written out again in `replica.rs`, so that every order of them can be tried, and so that each
+//! safeguard can be taken away. The checks below find a loss without any one of them.
 //!
-//! `cargo test --release -p spareline-consensus model -- --ignored --nocapture` tries larger bounds.
+//! `cargo test --release -p spareline-consensus model -- --ignored --nocapture` tries larger
+//! bounds.
 
 mod replica;
 mod state;
@@ -41,8 +42,8 @@ enum Rule {
 enum Faults {
     /// It comes back old or empty, while no more than `bad_disks_max` are bad.
     WithinBound,
-    /// It comes back as it was when the run began, within the same bound. This is the worst that can
-    /// happen to it, and leaving out the rest makes the search much smaller.
+    /// It comes back as it was when the run began, within the same bound. This is the worst that
+    /// can happen to it, and leaving out the rest makes the search much smaller.
     Oldest,
     /// It comes back empty, however many are.
     AnyEmpty,
@@ -184,9 +185,9 @@ fn empty_disks_lose_nothing_because_they_stay_marked_through_a_restart() {
     gate.assert_unsafe_with(Rule::WithoutIncompleteFlag);
 }
 
-/// This loss takes too many steps to reach from the start, so the search begins halfway. Replicas 0,
-/// 1 and 2 have committed an entry, and 1 and 2 have forgotten it. Replica 1 has all answers but that
-/// of 0, and 2 has caught up since it answered. So the disk of 0 may go bad next.
+/// This loss takes too many steps to reach from the start, so the search begins halfway. Replicas
+/// 0, 1 and 2 have committed an entry, and 1 and 2 have forgotten it. Replica 1 has all answers but
+/// that of 0, and 2 has caught up since it answered. So the disk of 0 may go bad next.
 #[test]
 fn answers_from_before_and_after_a_restart_must_not_be_added_up() {
     let ask = |asker, others: [usize; 3]| others.map(move |peer| Action::Answer { asker, peer });
@@ -195,7 +196,7 @@ fn answers_from_before_and_after_a_restart_must_not_be_added_up() {
     opening.extend(ask(1, [0, 3, 4]));
     opening.push(Action::Advance { node: 1, offset: 0 });
     opening.push(Action::Restart { node: 2, disk: Disk::Old { entries: 0 } });
-    // The first answer of a new process only begins a new survey.
+    // The first answer of a new process only begins a new query round.
     opening.push(Action::Answer { asker: 1, peer: 2 });
     opening.extend(ask(1, [3, 4, 2]));
     for _ in 0..2 {

@@ -37,9 +37,9 @@ pub struct Node {
     // What others have of it. A restart does not take these back.
     pub voted_for: Set,
     pub acknowledged: Set,
-    /// The surveys that count its answer.
+    /// The query rounds that count its answer.
     pub answered: Set,
-    /// The surveys that began before its process did.
+    /// The query rounds that began before its process did.
     pub is_new_to: Set,
 
     /// Its disk has gone back, and it has not caught up. Only the checker knows this.
@@ -58,7 +58,7 @@ pub enum GateState {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryRound {
-    /// A set with one element, which names this survey in [`Node::answered`].
+    /// A set with one element, which names this query round in [`Node::answered`].
     pub name: Set,
     pub is_confirming: bool,
     /// The others' answers.

@@ -65,7 +65,8 @@ impl Deadline {
             }
             HostPhase::Idle | HostPhase::Resync | HostPhase::Reduce => (None, step + margin),
             HostPhase::Snapshot => (None, step + margin + (step / 2).max(view.heartbeat_timeout)),
-            // The quickest peer counts, as so large a factor would multiply any delay of the others.
+            // The quickest peer counts, as so large a factor would multiply any delay of the
+            // others.
             HostPhase::Init => {
                 let times: Vec<_> = peer_times.collect();
                 let limit = times.iter().min().map_or(Duration::MAX, |&it| it * COLD_START_FACTOR);
@@ -98,7 +99,8 @@ impl Deadline {
 /// Finds the participants that keep the step from finishing.
 pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     let (run_state, step) = (view.run_state, view.timing().step.get());
-    // A replay may have fewer batches than groups, and a group without one is no measure.
+    // A replay may have fewer batches than groups, and a group without a batch cannot be compared
+    // with.
     let working: GroupSet = run_state.round().parts().map(|(_, by)| by).collect();
     let time = |host| {
         view.activity(host).times.get(HostPhase::Compute).filter(|_| view.has_gradient(host))
@@ -198,7 +200,8 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         let activity = view.activity(host);
         match activity.phase {
             _ if activity.cancelled_for.is_some() => {
-                // A healthy host can be slow to leave a broken collective. Its state is worth a wait.
+                // A healthy host can be slow to leave a broken collective. Its state is worth a
+                // wait.
                 let is_worth_it = view.holding(host).is_some() && !was_late(host);
                 stalled.extend(check_abort(
                     view,
@@ -294,7 +297,8 @@ fn blame_order(view: View, rank: &Deadline) -> impl Ord + use<> {
         // A slow rank may be caught inside a collective, but it has hardly had to wait in any.
         elapsed.saturating_sub(blocked) > rank.limit,
         Reverse(u64::from(collectives) * 1_000_000 / u64::from(expected)),
-        // Without any sign, the rank that has been there longest goes, so that each gets its turn.
+        // If nothing else tells them apart, the rank that has held its slot longest is chosen, so
+        // that each is tried in turn.
         Reverse(view.session(rank.host).assigned_at),
     )
 }

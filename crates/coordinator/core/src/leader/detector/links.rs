@@ -43,7 +43,8 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     known.union(&needed).for_each(|&(end, _)| *counts.entry(end).or_default() += 1);
     let blame_order = |&(host, _): &(HostId, HostId)| {
         let mut group = view.group(host).into_iter().flat_map(|group| view.members(group));
-        // A group that does not hear the leader, or still owes its gradient, is no loss.
+        // Evicting a group costs little if it does not hear the leader, or has not finished its
+        // gradient.
         let is_deaf = group.clone().any(|member| view.session(member).report.deaf);
         let is_unfinished = group.any(|member| !view.has_gradient(member));
         // A host that waits has pinged its neighbours, so its count is known to be no higher.
@@ -58,8 +59,9 @@ pub(super) fn check(view: View, out: &mut Vec<Suspicion>) {
     }
 }
 
-/// Returns the broken links that hold up a reduction or a collective, and those that pings have
-/// shown. Only hosts that the leader hears count, because a silent host explains itself.
+/// Returns the broken links that hold up a reduction or a collective, and those that only pings
+/// have shown. Only hosts that the leader hears count, because a silent host is evicted for its
+/// silence.
 fn broken_links(view: View) -> (HostPairs, HostPairs) {
     let is_heard = |&host: &HostId| {
         view.is_alive(host) && view.session(host).silent_for(view.now) < view.heartbeat_timeout / 2

@@ -31,9 +31,9 @@ struct Streak {
 }
 
 impl Stragglers {
-    /// Records the times in a complete ballot, here and in `timing`.
+    /// Records the times in a round's complete votes, here and in `timing`.
     pub fn record(&mut self, run_state: &RunState, votes: &Votes, timing: &mut TimingStats) {
-        // A replay deals out work unevenly.
+        // A replay distributes work unevenly, so its times are not comparable.
         if run_state.position() < run_state.committed() {
             return;
         }
