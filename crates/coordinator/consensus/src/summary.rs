@@ -56,7 +56,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn holds_only_the_marks_of_its_own_branch() {
+    fn holds_only_the_log_ids_of_its_own_branch() {
         let log_id = |term, index| LogId { term, index };
         let log = LogSummary { ends: vec![log_id(2, 12), log_id(5, 20)] };
         for held in

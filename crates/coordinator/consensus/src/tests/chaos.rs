@@ -51,7 +51,7 @@ impl Chaos {
         };
         world.load = draw([0.005, 0.03, 0.1]);
         world.checker.strict = fault_mix != FaultMix::AnyDisks;
-        world.checker.hosts_testify = fault_mix == FaultMix::AnyDisks;
+        world.checker.hosts_veto = fault_mix == FaultMix::AnyDisks;
         let backups = vec![vec![Image::default()]; replicas];
         Self { world, fault_mix, backups, amnesiac: vec![false; replicas] }
     }
@@ -174,7 +174,7 @@ fn no_disk_fault_silently_loses_what_a_host_acted_on() {
 }
 
 #[test]
-fn the_judge_notices_a_missing_gate() {
+fn the_checker_notices_a_missing_gate() {
     let is_caught = |seed: &u64| {
         let mut chaos = Chaos::new(FaultMix::WithinBound, *seed, true);
         (0..FAULTS).any(|_| {

@@ -11,7 +11,7 @@ pub type History = Vec<(LogId, u64)>;
 
 pub struct Checker {
     /// Whether the hosts tell the replicas what they have acted on.
-    pub hosts_testify: bool,
+    pub hosts_veto: bool,
     /// Whether commits that no host heard of must survive too.
     pub strict: bool,
     pub acted: History,
@@ -23,7 +23,7 @@ pub struct Checker {
 impl Checker {
     pub fn new() -> Self {
         Self {
-            hosts_testify: false,
+            hosts_veto: false,
             strict: true,
             acted: History::new(),
             breach: None,

@@ -53,7 +53,7 @@ fn slow_disks_do_not_keep_the_group_electing() {
 }
 
 #[test]
-fn an_isolated_leader_stands_down() {
+fn an_isolated_leader_steps_down() {
     let mut world = World::new(3, 2).launched();
     let [leader, ..] = world.cast::<3>();
     world.isolate(leader);

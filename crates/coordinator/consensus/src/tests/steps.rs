@@ -22,7 +22,7 @@ struct Script {
     replica: Replica,
     disk: Image,
     now: Now,
-    lives: [u64; 5],
+    incarnations: [u64; 5],
     tickets: [Option<Ticket>; 5],
     /// The number in its latest question.
     query_round: u64,
@@ -46,7 +46,7 @@ impl Script {
             replica: Replica::new(Config::new(ReplicaId(0), 5, seed), log(3)),
             disk: log(3),
             now: Now::ZERO,
-            lives: [0; 5],
+            incarnations: [0; 5],
             tickets: [None; 5],
             query_round: 0,
             sent: Vec::new(),
@@ -102,7 +102,7 @@ impl Script {
 
     fn send_as(&mut self, peer: usize, body: Body, edit: impl FnOnce(&mut Message)) {
         let mut message = Message {
-            ticket: Ticket { incarnation: Incarnation(self.lives[peer]), serial: 0 },
+            ticket: Ticket { incarnation: Incarnation(self.incarnations[peer]), serial: 0 },
             echo: self.tickets[peer],
             run: Some(RUN),
             term: self.term(),
@@ -121,7 +121,7 @@ impl Script {
     }
 
     fn restart(&mut self, peer: usize) {
-        self.lives[peer] += 1;
+        self.incarnations[peer] += 1;
         self.send_as(peer, Body::Challenge, |message| message.echo = None);
         self.send(peer, Body::Challenge);
     }

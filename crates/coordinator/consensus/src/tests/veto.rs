@@ -31,7 +31,7 @@ fn a_log_that_hosts_show_to_be_behind_is_not_led_from_until_a_newer_disk_is_back
     for replicas in [1, 3, 5] {
         let (mut world, newest) = roll_back_all(replicas, 0.0);
         let elections = world.checker.elections();
-        world.checker.hosts_testify = true;
+        world.checker.hosts_veto = true;
         world.run(30_000);
         assert!(is_paused_for(&world, world.checker.last_acted_on()), "{}", world.describe());
         assert_eq!(world.checker.elections(), elections);
@@ -83,7 +83,7 @@ fn evidence_from_another_run_is_ignored() {
 #[test]
 fn evidence_that_a_follower_has_yet_to_receive_offers_no_loss_to_accept() {
     let mut world = World::new(3, 1).launched();
-    world.checker.hosts_testify = true;
+    world.checker.hosts_veto = true;
     world.weather.delay_ms_max = 40;
     for _ in 0..3 {
         world.start(world.leader().unwrap());

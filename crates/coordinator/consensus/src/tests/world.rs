@@ -241,7 +241,7 @@ impl World {
         if self.rng.random_bool(self.weather.compaction) {
             process.compact();
         }
-        if self.checker.hosts_testify {
+        if self.checker.hosts_veto {
             let log_id = self.checker.last_acted_on();
             process.replica.note_evidence(CommitEvidence {
                 run: RUN,

@@ -100,7 +100,7 @@ fn a_loan_never_takes_a_spare_that_its_own_domain_needs() {
 }
 
 #[test]
-fn prefers_the_state_then_few_strikes_then_a_rich_domain() {
+fn prefers_the_state_then_few_failures_then_the_domain_with_most_spares() {
     let spec = spec(2, 2, 2, true);
     let mut spares = vec![
         Spare { holds: Some(Rank(1)), failure_count: 2, ..spare(10, 5) },
@@ -164,7 +164,7 @@ fn the_last_copy_of_a_slice_is_not_repacked_away() {
 }
 
 #[test]
-fn placement_hints_count_only_while_gathering() {
+fn placement_hints_count_only_while_starting_up() {
     let spec = spec(1, 2, 2, true);
     let spares = vec![
         Spare { placement_hint: PlacementHint::Spare, ..spare(0, 0) },
@@ -178,7 +178,7 @@ fn placement_hints_count_only_while_gathering() {
 }
 
 #[test]
-fn ten_times_kestrel_is_assigned_in_one_call() {
+fn ten_times_the_reference_cluster_is_assigned_in_one_call() {
     let spec = spec(480, 64, 8, true);
     for (hosts_per_domain, starting_up) in [(9, true), (34_560, true), (9, false), (1, false)] {
         let spares = (0..34_560).map(|host| spare(host, host / hosts_per_domain)).collect();

@@ -23,7 +23,7 @@ fn a_healthy_run_loses_nothing() {
 }
 
 #[test]
-fn an_incident_costs_its_stall_and_its_group_s_share() {
+fn an_incident_costs_its_stall_and_its_groups_fraction() {
     let mut rig = rig();
     rig.fail("g2r1", Cause::Silent, 2.0);
     rig.steps(3);

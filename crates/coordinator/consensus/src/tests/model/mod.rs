@@ -23,7 +23,7 @@ enum Rule {
     Counting,
     /// The first design. A majority is enough if the hosts know of nothing newer, and here the
     /// hosts have been wiped or cut off.
-    Witnesses,
+    TrustHosts,
     /// Counts one absent replica too few.
     OffByOne,
     /// Accepts an answer that was sent to an earlier process of the asker.
@@ -159,9 +159,9 @@ fn two_and_four_replicas_lose_nothing() {
 }
 
 #[test]
-fn the_witness_rule_loses_a_commit() {
-    Gate::new(3, 1, 1).assert_unsafe_with(Rule::Witnesses);
-    Gate::new(5, 1, 1).assert_unsafe_with(Rule::Witnesses);
+fn trusting_a_majority_and_the_hosts_loses_a_commit() {
+    Gate::new(3, 1, 1).assert_unsafe_with(Rule::TrustHosts);
+    Gate::new(5, 1, 1).assert_unsafe_with(Rule::TrustHosts);
 }
 
 #[test]

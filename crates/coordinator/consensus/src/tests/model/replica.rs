@@ -207,7 +207,7 @@ impl Gate {
 
     fn is_enough(&self, answer_counts: AnswerCounts, asker: &Node) -> bool {
         match self.rule {
-            Rule::Witnesses => answer_counts.has_majority(self.replicas) && !asker.is_incomplete,
+            Rule::TrustHosts => answer_counts.has_majority(self.replicas) && !asker.is_incomplete,
             Rule::OffByOne if answer_counts.absent(self.replicas) > 0 => {
                 answer_counts.with(DiskState::Verified).is_enough(self.replicas, self.bad_disks_max)
             }

@@ -192,7 +192,7 @@ impl State {
 
     /// Drops what can no longer matter, and sorts the nodes, so that equal states look equal.
     pub fn canonical(mut self, restarts_max: u8) -> Self {
-        let (mut running, mut leading, mut surveys) = (0, 0, 0);
+        let (mut running, mut leading, mut query_rounds) = (0, 0, 0);
         for node in self.nodes() {
             match node.campaign.map(|number| (1 << number, self.campaigns[usize::from(number)])) {
                 Some((name, campaign)) if campaign.log == 0 => running |= name,
@@ -200,7 +200,7 @@ impl State {
                 _ => {}
             }
             if let GateState::Closed(query_round) = node.gate {
-                surveys |= query_round.name;
+                query_rounds |= query_round.name;
             }
         }
         let may_restart = self.restarts < restarts_max;
@@ -208,8 +208,8 @@ impl State {
             node.is_bad &= may_restart;
             node.voted_for &= running;
             node.acknowledged &= leading;
-            node.answered &= surveys;
-            node.is_new_to &= surveys;
+            node.answered &= query_rounds;
+            node.is_new_to &= query_rounds;
         }
         for (number, campaign) in self.campaigns.iter_mut().enumerate() {
             if campaign.log == 0 && running & 1 << number == 0 {

@@ -12,7 +12,7 @@ fn a_membership_from_an_earlier_generation_is_ignored() {
 }
 
 #[test]
-fn a_seal_logs_the_digests_of_the_present_step_only() {
+fn digests_are_logged_for_the_present_step_only() {
     let mut run_state = training(false);
     step(&mut run_state, 10);
     for (step, digest) in [(1, 11), (2, 12)] {
