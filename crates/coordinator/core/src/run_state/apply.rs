@@ -88,7 +88,7 @@ impl RunState {
     fn may_commit(&self, vote_result: &VoteResult) -> bool {
         vote_result.generation == self.generation
             && vote_result.step == self.position.next()
-            && !self.participants.is_empty()
+            && self.phase().is_working()
             && (self.spec.accept_divergence || !self.contradicts(vote_result))
     }
 

@@ -279,7 +279,7 @@ impl RunState {
     /// The round in flight, as hosts are told it.
     pub fn round(&self) -> Round {
         let step = self.position.next();
-        let logged = self.steps.groups(step).filter(|_| !self.participants.is_empty());
+        let logged = self.steps.groups(step).filter(|_| self.phase().is_working());
         let groups = logged.unwrap_or(&self.participants).clone();
         Round {
             restore: self.restore,
