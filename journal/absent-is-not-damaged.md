@@ -129,3 +129,30 @@ caught. None in retention survived. Five in the ledger did:
 
 The new failure detector then added code to the ledger. We added tests for it and ran the 28 mutants of
 that code and of `Seating::join`: 20 were caught, and 8 did not compile.
+
+## Three gaps that were left
+
+A later review listed three cases as limits. We reasoned through each, and measured nothing.
+
+**A bare mount point before the first checkpoint.** The table above rejects a marker that the first
+upload writes. `spareline init` can write one safely, because an operator is saying at that moment that
+this is the store. The order was the difficulty. If the record comes last, an interrupted `init` leaves a
+run whose store is absent, and a repeated `init` cannot tell the store from a bare mount point. If it comes
+first, an interrupted `init` leaves a record that makes the next one refuse. So the record is written
+twice: before the run begins, and again to say that it has begun. Either shows that the store is present.
+Only the second makes `init` refuse, and it is only ever written over the first.
+
+**A half-copied store.** A shard that was missing or short counted as damaged. It is now waited for like
+an absent store. Leaving its checkpoint in the log unchanged would have been wrong too: retention would
+have counted it as readable and retired the sound one before it, and `stop --wait` would have relied on it.
+So the log marks it as incomplete.
+
+**Two copies in one rank.** The change of slot now waits for a third copy, which is one chunk, while the
+host is about to resync a whole slice. The other groups train meanwhile. A paused run does not wait,
+because the copy only guards against a longer replay.
+
+```sh
+cargo test -p spareline-cli a_bare_mount_point_takes_no_first_checkpoint
+cargo test -p spareline-coordinator-core half_in_the_store
+cargo test -p spareline-coordinator-core only_once_there_is_a_third
+```

@@ -66,6 +66,9 @@ These we only read, and found sound:
 
 ## What is still open
 
+The first two of these were closed later that day: see
+[the end of another entry](absent-is-not-damaged.md#three-gaps-that-were-left).
+
 - Before the first checkpoint is in the store, a bare mount point passes for the store. A marker
   written by `spareline init` would close that only where a coordinator can write to the hosts' store.
 - A store that is being copied back, and already shows one of the run's manifests, is taken to be

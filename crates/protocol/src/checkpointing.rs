@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, GroupSet, LogId, Origin, Peer, Rank, RestoreId, RunId, Step};
+use crate::{Digest, GroupSet, LogId, Origin, Peer, Rank, RestoreId, RunId, RunSpec, Step};
 
 /// A shard that is larger than this moves to and from the store in parts of this size. S3 requires
 /// at least 5 MiB in each part.
@@ -155,6 +155,13 @@ pub enum Job {
         /// The checkpoints that the log has retired.
         retired: Vec<CheckpointId>,
     },
+    /// Write the run's record to the store.
+    Record {
+        /// The record to write.
+        record: Box<RunRecord>,
+        /// Whether it may go to a store that shows nothing of the run.
+        is_new_store: bool,
+    },
 }
 
 /// How a [`Job`] ended.
@@ -162,8 +169,11 @@ pub enum Job {
 pub enum Outcome {
     /// The job succeeded.
     Done,
-    /// The store is present, but the bytes in it are missing or wrong. Trying again will not help.
+    /// The store has the whole object, and its bytes are wrong. Trying again will not help.
     Damaged(String),
+    /// The store is there, but the object is absent or too short. It may still be on its way, as
+    /// when the store is being copied back.
+    Missing(String),
     /// The store has another checkpoint of this step, which the log does not know.
     Occupied,
     /// The store is absent, did not answer, or refused. That says nothing about any checkpoint.
@@ -228,5 +238,26 @@ impl Manifest {
     /// The identity of the checkpoint that this manifest describes.
     pub fn id(&self) -> CheckpointId {
         CheckpointId { step: self.step, term: self.saved_in_term }
+    }
+}
+
+/// Marks a store as the one that a run uses, from before the run's first checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunRecord {
+    /// The run's id, which also names its folder in the store.
+    pub run: RunId,
+    /// The name from the run's configuration.
+    pub run_name: String,
+    /// The run whose checkpoint this one started from.
+    pub origin: Option<RunId>,
+    /// False while `spareline init` is at work. If it is interrupted, the run may never begin.
+    pub has_begun: bool,
+}
+
+impl RunRecord {
+    /// The record of a run that has begun.
+    pub fn new(run: RunId, spec: &RunSpec) -> Self {
+        let origin = spec.origin.as_ref().map(|origin| origin.run);
+        Self { run, run_name: spec.name.clone(), origin, has_begun: true }
     }
 }

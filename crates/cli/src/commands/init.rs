@@ -17,7 +17,8 @@ pub struct Args {
     /// How long to wait for the coordinators
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout_s: u64,
-    /// Begin even if no coordinator can read the store, and so rule out that it has this run
+    /// Begin even if no coordinator can read the store, and so rule out that it has this
+    /// run. The first host then writes the run's record, so mount the store on the hosts first
     #[arg(long)]
     skip_store_check: bool,
     #[command(flatten)]

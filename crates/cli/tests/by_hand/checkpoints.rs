@@ -230,8 +230,9 @@ fn a_changed_manifest_fails_a_live_verify_and_a_start_from_the_store() {
     let run = Run::start(dir, 1, "", "");
     eventually("a step commits", || run.steps_of("committed").pop());
     output(dir, "checkpoint save --config run.toml --durable", 0);
-    let only_in = |dir: PathBuf| fs::read_dir(dir).unwrap().next().unwrap().unwrap().path();
-    let manifest = only_in(only_in(dir.join("store"))).join("manifest.json");
+    let last_in =
+        |dir: PathBuf| fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()).max().unwrap();
+    let manifest = last_in(last_in(dir.join("store"))).join("manifest.json");
     let text = fs::read_to_string(&manifest).unwrap();
     fs::write(&manifest, text.replace("\"seed\":0", "\"seed\":1")).unwrap();
     assert!(output(dir, "checkpoint verify --config run.toml", 1).contains("checksum is wrong"));

@@ -185,3 +185,41 @@ fn a_store_that_only_the_hosts_see_stops_a_leader_whose_log_is_behind() {
     until_the_store_vetoes(&cluster);
     assert_eq!(cluster.run("checkpoint list --store store"), stored);
 }
+
+#[test]
+fn a_bare_mount_point_takes_no_first_checkpoint() {
+    let mut cluster = with_store("store");
+    cluster.start(&COORDINATORS);
+    cluster.run("init");
+    fs::rename(cluster.path("store"), cluster.path("unmounted")).unwrap();
+    fs::create_dir(cluster.path("store")).unwrap();
+    cluster.run("init");
+    cluster.start(&HOSTS);
+    cluster.until("the warning", |status| {
+        status.warnings.iter().any(|it| it.contains("lacks the record"))
+    });
+    // This fails if anything was written to the bare mount point.
+    fs::rename(cluster.path("unmounted"), cluster.path("store")).unwrap();
+    cluster.run("stop --wait");
+}
+
+#[test]
+fn init_refuses_a_run_that_has_no_checkpoint_yet() {
+    let mut cluster = with_store("store");
+    cluster.start(&COORDINATORS);
+    cluster.run("init");
+    wipe(&mut cluster, &COORDINATORS);
+    cluster.start(&COORDINATORS);
+    assert!(cluster.refusal("init").contains("has no checkpoint there"));
+}
+
+#[test]
+fn a_host_writes_the_record_if_no_coordinator_can() {
+    let mut cluster = with_store("mount-point/store");
+    cluster.start(&COORDINATORS);
+    cluster.run("init --skip-store-check");
+    fs::create_dir_all(cluster.path("mount-point/store")).unwrap();
+    cluster.start(&HOSTS);
+    cluster.until_whole();
+    cluster.run("checkpoint save --durable");
+}

@@ -1,12 +1,12 @@
 //! Reads the store, which can show that a log is behind or that a run is not new.
 //!
 //! This has a thread of its own, so that a slow store or a large manifest never delays a step. It
-//! writes nothing, except that it makes the folder of a new store for `spareline init`.
+//! writes only for `spareline init`: the folder of a new store, and the run's record.
 
 use std::{io, sync::Arc, thread, time::Duration};
 
 use spareline_node::Hooks;
-use spareline_protocol::{Refusal, RunSpec};
+use spareline_protocol::{Refusal, RunId, RunRecord, RunSpec};
 use spareline_store::{RunIndex, Store, StoreError, StoredRun};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use crate::{
-    admin::messages::Reply,
+    admin::messages::{Reply, StoreRequest},
     inbox::{Inbox, Input},
     peers::Peers,
 };
@@ -31,7 +31,7 @@ pub struct StoreWatch(mpsc::Sender<Check>);
 
 /// `spareline init` asks whether the store lacks the run.
 struct Check {
-    may_create: bool,
+    question: StoreRequest,
     asker: oneshot::Sender<Reply>,
 }
 
@@ -68,10 +68,9 @@ impl StoreWatch {
         Ok(Self(sender))
     }
 
-    /// Answers [`Reply::Done`] if the store lacks the run. If too many checks are waiting, `asker`
-    /// is dropped.
-    pub fn check(&self, may_create: bool, asker: oneshot::Sender<Reply>) {
-        let _ = self.0.try_send(Check { may_create, asker });
+    /// Answers [`Reply::Done`] if the request succeeds. If too many are waiting, `asker` is dropped.
+    pub fn check(&self, question: StoreRequest, asker: oneshot::Sender<Reply>) {
+        let _ = self.0.try_send(Check { question, asker });
     }
 }
 
@@ -93,8 +92,15 @@ impl Watcher {
             drop(has_read.take());
             let gap = (began.elapsed() / 10).clamp(READ_GAP_MIN, READ_GAP_MAX);
             match timeout(gap, checks.recv()).await {
-                Ok(Some(Check { may_create, asker })) => {
-                    let verdict = self.check(may_create).await;
+                Ok(Some(Check { question, asker })) => {
+                    let verdict = match question {
+                        StoreRequest::Check { may_create, own } => {
+                            self.check(may_create, own).await
+                        }
+                        StoreRequest::Record { run, has_begun } => {
+                            self.record(run, has_begun).await
+                        }
+                    };
                     let _ = asker.send(verdict.map_or_else(Reply::Refused, |()| Reply::Done));
                 }
                 Ok(None) => return,
@@ -132,16 +138,40 @@ impl Watcher {
     }
 
     /// Refuses with bad input if the store has the run, and as unavailable if it cannot tell.
-    async fn check(&mut self, may_create: bool) -> Result<(), Refusal> {
+    async fn check(&mut self, may_create: bool, own: Option<RunId>) -> Result<(), Refusal> {
         let opened = self.open(if may_create { Store::open_for_new_run } else { Store::open });
         let opened = opened.map_err(|why| Refusal::unavailable(why.cause, why.hint));
         let Some(store) = opened? else { return Ok(()) };
-        let (runs, failure) =
+        let (mut runs, failure) =
             self.read_all(&store).await.map_err(|error| self.unreadable(&error))?;
+        // `spareline init` is safe to repeat, and then finds its own record.
+        let own = own.or(self.peers.run.get().copied());
+        runs.retain(|run| run.step.is_some() || Some(run.id) != own);
         if let Some(run) = runs_of_same_name(&self.spec, runs).first() {
             return Err(already_stored(&self.spec, run));
         }
         failure.map_or(Ok(()), |error| Err(self.unreadable(&error)))
+    }
+
+    /// Writes the run's record. That the run has begun is only ever added to an existing record,
+    /// because a later `spareline init` may be looking at a bare mount point.
+    async fn record(&mut self, run: RunId, has_begun: bool) -> Result<(), Refusal> {
+        let opened =
+            self.open(Store::open).map_err(|why| Refusal::unavailable(why.cause, why.hint));
+        let Some(store) = opened? else { return Ok(()) };
+        let record = RunRecord { has_begun, ..RunRecord::new(run, &self.spec) };
+        let write = async {
+            let earlier = store.record(run).await?.map(|record| record.has_begun);
+            if earlier == has_begun.then_some(false) {
+                store.write_record(&record).await
+            } else {
+                Ok(())
+            }
+        };
+        write.await.map_err(|error| Refusal::unavailable(
+format!("cannot write the run's record to the store: {error}"),
+"let a coordinator write to the store, or pass --skip-store-check to `spareline init`",
+))
     }
 
     fn open(&mut self, open: fn(&str) -> Result<Store, Refusal>) -> Result<Option<Store>, Refusal> {
@@ -175,6 +205,15 @@ fn runs_of_same_name(spec: &RunSpec, mut runs: Vec<StoredRun>) -> Vec<StoredRun>
 pub fn already_stored(spec: &RunSpec, run: &StoredRun) -> Refusal {
     let (StoredRun { id, name, step, .. }, store) =
         (run, spec.store.as_deref().unwrap_or_default());
+    let Some(step) = step else {
+        return Refusal::new(
+            format!("the store already has the run {name:?} ({id}), which has no checkpoint there"),
+            format!(
+                "to resume it, give the coordinators their folders back; to give it up, remove {store}/{id}; \
+             for an unrelated run, choose another --run-name"
+            ),
+        );
+    };
     Refusal::new(
         format!("the store already has the run {name:?} ({id}), with a checkpoint of step {step}"),
         format!(
@@ -187,7 +226,7 @@ pub fn already_stored(spec: &RunSpec, run: &StoredRun) -> Refusal {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{LogId, Origin, RunId, Step};
+    use spareline_protocol::{LogId, Origin, Step};
 
     use super::*;
 
@@ -197,7 +236,7 @@ mod tests {
             id: RunId(id),
             name: name.into(),
             origin: origin.map(RunId),
-            step: Step(5),
+            step: Some(Step(5)),
             log_ids: [LogId::default()].into(),
         };
         let runs = [stored(1, "gpt", None), stored(2, "gpt", Some(1)), stored(3, "other", Some(2))];

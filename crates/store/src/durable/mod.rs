@@ -1,6 +1,7 @@
 //! The durable tier.
 //!
 //! ```text
+//! RUN/run.json                               written by `spareline init`
 //! RUN/step-000000000015/r0.0-of-6.CHECKSUM.safetensors
 //! RUN/step-000000000015/manifest.json        written last, removed first
 //! ```
@@ -35,10 +36,12 @@ const UPLOAD_PARTS_IN_FLIGHT: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// The store answered, and does not have the right bytes. An absent store answers like that
-    /// too, so this is proof of damage only together with [`Store::check_present`].
+    /// The store has the whole object, and its bytes are wrong.
     #[error("{0}")]
     Damaged(String),
+    /// The object is absent or too short. That proves no damage, because it may still be on its way.
+    #[error("{0}")]
+    Missing(String),
     #[error("the store has another checkpoint of step {0}")]
     Occupied(Step),
     #[error("{0}")]
@@ -49,7 +52,7 @@ impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {
         match error {
             object_store::Error::NotFound { path, .. } => {
-                Self::Damaged(format!("the store lacks {path}"))
+                Self::Missing(format!("the store lacks {path}"))
             }
             error => Self::Unavailable(error.to_string()),
         }
@@ -86,7 +89,8 @@ impl Store {
     }
 
     /// Fails unless the store shows one of the checkpoints that the run's log lists in it, or
-    /// a newer one, as it does after that log has lost its end.
+    /// a newer one, as it does after that log has lost its end. If the log lists none, the store
+    /// must show the run's record or any of its checkpoints.
     ///
     /// A mount point without its file system, an emptied folder and a bucket that answers 404 all
     /// look like a working store that has nothing. Only what the log knows tells them apart.
@@ -96,30 +100,23 @@ impl Store {
                 return Ok(());
             }
         }
-        if let Some(newest) = listed.last() {
-            for step in self.steps(run).await?.into_iter().filter(|step| step > newest) {
-                if self.is_published(run, step).await? {
-                    return Ok(());
-                }
+        if listed.is_empty() && self.size_of(&runs::record_path(run)).await?.is_some() {
+            return Ok(());
+        }
+        for step in self.steps(run).await?.into_iter().filter(|step| Some(step) > listed.last()) {
+            if self.is_published(run, step).await? {
+                return Ok(());
             }
-            return Err(unavailable(format!(
+        }
+        Err(unavailable(match listed.last() {
+            Some(newest) => format!(
                 "it shows none of this run's checkpoints, though step {newest} was stored there; is \
                  it mounted?"
-            )));
-        }
-        // A write would create a folder that has gone.
-        match self.folder.clone() {
-            Some(folder) => {
-                blocking(move || {
-                    let absent = || {
-                        unavailable(format!("{} does not exist; is it mounted?", folder.display()))
-                    };
-                    folder.is_dir().then_some(()).ok_or_else(absent)
-                })
-                .await
+            ),
+            None => {
+                "it lacks the record that `spareline init` leaves of a run; is it mounted?".into()
             }
-            None => Ok(()),
-        }
+        }))
     }
 
     /// Whether the store has a checkpoint of this step other than those that `is_known` accepts.
@@ -239,8 +236,12 @@ impl Store {
         pace: &Pace,
     ) -> Result<Bytes, StoreError> {
         let path = &object(run, shard);
-        if !self.has(run, shard).await? {
-            return Err(StoreError::Damaged(format!("{path} is missing or has the wrong size")));
+        match self.size_of(path).await? {
+            Some(size) if size == shard.size_bytes => {}
+            Some(size) if size > shard.size_bytes => {
+                return Err(StoreError::Damaged(format!("{path} is too long")));
+            }
+            _ => return Err(StoreError::Missing(format!("{path} is missing or too short"))),
         }
         let mut bytes = buffer_for(shard).map_err(unavailable)?;
         let reads = parts(shard.size_bytes, self.part_bytes()).map(|range| async move {
@@ -277,7 +278,7 @@ impl Store {
         for shard in &manifest.shards {
             let path = object(run, shard);
             if sizes.get(&path) != Some(&shard.size_bytes) {
-                return Err(StoreError::Damaged(format!("the store lacks {path}")));
+                return Err(StoreError::Missing(format!("the store lacks {path}")));
             }
         }
         let document = manifest::encode(manifest).into();

@@ -2,19 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spareline_protocol::{LogId, RunId, Step};
+use object_store::{ObjectStoreExt, path::Path};
+use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
-use super::{Store, StoreError};
+use super::{Store, StoreError, unavailable};
+use crate::blocking;
 
-/// A run that has a complete checkpoint in the store.
+/// A run of which the store has a complete checkpoint, or a record that it has begun.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredRun {
     pub id: RunId,
     pub name: String,
     /// The run whose checkpoint this one started from.
     pub origin: Option<RunId>,
-    /// The step of its latest checkpoint.
-    pub step: Step,
+    /// The step of its latest checkpoint, if it has one.
+    pub step: Option<Step>,
     /// The log entries that its manifests show to be committed. The latest does not imply the
     /// others: a log that lost its end and went on has written later entries than those it lost.
     pub log_ids: BTreeSet<LogId>,
@@ -25,8 +27,8 @@ pub struct StoredRun {
 pub struct RunIndex(BTreeMap<(RunId, Step), StoredRun>);
 
 impl RunIndex {
-    /// What the store has of this run now. A run with no manifest at all is `None`. One that has
-    /// only unreadable manifests is an error, since it could be any run.
+    /// What the store has of this run now. One that has only unreadable manifests is an error,
+    /// since it could be any run.
     pub async fn read(
         &mut self,
         store: &Store,
@@ -43,7 +45,8 @@ impl RunIndex {
                 Ok(manifest) => {
                     let origin = manifest.origin.map(|origin| origin.run);
                     let (name, log_ids) = (manifest.run_name, [manifest.log_id].into());
-                    self.0.insert((id, step), StoredRun { id, name, origin, step, log_ids });
+                    let run = StoredRun { id, name, origin, step: Some(step), log_ids };
+                    self.0.insert((id, step), run);
                 }
                 Err(error @ StoreError::Unavailable(_)) => return Err(error),
                 Err(error) => damage = Some(error),
@@ -55,7 +58,47 @@ impl RunIndex {
         let log_ids = manifests.flat_map(|run| run.log_ids.iter().copied()).collect();
         match (latest, damage) {
             (None, Some(error)) => Err(error),
-            (latest, _) => Ok(latest.map(|latest| StoredRun { log_ids, ..latest.clone() })),
+            (Some(latest), _) => Ok(Some(StoredRun { log_ids, ..latest.clone() })),
+            (None, None) => {
+                let record = store.record(id).await?.filter(|record| record.has_begun);
+                Ok(record.map(|RunRecord { run_name: name, origin, .. }| StoredRun {
+                    id,
+                    name,
+                    origin,
+                    step: None,
+                    log_ids,
+                }))
+            }
         }
     }
+}
+
+impl Store {
+    /// The run's record, if the store has one.
+    pub async fn record(&self, run: RunId) -> Result<Option<RunRecord>, StoreError> {
+        let path = record_path(run);
+        let bytes = match self.reach()?.get(&path).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found?.bytes().await?,
+        };
+        serde_json::from_slice(&bytes)
+            .map_err(|error| StoreError::Damaged(format!("cannot read {path}: {error}")))
+    }
+
+    /// Writes or replaces a run's record. The caller must know that this is the run's store.
+    pub async fn write_record(&self, record: &RunRecord) -> Result<(), StoreError> {
+        // A write would create a folder that has gone.
+        if let Some(folder) = self.folder.clone()
+            && !blocking(move || folder.is_dir()).await
+        {
+            return Err(unavailable("its folder does not exist; is it mounted?"));
+        }
+        let json = serde_json::to_vec(record).expect("a record has only strings as keys");
+        self.reach()?.put(&record_path(record.run), json.into()).await.map_err(unavailable)?;
+        Ok(())
+    }
+}
+
+pub(super) fn record_path(run: RunId) -> Path {
+    Path::from(format!("{run}/run.json"))
 }

@@ -29,6 +29,7 @@ impl From<StoreError> for Outcome {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Damaged(why) => Self::Damaged(why),
+            StoreError::Missing(why) => Self::Missing(why),
             StoreError::Occupied(_) => Self::Occupied,
             StoreError::Unavailable(why) => Self::StoreFailed(why),
         }
@@ -77,6 +78,11 @@ impl ShardStore {
                 // The store may have been unmounted in the meantime.
                 self.present_store().await.map(drop)
             }
+            Job::Record { record, is_new_store } => {
+                let store =
+                    if is_new_store { self.durable().await? } else { self.present_store().await? };
+                Ok(store.write_record(&record).await?)
+            }
             Job::Sweep { keep, retired } => {
                 Ok(self.reported_store().await?.sweep(run, &keep, &retired).await?)
             }
@@ -118,7 +124,7 @@ impl ShardStore {
 
     async fn download(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
         let (run, pace) = (self.0.config.run, Pace::at(bytes_per_s));
-        // What the store lacks is damage only if the store was there both before and after.
+        // A failure says something about the shard only if the store was there before and after.
         let downloaded = self.present_store().await?.download(run, &shard, &pace).await;
         if downloaded.is_err() {
             self.reported_store().await?;

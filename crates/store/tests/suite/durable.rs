@@ -18,10 +18,13 @@ use crate::{RUN, manifest, shard};
 /// What the checkpoint manager relies on, of either kind of store.
 async fn exercise(store: &Store) {
     let pace = Pace::unlimited();
+    assert!(matches!(store.check_present(RUN, &[]).await, Err(StoreError::Unavailable(_))));
+    store.write_record(&crate::record()).await.unwrap();
+    store.check_present(RUN, &[]).await.unwrap();
     // Step 3 goes in parts. Steps 2 and 5 get no manifest.
     for (step, size_bytes) in [(1, 1000), (2, 1000), (3, 17_000_001), (4, 1000), (5, 1000)] {
         let (shard, snapshot) = shard(step, size_bytes);
-        assert!(matches!(store.publish(&manifest(shard), &[]).await, Err(StoreError::Damaged(_))));
+        assert!(matches!(store.publish(&manifest(shard), &[]).await, Err(StoreError::Missing(_))));
         store.upload(RUN, &shard, ranges_of(snapshot.bytes.clone()), &pace).await.unwrap();
         assert!(store.download(RUN, &shard, &pace).await.unwrap() == snapshot.bytes);
         if ![2, 5].contains(&step) {
@@ -30,7 +33,7 @@ async fn exercise(store: &Store) {
         }
     }
     assert_eq!(store.runs().await.unwrap(), [RUN]);
-    assert!(matches!(store.manifest(RUN, Step(2)).await, Err(StoreError::Damaged(_))));
+    assert!(matches!(store.manifest(RUN, Step(2)).await, Err(StoreError::Missing(_))));
 
     assert!(store.check_present(RUN, &[Step(1), Step(9)]).await.is_ok());
     assert!(store.check_present(RUN, &[Step(2)]).await.is_ok(), "step 3 is newer");
@@ -54,6 +57,9 @@ async fn exercise(store: &Store) {
     assert_eq!(store.steps(RUN).await.unwrap(), [3, 4, 5].map(Step));
 
     let (sound, _) = shard(4, 1000);
+    let short = spareline_protocol::Shard { size_bytes: 500, ..sound };
+    store.upload(RUN, &short, ranges_of(shard(4, 1000).1.bytes), &pace).await.unwrap();
+    assert!(matches!(store.download(RUN, &sound, &pace).await, Err(StoreError::Missing(_))));
     store.upload(RUN, &sound, ranges_of(shard(9, 1000).1.bytes), &pace).await.unwrap();
     assert!(matches!(store.download(RUN, &sound, &pace).await, Err(StoreError::Damaged(_))));
 }
@@ -175,5 +181,5 @@ async fn a_later_manifest_does_not_hide_the_log_id_of_a_lost_one() {
         store.publish(&Manifest { log_id, ..manifest(shard) }, &[]).await.unwrap();
     }
     let run = RunIndex::default().read(&store, RUN).await.unwrap().unwrap();
-    assert_eq!((run.step, run.log_ids), (Step(20), log_ids.into()));
+    assert_eq!((run.step, run.log_ids), (Some(Step(20)), log_ids.into()));
 }

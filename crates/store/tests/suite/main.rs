@@ -7,7 +7,9 @@ mod shard_store;
 
 use bytes::Bytes;
 use spareline_host_core::Snapshot;
-use spareline_protocol::{Chunk, Digest, LogId, Manifest, Rank, RunId, Shard, ShardId, Step};
+use spareline_protocol::{
+    Chunk, Digest, LogId, Manifest, Rank, RunId, RunRecord, RunSpec, Shard, ShardId, Step,
+};
 
 const RUN: RunId = RunId(0xabc);
 
@@ -38,4 +40,8 @@ fn manifest(shard: Shard) -> Manifest {
         shards: vec![shard],
         step_log: Vec::new(),
     }
+}
+
+fn record() -> RunRecord {
+    RunRecord::new(RUN, &RunSpec::default())
 }

@@ -257,8 +257,12 @@ async fn a_shard_goes_through_the_store_to_an_empty_disk() {
     // A host never makes the store's folder, not even for the first checkpoint.
     assert!(matches!(a.run(Job::Upload { shard, bytes_per_s }).await, Outcome::StoreFailed(_)));
     fs::create_dir(&store).unwrap();
-    assert!(matches!(b.run(publish.clone()).await, Outcome::Damaged(_)));
-    assert!(matches!(b.run(Job::Download { shard, bytes_per_s }).await, Outcome::Damaged(_)));
+    // Nor does it take a folder without the run's record for the store.
+    assert!(matches!(a.run(Job::Upload { shard, bytes_per_s }).await, Outcome::StoreFailed(_)));
+    assert!(matches!(a.run(record(false)).await, Outcome::StoreFailed(_)));
+    assert_eq!(a.run(record(true)).await, Outcome::Done);
+    assert!(matches!(b.run(publish.clone()).await, Outcome::Missing(_)));
+    assert!(matches!(b.run(Job::Download { shard, bytes_per_s }).await, Outcome::Missing(_)));
     assert_eq!(a.run(Job::Upload { shard, bytes_per_s }).await, Outcome::Done);
     assert_eq!(b.run(publish).await, Outcome::Done);
     assert_eq!(b.run(Job::Download { shard, bytes_per_s }).await, Outcome::Done);
@@ -270,6 +274,7 @@ async fn a_job_that_is_no_longer_listed_stops() {
     let [dir, store] = [(); 2].map(|()| tempdir().unwrap());
     let mut host = Host::start(dir.path(), Some(store.path()));
     let (shard, _) = host.save(5, 9_000_000).await;
+    assert_eq!(host.run(record(true)).await, Outcome::Done);
     let upload = Job::Upload { shard, bytes_per_s: 18_000_000 };
     host.shard_store.storage_task(StorageTask::Jobs {
         jobs: vec![(JobId::default(), upload)],
@@ -281,6 +286,10 @@ async fn a_job_that_is_no_longer_listed_stops() {
     assert!(!store.has(RUN, &shard).await.unwrap());
 }
 
+fn record(is_new_store: bool) -> Job {
+    Job::Record { record: Box::new(crate::record()), is_new_store }
+}
+
 fn publish(shard: Shard) -> Job {
     Job::Publish { manifest: Box::new(manifest(shard)), retired: Vec::new() }
 }
@@ -288,6 +297,7 @@ fn publish(shard: Shard) -> Job {
 /// Saves a step and puts it in the store, as the log then says.
 async fn make_durable(host: &mut Host, step: u64) -> (Shard, Bytes) {
     let (shard, bytes) = host.save(step, 600_000).await;
+    assert_eq!(host.run(record(true)).await, Outcome::Done);
     assert_eq!(host.run(Job::Upload { shard, bytes_per_s: 0 }).await, Outcome::Done);
     assert_eq!(host.run(publish(shard)).await, Outcome::Done);
     host.in_store.push(shard.id.step);

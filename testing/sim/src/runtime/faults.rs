@@ -59,6 +59,8 @@ impl World {
             Fault::StoreRot if !self.store.shards.is_empty() => {
                 let shard = self.dice.pick(&Vec::from_iter(self.store.shards.iter().copied()));
                 self.store.shards.remove(&shard);
+                // It is gone or has the wrong bytes.
+                self.store.damaged.extend(shard.checksum[0].is_multiple_of(2).then_some(shard));
                 self.checker.store.durable.take_if(|step| *step == shard.id.step);
             }
             Fault::StoreEmptied => {

@@ -24,14 +24,17 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let catalog = client.catalog().await?;
     let stored = catalog.iter().filter(|checkpoint| checkpoint.in_store);
     let steps = stored.map(|it| it.step.to_string()).collect::<Vec<_>>().join(", ");
-    if steps.is_empty() {
-        bail!(Refusal::new("the log lists no checkpoint in the store", "there is nothing to do"));
-    }
+    let lost = if steps.is_empty() {
+        "the run's record".into()
+    } else {
+        format!("the checkpoints of steps {steps}")
+    };
     if !args.yes {
-        let cause = format!("this gives up the store's checkpoints for good (steps {steps})");
+        let cause =
+            format!("this takes the store for a new one, and gives up {lost} in it for good");
         bail!(Refusal::new(cause, "if the store will not come back, pass --yes"));
     }
     client.command(Command::ForgetStore).await?;
-    eprintln!("the run no longer counts on the store's checkpoints (steps {steps})");
+    eprintln!("the run takes the store for a new one, and no longer counts on {lost} in it");
     Ok(Exit::Success)
 }

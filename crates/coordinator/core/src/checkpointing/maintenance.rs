@@ -3,7 +3,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use spareline_protocol::{CheckpointCommand, HostId, Job, Now, Shard, Source, Step, StorageTask};
+use spareline_protocol::{
+    CheckpointCommand, HostId, Job, Now, Shard, Slot, Source, Step, StorageTask,
+};
 
 use super::{
     CheckpointAction, CheckpointManager, ClusterView,
@@ -86,7 +88,7 @@ impl CheckpointManager {
             {
                 self.repair(now, cluster, checkpoint);
             }
-            if !checkpoint.in_store
+            if !checkpoint.is_durable()
                 && missing.iter().any(|p| self.expected_back(cluster, p).is_empty())
             {
                 self.unavailable.insert(step);
@@ -119,8 +121,10 @@ impl CheckpointManager {
             None => 2,
             Some(rank) => 3 + u64::from(rank.0),
         });
-        let checkpoints =
-            cluster.catalog.iter().flat_map(|c| [c.step.0, c.on_disks.into(), c.in_store.into()]);
+        let checkpoints = cluster
+            .catalog
+            .iter()
+            .flat_map(|c| [c.step.0, c.on_disks.into(), c.is_durable().into()]);
         let mix = |hash: u64, value: u64| {
             (hash.rotate_left(5) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         };
@@ -205,5 +209,47 @@ impl CheckpointManager {
                 CheckpointCommand::StorageTask(StorageTask::Remove(ids)),
             ));
         }
+    }
+}
+
+/// A change of assignment waits at most this long for copies, because a group is out meanwhile.
+const MOVE_WAIT_MAX: Duration = Duration::from_secs(5);
+/// The leader no longer wants a change of assignment if it has not asked for this long.
+const MOVE_LAPSES_AFTER: Duration = Duration::from_secs(1);
+
+impl CheckpointManager {
+    /// Whether these hosts may take these slots now. If that would leave all copies of a shard of
+    /// the newest checkpoint in one rank, another copy is ordered first, and the answer is no.
+    ///
+    /// A paused run never waits, and no run waits for a copy that no host can take.
+    pub fn may_move(&mut self, now: Now, cluster: &ClusterView, moves: &[(HostId, Slot)]) -> bool {
+        let waiting = self.move_wait.take().filter(|&(_, asked)| now < asked + MOVE_LAPSES_AFTER);
+        let since = waiting.map_or(now, |(since, _)| since);
+        let changes_rank = |&(host, slot): &(HostId, Slot)| {
+            cluster.host(host).is_some_and(|view| view.rank() != Some(slot.rank))
+        };
+        if cluster.paused || now >= since + MOVE_WAIT_MAX || !moves.iter().any(changes_rank) {
+            return true;
+        }
+        let mut on_disks = cluster.catalog.in_tier(Tier::Disks).rev();
+        let Some(newest) = on_disks.find(|it| self.is_on_live_disks(cluster, it)) else {
+            return true;
+        };
+        let mut hosts = cluster.hosts.to_vec();
+        moves.iter().for_each(|&(host, slot)| hosts[host.index()].slot = Some(slot));
+        let after = ClusterView { hosts: &hosts, digests: &|_| None, ..*cluster };
+        let (separation, copying) = (Separation::of(cluster), self.copying());
+        for &PlacedShard { shard, .. } in newest.shards.iter() {
+            let holders = self.inventories.holders(cluster, &shard);
+            let is_crowded = separation.pair(cluster, &holders).is_some()
+                && separation.pair(&after, &holders).is_none();
+            if is_crowded
+                && (copying.contains_key(&shard)
+                    || self.copy(now, &after, separation, shard, &holders))
+            {
+                self.move_wait = Some((since, now));
+            }
+        }
+        self.move_wait.is_none()
     }
 }

@@ -45,7 +45,7 @@ use self::{
     spread::RoundRobin,
     store_health::StoreHealth,
 };
-use crate::run_state::Checkpoint;
+use crate::run_state::{CatalogEntry, Checkpoint};
 
 /// Each pass visits every shard that is being saved or uploaded, so passes are less frequent in a
 /// larger cluster.
@@ -99,6 +99,10 @@ pub struct CheckpointManager {
     last_loaded: Option<Step>,
     store_down_since: Option<Now>,
     damaged_in_store: BTreeSet<ShardId>,
+    /// The shards that the present restore has not found in the store, and since when.
+    missing_in_store: BTreeMap<ShardId, Now>,
+    /// Since when a change of assignment has been waiting for copies, and when it last asked.
+    move_wait: Option<(Now, Now)>,
 
     save_trouble: Option<String>,
     under_replicated: usize,
@@ -144,6 +148,8 @@ impl CheckpointManager {
             last_loaded: None,
             store_down_since: None,
             damaged_in_store: BTreeSet::new(),
+            missing_in_store: BTreeMap::new(),
+            move_wait: None,
             save_trouble: None,
             under_replicated: 0,
             incidents: Vec::new(),
@@ -218,7 +224,7 @@ impl CheckpointManager {
     /// or cannot be saved at all.
     pub fn is_saved(&self, cluster: &ClusterView) -> bool {
         let is_kept = |checkpoint: &Checkpoint| match cluster.spec.store {
-            Some(_) => checkpoint.in_store,
+            Some(_) => checkpoint.is_durable(),
             None => self.is_on_live_disks(cluster, checkpoint),
         };
         let is_pointless = cluster.position == Step(0) || !cluster.has_two_disks();
@@ -325,6 +331,7 @@ impl CheckpointManager {
             (Job::Upload { shard, .. }, Outcome::Done) => self.on_uploaded(now, shard.id),
             (Job::Publish { manifest, .. }, _) => self.on_published(now, manifest.step, &outcome),
             (Job::Sweep { keep, .. }, Outcome::Done) => self.swept.clone_from(keep),
+            (Job::Record { .. }, Outcome::Done) => self.proposals.add(CatalogEntry::Recorded),
             (Job::Download { shard, .. }, _) => self.on_downloaded(now, shard.id, &outcome),
             _ => {}
         }

@@ -12,6 +12,8 @@ use spareline_protocol::{
 pub struct ModelStore {
     /// The shards that have been uploaded.
     pub shards: BTreeSet<Shard>,
+    /// Objects that have the right size and the wrong bytes. They are not among `shards`.
+    pub damaged: BTreeSet<Shard>,
     /// The steps that have a manifest.
     pub manifests: BTreeSet<Step>,
     /// Which checkpoint each of the manifests is of.
@@ -128,14 +130,19 @@ impl ModelShardStore {
             Job::Copy(_) => Outcome::Failed("no holder gave it".into()),
             Job::Verify(step) => self.verify(|id| id.step == *step),
             _ if store.is_down => Outcome::StoreFailed("it refuses requests".into()),
+            Job::Record { is_new_store: true, .. } if !store.is_absent => Outcome::Done,
             _ if !store.shows_any(&self.in_store) => Outcome::StoreFailed("it is absent".into()),
             Job::Upload { shard, .. } if self.has_sound(shard) => {
                 store.shards.insert(*shard);
+                store.damaged.remove(shard);
                 Outcome::Done
             }
             Job::Upload { shard, .. } => {
                 self.verify(|id| id == shard.id);
                 Outcome::Failed("cannot read the shard".into())
+            }
+            Job::Download { shard, .. } if store.damaged.contains(shard) => {
+                Outcome::Damaged("a shard has the wrong checksum".into())
             }
             Job::Download { shard, .. } if store.shards.contains(shard) => {
                 if self.store(*shard) != Outcome::Done {
@@ -158,8 +165,9 @@ impl ModelShardStore {
                 Outcome::Done
             }
             Job::Download { .. } | Job::Publish { .. } => {
-                Outcome::Damaged("a shard is missing".into())
+                Outcome::Missing("a shard is missing".into())
             }
+            Job::Record { .. } => Outcome::Done,
             Job::Sweep { keep, retired } => {
                 let unknown = store.manifests.iter().copied();
                 let unknown: Vec<_> =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use spareline_protocol::{Now, Step};
 
 use super::{CheckpointAction, ClusterView};
-use crate::run_state::{CatalogEntry, Tier, are_apart};
+use crate::run_state::{CatalogEntry, RecordState, Tier, are_apart};
 
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
@@ -33,7 +33,9 @@ impl Proposals {
                 catalog.get(step).is_none()
                     && are_apart(shards, cluster.spec.hosts_per_group, &Vec::from_iter(hosts))
             }
-            CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.in_store),
+            CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.is_durable()),
+            CatalogEntry::Incomplete { step } => catalog.get(step).is_some_and(|c| c.is_durable()),
+            CatalogEntry::Recorded => catalog.record() != RecordState::Written,
             CatalogEntry::Retire { step, tier } => catalog.get(step).is_some_and(|c| c.is_in(tier)),
             CatalogEntry::Moved { step, ref holders } => catalog.get(step).is_some_and(|c| {
                 holders.iter().any(|(id, now)| c.shard(*id).is_some_and(|was| was.holders != *now))
@@ -65,6 +67,10 @@ impl Proposals {
 
     pub fn is_publishing(&self) -> bool {
         self.entries().any(|entry| matches!(entry, CatalogEntry::Durable { .. }))
+    }
+
+    pub fn is_recording(&self) -> bool {
+        self.entries().any(|entry| matches!(entry, CatalogEntry::Recorded))
     }
 
     pub fn is_moving(&self) -> bool {

@@ -111,10 +111,6 @@ impl CheckpointManager {
         let wait_limit = replay_time(cluster, fallback, step).max(TIMEOUT_MIN);
         let is_damaged = |placed: &&PlacedShard| self.damaged_in_store.contains(&placed.shard.id);
         if checkpoint.in_store && !missing.iter().any(is_damaged) {
-            // Only a download proves that the store has the bytes, so the shards are downloaded
-            // before the checkpoint is chosen.
-            self.download(now, cluster, &missing);
-            let Some(down_since) = self.store_down_since else { return Availability::Undecided };
             let limit = match fallback {
                 // Step 0 is another run's checkpoint, which that run may have removed since. So the
                 // wait has no limit.
@@ -124,7 +120,20 @@ impl CheckpointManager {
             };
             // Waiting costs nothing while too few hosts are alive to replay.
             let limit = limit.filter(|_| self.quorate_since.is_some());
-            let time_left = limit.map(|limit| limit.saturating_sub(now.saturating_sub(down_since)));
+            let left_since =
+                |since: Now| limit.map(|it| it.saturating_sub(now.saturating_sub(since)));
+            let missing_since =
+                missing.iter().filter_map(|it| self.missing_in_store.get(&it.shard.id));
+            let missing_since = missing_since.min().copied();
+            // Only a download proves that the store has the bytes, so it comes before the choice. Once
+            // this checkpoint has been passed over, its downloads would displace those of the next.
+            if missing_since.and_then(left_since) != Some(Duration::ZERO) {
+                self.download(now, cluster, &missing);
+            }
+            let Some(since) = missing_since.into_iter().chain(self.store_down_since).min() else {
+                return Availability::Undecided;
+            };
+            let time_left = left_since(since);
             if time_left != Some(Duration::ZERO) {
                 let wait = Some(StoreWait { step, fallback, time_left });
                 self.choice.iter_mut().for_each(|choice| choice.store_wait = wait);
@@ -161,7 +170,7 @@ impl CheckpointManager {
     fn fallback(&self, cluster: &ClusterView, step: Step) -> Step {
         let mut older = cluster.catalog.iter().rev().filter(|checkpoint| checkpoint.step < step);
         let fallback = older.find(|checkpoint| {
-            (checkpoint.in_store && self.store_down_since.is_none())
+            (checkpoint.is_durable() && self.store_down_since.is_none())
                 || self.is_on_live_disks(cluster, checkpoint)
         });
         fallback.map_or(Step(0), |checkpoint| checkpoint.step)
@@ -217,7 +226,14 @@ impl CheckpointManager {
     pub(super) fn on_downloaded(&mut self, now: Now, id: ShardId, outcome: &Outcome) {
         let step = id.step;
         match outcome {
-            Outcome::Done => self.store_down_since = None,
+            Outcome::Done => {
+                self.store_down_since = None;
+                self.missing_in_store.remove(&id);
+            }
+            Outcome::Missing(_) => {
+                self.store_down_since = None;
+                self.missing_in_store.entry(id).or_insert(now);
+            }
             Outcome::Damaged(why) => {
                 self.store_down_since = None;
                 self.damaged_in_store.insert(id);
@@ -249,6 +265,9 @@ impl CheckpointManager {
             actions.extend(self.inventories.take_in_memory().into_iter().map(free));
             self.store_down_since = None;
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
+            for ShardId { step, .. } in std::mem::take(&mut self.missing_in_store).into_keys() {
+                self.proposals.add(CatalogEntry::Incomplete { step });
+            }
             for ShardId { step, .. } in std::mem::take(&mut self.damaged_in_store) {
                 self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Store });
             }

@@ -26,7 +26,7 @@ impl StoreHealth {
         match outcome {
             Outcome::Done => self.trouble = None,
             Outcome::Damaged(_) | Outcome::Occupied => {}
-            Outcome::StoreFailed(why) | Outcome::Failed(why) => {
+            Outcome::Missing(why) | Outcome::StoreFailed(why) | Outcome::Failed(why) => {
                 self.trouble = Some(why.clone());
                 self.retry_at = now + RETRY_AFTER;
                 self.failure_count += 1;

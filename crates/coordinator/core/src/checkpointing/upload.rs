@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, Refusal, ShardId, Step};
+use spareline_protocol::{HostId, Job, Manifest, Now, Outcome, Refusal, RunRecord, ShardId, Step};
 
 use super::{
     CheckpointManager, ClusterView,
@@ -10,13 +10,16 @@ use super::{
     retention::{self, TierEntry},
     store_health::RETRY_AFTER,
 };
-use crate::run_state::{CatalogEntry, Checkpoint, Tier};
+use crate::run_state::{CatalogEntry, Checkpoint, RecordState, Tier};
 
 impl CheckpointManager {
     pub(super) fn advance_upload(&mut self, now: Now, cluster: &ClusterView) {
         if cluster.spec.store.is_none() || self.is_reading_back(cluster) || !self.store.may_try(now)
         {
             return;
+        }
+        if cluster.catalog.record() == RecordState::NewStore {
+            return self.write_record(now, cluster);
         }
         self.retire_from_store(now, cluster);
         let Some(checkpoint) = self.choose_upload(cluster) else { return };
@@ -49,6 +52,14 @@ impl CheckpointManager {
             if let Some(host) = holders.into_iter().min_by_key(load) {
                 self.jobs.assign(now, host, Job::Upload { shard, bytes_per_s });
             }
+        }
+    }
+
+    fn write_record(&mut self, now: Now, cluster: &ClusterView) {
+        let is_writing = self.jobs.iter().any(|(_, job)| matches!(job, Job::Record { .. }));
+        if !is_writing && !self.proposals.is_recording() {
+            let record = Box::new(RunRecord::new(cluster.run, cluster.spec));
+            self.assign_store_job(now, cluster, Job::Record { record, is_new_store: true });
         }
     }
 
@@ -122,7 +133,7 @@ impl CheckpointManager {
             Outcome::Done => self.proposals.add(CatalogEntry::Durable { step }),
             // The store lacks a shard that was uploaded, so the upload starts again. Shards that
             // the store still has are not sent twice.
-            Outcome::Damaged(why) => {
+            Outcome::Missing(why) | Outcome::Damaged(why) => {
                 self.store.retry_at = now + RETRY_AFTER * 10;
                 self.report(now, format!("{why}; do all hosts see the same store?"));
             }
@@ -141,7 +152,7 @@ impl CheckpointManager {
         let keep = cluster.catalog.steps_in(Tier::Store);
         let candidate = |&step| TierEntry {
             step,
-            is_readable: true,
+            is_readable: cluster.catalog.get(step).is_some_and(Checkpoint::is_durable),
             is_in_use: self.last_loaded == Some(step),
         };
         for step in retention::expired(&Vec::from_iter(keep.iter().map(candidate))) {

@@ -231,7 +231,14 @@ impl Leader {
         };
         let mut membership = unchanged(run_state);
         if scheduler.plan(&mut membership) {
-            return Some(reconfigure(run_state, membership));
+            let moves = membership.moves.iter().map(|to| (to.host, to.slot));
+            let replacements =
+                membership.replacements.iter().filter_map(|&(slot, host)| Some((host?, slot)));
+            let moves: Vec<_> = moves.chain(replacements).collect();
+            let may_move = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
+                checkpoint_manager.may_move(now, cluster, &moves)
+            });
+            return may_move.then(|| reconfigure(run_state, membership));
         }
         self.unreplaced =
             run_state.participants().iter().filter(|&group| is_unreplaced(view, group)).collect();

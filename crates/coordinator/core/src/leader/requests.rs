@@ -6,7 +6,7 @@ use spareline_protocol::{
 };
 
 use super::{Action, CommandId, Leader, LinkId};
-use crate::run_state::{Entry, Phase, RunState};
+use crate::run_state::{Entry, Phase, RunState, Tier};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
 
@@ -116,6 +116,10 @@ impl Leader {
             Command::Save => {
                 self.checkpoint_manager.request_save();
                 return self.actions.push(Action::Answer(id, Ok(())));
+            }
+            // There is nothing to give up, so this only declares the store new.
+            Command::ForgetStore if run_state.catalog().in_tier(Tier::Store).next().is_none() => {
+                Ok(Entry::ForgetStore)
             }
             Command::ForgetStore => {
                 self.checkpoint_manager.may_forget_store().map(|()| Entry::ForgetStore)

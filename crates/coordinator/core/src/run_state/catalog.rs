@@ -18,6 +18,18 @@ pub struct Catalog {
     checkpoints: BTreeMap<Step, Checkpoint>,
     /// The recently retired checkpoints, oldest first. Only these may be removed from the store.
     retired: VecDeque<CheckpointId>,
+    /// Whether a host must write the run's record to the store.
+    record: RecordState,
+}
+
+/// The state of the run's [`RunRecord`](spareline_protocol::RunRecord) in the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordState {
+    /// `spareline init` or a host has written it. A store that lacks it is absent.
+    #[default]
+    Written,
+    /// An operator has declared the store new, so a host writes the record to whatever is there.
+    NewStore,
 }
 
 /// The whole state after one step, in at least one [`Tier`].
@@ -36,6 +48,9 @@ pub struct Checkpoint {
     pub on_disks: bool,
     /// Whether the store has all of its shards and its manifest.
     pub in_store: bool,
+    /// A restore did not find all of it in the store. It stays listed there, because the rest may
+    /// turn up, but it does not count as durable.
+    pub is_incomplete_in_store: bool,
 }
 
 /// A shard, and the hosts that were last recorded as having it on disk.
@@ -88,6 +103,13 @@ pub enum CatalogEntry {
         /// The tier that it leaves.
         tier: Tier,
     },
+    /// A restore did not find every shard of a checkpoint in the store.
+    Incomplete {
+        /// The checkpoint's step.
+        step: Step,
+    },
+    /// A host has written the run's record to the store.
+    Recorded,
 }
 
 /// A change to the catalog that is reported to operators and written to the history.
@@ -125,14 +147,24 @@ impl Catalog {
                     shards: shards.clone(),
                     on_disks: true,
                     in_store: false,
+                    is_incomplete_in_store: false,
                 };
                 self.checkpoints.insert(step, checkpoint);
                 Some(CatalogChange::Complete { step, shards })
             }
             CatalogEntry::Durable { step } => {
                 let checkpoint = self.checkpoints.get_mut(&step)?;
-                let was_durable = std::mem::replace(&mut checkpoint.in_store, true);
+                let was_durable = checkpoint.is_durable();
+                (checkpoint.in_store, checkpoint.is_incomplete_in_store) = (true, false);
                 (!was_durable).then_some(CatalogChange::Durable { step })
+            }
+            CatalogEntry::Incomplete { step } => {
+                self.checkpoints.get_mut(&step)?.is_incomplete_in_store = true;
+                None
+            }
+            CatalogEntry::Recorded => {
+                self.record = RecordState::Written;
+                None
             }
             CatalogEntry::Moved { step, holders } => {
                 let shards = Arc::make_mut(&mut self.checkpoints.get_mut(&step)?.shards);
@@ -169,6 +201,7 @@ impl Catalog {
     }
 
     pub(super) fn forget_store(&mut self, log_id: LogId) {
+        self.record = RecordState::NewStore;
         for step in self.steps_in(Tier::Store) {
             self.apply(log_id, CatalogEntry::Retire { step, tier: Tier::Store });
         }
@@ -199,7 +232,13 @@ impl Catalog {
 
     /// The step of the newest checkpoint in a tier.
     pub fn newest_in(&self, tier: Tier) -> Option<Step> {
-        self.in_tier(tier).next_back().map(|checkpoint| checkpoint.step)
+        let is_whole = |it: &&Checkpoint| tier == Tier::Disks || it.is_durable();
+        self.in_tier(tier).rfind(is_whole).map(|checkpoint| checkpoint.step)
+    }
+
+    /// Whether a host must write the run's record to the store.
+    pub fn record(&self) -> RecordState {
+        self.record
     }
 
     /// The checkpoint of this step, in whichever tier.
@@ -242,6 +281,11 @@ impl Checkpoint {
             Tier::Disks => self.on_disks,
             Tier::Store => self.in_store,
         }
+    }
+
+    /// Whether the store has all of it, as far as the log knows.
+    pub fn is_durable(&self) -> bool {
+        self.in_store && !self.is_incomplete_in_store
     }
 
     /// The size of one copy of the checkpoint.

@@ -7,12 +7,12 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{ErrorClass, Refusal, RunId};
+use spareline_protocol::{Command, ErrorClass, Refusal, RunId};
 use tokio::time::{Instant, sleep};
 
 use super::{
     client::{Client, Error},
-    messages::{AdminRequest, DiskContents, Reply},
+    messages::{AdminRequest, DiskContents, Reply, StoreRequest},
 };
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -43,7 +43,7 @@ pub enum Initialized {
 
 /// What the coordinators found in the store, given that none of them found the run.
 enum StoreCheck {
-    LacksTheRun,
+    Passed,
     Unreadable(Error),
 }
 
@@ -59,8 +59,9 @@ impl Client {
     /// coordinators that have not started yet.
     pub async fn init(&self, init: Init) -> Result<Initialized, Error> {
         let (began, mut told) = (Instant::now(), String::new());
+        let fresh = RunId(rand::random());
         loop {
-            let why = match self.try_init(init).await {
+            let why = match self.try_init(init, fresh).await {
                 Err(Error::Unavailable(why)) if began.elapsed() < init.timeout => why,
                 Err(Error::Unavailable(why)) => {
                     return Err(Error::Refused(Refusal::unavailable(
@@ -78,11 +79,17 @@ impl Client {
         }
     }
 
-    async fn try_init(&self, init: Init) -> Result<Initialized, Error> {
+    async fn try_init(&self, init: Init, fresh: RunId) -> Result<Initialized, Error> {
         let (disks, absent) = self.disks().await?;
         if let Some(run) = disks.iter().find(|disk| disk.has_entries).and_then(|disk| disk.run) {
-            return match self.check_store(false).await {
-                Ok(_) => Ok(Initialized::Earlier(run)),
+            return match self
+                .ask_stores(StoreRequest::Check { may_create: false, own: Some(run) })
+                .await
+            {
+                Ok(_) => {
+                    self.ask_stores(StoreRequest::Record { run, has_begun: true }).await?;
+                    Ok(Initialized::Earlier(run))
+                }
                 Err(Error::Refused(found)) => Err(Error::Refused(Refusal::new(
                     format!("{}, and a coordinator has the log of run {run}", found.cause),
                     "nothing was changed; `spareline status` says how the run is doing",
@@ -97,8 +104,10 @@ impl Client {
         // The store's folder is created only if no host knows of an earlier run. Otherwise a
         // missing folder may be a store that is not mounted.
         let host = disks.iter().find_map(|disk| disk.host_of_a_run.as_ref());
-        match (self.check_store(host.is_none()).await?, host) {
-            (StoreCheck::LacksTheRun, _) => {}
+        let own = disks.iter().find_map(|disk| disk.run);
+        let check = StoreRequest::Check { may_create: host.is_none() && own.is_none(), own };
+        match (self.ask_stores(check).await?, host) {
+            (StoreCheck::Passed, _) => {}
             (StoreCheck::Unreadable(_), _) if init.skip_store_check => {}
             (StoreCheck::Unreadable(Error::Refused(why)), Some((host, run))) => {
                 return Err(Error::Refused(Refusal::unavailable(
@@ -108,13 +117,27 @@ impl Client {
             }
             (StoreCheck::Unreadable(error), _) => return Err(error),
         }
-        let run = disks.iter().find_map(|disk| disk.run).unwrap_or_else(|| RunId(rand::random()));
+        let run = own.unwrap_or(fresh);
+        // The record comes before the id is on any disk. Once it is on one, the record is only
+        // updated, because the store may have been unmounted since.
+        let is_recorded =
+            match self.ask_stores(StoreRequest::Record { run, has_begun: own.is_some() }).await? {
+                StoreCheck::Passed => true,
+                StoreCheck::Unreadable(_) if init.skip_store_check => false,
+                StoreCheck::Unreadable(error) => return Err(error),
+            };
         // Coordinators are told in the order of their names, so that the first one decides between
         // two concurrent commands.
         let mut order: Vec<_> = (0..disks.len()).collect();
         order.sort_by_key(|&nth| &disks[nth].coordinator);
         for nth in order {
             self.ask_one(nth, &AdminRequest::Init(run)).await.map_err(wait_if_unavailable)?;
+        }
+        if is_recorded {
+            self.ask_stores(StoreRequest::Record { run, has_begun: true }).await?;
+        } else {
+            // A host writes the record instead, to whatever it finds at the store's location.
+            self.clone().with_timeout(STORE_CHECK_MAX).command(Command::ForgetStore).await?;
         }
         Ok(Initialized::Now(run))
     }
@@ -133,10 +156,10 @@ impl Client {
         Ok((disks, absent))
     }
 
-    /// Refuses if any coordinator finds the run in the store.
-    async fn check_store(&self, may_create: bool) -> Result<StoreCheck, Error> {
+    /// Passes if one coordinator could do it. Refuses if any finds the run in the store.
+    async fn ask_stores(&self, question: StoreRequest) -> Result<StoreCheck, Error> {
         let client = self.clone().with_timeout(STORE_CHECK_MAX);
-        let request = AdminRequest::CheckStore { may_create };
+        let request = AdminRequest::Store(question);
         let (mut has_looked, mut failure) = (false, None);
         for reply in client.ask_each(&request).await {
             match reply {
@@ -147,7 +170,7 @@ impl Client {
                 Err(error) => failure = Some(error),
             }
         }
-        Ok(failure.filter(|_| !has_looked).map_or(StoreCheck::LacksTheRun, StoreCheck::Unreadable))
+        Ok(failure.filter(|_| !has_looked).map_or(StoreCheck::Passed, StoreCheck::Unreadable))
     }
 }
 

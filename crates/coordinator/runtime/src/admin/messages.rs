@@ -19,11 +19,19 @@ pub(crate) enum AdminRequest {
     AcceptLoss,
     /// What this coordinator's disk holds. This and the next two make up [`Client::init`].
     Disk,
-    /// Whether the store lacks the run. Its folder may be made only for a run that has not begun.
-    CheckStore {
-        may_create: bool,
-    },
+    /// A request that the coordinator passes on to its store.
+    Store(StoreRequest),
     Init(RunId),
+}
+
+/// What `spareline init` has the coordinators do in the store.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum StoreRequest {
+    /// Refuses if the store has a run of this name, other than the bare record of the run `own`.
+    /// The store's folder may be made only for a run that has not begun.
+    Check { may_create: bool, own: Option<RunId> },
+    /// Writes the run's record: once before the run begins, and once after.
+    Record { run: RunId, has_begun: bool },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

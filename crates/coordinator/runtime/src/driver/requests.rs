@@ -60,7 +60,7 @@ impl Driver {
             AdminRequest::Disk => {
                 drop(asker.send(self.disk_contents().map_or_else(Reply::Refused, Reply::Disk)));
             }
-            AdminRequest::CheckStore { may_create } => self.check_store(may_create, asker),
+            AdminRequest::Store(question) => self.check_store(question, asker),
             AdminRequest::Init(run) => {
                 drop(
                     asker.send(self.init(run).await.map_or_else(Reply::Refused, |()| Reply::Done)),

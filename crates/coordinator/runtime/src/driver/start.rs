@@ -11,7 +11,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::Driver;
 use crate::{
-    admin::messages::{DiskContents, Reply},
+    admin::messages::{DiskContents, Reply, StoreRequest},
     status::{Detail, Status},
 };
 
@@ -37,9 +37,9 @@ impl Driver {
         })
     }
 
-    pub(super) fn check_store(&self, may_create: bool, asker: oneshot::Sender<Reply>) {
+    pub(super) fn check_store(&self, question: StoreRequest, asker: oneshot::Sender<Reply>) {
         if let Some(store) = &self.startup.store {
-            store.check(may_create, asker);
+            store.check(question, asker);
         }
     }
 

@@ -113,11 +113,11 @@ fn hosts_get_a_head_start_while_the_holders_are_still_reading() {
 }
 
 #[test]
-fn a_store_that_stays_down_or_lacks_a_shard_leaves_the_seed() {
+fn a_store_that_stays_down_or_has_a_damaged_shard_leaves_the_seed() {
     for (is_down, waited_s) in [(true, 120), (false, 0)] {
         let mut rig = rig();
         rig.store.is_down = is_down;
-        rig.store.shards.pop_first();
+        rig.store.damaged.extend(rig.store.shards.pop_first());
         rig.restart(0..12, false);
         assert_eq!(rig.choose(200), Some((0, waited_s)));
     }
@@ -141,7 +141,7 @@ fn downloads_for_a_lost_checkpoint_do_not_displace_those_for_the_one_before() {
     rig.run_to(29);
     rig.load(20);
     rig.loading = Some(Step(20));
-    rig.store.shards.remove(&rig.first_shard(20).shard);
+    rig.store.damaged.extend(rig.store.shards.take(&rig.first_shard(20).shard));
     rig.restart(0..12, false);
     rig.hosts.iter_mut().for_each(|view| view.needs_state = true);
     // These downloads of 20 stay open, so that there is always one to ask for again.
@@ -331,4 +331,29 @@ fn full_disks_restore_from_the_store_and_then_free_their_memory() {
     rig.load(20);
     rig.run_to(22);
     assert!(rig.shard_stores.iter().all(|shard_store| shard_store.in_memory.is_empty()));
+}
+
+#[test]
+fn a_shard_that_the_store_lacks_is_waited_for() {
+    let mut rig = with_absent_store();
+    rig.store.is_absent = false;
+    let late = rig.store.shards.pop_last().unwrap();
+    assert_eq!(rig.choose(8), None);
+    rig.store.shards.insert(late);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+#[test]
+fn a_checkpoint_that_is_half_in_the_store_is_passed_over_but_neither_retired_nor_relied_on() {
+    let mut rig = with_absent_store();
+    rig.store.is_absent = false;
+    let late = rig.store.shards.pop_last().unwrap();
+    assert_eq!(rig.choose(15), Some((10, 10)));
+    rig.load(10);
+    rig.run_to(15);
+    assert_eq!(rig.catalog.steps_in(Tier::Store), [Step(10), Step(20)]);
+    assert_eq!(rig.catalog.newest_in(Tier::Store), Some(Step(10)));
+    rig.store.shards.insert(late);
+    rig.restart(0..12, false);
+    assert_eq!(rig.choose(5), Some((20, 0)));
 }

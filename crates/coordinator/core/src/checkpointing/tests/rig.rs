@@ -225,7 +225,7 @@ impl Rig {
                 shards.iter().for_each(|placed| self.check_copies(placed));
             }
             CatalogEntry::Durable { step } => assert!(self.store.manifests.contains(step)),
-            CatalogEntry::Moved { .. } | CatalogEntry::Retire { .. } => {}
+            _ => {}
         }
     }
 

@@ -195,6 +195,31 @@ fn a_change_of_assignment_that_brings_two_copies_into_one_rank_is_repaired() {
     }
 }
 
+#[test]
+fn a_host_takes_the_rank_of_a_shards_other_copy_only_once_there_is_a_third() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(15);
+    let placed = rig.first_shard(10);
+    let [a, b] = placed.holders[..].try_into().unwrap();
+    let slot = Slot {
+        rank: rig.hosts[b.index()].slot.unwrap().rank,
+        ..rig.hosts[a.index()].slot.unwrap()
+    };
+    let may_move = |rig: &mut Rig| {
+        rig.ask(|manager, now, cluster| manager.may_move(now, cluster, &[(a, slot)]))
+    };
+    assert!(!may_move(&mut rig));
+    rig.paused = true;
+    assert!(may_move(&mut rig), "a paused run does not wait");
+    rig.paused = false;
+    (0..3).for_each(|_| rig.tick());
+    assert!(may_move(&mut rig));
+    let mut holders = (0..12).filter(|&host| rig.shard_stores[host].has_sound(&placed.shard));
+    assert!(
+        holders.any(|host| host != a.index() && rig.hosts[host].slot.unwrap().rank != slot.rank)
+    );
+}
+
 /// Swaps the slots of two hosts of one group.
 fn move_into_rank_of(rig: &mut Rig, mover: HostId, other: HostId) {
     let from = rig.hosts[mover.index()].slot.unwrap();
