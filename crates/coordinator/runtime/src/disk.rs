@@ -33,7 +33,7 @@ type Single = TableDefinition<'static, (), &'static [u8]>;
 
 /// Says which run a log belongs to.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Label {
+pub struct RunLabel {
     pub run: RunId,
     pub spec: RunSpec,
     pub coordinators: Vec<String>,
@@ -46,10 +46,10 @@ pub struct Disk {
 }
 
 #[derive(Debug, Default, PartialEq)]
-pub struct Contents {
+pub struct SavedLog {
     pub image: Image,
     /// `None` until the run's first entry has committed.
-    pub label: Option<Label>,
+    pub label: Option<RunLabel>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +71,7 @@ impl<E: Into<redb::Error>> From<E> for OpenError {
 impl Disk {
     /// Reads and checks the whole log. A damaged one is moved aside. The disk is then empty, so
     /// the gate counts it as known to be bad until it has caught up.
-    pub fn open(folder: &Path, hooks: &Hooks) -> Result<(Self, Contents), OpenError> {
+    pub fn open(folder: &Path, hooks: &Hooks) -> Result<(Self, SavedLog), OpenError> {
         hooks.check_disk()?;
         let path = folder.join(FILE);
         let loaded =
@@ -124,13 +124,13 @@ impl Disk {
         commit(&self.database, transaction)
     }
 
-    pub fn label(&self, label: &Label) -> Result<(), redb::Error> {
+    pub fn label(&self, label: &RunLabel) -> Result<(), redb::Error> {
         self.hooks.check_disk()?;
         write_single(&self.database, LABEL, label)
     }
 }
 
-impl Label {
+impl RunLabel {
     /// Refuses to go on with this log under another run's configuration.
     pub fn check(
         &self,
@@ -159,7 +159,7 @@ impl Label {
     }
 }
 
-fn load(path: &Path) -> Result<(Database, Contents), OpenError> {
+fn load(path: &Path) -> Result<(Database, SavedLog), OpenError> {
     let mut builder = Database::builder();
     let database =
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
@@ -188,7 +188,7 @@ fn load(path: &Path) -> Result<(Database, Contents), OpenError> {
     }
     let label = read_single(&transaction, LABEL)?;
     drop(transaction);
-    Ok((database, Contents { image, label }))
+    Ok((database, SavedLog { image, label }))
 }
 
 fn other_format(path: &Path, format: u32) -> Refusal {
@@ -293,7 +293,7 @@ mod tests {
             },
             Write { state: state(2, 7), snapshot: Some(snapshot), ..Write::default() },
         ];
-        let (disk, Contents { mut image, .. }) = Disk::open(folder, &Hooks::default()).unwrap();
+        let (disk, SavedLog { mut image, .. }) = Disk::open(folder, &Hooks::default()).unwrap();
         for write in writes {
             disk.persist(&write).unwrap();
             image.apply(&write);
@@ -380,7 +380,7 @@ mod tests {
         use spareline_coordinator_core::machine::{ReplicatedState, StampedEntry};
 
         spareline_golden::Golden::new("FORMAT_VERSION", FORMAT_VERSION)
-            .with::<Label>("label")
+            .with::<RunLabel>("label")
             .with::<HardState>("raft's state")
             .with::<LogEntry>("raft's entry")
             .with::<Snapshot>("raft's snapshot")

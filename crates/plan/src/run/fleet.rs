@@ -1,8 +1,8 @@
-//! The machines, and the floor through which the real placement sees them.
+//! The machines, and the occupancy through which the real placement sees them.
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use spareline_coordinator_core::placement::{Health, Layout, Move, Occupant, Spare};
+use spareline_coordinator_core::placement::{Health, Move, Occupancy, Occupant, Spare};
 use spareline_protocol::{DomainId, GroupId, HostId, PlacementHint, Rank, RunSpec, Slot};
 
 use crate::{Cluster, Policy, Target};
@@ -19,7 +19,7 @@ pub(super) struct Machine {
 
 pub(super) struct Fleet<'a> {
     /// Its spares are kept in the order of their ids.
-    pub layout: Layout<'a>,
+    pub occupancy: Occupancy<'a>,
     pub machines: Vec<Machine>,
     machines_per_domain: u32,
     /// What placement is told about a working host.
@@ -30,7 +30,7 @@ impl<'a> Fleet<'a> {
     /// A cluster in which every group trains and every spare is idle.
     pub fn new(spec: &'a RunSpec, cluster: &Cluster, policy: Policy) -> Self {
         let mut fleet = Self {
-            layout: Layout {
+            occupancy: Occupancy {
                 spec,
                 assigned_slots: vec![None; spec.slot_count()],
                 spares: Vec::new(),
@@ -58,9 +58,10 @@ impl<'a> Fleet<'a> {
 
     /// The hosts that a fault strikes. A target that does not exist has none.
     pub fn resolve(&self, target: Target, dice: &mut StdRng) -> Vec<HostId> {
-        let spec = self.layout.spec;
-        let host =
-            |slot| self.layout.assigned_slots[spec.slot_index(slot)].map(|assigned| assigned.host);
+        let spec = self.occupancy.spec;
+        let host = |slot| {
+            self.occupancy.assigned_slots[spec.slot_index(slot)].map(|assigned| assigned.host)
+        };
         let assigned = |slots: &mut dyn Iterator<Item = Slot>| -> Vec<HostId> {
             slots.filter(|&slot| spec.has_slot(slot)).filter_map(host).collect()
         };
@@ -75,7 +76,8 @@ impl<'a> Fleet<'a> {
             Target::AnySlot => {
                 // As in a drill, only a working host can fail. Give up if there are hardly any.
                 let draws = (0..64).map(|_| dice.random_range(0..spec.slot_count()));
-                let drawn = draws.filter_map(|slot| Some(self.layout.assigned_slots[slot]?.host));
+                let drawn =
+                    draws.filter_map(|slot| Some(self.occupancy.assigned_slots[slot]?.host));
                 drawn.filter(|host| self.machines[host.index()].faults == 0).take(1).collect()
             }
             Target::Joiner => {
@@ -83,8 +85,8 @@ impl<'a> Fleet<'a> {
                 let last = assigned(&mut spec.slots()).into_iter();
                 last.max_by(|a, b| ready_s(a).total_cmp(&ready_s(b))).into_iter().collect()
             }
-            Target::AnySpare if !self.layout.spares.is_empty() => {
-                vec![self.layout.spares[dice.random_range(0..self.layout.spares.len())].host]
+            Target::AnySpare if !self.occupancy.spares.is_empty() => {
+                vec![self.occupancy.spares[dice.random_range(0..self.occupancy.spares.len())].host]
             }
             Target::AnyDomain => {
                 let member = HostId(dice.random_range(0..self.machines.len() as u32));
@@ -125,13 +127,13 @@ impl<'a> Fleet<'a> {
 
     /// Makes a move, and returns the slot that falls vacant by it.
     pub fn apply(&mut self, Move { host, slot }: Move) -> Option<Slot> {
-        let spec = self.layout.spec;
+        let spec = self.occupancy.spec;
         let vacated = self.machines[host.index()].assignment;
         match vacated {
-            Some(vacated) => self.layout.assigned_slots[spec.slot_index(vacated)] = None,
+            Some(vacated) => self.occupancy.assigned_slots[spec.slot_index(vacated)] = None,
             None => self.unpool(host),
         }
-        if let Some(former) = self.layout.assigned_slots[spec.slot_index(slot)] {
+        if let Some(former) = self.occupancy.assigned_slots[spec.slot_index(slot)] {
             let machine = &mut self.machines[former.host.index()];
             (machine.assignment, machine.holds) = (None, None);
             if machine.faults == 0 {
@@ -144,14 +146,14 @@ impl<'a> Fleet<'a> {
 
     /// Whether a group has a slot that placement would like to fill.
     pub fn is_broken(&self, group: GroupId) -> bool {
-        let mut assigned_slots = self.layout.spec.members(group).map(|slot| self.occupant(slot));
+        let mut assigned_slots = self.occupancy.spec.members(group).map(|slot| self.occupant(slot));
         assigned_slots
             .any(|assignment| assignment.is_none_or(|assigned| assigned.health == Health::Failed))
     }
 
     /// When the last host of a group has its state, if all its hosts work.
     pub fn ready_s(&self, group: GroupId) -> Option<f64> {
-        self.layout.spec.members(group).try_fold(0.0, |latest: f64, slot| {
+        self.occupancy.spec.members(group).try_fold(0.0, |latest: f64, slot| {
             let machine = self.machines[self.occupant(slot)?.host.index()];
             (machine.faults == 0).then_some(latest.max(machine.ready_s))
         })
@@ -159,7 +161,7 @@ impl<'a> Fleet<'a> {
 
     /// Whether no host has the state of some lane.
     pub fn lacks_a_slice(&self, now_s: f64) -> bool {
-        let spec = self.layout.spec;
+        let spec = self.occupancy.spec;
         let has_state = |slot: Slot| {
             let machine = self.occupant(slot).map(|assigned| self.machines[assigned.host.index()]);
             machine.is_some_and(|host| host.holds == Some(slot.rank) && host.ready_s <= now_s)
@@ -176,7 +178,7 @@ impl<'a> Fleet<'a> {
     }
 
     fn occupant(&self, slot: Slot) -> Option<Occupant> {
-        self.layout.assigned_slots[self.layout.spec.slot_index(slot)]
+        self.occupancy.assigned_slots[self.occupancy.spec.slot_index(slot)]
     }
 
     fn assignment(&mut self, host: HostId, slot: Slot) {
@@ -187,12 +189,12 @@ impl<'a> Fleet<'a> {
     fn set_health(&mut self, host: HostId, health: Health) {
         if let Some(slot) = self.machines[host.index()].assignment {
             let occupant = Occupant { host, domain: self.domain(host), health };
-            self.layout.assigned_slots[self.layout.spec.slot_index(slot)] = Some(occupant);
+            self.occupancy.assigned_slots[self.occupancy.spec.slot_index(slot)] = Some(occupant);
         }
     }
 
     fn pool(&mut self, host: HostId) {
-        let at = self.layout.spares.partition_point(|spare| spare.host < host);
+        let at = self.occupancy.spares.partition_point(|spare| spare.host < host);
         let domain = self.domain(host);
         let spare = Spare {
             host,
@@ -201,12 +203,12 @@ impl<'a> Fleet<'a> {
             holds: None,
             failure_count: 0,
         };
-        self.layout.spares.insert(at, spare);
+        self.occupancy.spares.insert(at, spare);
     }
 
     fn unpool(&mut self, host: HostId) {
-        if let Ok(at) = self.layout.spares.binary_search_by_key(&host, |spare| spare.host) {
-            self.layout.spares.remove(at);
+        if let Ok(at) = self.occupancy.spares.binary_search_by_key(&host, |spare| spare.host) {
+            self.occupancy.spares.remove(at);
         }
     }
 }

@@ -102,7 +102,7 @@ pub(crate) fn play(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record {
         run.handle(event);
     }
     run.advance(run_s);
-    Record { groups_at_end: run.fleet.layout.training.len(), ..run.record }
+    Record { groups_at_end: run.fleet.occupancy.training.len(), ..run.record }
 }
 
 impl<'a> Run<'a> {
@@ -113,13 +113,13 @@ impl<'a> Run<'a> {
 
     /// Books the time up to the next event, during which nothing changes.
     fn advance(&mut self, to_s: f64) {
-        let (from_s, layout) = (self.now_s, &self.fleet.layout);
+        let (from_s, occupancy) = (self.now_s, &self.fleet.occupancy);
         let Record { meter, spares, spares_min, .. } = &mut self.record;
-        let (groups, training) = (layout.spec.groups as usize, layout.training.len());
+        let (groups, training) = (occupancy.spec.groups as usize, occupancy.training.len());
         let stall = self.stalls.iter().rev().find(|&(_, &until_s)| until_s > from_s);
         if let Some((&loss, _)) = stall {
             meter.lose(loss, from_s, to_s, 1.0);
-        } else if training < layout.spec.min_groups as usize || !self.council.has_majority() {
+        } else if training < occupancy.spec.min_groups as usize || !self.council.has_majority() {
             meter.lose(Loss::Paused, from_s, to_s, 1.0);
         } else {
             let (out, broken) = (groups - training, self.broken.len());
@@ -134,8 +134,8 @@ impl<'a> Run<'a> {
                 self.logged_groups = training;
             }
         }
-        spares.add(from_s, to_s, layout.spares.len() as f64);
-        *spares_min = layout.spares.len().min(*spares_min);
+        spares.add(from_s, to_s, occupancy.spares.len() as f64);
+        *spares_min = occupancy.spares.len().min(*spares_min);
         self.now_s = to_s;
     }
 
@@ -156,7 +156,7 @@ impl<'a> Run<'a> {
             Event::RepairCoordinators(repaired, kind) => self.repair_coordinators(&repaired, kind),
             Event::Rejoin(group) if self.rejoining.get(&group) == Some(&self.now_s) => {
                 self.rejoining.remove(&group);
-                self.fleet.layout.training.insert(group);
+                self.fleet.occupancy.training.insert(group);
             }
             Event::Rejoin(_) | Event::Resume => {}
         }
@@ -179,7 +179,7 @@ impl<'a> Run<'a> {
 
     /// Lets placement fill what it can, after a change to the `touched` groups or to the pool.
     fn place(&mut self, mut touched: BTreeSet<GroupId>) {
-        for to in self.fleet.layout.fill() {
+        for to in self.fleet.occupancy.fill() {
             touched.extend(self.fleet.apply(to).map(|vacated| vacated.group));
             touched.insert(to.slot.group);
             let machine = &mut self.fleet.machines[to.host.index()];
@@ -217,7 +217,7 @@ impl<'a> Run<'a> {
             self.broken.remove(group);
         }
         match self.fleet.ready_s(group) {
-            _ if self.fleet.layout.training.contains(group) => {}
+            _ if self.fleet.occupancy.training.contains(group) => {}
             Some(ready_s) => {
                 let at_s =
                     ready_s.max(self.now_s) + self.plan.costs.rejoin_steps * self.plan.period_s();
@@ -232,8 +232,9 @@ impl<'a> Run<'a> {
     fn restore_if_due(&mut self) {
         let now_s = self.now_s;
         let restoring = self.stalls.get(&Loss::Restores).is_some_and(|&until_s| until_s > now_s);
-        self.restore_due |=
-            !restoring && self.fleet.layout.training.is_empty() && self.fleet.lacks_a_slice(now_s);
+        self.restore_due |= !restoring
+            && self.fleet.occupancy.training.is_empty()
+            && self.fleet.lacks_a_slice(now_s);
         if self.restore_due && self.rejoining.len() >= self.plan.cluster.min_groups as usize {
             self.restore_due = false;
             self.restore();

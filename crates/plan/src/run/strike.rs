@@ -58,17 +58,17 @@ impl Run<'_> {
     }
 
     fn strike_hosts(&mut self, fault: &Fault, hosts: Vec<HostId>, left_s: f64) {
-        let training = self.fleet.layout.training.len();
+        let training = self.fleet.occupancy.training.len();
         for &host in &hosts {
             if let Some(slot) = self.fleet.strike(host) {
-                self.fleet.layout.training.remove(slot.group);
+                self.fleet.occupancy.training.remove(slot.group);
                 self.rejoining.remove(&slot.group);
             }
             if fault.kind == Kind::Crash {
                 self.fleet.machines[host.index()].holds = None;
             }
         }
-        if self.fleet.layout.training.len() < training {
+        if self.fleet.occupancy.training.len() < training {
             self.stall(Loss::Stalls, self.plan.stall_s(fault.kind, left_s));
             self.interrupt();
         }

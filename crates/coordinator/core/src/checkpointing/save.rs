@@ -27,7 +27,7 @@ const LATE_GRACE: Duration = Duration::from_secs(2);
 /// If not even half of its shards arrive, a save is late after this multiple of `LATE_GRACE`.
 const STUCK_GRACES: u32 = 30;
 
-enum Progress {
+enum SaveProgress {
     Waiting,
     Complete(Vec<PlacedShard>),
     Torn(String),
@@ -166,20 +166,20 @@ impl CheckpointManager {
         for mut save in std::mem::take(&mut self.saves) {
             let step = save.step;
             match self.advance(now, cluster, &mut save) {
-                Progress::Waiting => self.saves.push(save),
-                Progress::Torn(why) => {
+                SaveProgress::Waiting => self.saves.push(save),
+                SaveProgress::Torn(why) => {
                     self.save_trouble = Some(format!("the save of step {step} failed: {why}"));
                     self.retry_at = now + LATE_GRACE / 4;
                 }
                 // The catalog already lists this step. If the listed checkpoint is unreadable, it
                 // is retired so that this save can take its place. Otherwise this save is dropped.
-                Progress::Complete(_) if let Some(listed) = cluster.catalog.get(step) => {
+                SaveProgress::Complete(_) if let Some(listed) = cluster.catalog.get(step) => {
                     if !listed.in_store && !self.is_on_live_disks(cluster, listed) {
                         self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
                         self.saves.push(save);
                     }
                 }
-                Progress::Complete(shards) => {
+                SaveProgress::Complete(shards) => {
                     self.saves.retain(|older| older.step > step);
                     self.proposals.add(CatalogEntry::Complete { step, term: self.term, shards });
                     (self.save_trouble, self.saves_overtaken) = (None, 0);
@@ -188,7 +188,7 @@ impl CheckpointManager {
         }
     }
 
-    fn advance(&mut self, now: Now, cluster: &ClusterView, save: &mut Save) -> Progress {
+    fn advance(&mut self, now: Now, cluster: &ClusterView, save: &mut Save) -> SaveProgress {
         save.digests = save.digests.take().or_else(|| (cluster.digests)(save.step).map(Vec::from));
         let separation = Separation::of(cluster);
         let copying = self.copying();
@@ -201,7 +201,7 @@ impl CheckpointManager {
                 piece.shard.map_or(Vec::new(), |shard| self.inventories.holders(cluster, &shard));
             let Some(shard) = piece.shard.filter(|_| !holders.is_empty()) else {
                 if let Some(why) = self.why_failed(cluster, piece) {
-                    return Progress::Torn(format!("a host of {} {why}", piece.id.rank));
+                    return SaveProgress::Torn(format!("a host of {} {why}", piece.id.rank));
                 }
                 awaited.push(piece.writer);
                 continue;
@@ -212,7 +212,7 @@ impl CheckpointManager {
                 awaited.push(copier);
             } else if cluster.host(piece.writer).and_then(HostView::rank) != Some(piece.id.rank) {
                 // The second copy could now end up in the rank that the shard belongs to.
-                return Progress::Torn(format!("a host of {} left its rank", piece.id.rank));
+                return SaveProgress::Torn(format!("a host of {} left its rank", piece.id.rank));
             } else if !self.copy(now, cluster, separation, shard, &holders) {
                 self.save_trouble = Some(format!(
                     "no host in another domain and rank can take a second copy of {}",
@@ -227,14 +227,14 @@ impl CheckpointManager {
                 // The run is paused, so no later step will replace this save. It is failed so that
                 // it is tried again.
                 self.saves_overtaken += 1;
-                return Progress::Torn("a host is too slow".into());
+                return SaveProgress::Torn("a host is too slow".into());
             }
-            return Progress::Waiting;
+            return SaveProgress::Waiting;
         }
         match save.digests.as_ref().map(|logged| check(&placed, logged)) {
-            None => Progress::Waiting,
-            Some(Ok(())) => Progress::Complete(placed),
-            Some(Err(why)) => Progress::Torn(why),
+            None => SaveProgress::Waiting,
+            Some(Ok(())) => SaveProgress::Complete(placed),
+            Some(Err(why)) => SaveProgress::Torn(why),
         }
     }
 

@@ -11,7 +11,7 @@ use super::{
     response::replacement_timeout,
 };
 use crate::{
-    placement::{Health, Layout, Move, Occupant, Spare},
+    placement::{Health, Move, Occupancy, Occupant, Spare},
     run_state::{Cause, HostRecord, Membership, Phase, Role},
 };
 
@@ -57,9 +57,9 @@ impl Scheduler<'_> {
         // Each entry has only one kind of change, so that no change can undo another.
         let mut copies = Copies::of(view);
         if !self.review_replacements(&copies, membership) {
-            let layout = self.layout(&copies);
+            let occupancy = self.occupancy(&copies);
             if !is_whole {
-                membership.moves = self.protect_last_copies(&mut copies, layout.fill());
+                membership.moves = self.protect_last_copies(&mut copies, occupancy.fill());
                 // A refilled slot loses its replacement, which was chosen for the former holder's
                 // domain.
                 let refilled = membership.moves.iter().map(|to| to.slot);
@@ -72,7 +72,7 @@ impl Scheduler<'_> {
             // No host is dismissed while the run is stopping, because the last save needs their
             // disks.
             if membership.moves.is_empty() && run_state.phase() != Phase::Stopping {
-                self.replace_or_dismiss(&layout, &leavers, &mut copies, membership);
+                self.replace_or_dismiss(&occupancy, &leavers, &mut copies, membership);
             }
         }
         let Membership { moves, replacements, dismissed, .. } = membership;
@@ -128,7 +128,7 @@ impl Scheduler<'_> {
     /// dismisses the leaving hosts that are no longer needed.
     fn replace_or_dismiss(
         &self,
-        layout: &Layout,
+        occupancy: &Occupancy,
         leavers: &[HostId],
         copies: &mut Copies,
         membership: &mut Membership,
@@ -141,7 +141,7 @@ impl Scheduler<'_> {
             if let Some(slot) = slot
                 && view.needs_group(host) == NeedsGroup::ToCompute
                 && !assignments.replacements().contains_key(&slot)
-                && let Some(replacement) = layout.replacement(slot)
+                && let Some(replacement) = occupancy.replacement(slot)
                 && copies.release(replacement, Some(slot.rank))
             {
                 membership.replacements.push((slot, Some(replacement)));
@@ -171,7 +171,7 @@ impl Scheduler<'_> {
             || (view.is_alive(host) && !view.has_copy(host))
     }
 
-    fn layout(&self, copies: &Copies) -> Layout<'_> {
+    fn occupancy(&self, copies: &Copies) -> Occupancy<'_> {
         let (view, run_state) = (self.view, self.view.run_state);
         let (spec, assignments) = (run_state.spec(), run_state.assignments());
         let assigned = || assignments.hosts().filter(|(_, record)| record.slot().is_some());
@@ -206,9 +206,9 @@ impl Scheduler<'_> {
         let mut spares: Vec<_> = spares.collect();
         // Placement prefers a slot's own domain, so two bad hosts of that domain would otherwise
         // replace each other for ever.
-        let open = assigned_slots.iter().filter(|assignment| {
-            assignment.is_none_or(|assigned| assigned.health == Health::Failed)
-        });
+        let open = assigned_slots
+            .iter()
+            .filter(|occupant| occupant.is_none_or(|it| it.health == Health::Failed));
         if spec.borrow_spares {
             drop_unreliable(&mut spares, open.count().max(1));
         }
@@ -219,7 +219,7 @@ impl Scheduler<'_> {
                 && record.slot().map(PlacementHint::Slot) != Some(record.placement_hint)
         };
         let starting_up = self.starting_up && (spec.borrow_spares || !assigned().any(is_displaced));
-        Layout {
+        Occupancy {
             spec,
             assigned_slots,
             spares,

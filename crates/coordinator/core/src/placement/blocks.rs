@@ -1,10 +1,10 @@
-//! Queries on a [`Layout`]: its blocks, their home domains, and the open slots of each group.
+//! Queries on an [`Occupancy`]: its blocks, their home domains, and the open slots of each group.
 
 use std::cmp::Reverse;
 
 use spareline_protocol::{DomainId, GroupId, HostId, Rank, Slot};
 
-use super::{Health, Layout, Move, Occupant};
+use super::{Health, Move, Occupancy, Occupant};
 
 /// The ranks of one group that belong in one domain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +30,7 @@ pub(super) struct Broken {
     pub unsettled: bool,
 }
 
-impl Layout<'_> {
+impl Occupancy<'_> {
     /// The broken groups, those that are easiest to complete first.
     pub(super) fn broken_groups(&self) -> Vec<Broken> {
         let describe = |group| Broken {

@@ -6,30 +6,31 @@ use spareline_protocol::{GroupSet, HostId, Rank};
 
 use super::blocks::{Broken, Opening, assign};
 use super::pool::Pool;
-use super::{Layout, Move};
+use super::{Move, Occupancy};
 
-pub(super) fn fill(layout: &Layout, broken: Vec<Broken>) -> Vec<Move> {
+pub(super) fn fill(occupancy: &Occupancy, broken: Vec<Broken>) -> Vec<Move> {
     let (settled, unsettled) = broken.split_at(broken.partition_point(|group| !group.unsettled));
-    let ranks = layout.spec.hosts_per_group as usize;
-    let hosts = layout.spares.len() + settled.iter().map(|group| ranks - group.open).sum::<usize>();
+    let ranks = occupancy.spec.hosts_per_group as usize;
+    let hosts =
+        occupancy.spares.len() + settled.iter().map(|group| ranks - group.open).sum::<usize>();
     let (chosen, given_up) = settled.split_at(settled.len().min(hosts / ranks));
 
     // A group with a suspect host gets only the spares that no other group can use.
     let needed: usize = chosen.iter().map(|group| group.open).sum();
-    let mut surplus = layout.spares.len().saturating_sub(needed);
+    let mut surplus = occupancy.spares.len().saturating_sub(needed);
     let affordable = unsettled.iter().take_while(|group| {
         surplus.checked_sub(group.open).inspect(|&rest| surplus = rest).is_some()
     });
     let mut open: Vec<_> =
-        chosen.iter().chain(affordable).flat_map(|group| layout.openings(group.group)).collect();
+        chosen.iter().chain(affordable).flat_map(|group| occupancy.openings(group.group)).collect();
     if open.is_empty() {
         return Vec::new();
     }
 
-    let mut pool = Pool::new(layout.spares.iter().map(Into::into));
-    let mut salvage = Salvage::new(layout, given_up);
+    let mut pool = Pool::new(occupancy.spares.iter().map(Into::into));
+    let mut salvage = Salvage::new(occupancy, given_up);
     let mut moves = Vec::new();
-    let mut endangered = endangered_lanes(layout, given_up);
+    let mut endangered = endangered_lanes(occupancy, given_up);
     assign(&mut open, &mut moves, |&Opening { slot, .. }| {
         endangered.take(&slot.rank)?;
         salvage.take(slot.rank).or_else(|| pool.take_holder(slot.rank, None))
@@ -39,7 +40,7 @@ pub(super) fn fill(layout: &Layout, broken: Vec<Broken>) -> Vec<Move> {
     assign(&mut open, &mut moves, |open| pool.take_holder(open.slot.rank, Some(open.home?)));
     assign(&mut open, &mut moves, |open| pool.take_from(open.home?));
     assign(&mut open, &mut moves, |open| pool.take_holder(open.slot.rank, None));
-    take_loans(layout, &mut pool, &mut open, &mut moves);
+    take_loans(occupancy, &mut pool, &mut open, &mut moves);
     assign(&mut open, &mut moves, |open| salvage.take(open.slot.rank));
     let mut others = salvage.lanes.into_iter().flatten();
     assign(&mut open, &mut moves, |_| others.next());
@@ -49,26 +50,32 @@ pub(super) fn fill(layout: &Layout, broken: Vec<Broken>) -> Vec<Move> {
 
 /// Borrows spares from other domains. A block that has lost all its hosts is refilled from as few
 /// domains as possible.
-fn take_loans(layout: &Layout, pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Move>) {
+fn take_loans(
+    occupancy: &Occupancy,
+    pool: &mut Pool,
+    open: &mut Vec<Opening>,
+    moves: &mut Vec<Move>,
+) {
     let mut last_loan = None;
     assign(open, moves, |open| {
-        let block = layout.block_of(open.slot);
+        let block = occupancy.block_of(open.slot);
         let again = last_loan.filter(|&(lent_to, _)| lent_to == block);
         if let Some(host) = again.and_then(|(_, domain)| pool.take_from(domain)) {
             return Some(host);
         }
         let (host, domain) = pool.take_borrowed()?;
-        last_loan = layout.slots(block).all(|slot| layout.is_open(slot)).then_some((block, domain));
+        last_loan =
+            occupancy.slots(block).all(|slot| occupancy.is_open(slot)).then_some((block, domain));
         Some(host)
     });
 }
 
 /// The lanes whose state may exist only on spares and in the groups that are given up. One host
 /// with that state must get a slot of its own rank before the others may change rank.
-fn endangered_lanes(layout: &Layout, given_up: &[Broken]) -> BTreeSet<Rank> {
+fn endangered_lanes(occupancy: &Occupancy, given_up: &[Broken]) -> BTreeSet<Rank> {
     let given_up: GroupSet = given_up.iter().map(|group| group.group).collect();
-    let stays = |slot| layout.healthy(slot).is_some() && !given_up.contains(slot.group);
-    layout.spec.ranks().filter(|&rank| !layout.spec.lane(rank).any(stays)).collect()
+    let stays = |slot| occupancy.healthy(slot).is_some() && !given_up.contains(slot.group);
+    occupancy.spec.ranks().filter(|&rank| !occupancy.spec.lane(rank).any(stays)).collect()
 }
 
 /// The healthy hosts of the groups that cannot be completed, by rank.
@@ -78,10 +85,10 @@ struct Salvage {
 }
 
 impl Salvage {
-    fn new(layout: &Layout, given_up: &[Broken]) -> Self {
-        let mut lanes = vec![Vec::new(); layout.spec.hosts_per_group as usize];
-        for slot in given_up.iter().flat_map(|group| layout.spec.members(group.group)) {
-            lanes[slot.rank.index()].extend(layout.healthy(slot).map(|assigned| assigned.host));
+    fn new(occupancy: &Occupancy, given_up: &[Broken]) -> Self {
+        let mut lanes = vec![Vec::new(); occupancy.spec.hosts_per_group as usize];
+        for slot in given_up.iter().flat_map(|group| occupancy.spec.members(group.group)) {
+            lanes[slot.rank.index()].extend(occupancy.healthy(slot).map(|assigned| assigned.host));
         }
         Self { lanes }
     }

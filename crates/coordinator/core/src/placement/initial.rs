@@ -6,27 +6,29 @@ use spareline_protocol::{DomainId, PlacementHint};
 
 use super::blocks::{Block, Broken};
 use super::pool::Pool;
-use super::{Layout, Move};
+use super::{Move, Occupancy};
 
-pub(super) fn fill(layout: &Layout, broken: &[Broken]) -> Vec<Move> {
-    let (mut moves, mut pool) = grant_hints(layout);
+pub(super) fn fill(occupancy: &Occupancy, broken: &[Broken]) -> Vec<Move> {
+    let (mut moves, mut pool) = grant_hints(occupancy);
     let granted: BTreeSet<_> = moves.iter().map(|granted| granted.slot).collect();
-    let open = |block| layout.slots(block).filter(|s| layout.is_open(*s) && !granted.contains(s));
-    let mut blocks: Vec<_> = broken.iter().flat_map(|broken| layout.blocks(broken.group)).collect();
+    let open =
+        |block| occupancy.slots(block).filter(|s| occupancy.is_open(*s) && !granted.contains(s));
+    let mut blocks: Vec<_> =
+        broken.iter().flat_map(|broken| occupancy.blocks(broken.group)).collect();
     blocks.sort_by_key(|block| block.group);
     let (empty, begun): (Vec<Block>, Vec<Block>) =
-        blocks.iter().partition(|&&block| open(block).count() == layout.block_size());
+        blocks.iter().partition(|&&block| open(block).count() == occupancy.block_size());
 
     let mut fill_block = |block, domain, pool: &mut Pool| {
         let hosts = std::iter::from_fn(|| pool.take_from(domain));
         moves.extend(open(block).zip(hosts).map(|(slot, host)| Move { host, slot }));
     };
     for block in begun {
-        if let Some(home) = layout.home(block) {
+        if let Some(home) = occupancy.home(block) {
             fill_block(block, home, &mut pool);
         }
     }
-    for (&block, domain) in empty.iter().zip(choose_domains(layout, &pool, empty.len())) {
+    for (&block, domain) in empty.iter().zip(choose_domains(occupancy, &pool, empty.len())) {
         fill_block(block, domain, &mut pool);
     }
     moves
@@ -34,12 +36,14 @@ pub(super) fn fill(layout: &Layout, broken: &[Broken]) -> Vec<Move> {
 
 /// Assigns the hosts that asked for an open slot, and returns a pool of those that will take any
 /// slot.
-fn grant_hints(layout: &Layout) -> (Vec<Move>, Pool) {
-    let mut spares: Vec<_> = layout.spares.iter().collect();
+fn grant_hints(occupancy: &Occupancy) -> (Vec<Move>, Pool) {
+    let mut spares: Vec<_> = occupancy.spares.iter().collect();
     spares.sort_by_key(|spare| (spare.failure_count, spare.host));
     let (mut moves, mut willing, mut granted) = (Vec::new(), Vec::new(), BTreeSet::new());
     let is_free = |slot| {
-        layout.spec.has_slot(slot) && layout.is_open(slot) && !layout.training.contains(slot.group)
+        occupancy.spec.has_slot(slot)
+            && occupancy.is_open(slot)
+            && !occupancy.training.contains(slot.group)
     };
     for spare in spares {
         match spare.placement_hint {
@@ -57,12 +61,12 @@ fn grant_hints(layout: &Layout) -> (Vec<Move>, Pool) {
 ///
 /// Domains get blocks in turn, so that each keeps some spares. The result is sorted, so that a
 /// domain's blocks are in as few groups as possible and its loss takes out few groups.
-fn choose_domains(layout: &Layout, pool: &Pool, wanted: usize) -> Vec<DomainId> {
+fn choose_domains(occupancy: &Occupancy, pool: &Pool, wanted: usize) -> Vec<DomainId> {
     let mut assigned = BTreeMap::<DomainId, usize>::new();
-    for occupant in layout.assigned_slots.iter().flatten() {
+    for occupant in occupancy.assigned_slots.iter().flatten() {
         *assigned.entry(occupant.domain).or_default() += 1;
     }
-    let size = layout.block_size();
+    let size = occupancy.block_size();
     let bids = pool.counts_by_domain().flat_map(|(domain, left)| {
         let has = assigned.get(&domain).map_or(0, |hosts| hosts / size);
         (has..has + left / size).map(move |nth| (nth, domain))

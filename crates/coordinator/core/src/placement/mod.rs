@@ -10,7 +10,7 @@
 mod blocks;
 mod borrow;
 mod initial;
-mod layout;
+mod occupancy;
 mod pool;
 mod repack;
 #[cfg(test)]
@@ -18,10 +18,10 @@ mod tests;
 
 use spareline_protocol::{HostId, Slot};
 
-pub use self::layout::{Health, Layout, Move, Occupant, Spare};
+pub use self::occupancy::{Health, Move, Occupancy, Occupant, Spare};
 use self::pool::Pool;
 
-impl Layout<'_> {
+impl Occupancy<'_> {
     /// The moves that complete as many groups as possible, to be made in order.
     ///
     /// Spares that could not complete a group stay idle, so that they are available for the next

@@ -14,16 +14,16 @@ use spareline_protocol::{DomainId, GroupId, Slot};
 
 use super::blocks::{Block, Broken, Opening, assign};
 use super::pool::{Candidate, Pool};
-use super::{Layout, Move};
+use super::{Move, Occupancy};
 
-pub(super) fn fill(layout: &Layout, mut broken: Vec<Broken>) -> Vec<Move> {
-    let mut pool = Pool::new(layout.spares.iter().map(Into::into));
+pub(super) fn fill(occupancy: &Occupancy, mut broken: Vec<Broken>) -> Vec<Move> {
+    let mut pool = Pool::new(occupancy.spares.iter().map(Into::into));
     let mut moves = Vec::new();
     broken.retain(|group| {
-        !complete_from_home(layout, group.group, &mut pool, &mut moves) && !group.unsettled
+        !complete_from_home(occupancy, group.group, &mut pool, &mut moves) && !group.unsettled
     });
-    let repacked = repack(layout, broken.iter().map(|group| group.group).collect(), &pool);
-    if keeps_every_lane(layout, &repacked) {
+    let repacked = repack(occupancy, broken.iter().map(|group| group.group).collect(), &pool);
+    if keeps_every_lane(occupancy, &repacked) {
         moves.extend(repacked);
     }
     moves
@@ -31,12 +31,12 @@ pub(super) fn fill(layout: &Layout, mut broken: Vec<Broken>) -> Vec<Move> {
 
 /// Completes a group with the spares of its own domains, if there are enough.
 fn complete_from_home(
-    layout: &Layout,
+    occupancy: &Occupancy,
     group: GroupId,
     pool: &mut Pool,
     moves: &mut Vec<Move>,
 ) -> bool {
-    let mut open: Vec<_> = layout.openings(group).collect();
+    let mut open: Vec<_> = occupancy.openings(group).collect();
     let mut wanted = BTreeMap::<_, usize>::new();
     for opening in &open {
         *wanted.entry(opening.home).or_default() += 1;
@@ -54,25 +54,27 @@ fn assign_from_home(pool: &mut Pool, open: &mut Vec<Opening>, moves: &mut Vec<Mo
     assert!(open.is_empty(), "a domain is chosen only if it has the hosts");
 }
 
-fn repack(layout: &Layout, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move> {
+fn repack(occupancy: &Occupancy, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move> {
     let blocks = |groups: &[GroupId], whole: bool| -> Vec<Block> {
-        let all = groups.iter().flat_map(|&group| layout.blocks(group));
-        all.filter(|&block| layout.is_whole(block) == whole).collect()
+        let all = groups.iter().flat_map(|&group| occupancy.blocks(group));
+        all.filter(|&block| occupancy.is_whole(block) == whole).collect()
     };
     if groups.is_empty() {
         return Vec::new();
     }
-    let loose = blocks(&groups, false).into_iter().flat_map(|block| layout.slots(block));
-    let mut pool = Pool::new(spares.rest().chain(loose.filter_map(|slot| unassign(layout, slot))));
+    let loose = blocks(&groups, false).into_iter().flat_map(|block| occupancy.slots(block));
+    let mut pool =
+        Pool::new(spares.rest().chain(loose.filter_map(|slot| unassign(occupancy, slot))));
     // How many blocks each domain could form from its spares and the hosts of broken blocks.
     let mut capacity: BTreeMap<DomainId, usize> = (pool.counts_by_domain())
-        .map(|(domain, hosts)| (domain, hosts / layout.block_size()))
+        .map(|(domain, hosts)| (domain, hosts / occupancy.block_size()))
         .filter(|&(_, blocks)| blocks > 0)
         .collect();
     let supply = blocks(&groups, true).len() + capacity.values().sum::<usize>();
 
     groups.sort_by_cached_key(|&group| blocks(&[group], false).len());
-    let (chosen, given_up) = groups.split_at(groups.len().min(supply / layout.blocks_per_group()));
+    let (chosen, given_up) =
+        groups.split_at(groups.len().min(supply / occupancy.blocks_per_group()));
     let (mut gaps, mut salvage) = (blocks(chosen, false), blocks(given_up, true));
 
     // Each gap is filled in the cheapest way that works: from its home domain, so that most hosts
@@ -80,13 +82,13 @@ fn repack(layout: &Layout, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move>
     // resync.
     let (mut rebuilt, mut moves) = (Vec::new(), Vec::new());
     gaps.retain(|&gap| {
-        let home = layout.home(gap).filter(|&home| claim(&mut capacity, home));
+        let home = occupancy.home(gap).filter(|&home| claim(&mut capacity, home));
         rebuilt.extend(home.map(|home| (gap, home)));
         home.is_none()
     });
     gaps.retain(|&gap| {
         let twin = salvage.iter().rposition(|block| block.position == gap.position);
-        twin.map(|twin| moves.extend(shift(layout, salvage.remove(twin), gap))).is_none()
+        twin.map(|twin| moves.extend(shift(occupancy, salvage.remove(twin), gap))).is_none()
     });
     let mut roomy = capacity.into_iter().flat_map(|(domain, n)| std::iter::repeat_n(domain, n));
     for gap in gaps {
@@ -94,15 +96,15 @@ fn repack(layout: &Layout, mut groups: Vec<GroupId>, spares: &Pool) -> Vec<Move>
             rebuilt.push((gap, domain));
         } else {
             let block = salvage.pop().expect("groups are chosen by the blocks that there are");
-            moves.extend(shift(layout, block, gap));
+            moves.extend(shift(occupancy, block, gap));
         }
     }
-    rebuild(layout, &rebuilt, &mut pool, &mut moves);
+    rebuild(occupancy, &rebuilt, &mut pool, &mut moves);
     moves
 }
 
-fn unassign(layout: &Layout, slot: Slot) -> Option<Candidate> {
-    let assigned = layout.healthy(slot)?;
+fn unassign(occupancy: &Occupancy, slot: Slot) -> Option<Candidate> {
+    let assigned = occupancy.healthy(slot)?;
     let (host, domain) = (assigned.host, assigned.domain);
     Some(Candidate { domain, assigned: true, failure_count: 0, holds: Some(slot.rank), host })
 }
@@ -112,19 +114,27 @@ fn claim(capacity: &mut BTreeMap<DomainId, usize>, domain: DomainId) -> bool {
 }
 
 /// Moves a whole block.
-fn shift(layout: &Layout, from: Block, to: Block) -> impl Iterator<Item = Move> {
-    let hosts = layout.slots(from).filter_map(|slot| layout.occupant(slot));
-    hosts.zip(layout.slots(to)).map(|(assigned, slot)| Move { host: assigned.host, slot })
+fn shift(occupancy: &Occupancy, from: Block, to: Block) -> impl Iterator<Item = Move> {
+    let hosts = occupancy.slots(from).filter_map(|slot| occupancy.occupant(slot));
+    hosts.zip(occupancy.slots(to)).map(|(assigned, slot)| Move { host: assigned.host, slot })
 }
 
 /// Fills each block from its domain. Hosts that are in the right place already stay.
-fn rebuild(layout: &Layout, blocks: &[(Block, DomainId)], pool: &mut Pool, moves: &mut Vec<Move>) {
+fn rebuild(
+    occupancy: &Occupancy,
+    blocks: &[(Block, DomainId)],
+    pool: &mut Pool,
+    moves: &mut Vec<Move>,
+) {
     let mut open = Vec::new();
     for &(block, domain) in blocks {
-        for slot in layout.slots(block) {
-            let stays = layout.healthy(slot).filter(|assigned| assigned.domain == domain).and_then(
-                |assigned| pool.take_holder_if(slot.rank, |holder| holder.host == assigned.host),
-            );
+        for slot in occupancy.slots(block) {
+            let stays = occupancy
+                .healthy(slot)
+                .filter(|assigned| assigned.domain == domain)
+                .and_then(|assigned| {
+                    pool.take_holder_if(slot.rank, |holder| holder.host == assigned.host)
+                });
             if stays.is_none() {
                 open.push(Opening { slot, home: Some(domain) });
             }
@@ -135,14 +145,16 @@ fn rebuild(layout: &Layout, blocks: &[(Block, DomainId)], pool: &mut Pool, moves
 
 /// Whether each lane keeps one of its healthy hosts. Otherwise the moves would force a restore, and
 /// it is better to wait for a repair, unless a restore is needed anyway.
-fn keeps_every_lane(layout: &Layout, moves: &[Move]) -> bool {
-    let spec = layout.spec;
+fn keeps_every_lane(occupancy: &Occupancy, moves: &[Move]) -> bool {
+    let spec = occupancy.spec;
     let new_rank: BTreeMap<_, _> = moves.iter().map(|to| (to.host, to.slot.rank)).collect();
     let refilled: BTreeSet<_> = moves.iter().map(|to| to.slot).collect();
-    let restore_due = spec.ranks().any(|rank| spec.lane(rank).all(|slot| layout.is_open(slot)));
+    let restore_due = spec.ranks().any(|rank| spec.lane(rank).all(|slot| occupancy.is_open(slot)));
     spec.ranks().all(|rank| {
-        let mut healthy =
-            spec.lane(rank).filter_map(|slot| Some((slot, layout.healthy(slot)?.host))).peekable();
+        let mut healthy = spec
+            .lane(rank)
+            .filter_map(|slot| Some((slot, occupancy.healthy(slot)?.host)))
+            .peekable();
         healthy.peek().is_none()
             || healthy.any(|(slot, host)| match new_rank.get(&host) {
                 Some(&new_rank) => new_rank == rank,

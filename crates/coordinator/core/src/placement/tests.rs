@@ -18,38 +18,39 @@ fn spare(host: u32, domain: u32) -> Spare {
     Spare { host, domain, placement_hint: PlacementHint::Any, holds: None, failure_count: 0 }
 }
 
-fn empty(spec: &RunSpec, spares: Vec<Spare>, starting_up: bool) -> Layout<'_> {
+fn empty(spec: &RunSpec, spares: Vec<Spare>, starting_up: bool) -> Occupancy<'_> {
     let assigned_slots = vec![None; spec.slot_count()];
-    Layout { spec, assigned_slots, spares, training: GroupSet::default(), starting_up }
+    Occupancy { spec, assigned_slots, spares, training: GroupSet::default(), starting_up }
 }
 
 /// Host i has slot i, and each block is a domain. Groups without a failed host train.
-fn running<'a>(spec: &'a RunSpec, failed: &[&str], spares: Vec<Spare>) -> Layout<'a> {
-    let mut layout = empty(spec, spares, false);
-    layout.training = spec.group_ids().collect();
+fn running<'a>(spec: &'a RunSpec, failed: &[&str], spares: Vec<Spare>) -> Occupancy<'a> {
+    let mut occupancy = empty(spec, spares, false);
+    occupancy.training = spec.group_ids().collect();
     for (i, at) in (0..).zip(spec.slots()) {
         let mut health = Health::Healthy;
         if failed.iter().any(|&text| slot(text) == at) {
             health = Health::Failed;
-            layout.training.remove(at.group);
+            occupancy.training.remove(at.group);
         }
         let (host, domain) = (HostId(i), DomainId(i / spec.hosts_per_domain));
-        layout.assigned_slots[i as usize] = Some(Occupant { host, domain, health });
+        occupancy.assigned_slots[i as usize] = Some(Occupant { host, domain, health });
     }
-    layout
+    occupancy
 }
 
-fn told(layout: &Layout) -> Vec<String> {
-    let mut moves = layout.fill();
+fn told(occupancy: &Occupancy) -> Vec<String> {
+    let mut moves = occupancy.fill();
     moves.sort_by_key(|to| to.slot);
     moves.iter().map(|to| format!("{} {}", to.host, to.slot)).collect()
 }
 
-fn apply(layout: &mut Layout, moves: &[Move]) {
-    let mut idle: BTreeMap<_, _> = layout.spares.iter().map(|&spare| (spare.host, spare)).collect();
+fn apply(occupancy: &mut Occupancy, moves: &[Move]) {
+    let mut idle: BTreeMap<_, _> =
+        occupancy.spares.iter().map(|&spare| (spare.host, spare)).collect();
     for &Move { host, slot } in moves {
         let domain = idle.remove(&host).map(|spare| spare.domain).unwrap_or_else(|| {
-            let fill_block = layout
+            let fill_block = occupancy
                 .assigned_slots
                 .iter_mut()
                 .find(|fill_block| fill_block.is_some_and(|s| s.host == host));
@@ -57,7 +58,7 @@ fn apply(layout: &mut Layout, moves: &[Move]) {
             assert_eq!(assigned.health, Health::Healthy, "only sound hosts move");
             assigned.domain
         });
-        let fill_block = &mut layout.assigned_slots[layout.spec.slot_index(slot)];
+        let fill_block = &mut occupancy.assigned_slots[occupancy.spec.slot_index(slot)];
         let former = fill_block.replace(Occupant { host, domain, health: Health::Healthy });
         if let Some(former) = former.filter(|former| former.health != Health::Failed) {
             assert_eq!(former.health, Health::Healthy, "a doubtful host keeps its slot");
@@ -65,28 +66,29 @@ fn apply(layout: &mut Layout, moves: &[Move]) {
             idle.insert(former.host, freed);
         }
     }
-    layout.spares = idle.into_values().collect();
+    occupancy.spares = idle.into_values().collect();
 }
 
 /// Fills until nothing moves, and says how many calls had moves.
-fn settle(layout: &mut Layout) -> usize {
-    for calls in 0..=layout.spec.groups as usize + 1 {
-        let moves = layout.fill();
+fn settle(occupancy: &mut Occupancy) -> usize {
+    for calls in 0..=occupancy.spec.groups as usize + 1 {
+        let moves = occupancy.fill();
         if moves.is_empty() {
             return calls;
         }
-        apply(layout, &moves);
+        apply(occupancy, &moves);
     }
     panic!("placement does not come to rest");
 }
 
-fn whole_groups(layout: &Layout) -> usize {
-    let whole = |&group: &GroupId| layout.spec.members(group).all(|slot| !layout.is_open(slot));
-    layout.spec.group_ids().filter(whole).count()
+fn whole_groups(occupancy: &Occupancy) -> usize {
+    let whole =
+        |&group: &GroupId| occupancy.spec.members(group).all(|slot| !occupancy.is_open(slot));
+    occupancy.spec.group_ids().filter(whole).count()
 }
 
-fn blocks_keep_to_one_domain(layout: &Layout) -> bool {
-    layout.assigned_slots.chunks(layout.block_size()).all(|block| {
+fn blocks_keep_to_one_domain(occupancy: &Occupancy) -> bool {
+    occupancy.assigned_slots.chunks(occupancy.block_size()).all(|block| {
         let live = block.iter().flatten().filter(|assigned| assigned.health != Health::Failed);
         live.map(|assigned| assigned.domain).collect::<BTreeSet<_>>().len() <= 1
     })
@@ -95,8 +97,8 @@ fn blocks_keep_to_one_domain(layout: &Layout) -> bool {
 #[test]
 fn a_loan_never_takes_a_spare_that_its_own_domain_needs() {
     let spec = spec(3, 2, 2, true);
-    let layout = running(&spec, &["g0r0", "g1r0"], vec![spare(10, 1), spare(11, 2)]);
-    assert_eq!(told(&layout), ["h11 g0r0", "h10 g1r0"]);
+    let occupancy = running(&spec, &["g0r0", "g1r0"], vec![spare(10, 1), spare(11, 2)]);
+    assert_eq!(told(&occupancy), ["h11 g0r0", "h10 g1r0"]);
 }
 
 #[test]
@@ -109,9 +111,9 @@ fn prefers_the_state_then_few_failures_then_the_domain_with_most_spares() {
         spare(13, 4),
     ];
     for best in [10, 12, 13, 11] {
-        let layout = running(&spec, &["g0r1"], spares.clone());
-        assert_eq!(told(&layout), [format!("h{best} g0r1")]);
-        assert_eq!(layout.replacement(slot("g0r1")), Some(HostId(best)));
+        let occupancy = running(&spec, &["g0r1"], spares.clone());
+        assert_eq!(told(&occupancy), [format!("h{best} g0r1")]);
+        assert_eq!(occupancy.replacement(slot("g0r1")), Some(HostId(best)));
         spares.retain(|spare| spare.host != HostId(best));
     }
 }
@@ -119,48 +121,48 @@ fn prefers_the_state_then_few_failures_then_the_domain_with_most_spares() {
 #[test]
 fn few_spares_go_to_the_group_that_needs_fewest() {
     let spec = spec(3, 4, 4, true);
-    let layout = running(&spec, &["g0r0", "g0r1", "g1r3"], vec![spare(20, 0)]);
-    assert_eq!(told(&layout), ["h20 g1r3"]);
+    let occupancy = running(&spec, &["g0r0", "g0r1", "g1r3"], vec![spare(20, 0)]);
+    assert_eq!(told(&occupancy), ["h20 g1r3"]);
     assert!(running(&spec, &["g0r0", "g0r1"], vec![spare(20, 0)]).fill().is_empty());
 }
 
 #[test]
 fn without_spares_one_broken_group_completes_the_others() {
     let spec = spec(4, 4, 2, true);
-    let layout = running(&spec, &["g0r0", "g1r1", "g2r2"], Vec::new());
-    assert_eq!(told(&layout), ["h8 g0r0", "h9 g1r1"]);
+    let occupancy = running(&spec, &["g0r0", "g1r1", "g2r2"], Vec::new());
+    assert_eq!(told(&occupancy), ["h8 g0r0", "h9 g1r1"]);
 }
 
 #[test]
 fn a_replacement_is_borrowed_only_if_allowed() {
     let spec = spec(2, 2, 2, false);
-    let layout = running(&spec, &[], vec![spare(10, 1)]);
-    assert_eq!(layout.replacement(slot("g0r0")), None);
-    assert_eq!(layout.replacement(slot("g1r0")), Some(HostId(10)));
+    let occupancy = running(&spec, &[], vec![spare(10, 1)]);
+    assert_eq!(occupancy.replacement(slot("g0r0")), None);
+    assert_eq!(occupancy.replacement(slot("g1r0")), Some(HostId(10)));
 }
 
 #[test]
 fn eight_broken_domains_cost_one_group_and_nobody_changes_rank() {
     let spec = spec(9, 16, 2, false);
     let failed = ["g0r0", "g1r2", "g2r4", "g3r6", "g4r8", "g5r10", "g6r12", "g7r14"];
-    let mut layout = running(&spec, &failed, Vec::new());
-    assert!(layout.fill().iter().all(|to| to.host.0 % 16 == to.slot.rank.0));
-    assert_eq!(settle(&mut layout), 1);
-    assert_eq!(whole_groups(&layout), 8);
+    let mut occupancy = running(&spec, &failed, Vec::new());
+    assert!(occupancy.fill().iter().all(|to| to.host.0 % 16 == to.slot.rank.0));
+    assert_eq!(settle(&mut occupancy), 1);
+    assert_eq!(whole_groups(&occupancy), 8);
 }
 
 #[test]
 fn a_block_is_rebuilt_in_a_domain_with_enough_free_hosts() {
     let spec = spec(2, 2, 2, false);
-    let layout = running(&spec, &["g0r0"], vec![spare(10, 1), spare(11, 7), spare(12, 7)]);
-    assert_eq!(told(&layout), ["h11 g0r0", "h12 g0r1"]);
+    let occupancy = running(&spec, &["g0r0"], vec![spare(10, 1), spare(11, 7), spare(12, 7)]);
+    assert_eq!(told(&occupancy), ["h11 g0r0", "h12 g0r1"]);
 }
 
 #[test]
 fn the_last_copy_of_a_slice_is_not_repacked_away() {
     let spec = spec(2, 2, 2, false);
-    let layout = running(&spec, &["g0r0", "g1r1"], vec![spare(11, 7), spare(12, 7)]);
-    assert!(layout.fill().is_empty());
+    let occupancy = running(&spec, &["g0r0", "g1r1"], vec![spare(11, 7), spare(12, 7)]);
+    assert!(occupancy.fill().is_empty());
 }
 
 #[test]
@@ -170,11 +172,11 @@ fn placement_hints_count_only_while_starting_up() {
         Spare { placement_hint: PlacementHint::Spare, ..spare(0, 0) },
         Spare { placement_hint: PlacementHint::Slot(slot("g0r1")), ..spare(1, 0) },
     ];
-    let mut layout = empty(&spec, spares, true);
-    assert_eq!(told(&layout), ["h1 g0r1"]);
-    settle(&mut layout);
-    layout.starting_up = false;
-    assert_eq!(told(&layout), ["h0 g0r0"]);
+    let mut occupancy = empty(&spec, spares, true);
+    assert_eq!(told(&occupancy), ["h1 g0r1"]);
+    settle(&mut occupancy);
+    occupancy.starting_up = false;
+    assert_eq!(told(&occupancy), ["h0 g0r0"]);
 }
 
 #[test]
@@ -182,9 +184,9 @@ fn ten_times_the_reference_cluster_is_assigned_in_one_call() {
     let spec = spec(480, 64, 8, true);
     for (hosts_per_domain, starting_up) in [(9, true), (34_560, true), (9, false), (1, false)] {
         let spares = (0..34_560).map(|host| spare(host, host / hosts_per_domain)).collect();
-        let mut layout = empty(&spec, spares, starting_up);
-        assert_eq!((settle(&mut layout), whole_groups(&layout)), (1, 480));
-        assert!(hosts_per_domain == 1 || blocks_keep_to_one_domain(&layout));
+        let mut occupancy = empty(&spec, spares, starting_up);
+        assert_eq!((settle(&mut occupancy), whole_groups(&occupancy)), (1, 480));
+        assert!(hosts_per_domain == 1 || blocks_keep_to_one_domain(&occupancy));
     }
 }
 
@@ -198,12 +200,13 @@ struct Moment {
 }
 
 impl Moment {
-    fn layout(&self) -> Layout<'_> {
-        let mut layout = empty(&self.spec, self.spares.clone(), false);
-        layout.assigned_slots.clone_from(&self.assigned_slots);
-        let fit = |&group: &GroupId| self.spec.members(group).all(|s| layout.healthy(s).is_some());
-        layout.training = self.spec.group_ids().filter(fit).filter(|_| !self.paused).collect();
-        layout
+    fn occupancy(&self) -> Occupancy<'_> {
+        let mut occupancy = empty(&self.spec, self.spares.clone(), false);
+        occupancy.assigned_slots.clone_from(&self.assigned_slots);
+        let fit =
+            |&group: &GroupId| self.spec.members(group).all(|s| occupancy.healthy(s).is_some());
+        occupancy.training = self.spec.group_ids().filter(fit).filter(|_| !self.paused).collect();
+        occupancy
     }
 }
 
@@ -241,12 +244,12 @@ proptest! {
 
     #[test]
     fn moves_do_no_harm_and_come_to_rest(moment in moments(false), starting_up: bool) {
-        let before = Layout { starting_up, ..moment.layout() };
+        let before = Occupancy { starting_up, ..moment.occupancy() };
         let moves = before.fill();
         prop_assert_eq!(moves.iter().map(|to| to.host).collect::<BTreeSet<_>>().len(), moves.len());
         prop_assert_eq!(moves.iter().map(|to| to.slot).collect::<BTreeSet<_>>().len(), moves.len());
 
-        let mut after = Layout { starting_up, ..moment.layout() };
+        let mut after = Occupancy { starting_up, ..moment.occupancy() };
         after.spares.reverse();
         prop_assert_eq!(after.fill(), &moves[..], "the order of the spares must not matter");
         apply(&mut after, &moves);
@@ -266,22 +269,22 @@ proptest! {
 
     #[test]
     fn completes_as_many_groups_as_the_hosts_allow(moment in moments(true)) {
-        let mut layout = moment.layout();
+        let mut occupancy = moment.occupancy();
         let spec = &moment.spec;
-        let healthy = spec.slots().filter_map(|slot| layout.healthy(slot)).map(|assigned| assigned.domain);
+        let healthy = spec.slots().filter_map(|slot| occupancy.healthy(slot)).map(|assigned| assigned.domain);
         let mut live = BTreeMap::<_, usize>::new();
-        for domain in healthy.chain(layout.spares.iter().map(|spare| spare.domain)) {
+        for domain in healthy.chain(occupancy.spares.iter().map(|spare| spare.domain)) {
             *live.entry(domain).or_default() += 1;
         }
-        let size = if spec.borrow_spares { 1 } else { layout.block_size() };
+        let size = if spec.borrow_spares { 1 } else { occupancy.block_size() };
         let usable: usize = live.values().map(|hosts| hosts / size * size).sum();
         let most = (usable / spec.hosts_per_group as usize).min(spec.groups as usize);
         // Without one whole group, repacking may have to hold back for the sake of a lane.
-        let unhindered = spec.borrow_spares || whole_groups(&layout) > 0;
+        let unhindered = spec.borrow_spares || whole_groups(&occupancy) > 0;
 
-        prop_assert!(settle(&mut layout) <= 1 || !unhindered);
-        prop_assert!(whole_groups(&layout) == most || !unhindered);
-        prop_assert!(spec.borrow_spares || blocks_keep_to_one_domain(&layout));
+        prop_assert!(settle(&mut occupancy) <= 1 || !unhindered);
+        prop_assert!(whole_groups(&occupancy) == most || !unhindered);
+        prop_assert!(spec.borrow_spares || blocks_keep_to_one_domain(&occupancy));
     }
 
     #[test]
@@ -289,12 +292,12 @@ proptest! {
         arrivals in Just((0..24).collect::<Vec<u32>>()).prop_shuffle(),
     ) {
         let spec = spec(3, 6, 3, true);
-        let mut layout = empty(&spec, Vec::new(), true);
+        let mut occupancy = empty(&spec, Vec::new(), true);
         for host in arrivals {
-            layout.spares.push(spare(host, host / 4));
-            settle(&mut layout);
+            occupancy.spares.push(spare(host, host / 4));
+            settle(&mut occupancy);
         }
-        prop_assert_eq!(whole_groups(&layout), 3);
-        prop_assert!(blocks_keep_to_one_domain(&layout));
+        prop_assert_eq!(whole_groups(&occupancy), 3);
+        prop_assert!(blocks_keep_to_one_domain(&occupancy));
     }
 }

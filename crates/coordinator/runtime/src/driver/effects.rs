@@ -10,7 +10,7 @@ use spareline_protocol::{Command, Down, Notice};
 use tokio::task::yield_now;
 
 use super::Driver;
-use crate::{disk::Label, inbox::CoordinatorMessage, peers::Envelope};
+use crate::{disk::RunLabel, inbox::CoordinatorMessage, peers::Envelope};
 
 impl Driver {
     pub(super) async fn feed(&mut self, event: Event) {
@@ -103,7 +103,7 @@ impl Driver {
             instance.coordinator.run_state().filter(|_| self.peers.run.get().is_none());
         if let Some(run_state) = unlabelled {
             let (run, spec) = (run_state.run(), run_state.spec().clone());
-            instance.disk.label(&Label { run, spec, coordinators: self.peers.names.clone() })?;
+            instance.disk.label(&RunLabel { run, spec, coordinators: self.peers.names.clone() })?;
             let _ = self.peers.run.set(run);
         }
         Ok(())

@@ -24,7 +24,7 @@ use tokio::{
 
 use self::{admin_handler::AdminHandler, startup::Startup};
 use crate::{
-    disk::{Contents, Disk, OpenError},
+    disk::{Disk, OpenError, SavedLog},
     inbox::{CoordinatorMessage, Input},
     links::OpenLinks,
     peers::Peers,
@@ -261,7 +261,7 @@ impl Driver {
     }
 
     fn start_instance(&mut self) -> Result<(), Refusal> {
-        let (disk, Contents { image, label }) = match Disk::open(&self.dir, &self.hooks) {
+        let (disk, SavedLog { image, label }) = match Disk::open(&self.dir, &self.hooks) {
             Ok(opened) => opened,
             Err(OpenError::OtherFormat(refusal)) => return Err(refusal),
             Err(OpenError::Disk(error)) => {

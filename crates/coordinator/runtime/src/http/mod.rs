@@ -51,7 +51,7 @@ const FILES: [(&str, &str, &str); 7] = [
     ("/map.js", SCRIPT, include_str!("../../page/map.js")),
 ];
 
-type Answer<T> = Result<T, (StatusCode, String)>;
+type HttpResult<T> = Result<T, (StatusCode, String)>;
 
 /// A bound port that is not served yet.
 pub struct Page {
@@ -126,43 +126,43 @@ fn files<S: Clone + Send + Sync + 'static>() -> Router<S> {
 }
 
 /// Only the leader hears the hosts, so a follower shows the leader's status if it can get it.
-async fn status(State(backend): State<Arc<Backend>>) -> Answer<Json<Arc<Status>>> {
+async fn status(State(backend): State<Arc<Backend>>) -> HttpResult<Json<Arc<Status>>> {
     let own = backend.status(Detail::Hosts).await?;
     let leaders = if own.current { None } else { backend.leaders_status().await };
     Ok(Json(leaders.map_or(own, Arc::new)))
 }
 
-async fn timeline(State(backend): State<Arc<Backend>>) -> Answer<Json<TimelineSnapshot>> {
+async fn timeline(State(backend): State<Arc<Backend>>) -> HttpResult<Json<TimelineSnapshot>> {
     backend.snapshot().await.map(Json)
 }
 
-async fn metrics(State(backend): State<Arc<Backend>>) -> Answer<impl IntoResponse> {
+async fn metrics(State(backend): State<Arc<Backend>>) -> HttpResult<impl IntoResponse> {
     let text =
         metrics::render(&*backend.status(Detail::Summary).await?, &backend.snapshot().await?);
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text))
 }
 
 /// Whether the process works. A paused run is no reason to restart it.
-async fn healthz(State(backend): State<Arc<Backend>>) -> Answer<&'static str> {
+async fn healthz(State(backend): State<Arc<Backend>>) -> HttpResult<&'static str> {
     backend.snapshot().await.map(|_| "ok\n")
 }
 
 /// Whether this coordinator counts towards a majority, so that another may be restarted.
-async fn readyz(State(backend): State<Arc<Backend>>) -> Answer<&'static str> {
+async fn readyz(State(backend): State<Arc<Backend>>) -> HttpResult<&'static str> {
     let status = backend.status(Detail::Summary).await?;
     let unready = || (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", status.summary));
     status.is_from_a_voter().then_some("ok\n").ok_or_else(unready)
 }
 
 impl Backend {
-    async fn status(&self, detail: Detail) -> Answer<Arc<Status>> {
+    async fn status(&self, detail: Detail) -> HttpResult<Arc<Status>> {
         match timeout(DRIVER_TIMEOUT, admin::ask(&self.inbox, AdminRequest::Status(detail))).await {
             Ok(Some(Reply::Status(status))) => Ok(status),
             _ => Err(stuck()),
         }
     }
 
-    async fn snapshot(&self) -> Answer<TimelineSnapshot> {
+    async fn snapshot(&self) -> HttpResult<TimelineSnapshot> {
         let (asker, snapshot) = oneshot::channel();
         let asking = async {
             self.inbox.send(Input::TimelineSnapshot(asker)).await.ok()?;

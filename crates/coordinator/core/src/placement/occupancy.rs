@@ -3,7 +3,7 @@
 use spareline_protocol::{DomainId, GroupSet, HostId, PlacementHint, Rank, RunSpec, Slot};
 
 /// The slots and the spares of a run, from which placement decides its moves.
-pub struct Layout<'a> {
+pub struct Occupancy<'a> {
     /// The run's shape and its rule for borrowing spares.
     pub spec: &'a RunSpec,
     /// The occupant of each slot, by [`RunSpec::slot_index`].
