@@ -66,7 +66,8 @@ timeouts! {
     /// A host that is slow in every step is left alone while it is behind by less than this.
     straggler_min, "straggler_min_s" = 20;
 
-    /// A host that no step waits for is replaced after this long, plus three steps, without progress.
+    /// A host that no step waits for is replaced after this long, plus three steps, without
+    /// progress.
     stall, "stall_s" = 6_000;
     /// The longest that a host may take to build its model and to run its warm-up pass.
     init_max, "init_max_s" = 900_000;
@@ -82,7 +83,8 @@ timeouts! {
     outage, "outage_s" = 15_000;
     /// How long a host whose connection has closed is waited for if it holds the last copy.
     reconnect, "reconnect_s" = 700;
-    /// When a host returns from an outage, the others get this long to follow before any is replaced.
+    /// When a host returns from an outage, the others get this long to follow before any is
+    /// replaced.
     outage_return, "outage_return_s" = 3_000;
     /// Hosts that keep returning cannot put off replacements for longer than this.
     outage_return_max, "outage_return_max_s" = 8_000;

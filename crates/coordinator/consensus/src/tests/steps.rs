@@ -1,7 +1,7 @@
 //! One real replica, whose peers the test plays message by message.
 //!
-//! The model shows which steps of the gate are needed. These tests show that the replica takes them.
-//! Random faults seldom do, since one safeguard usually covers for another.
+//! The model shows which steps of the gate are needed. These tests show that the replica takes
+//! them. Random faults seldom show that, because one safeguard usually covers for another.
 
 use std::{collections::BTreeSet, time::Duration};
 

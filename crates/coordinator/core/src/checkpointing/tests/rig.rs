@@ -1,4 +1,4 @@
-//! A cluster of model shard stores around a checkpoint manager, which checks the promises at every tick.
+//! A checkpoint manager with model shard stores. The promises are checked at every tick.
 
 use std::{collections::BTreeMap, time::Duration};
 

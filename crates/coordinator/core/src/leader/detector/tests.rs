@@ -58,7 +58,8 @@ fn unanswered(cluster: &mut Cluster, slot: &str, peers: &[&str], millis: u64) {
     cluster.session(slot).report.unanswered = silences.collect();
 }
 
-/// Records steps in which g1r1 takes this long, of which some is excused, and its group waits for it.
+/// Records steps in which g1r1 takes this long, of which some is excused, and its group waits for
+/// it.
 fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
     let Cluster { run_state, leader } = cluster;
     let mut votes = Votes::new(run_state);
