@@ -1,6 +1,6 @@
 //! Checks that checkpoints are right and have two copies, and that a restore uses the newest one.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use spareline_coordinator_core::run_state::{Checkpoint, PlacedShard, RunState, Tier};
 use spareline_protocol::{HostId, LogId, Rank, Shard, Step};
@@ -31,7 +31,7 @@ impl World {
         if self.checker.replay.state(step) != Some(&state) {
             self.breach(Rule::Checkpoint, format!("checkpoint {step} is not the replay's state"));
         }
-        self.checker.checkpoints.insert(step, shards);
+        Rc::make_mut(&mut self.checker.checkpoints).insert(step, shards);
         self.checker.lost_checkpoints.remove(&step);
     }
 

@@ -6,6 +6,9 @@
 //! - A leader that has been shown a lost entry, by a host or by the store, commits nothing more.
 //! - No coordinator erases a committed entry from its disk.
 //! - The run does not begin a second time.
+//!
+//! After such a loss the checker rolls its record back to the last entry that survives, and every
+//! other rule holds for the new branch as it did for the old one.
 
 use spareline_consensus::Write;
 use spareline_coordinator_core::run_state::Change;
@@ -84,26 +87,25 @@ impl World {
     }
 
     /// A coordinator has applied the entry `log_id`, which is therefore committed.
-    pub(super) fn check_entry(&mut self, log_id: LogId, change: &Change) {
+    pub(super) fn check_entry(&mut self, by: Node, log_id: LogId, change: &Change) {
         if matches!(change, Change::Began)
             && *self.checker.log.began.get_or_insert(log_id) != log_id
             && !self.checker.log.is_loss_accepted
         {
             self.breach(Rule::Veto, "the run begins a second time".into());
         }
-        let log = &mut self.checker.log;
+        let log = &self.checker.log;
         if log.tips.iter().any(|&tip| log.branches.holds(tip, log_id)) {
             return;
         }
-        let left = log.tips.iter().map(|&tip| (log.branches.common(tip, log_id), tip)).max();
+        if let Some(&current) = log.tips.last().filter(|&&tip| !log.branches.holds(log_id, tip)) {
+            self.check_loss(log.branches.common(current, log_id), current, log_id);
+        }
+        self.checker.latest = (log_id, self.process(by).life);
+        let log = &mut self.checker.log;
         log.tips.retain(|&tip| !log.branches.holds(log_id, tip));
         log.tips.push(log_id);
         log.steps_committed += u64::from(matches!(change, Change::Committed { .. }));
-        if let Some((fork, tip)) = left.filter(|&(fork, tip)| fork != tip) {
-            log.forks.push(log_id);
-            self.check_loss(fork, tip);
-        }
-        let log = &self.checker.log;
         let proposal = log.proposals.get(&log_id).filter(|_| !log.is_loss_accepted);
         let Some(&(life, proposed_at)) = proposal else { return };
         let ignored = log
@@ -118,10 +120,10 @@ impl World {
         }
     }
 
-    /// The log has gone on from `fork`, without the committed entries from there to `tip`.
-    fn check_loss(&mut self, fork: LogId, tip: LogId) {
+    /// The log has gone on to `next`, without the committed entries from `fork` to `tip`.
+    fn check_loss(&mut self, fork: LogId, tip: LogId, next: LogId) {
         let lost = format!("committed entries {} to {} are lost", fork.index + 1, tip.index);
-        let steps = self.checker.replay.rewind_to(fork);
+        let steps = self.checker.switch_to_branch_of(next);
         self.trace_story(|_| format!("{lost}, with {steps} steps"));
         if self.checker.log.exposed_up_to.is_some_and(|index| fork.index <= index) {
             self.checker.counts.losses_over_budget += 1;

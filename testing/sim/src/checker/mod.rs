@@ -18,9 +18,7 @@ use crate::{
 
 impl World {
     pub(crate) fn breach(&mut self, rule: Rule, what: String) {
-        if rule.outlasts_a_fork() || !self.checker.log.has_forked() {
-            self.checker.breach.get_or_insert(Breach { rule, at: self.now, what });
-        }
+        self.checker.breach.get_or_insert(Breach { rule, at: self.now, what });
     }
 
     pub(crate) fn verdict(&self) -> Result<(), Breach> {
@@ -57,21 +55,16 @@ impl World {
     /// Every coordinator reports every change, and repeats some after a restart. Most checks look
     /// only at the first report.
     pub(crate) fn check_change(&mut self, by: Node, log_id: LogId, change: &Change) {
-        self.check_entry(log_id, change);
+        self.check_entry(by, log_id, change);
         if let Change::Committed { step, groups, .. } = change
-            && self.checker.log.is_replayed(log_id)
+            && self.checker.log.is_current(log_id)
         {
             self.check_commit(log_id, *step, groups);
         }
-        let (life, (latest, first)) = (self.process(by).life, self.checker.latest);
-        if log_id < latest || log_id == latest && life != first {
+        if self.checker.latest != (log_id, self.process(by).life) {
             return;
         }
-        self.checker.latest = (log_id, life);
         self.trace_change(by, change);
-        if self.checker.log.has_forked() {
-            return;
-        }
         self.checker.moments += 1;
         match *change {
             Change::Committed { step, .. } | Change::Replayed { step } => {
@@ -98,5 +91,6 @@ impl World {
             }
             _ => {}
         }
+        self.checker.add_bookmark(log_id);
     }
 }

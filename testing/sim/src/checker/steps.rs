@@ -39,7 +39,6 @@ impl World {
         let is_replay = self.checker.replay.entry(step).is_some_and(|(first, _)| *first != log_id);
         self.checker.counts.replayed_steps += u64::from(is_replay);
         (self.checker.position, self.checker.settled_by) = (step, log_id);
-        self.checker.votes.retain(|&(_, voted, _), _| voted >= step);
         // The run state may have applied later entries by now, and have dropped this step's record.
         let records = self
             .run_state_of(by)
@@ -63,7 +62,7 @@ impl World {
     pub(crate) fn check_task(&mut self, node: Node, task: &Task) {
         if let Task::Apply { step, .. } = *task
             && step > self.checker.committed()
-            && !self.checker.log.has_forked()
+            && self.checker.lost_replays.values().all(|replay| step > replay.last())
         {
             self.breach(
                 Rule::Log,
@@ -74,13 +73,11 @@ impl World {
 
     pub(crate) fn check_record(&mut self, node: Node, heard: LogId, record: &Record) {
         self.trace_record(node, record);
-        if !self.checker.log.is_replayed(heard) {
-            return;
-        }
         let (step, slot, digest) = match *record {
             Record::Applied { step, slot, digest, contributed } => {
                 let is_listed = |(_, groups): &(_, GroupSet)| groups.contains(slot.group);
-                if contributed && !self.checker.replay.entry(step).is_some_and(is_listed) {
+                if contributed && !self.checker.replay_of(heard).entry(step).is_some_and(is_listed)
+                {
                     self.breach(Rule::Fence, format!("{slot} claims a part in step {step}"));
                 }
                 (step, slot, digest)
@@ -93,7 +90,7 @@ impl World {
             }
             Record::Discarded { .. } | Record::Rejected { .. } => return,
         };
-        if self.checker.replay.digest(step, slot.rank) != Some(digest) {
+        if self.checker.replay_of(heard).digest(step, slot.rank) != Some(digest) {
             let name = self.name(node);
             self.breach(Rule::Log, format!("{name}'s state at step {step} is not the replay's"));
         }

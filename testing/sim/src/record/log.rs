@@ -11,9 +11,8 @@ pub struct LogRecord {
     pub branches: Branches,
     pub began: Option<LogId>,
     /// The last committed entry of each branch. There is one, unless entries have been lost.
+    /// The branch that the run is on comes last.
     pub tips: Vec<LogId>,
-    /// The first committed entry of each branch but the original one.
-    pub forks: Vec<LogId>,
     /// On all branches together.
     pub steps_committed: u64,
     /// An operator has run `accept-loss`, which overrides any proof.
@@ -32,19 +31,14 @@ impl LogRecord {
         self.exposed_up_to.is_some()
     }
 
-    /// Whether the log has gone on without some committed entry.
-    pub fn has_forked(&self) -> bool {
-        !self.forks.is_empty()
+    /// Whether the branch that the run is on holds this committed entry.
+    pub fn is_current(&self, log_id: LogId) -> bool {
+        self.tips.last().is_some_and(|&tip| self.branches.holds(tip, log_id))
     }
 
-    /// Whether the judge's replay covers the log that ends at `log_id`. The replay follows the run
-    /// onto its first new branch, but not onto a second.
-    pub fn is_replayed(&self, log_id: LogId) -> bool {
-        match self.forks[..] {
-            [] => true,
-            [first] => self.branches.holds(log_id, first),
-            _ => false,
-        }
+    /// The tip of the branch that has the most in common with the log that ends at `log_id`.
+    pub fn nearest_tip(&self, log_id: LogId) -> Option<LogId> {
+        self.tips.iter().copied().max_by_key(|&tip| self.branches.common(tip, log_id))
     }
 
     pub fn has_begun(&self) -> bool {

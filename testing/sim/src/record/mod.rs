@@ -5,7 +5,10 @@ pub mod log;
 pub mod replay;
 pub mod verdict;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use spareline_protocol::{Digest, Generation, LogId, RestoreId, Shard, Slot, Step};
 
@@ -36,7 +39,12 @@ pub struct Checker {
     pub breach: Option<Breach>,
     pub log: LogRecord,
     pub store: StoreRecord,
+    /// The replay of the branch that the run is on.
     pub replay: Replay,
+    /// The replays of the branches that the run has left, by their last entry.
+    pub lost_replays: BTreeMap<LogId, Replay>,
+    /// What the record said after each committed entry, on all branches.
+    pub bookmarks: BTreeMap<LogId, Bookmark>,
     /// The latest entry that any coordinator has applied, and the process that applied it first.
     pub latest: (LogId, Option<u64>),
     /// The step that the hosts' state is at.
@@ -44,7 +52,7 @@ pub struct Checker {
     pub restore: RestoreId,
     pub settled_by: LogId,
     pub votes: BTreeMap<(Generation, Step, Slot), Digest>,
-    pub checkpoints: BTreeMap<Step, Vec<Shard>>,
+    pub checkpoints: Rc<BTreeMap<Step, Vec<Shard>>>,
     /// Checkpoints that a crash has at some time left without any copy of a shard.
     pub lost_checkpoints: BTreeSet<Step>,
     /// A shard whose copies are all in one rank or domain, and since when.
@@ -78,6 +86,45 @@ impl Checker {
     pub fn committed(&self) -> Step {
         self.replay.last()
     }
+
+    /// The replay by which to check a host that has heard the log up to this entry.
+    pub fn replay_of(&self, heard: LogId) -> &Replay {
+        let lost = self.log.nearest_tip(heard).and_then(|tip| self.lost_replays.get(&tip));
+        lost.unwrap_or(&self.replay)
+    }
+
+    pub fn add_bookmark(&mut self, log_id: LogId) {
+        let Self { position, restore, .. } = *self;
+        let checkpoints = self.checkpoints.clone();
+        self.bookmarks.insert(log_id, Bookmark { position, restore, checkpoints });
+    }
+
+    /// Makes the record that of the branch which `next` continues, as it was where `next` leaves
+    /// it. Returns how many steps that takes back.
+    pub fn switch_to_branch_of(&mut self, next: LogId) -> usize {
+        let tip = self.log.nearest_tip(next).unwrap_or_default();
+        let (fork, replay) = (self.log.branches.common(tip, next), self.replay_of(tip).clone());
+        let left = std::mem::replace(&mut self.replay, replay);
+        self.lost_replays.extend(self.log.tips.last().map(|&current| (current, left)));
+        let mut bookmarks = self.bookmarks.range(..=fork).rev();
+        let found = bookmarks.find(|&(&log_id, _)| self.log.branches.holds(fork, log_id));
+        Bookmark {
+            position: self.position,
+            restore: self.restore,
+            checkpoints: self.checkpoints,
+        } = found.map(|(_, bookmark)| bookmark.clone()).unwrap_or_default();
+        // The branch that was left may have swept the checkpoint that this one knows as durable.
+        self.store.durable = None;
+        self.replay.rewind_to(fork)
+    }
+}
+
+/// The part of the record that follows from the log, and must go back when the log does.
+#[derive(Clone, Default)]
+pub struct Bookmark {
+    position: Step,
+    restore: RestoreId,
+    checkpoints: Rc<BTreeMap<Step, Vec<Shard>>>,
 }
 
 #[derive(Default)]

@@ -5,7 +5,7 @@ use spareline_protocol::{Digest, GroupSet, LogId, Part, Rank, Step};
 use crate::{model::Slice, shape::Shape};
 
 /// The state after every step, worked out from the step log alone.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Replay {
     /// The log entry and the groups of each step, beginning with step 1.
     log: Vec<(LogId, GroupSet)>,

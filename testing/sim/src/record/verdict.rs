@@ -40,15 +40,6 @@ pub enum Rule {
     Panic,
 }
 
-impl Rule {
-    /// Whether the rule is still checked once a run that was over budget has lost entries. The
-    /// other rules compare with a single history, which the run then no longer has.
-    pub fn outlasts_a_fork(self) -> bool {
-        use Rule::*;
-        matches!(self, Commit | Veto | Erased | Log | Progress | Bounds | Trainer)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Breach {
     pub rule: Rule,
