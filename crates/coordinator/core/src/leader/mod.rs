@@ -54,7 +54,7 @@ const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
 /// A wake that is later than this means that the leader's own process was stalled.
 const STALLED_FOR_MIN: Duration = Duration::from_millis(50);
 
-/// Pairs a [`Command`] with its answer.
+/// Pairs an operator's command with its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CommandId(pub u64);
 
