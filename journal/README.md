@@ -35,6 +35,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [A replayed step is an ordinary round](replay-is-a-round.md) | No second protocol. |
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
+| [Under other people's trainers](under-other-trainers.md) | Where a hook runs, and what a spare has missed. |
 | [Plain PyTorch's result, or a refusal](plain-pytorch-or-refused.md) | Scripts that trained wrongly and exited with 0. |
 | [Stopping early](stopping-early.md) | A finish in place of a commit, and why `break` is refused. |
 | [Seeking in a stream](streams.md) | Loader states as a checked cache that travels in the gradient. |

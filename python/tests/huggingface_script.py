@@ -103,6 +103,8 @@ def main(out: Path, pretrained: str | None = None) -> None:
     else:
         with trainer_faults.saving_replica(out, trainer.model):
             trainer.train()
+        trainer_faults.save_replica(out, trainer.model)
+        trainer_faults.die_once(out)
     trainer.save_model()
     trainer.save_state()
 

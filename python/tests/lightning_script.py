@@ -102,6 +102,11 @@ class Finish(pl.Callback):
         if batch_idx % ACCUMULATION == ACCUMULATION - 1:
             trainer.should_stop = trainer.strategy.broadcast(trainer_faults.should_finish(self.out))
 
+    def on_train_end(self, trainer, module):
+        if trainer.world_size == 1:
+            trainer_faults.save_replica(self.out, module)
+            trainer_faults.die_once(self.out)
+
 
 def main(out: Path, sharded: str = "") -> None:
     if sharded:
@@ -113,7 +118,7 @@ def main(out: Path, sharded: str = "") -> None:
         fit(trainer, model, shuffle=True)
     else:
         model = Classifier()
-        callbacks = [EMAWeightAveraging(decay=0.9), Finish(out)]
+        callbacks = [Finish(out), EMAWeightAveraging(decay=0.9)]
         trainer = build(SparelineStrategy(), out / "ours", callbacks)
         with trainer_faults.saving_replica(out, model):
             fit(trainer, model, shuffle=True)

@@ -74,7 +74,7 @@ def test_a_kill_and_a_blackout(cluster: Cluster):
     options, command = "--groups 3 --spares 1 --checkpoint-every 20", [script.__file__, cluster.out]
     trainer_faults.kill_and_black_out(cluster, options, command, groups=3)
     weights = check_against(follow(cluster, groups=3), cluster)
-    trainer_faults.assert_replicas_equal(cluster, weights, count=2)
+    trainer_faults.assert_replicas_equal(cluster, weights, count=3)
 
 
 def test_fsdp2_through_a_kill(cluster: Cluster):

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from signal import SIGKILL
+from signal import SIGKILL, raise_signal
 
 import torch
 from torch import Tensor
@@ -17,7 +17,7 @@ from stub_host import StubRun
 
 
 def kill_and_black_out(cluster: Cluster, options: str, script: list, *, groups: int) -> None:
-    """Kills the main process, and later all of them. Ends the run at full strength."""
+    """Kills the main process, then all of them, and then the one that is about to save."""
     cluster.launch(options, *script)
     cluster.train(groups=groups, steps=12)
     cluster.send(SIGKILL, cluster.holder(0))
@@ -28,6 +28,7 @@ def kill_and_black_out(cluster: Cluster, options: str, script: list, *, groups: 
     cluster.train(groups=groups, steps=12)
     finish(cluster, groups=groups)
     assert cluster.events("restore")
+    assert (cluster.out / "died").exists()
 
 
 def finish(cluster: Cluster, *, groups: int) -> None:
@@ -43,6 +44,17 @@ def should_finish(out: Path) -> bool:
     return (out / "finish").exists()
 
 
+def die_once(out: Path) -> None:
+    """For the script: the first process that is about to save the final model is killed."""
+    if not (out / "died").exists():
+        (out / "died").touch()
+        raise_signal(SIGKILL)
+
+
+def save_replica(out: Path, model: torch.nn.Module) -> None:
+    torch.save(dict(model.named_parameters()), out / f"{host_name()}.replica")
+
+
 @contextmanager
 def saving_replica(out: Path, model: torch.nn.Module) -> Iterator[None]:
     """For the script: saves the weights of each process that is not in the main group."""
@@ -50,7 +62,7 @@ def saving_replica(out: Path, model: torch.nn.Module) -> Iterator[None]:
         yield
     except spareline.RunExit as end:
         if end.reason is spareline.ExitReason.NOT_MAIN_GROUP:
-            torch.save(dict(model.named_parameters()), out / f"{host_name()}.replica")
+            save_replica(out, model)
         raise
 
 

@@ -62,13 +62,32 @@ class Records:
         """Call it after each commit. Returns whether the step has yet to be logged."""
         is_elected = self._run.is_main_group and not self._was_main_group
         if is_elected or step != self._latest + 1:
-            self._read(warn=is_elected and step > 1)
+            self.read(warn=is_elected and step > 1)
         self._latest, self._was_main_group = step, self._run.is_main_group
         return step > self._recorded
 
     def is_superseded(self) -> bool:
         """Whether another process has gone further, as it may have while this one was paused."""
         return bool(_from_rank_0(lambda: self._step_in_file() > self._latest))
+
+    def read(self, *, warn: bool = True) -> None:
+        content = _from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else None)
+        if content is None:
+            if warn:
+                _log.warning(
+                    "%s is missing, so the best checkpoint and early stopping may start afresh: "
+                    "put that folder on a file system that all machines share",
+                    self._path,
+                )
+            return
+        header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])["__metadata__"]
+        tensors = safetensors.torch.load(content)
+
+        def restore(name: str, on_cpu: bool) -> Tensor:
+            return tensors[name].to("cpu" if on_cpu else self._device)
+
+        self._recorded = int(header["step"])
+        self._load(tree.decode(json.loads(header["values"]), restore))
 
     def write(self) -> None:
         if not self._run.is_main or self._step_in_file() > self._latest:
@@ -94,25 +113,6 @@ class Records:
             return 0
         with safetensors.safe_open(self._path, "pt") as file:
             return int(file.metadata()["step"])
-
-    def _read(self, *, warn: bool) -> None:
-        content = _from_rank_0(lambda: self._path.read_bytes() if self._path.exists() else None)
-        if content is None:
-            if warn:
-                _log.warning(
-                    "%s is missing, so the best checkpoint and early stopping may start afresh: "
-                    "put that folder on a file system that all machines share",
-                    self._path,
-                )
-            return
-        header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])["__metadata__"]
-        tensors = safetensors.torch.load(content)
-
-        def restore(name: str, on_cpu: bool) -> Tensor:
-            return tensors[name].to("cpu" if on_cpu else self._device)
-
-        self._recorded = int(header["step"])
-        self._load(tree.decode(json.loads(header["values"]), restore))
 
 
 def _from_rank_0(read: Callable[[], Any]) -> Any:

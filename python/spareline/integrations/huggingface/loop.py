@@ -15,8 +15,9 @@ from torch import Tensor, nn
 from transformers import TrainerCallback
 from transformers.trainer_callback import ExportableState
 
-from spareline.errors import ExitReason, RunExit, refusal
+from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
+from spareline.integrations.finish import Finish
 from spareline.integrations.hooks import (
     EpochStarts,
     HookChecks,
@@ -94,17 +95,18 @@ class Loop:
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=0)
         folder, device = self._args.output_dir, self._args.device
         self.records = Records(self.run, folder, device, self._save_records, self._load_records)
+        self._finish = Finish(self.run, folder)
 
     def train(self) -> None:
         self.is_running = True
         self.run.train(self._step, self._data.source(), steps=self._state.max_steps)
         self.is_running = False
-        if not self.run.is_main_group:
-            raise RunExit(ExitReason.NOT_MAIN_GROUP)
+        if has_taken_over := self._finish.wait_for_turn(self._totals["step"]):
+            self.records.read()
         self._seek(self._totals["step"])
         if self._totals["step"] % self._steps_per_epoch:
             self._call_at_commit("on_epoch_end")
-        self._elect()
+        self._elect(self.run.is_main or has_taken_over)
         self._sync_loss()
 
     @contextmanager
@@ -134,9 +136,12 @@ class Loop:
         commit = run.step(loss, divide_by=items, stats=stats)
         if commit is None:
             return
+        if commit.step == self._state.max_steps:
+            self._finish.claim()
         if self.records.catch_up(commit.step):
             self._observe(commit)
         if self._is_stopping and run.is_main_group:
+            self._finish.claim()
             run.stop()
 
     def _compute_gradient(self, batches: list[Any]) -> tuple[Tensor, Tensor | None, dict[str, Any]]:
@@ -194,7 +199,7 @@ class Loop:
     def _observe(self, commit: Commit) -> None:
         trainer = self._trainer
         self._seek(commit.step)
-        is_first_record = self._elect()
+        is_first_record = self._elect(self.run.is_main)
         self._checks.accept_changes()
         self._call("on_step_end")
         self._steps_observed += 1
@@ -236,10 +241,10 @@ class Loop:
             self._checks.check("on_log, on_evaluate or on_save", thorough=is_slow)
         return True
 
-    def _elect(self) -> bool:
+    def _elect(self, is_main: bool) -> bool:
         """Returns whether this process has just become the main one for the first time."""
-        self._set_main(self.run.is_main)
-        if not self.run.is_main or self._was_elected:
+        self._set_main(is_main)
+        if not is_main or self._was_elected:
             return False
         self._was_elected = True
         # Callbacks open their logs in `on_train_begin`, if they are on the main process. At the

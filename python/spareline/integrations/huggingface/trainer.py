@@ -19,7 +19,7 @@ class Trainer(transformers.Trainer):
     """Trains as one host of a Spareline run.
 
     To combine it with another subclass, list it first: `class Ours(Trainer, Seq2SeqTrainer)`.
-    `train` returns only in the main group. In every other process it raises `spareline.RunExit`.
+    `train` returns in only one group. In every other process it raises `spareline.RunExit`.
     """
 
     _loop: Loop | None = None

@@ -17,8 +17,9 @@ from lightning.pytorch.loggers.utilities import _log_hyperparams
 from torch import Tensor
 from torchmetrics import Metric
 
-from spareline.errors import ExitReason, RunExit, refusal
+from spareline.errors import refusal
 from spareline.integrations.batches import TrainingData
+from spareline.integrations.finish import Finish
 from spareline.integrations.hooks import (
     EpochStarts,
     HookChecks,
@@ -123,6 +124,7 @@ class Loop:
         self._epochs = EpochStarts(self._checks, self._begin_epoch, latest=-1)
         folder = trainer.default_root_dir
         self.records = Records(self.run, folder, device, self._save_records, self._load_records)
+        self._finish = Finish(self.run, folder)
 
     def train(self) -> None:
         loop = self._fit.epoch_loop
@@ -136,14 +138,14 @@ class Loop:
                 self.run.train(self._step, self._data.source(), steps=self._last_step)
             finally:
                 self.is_running = False
-            if not self.run.is_main_group:
-                raise RunExit(ExitReason.NOT_MAIN_GROUP)
             step = self._progress["step"]
+            if has_taken_over := self._finish.wait_for_turn(step):
+                self.records.read()
             if not self._position.ends_epoch(step):
                 self._position.after_update(step)
                 self._call_at_commit("on_train_epoch_end")
         self._position.after_training(step)
-        self._elect()
+        self._elect(self.run.is_main or has_taken_over)
 
     def on_batch_start(self) -> None:
         self._checks.check("on_train_batch_start or on_train_batch_end")
@@ -157,10 +159,12 @@ class Loop:
         if len(self._losses) != self._data.accumulation:
             raise _skipped_batch()
         commit = self.run.step(torch.stack(self._losses).sum(), stats=self._logs.end_pass())
+        if commit is not None and commit.step == self._last_step:
+            self._finish.claim()
         if commit is None or not self.records.catch_up(commit.step):
             raise _NothingToObserve
         self._position.before_update(commit.step)
-        self._elect()
+        self._elect(self.run.is_main)
         self._checks.accept_changes()
         self._after_commit.enter_context(self._logs.releasing(commit.stats))
 
@@ -205,6 +209,7 @@ class Loop:
         if not run.is_main_group:
             trainer.should_stop = False
         elif self._is_stopping():
+            self._finish.claim()
             run.stop()
 
     def _observe(self, step: int, fetcher: _MicroBatches) -> None:
@@ -288,10 +293,10 @@ class Loop:
         self._was_main = False
         self._set_main(False)
 
-    def _elect(self) -> None:
-        trainer, is_new = self._trainer, self.run.is_main and not self._was_main
-        self._was_main = self.run.is_main
-        self._set_main(self.run.is_main)
+    def _elect(self, is_main: bool) -> None:
+        trainer, is_new = self._trainer, is_main and not self._was_main
+        self._was_main = is_main
+        self._set_main(is_main)
         if not is_new:
             return
         with self.run.evaluating():

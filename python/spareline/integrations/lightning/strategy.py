@@ -158,7 +158,7 @@ class _Strategy(Strategy):
 class SparelineStrategy(_Strategy, SingleDeviceStrategy):
     """Takes the place of DDP. Each process is one replica group, and has the whole model.
 
-    `fit` returns only in the main process. In every other it raises `spareline.RunExit`.
+    `fit` returns in only one process. In every other it raises `spareline.RunExit`.
     """
 
     strategy_name = "spareline"
