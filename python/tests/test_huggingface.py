@@ -55,7 +55,7 @@ def follow(cluster: Cluster, groups: int, ranks: int = 1) -> transformers.Traine
 
 def check_against(plain: transformers.Trainer, cluster: Cluster) -> dict:
     weights = load_file(cluster.out / "model/model.safetensors")
-    torch.testing.assert_close(weights, dict(plain.model.state_dict()), atol=2e-4, rtol=0)
+    torch.testing.assert_close(weights, dict(plain.model.state_dict()), atol=1e-5, rtol=0)
     expected = curves(plain.state.log_history)
     history = json.loads((cluster.out / "model/trainer_state.json").read_text())["log_history"]
     logged = lines(cluster.out / "logs.jsonl")
@@ -66,7 +66,7 @@ def check_against(plain: transformers.Trainer, cluster: Cluster) -> dict:
         assert len(lost) <= 2
         wider = {(step + 2, "loss") for step in lost}
         same = [key for key in found if key not in wider]
-        assert {k: found[k] for k in same} == pytest.approx({k: expected[k] for k in same}, 2e-3)
+        assert {k: found[k] for k in same} == pytest.approx({k: expected[k] for k in same}, 1e-4)
     return weights
 
 

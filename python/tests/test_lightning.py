@@ -109,7 +109,7 @@ class Hooked(script.Classifier):
     def on_train_epoch_start(self):
         self.scale *= 0.9
         if self.current_epoch == 1:
-            self.layers[0].requires_grad_(False)
+            self.layers[0].requires_grad_(False).eval()
 
     def on_before_optimizer_step(self, optimizer):
         self.log("norm", self.layers[2].weight.grad.norm())
@@ -196,6 +196,11 @@ class Teacher(script.Classifier):
         self.layers[0].weight.data *= 0.99
 
 
+class FreezeOnce(script.Classifier):
+    def on_train_epoch_end(self):
+        self.layers[1].eval()
+
+
 class Manual(script.Classifier):
     automatic_optimization = False
 
@@ -210,6 +215,7 @@ class Shadow(pl.Callback):
     [
         (Anneal, [], {}, "a validation hook changed `weight`"),
         (Teacher, [], {}, "changed"),
+        (FreezeOnce, [], {}, "left `layers.1` in eval mode"),
         (Manual, [], {"accumulate_grad_batches": 1, "gradient_clip_val": None}, "automatic_opt"),
         (script.Classifier, [Shadow()], {}, "Shadow.average seems to keep a copy"),
         (script.Classifier, [callbacks.StochasticWeightAveraging(0.1)], {}, "StochasticWeight"),

@@ -5,6 +5,7 @@ from typing import Any
 import torch.distributed as dist
 import transformers
 from torch.optim.lr_scheduler import ReduceLROnPlateau
+from torch.utils.data import IterableDataset
 from transformers.optimization import GreedyLR
 from transformers.trainer_utils import has_length
 
@@ -75,7 +76,7 @@ def check_arguments(args: Any) -> None:
         )
 
 
-def check_prepared(trainer: Any, optimizer: Any, data: object) -> None:
+def check_prepared(trainer: Any, optimizer: Any, data: Any) -> None:
     """Refuses what an accelerate config file or the script's own objects have brought in."""
     if trainer.accelerator.scaler is not None or trainer.is_deepspeed_enabled:
         raise refusal("accelerate is configured for fp16 or DeepSpeed", "use bf16, and FSDP2")
@@ -86,6 +87,12 @@ def check_prepared(trainer: Any, optimizer: Any, data: object) -> None:
                 "at another step",
                 'use "steps"',
             )
+    if hasattr(data.dataset, "set_epoch") and not isinstance(data.dataset, IterableDataset):
+        raise refusal(
+            f"{type(data.dataset).__name__}.set_epoch would not be called, because a sample may "
+            "depend only on its index",
+            "draw random numbers from the global generators, which differ from epoch to epoch",
+        )
     if callable(getattr(optimizer, "eval", None)):
         raise refusal(
             f"{type(optimizer).__name__}.eval() changes the weights outside a step",

@@ -6,6 +6,7 @@ the callbacks, and the main group logs, evaluates and saves.
 """
 
 import math
+import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
@@ -70,6 +71,7 @@ class Loop:
         #: Totals over the whole run. They are part of its state, so a spare has them too.
         self._totals: dict[str, Any] = {"step": 0, "loss": 0.0, "flos": 0.0, "tokens": 0}
         self._learning_rate = 0.0
+        self._start_time: float = options["start_time"]
         self._steps_observed = 0
         self._was_elected = False
         self._is_stopping = False
@@ -235,7 +237,7 @@ class Loop:
                 None,
                 (commit.step - 1) // self._steps_per_epoch,
                 options["ignore_keys_for_eval"],
-                options["start_time"],
+                self._start_time,
                 learning_rate=self._learning_rate,
             )
             self._checks.check("on_log, on_evaluate or on_save", thorough=is_slow)
@@ -247,6 +249,10 @@ class Loop:
         if not is_main or self._was_elected:
             return False
         self._was_elected = True
+        if self._state.global_step > 1:
+            # The trainer would divide all of the run's tokens by the age of this process.
+            self._start_time = time.time()
+            self._trainer._initial_num_input_tokens_seen = self._totals["tokens"]
         # Callbacks open their logs in `on_train_begin`, if they are on the main process. At the
         # start no process was. The call must not reset what they have counted since.
         counted = self._save_records()

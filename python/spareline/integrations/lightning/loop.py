@@ -31,6 +31,7 @@ from spareline.integrations.hooks import (
 )
 from spareline.integrations.lightning import logs
 from spareline.integrations.lightning.averaging import Average
+from spareline.integrations.lightning.modes import Modes
 from spareline.integrations.lightning.position import Position
 from spareline.integrations.lightning.support import check_prepared
 from spareline.integrations.records import Records
@@ -74,6 +75,7 @@ class Loop:
         self._module, self._fit = trainer.lightning_module, trainer.fit_loop
         check_prepared(trainer, data.loader)
         self._position = Position(trainer)
+        self._modes = Modes(self._module)
         self._logs = logs.HeldLogs(trainer)
         self._step_schedulers = self._fit.epoch_loop.update_lr_schedulers
         steps = trainer.estimated_stepping_batches
@@ -149,10 +151,13 @@ class Loop:
 
     def on_batch_start(self) -> None:
         self._checks.check("on_train_batch_start or on_train_batch_end")
+        self._modes.check()
 
     def on_backward(self, loss: Tensor) -> None:
         self._losses.append(loss)
         self._checks.accept_changes()
+        # `training_step` may set modes too, and does so on every host that computes.
+        self._modes.accept()
 
     def hand_in_gradient(self) -> None:
         """Takes the place of the optimizer's step."""
@@ -185,6 +190,7 @@ class Loop:
             self._data.check(run.batch_id)
         if run.is_warmup_pass or not self.records.is_next(step):
             self._resign()
+            self._modes.forget()
         self._logs.discard()
         if not run.is_warmup_pass or run.id is None:
             self._epochs.reach(self._position.epoch_of(step))
@@ -276,7 +282,8 @@ class Loop:
     def _call_at_commit(self, hook: str, *args: Any) -> None:
         trainer, module = self._trainer, self._module
         # `self.log` takes its defaults from the name of the hook.
-        with deferring(False), replaced(module, "_current_fx_name", hook):
+        named = replaced(module, "_current_fx_name", hook)
+        with deferring(False), named, self._modes.allowing_changes():
             for callback in trainer.callbacks:
                 if runs_at_commit(callback, hook):
                     getattr(callback, hook)(trainer, module, *args)
@@ -287,7 +294,8 @@ class Loop:
         self._logs.discard()
         self._trainer._logger_connector.reset_results()
         self._position.before_epoch(epoch)
-        self._fit.on_advance_start()
+        with self._modes.allowing_changes():
+            self._fit.on_advance_start()
 
     def _resign(self) -> None:
         self._was_main = False
