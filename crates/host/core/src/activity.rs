@@ -24,6 +24,9 @@ pub struct ActivityTracker {
     began_at: Now,
     /// When the phase began, or when data last came that the host was waiting for.
     progressed_at: Now,
+    /// How long a resync had waited for data before the latest update. A rank without parameters
+    /// can apply every step although it reaches no peer, so an update does not end that wait.
+    starved_for: Duration,
     /// What the trainer last said about its current task.
     progress: TaskProgress,
     /// What it last said about a task that has collectives.
@@ -37,6 +40,7 @@ impl ActivityTracker {
             doing: Doing::Waiting((HostPhase::Idle, None)),
             began_at: Now::ZERO,
             progressed_at: Now::ZERO,
+            starved_for: Duration::ZERO,
             progress: TaskProgress::default(),
             collectives: (0, Duration::ZERO),
             times: PhaseTimes::default(),
@@ -48,9 +52,17 @@ impl ActivityTracker {
         if self.doing != Doing::Waiting(waiting) {
             self.begin(now, Doing::Waiting(waiting));
         }
+        if waiting.0 != HostPhase::Resync {
+            self.starved_for = Duration::ZERO;
+        }
     }
 
     pub fn on_task_started(&mut self, now: Now, job: Job) {
+        self.starved_for = match (self.doing, job) {
+            (Doing::Waiting((HostPhase::Resync, _)), Job::Apply(_)) => self.elapsed(now),
+            (_, Job::Apply(_)) => self.starved_for,
+            _ => Duration::ZERO,
+        };
         self.begin(now, Doing::Task(job));
         let script = self.progress.script;
         self.on_task_progress(TaskProgress { script, ..TaskProgress::default() });
@@ -100,6 +112,7 @@ impl ActivityTracker {
 
     /// Data that arrives is no sign that a task is getting anywhere, so it counts only between tasks.
     pub fn on_data_received(&mut self, now: Now) {
+        self.starved_for = Duration::ZERO;
         if let Doing::Waiting(_) = self.doing {
             self.progressed_at = now;
         }
@@ -116,7 +129,7 @@ impl ActivityTracker {
         let elapsed = now.saturating_sub(self.progressed_at);
         match self.doing {
             Doing::Task(_) => elapsed.saturating_sub(self.progress.script_time()),
-            Doing::Waiting(_) => elapsed,
+            Doing::Waiting(_) => elapsed + self.starved_for,
         }
     }
 
@@ -187,6 +200,20 @@ mod tests {
         tracker.on_task_started(ms(400), Job::Apply(Step(5)));
         tracker.on_data_received(ms(800));
         assert_eq!(seen(&tracker, 900), (HostPhase::Update, ms(500), None));
+    }
+
+    #[test]
+    fn an_update_for_which_no_data_came_is_no_progress_of_a_resync() {
+        let (mut tracker, peers) = (ActivityTracker::new(), Some(Blocker::Peers));
+        for at in [0, 1000] {
+            tracker.set_waiting(ms(at), (HostPhase::Resync, peers));
+            tracker.on_task_started(ms(at + 900), Job::Apply(Step(5)));
+            tracker.on_task_finished(ms(at + 1000), true);
+        }
+        tracker.set_waiting(ms(2000), (HostPhase::Resync, peers));
+        assert_eq!(seen(&tracker, 2100), (HostPhase::Resync, ms(1900), peers));
+        tracker.on_data_received(ms(2100));
+        assert_eq!(seen(&tracker, 2200), (HostPhase::Resync, ms(100), peers));
     }
 
     #[test]
