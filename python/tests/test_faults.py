@@ -15,6 +15,24 @@ import workload
 from cluster import Cluster, SecuredCluster, lines
 
 
+def kill_and_train_without(cluster: Cluster, killed: set[int], groups: int) -> None:
+    """Waits until the other groups have trained without each killed one, and at most one is out.
+
+    It looks at every step since the kill, because groups may return at once, and together.
+    """
+    victims = [cluster.holder(group) for group in killed]
+    known, survivors = max(cluster.commits()), set(range(groups)) - killed
+    cluster.send(SIGKILL, *victims)
+
+    def has_trained() -> bool:
+        commits = sorted(cluster.commits().items())
+        new = [set(listed) for step, listed in commits if step > known and survivors <= set(listed)]
+        has_each_missed = all(any(group not in listed for listed in new) for group in killed)
+        return has_each_missed and len(new[-1]) >= groups - 1
+
+    cluster.until(f"the run had trained without groups {killed}", has_trained)
+
+
 def test_kills_a_zombie_a_dead_leader_and_a_blackout(cluster: Cluster):
     options = "--groups 3 --spares 1 --checkpoint-every 40"
     cluster.start(options, "--workers 1")
@@ -25,8 +43,7 @@ def test_kills_a_zombie_a_dead_leader_and_a_blackout(cluster: Cluster):
     cluster.until("the spare had resynced", lambda: cluster.events("resynced"))
     cluster.train(groups=3)
     for group in (0, 1):
-        cluster.send(SIGKILL, cluster.holder(group))
-        cluster.train(groups=2, steps=1)
+        kill_and_train_without(cluster, {group}, groups=3)
         cluster.train(groups=3)
     cluster.send(SIGKILL, cluster.leader())
     cluster.train(groups=3)
@@ -37,9 +54,8 @@ def test_kills_a_zombie_a_dead_leader_and_a_blackout(cluster: Cluster):
     cluster.train(groups=3)
     assert not cluster.events("restore")
 
-    # Without a spare left over, the steps to replay have groups missing.
-    cluster.send(SIGKILL, cluster.holder(0), cluster.holder(2))
-    cluster.train(groups=2, steps=1)
+    # The steps to replay have groups missing.
+    kill_and_train_without(cluster, {0, 2}, groups=3)
     cluster.black_out()
     cluster.start(options, "--workers 1")
     cluster.train(groups=3)
