@@ -46,3 +46,18 @@ fn a_lone_group_that_waits_for_its_replacement_on_a_narrow_link_redoes_no_round(
         assert!(generations.count() <= 1, "only the handover may begin a generation: {log:#?}");
     }
 }
+
+/// The replacement's state takes 77 s to arrive, and it lags for all of that time.
+#[test]
+fn a_lone_group_does_not_hold_back_one_step_for_the_whole_of_a_slow_resync() {
+    let mut shape = Shape { ballast_bytes: 3_200_000, chunks_max: 1, ..Shape::plain(1, 1) };
+    (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(125_000), 1);
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    let limit = Duration::from_secs(25);
+    assert_eq!(world.run_until(limit, |world| world.committed() == Step(3)), Ok(true));
+    let drained = world.holder("g0r0".parse().unwrap()).unwrap();
+    world.command(Command::Drain { host: world.name(drained).into() });
+    for step in (4..10).map(Step) {
+        assert_eq!(world.run_until(limit, |world| world.committed() == step), Ok(true));
+    }
+}

@@ -3,7 +3,7 @@
 use spareline_protocol::{
     Blocker, Digest, GroupId,
     HostPhase::{self, *},
-    Step, Vote,
+    Request, Step, Vote,
 };
 
 use super::{
@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     leader::{
+        LinkId,
         testing::{Cluster, NOW, ms},
         votes::Votes,
     },
@@ -43,6 +44,36 @@ fn in_collectives(cluster: &mut Cluster, phase: HostPhase, millis: u64, ranks: [
     }
 }
 
+/// Makes the steps take 100 s, so that the margin is at its upper bound of 20 s.
+fn very_long_steps(cluster: &mut Cluster) {
+    (0..9).for_each(|_| cluster.timing().step.push(ms(100_000)));
+    let reports = cluster.leader.sessions.all.iter_mut().map(|session| &mut session.report);
+    reports.for_each(|report| report.activity.times.record(Compute, ms(100_000)));
+}
+
+/// Has a host vote before any heartbeat has shown its gradient.
+fn votes(cluster: &mut Cluster, slot: &str) {
+    let (from, vote) = (cluster.incarnations(&[slot])[0], vote(cluster, 1000, 0, 0));
+    let Cluster { run_state, leader } = cluster;
+    leader.clock = NOW;
+    leader.on_request(run_state, LinkId(0), from, Request::Vote(vote));
+}
+
+fn vote(cluster: &Cluster, took_ms: u64, excused_ms: u64, blocked_ms: u64) -> Vote {
+    Vote {
+        generation: cluster.run_state.generation(),
+        step: Step(2),
+        digest: Digest(0),
+        norm_squared: 0.0,
+        loss: None,
+        took: ms(took_ms),
+        excused: ms(excused_ms),
+        blocked: ms(blocked_ms),
+        waited: None,
+        stop_asked_in: None,
+    }
+}
+
 fn deaf(cluster: &mut Cluster, slot: &str, millis: u64) {
     let session = cluster.session(slot);
     (session.report.deaf, session.hearing_at) = (true, NOW - ms(millis));
@@ -61,33 +92,16 @@ fn unanswered(cluster: &mut Cluster, slot: &str, peers: &[&str], millis: u64) {
 /// Records steps in which g1r1 takes this long, of which some is excused, and its group waits for
 /// it.
 fn steps(cluster: &mut Cluster, count: u32, took_ms: u64, excused_ms: u64) {
-    let Cluster { run_state, leader } = cluster;
-    let mut votes = Votes::new(run_state);
-    for slot in run_state.spec().slots() {
-        let (took, excused, blocked) = match (slot.group, slot.rank.0) {
-            (GroupId(1), 1) => (took_ms, excused_ms, 0),
-            (GroupId(1), _) => (took_ms + 1, 0, took_ms - 1000),
-            _ => (1000, 0, 0),
+    let mut votes = Votes::new(&cluster.run_state);
+    for slot in cluster.run_state.spec().slots() {
+        let vote = match (slot.group, slot.rank.0) {
+            (GroupId(1), 1) => vote(cluster, took_ms, excused_ms, 0),
+            (GroupId(1), _) => vote(cluster, took_ms + 1, 0, took_ms - 1000),
+            _ => vote(cluster, 1000, 0, 0),
         };
-        let [took, excused, blocked] = [took, excused, blocked].map(ms);
-        let (generation, step, digest) = (run_state.generation(), Step(2), Digest(0));
-        let (norm_squared, loss, waited) = (0.0, None, None);
-        votes.record(
-            slot,
-            Vote {
-                generation,
-                step,
-                digest,
-                norm_squared,
-                loss,
-                took,
-                excused,
-                blocked,
-                waited,
-                stop_asked_in: None,
-            },
-        );
+        votes.record(slot, vote);
     }
+    let Cluster { run_state, leader } = cluster;
     (0..count)
         .for_each(|_| leader.stragglers.record(run_state, &votes, &mut leader.sessions.timing));
 }
@@ -135,6 +149,9 @@ fn a_participant_has_a_deadline_for_each_phase() {
             |c| (1..7).for_each(|group| _ = c.doing(&format!("g{group}r0"), Compute, 5000)), &[]),
         ("peers that were unusually quick",
             |c| { c.quicken(); c.timing().slowest.push(ms(1000)); c.doing("g1r1", Compute, 800); }, &[]),
+        ("a pass may use the longest margin", |c| { very_long_steps(c); c.doing("g1r1", Compute, 119_000); }, &[]),
+        ("but not after an update that has used half of it",
+            |c| { very_long_steps(c); c.doing("g1r1", Compute, 111_000).times.record(Update, ms(10_000)); }, &[("g1r1", Late, Blocking)]),
         ("a long update", |c| _ = c.doing("g1r1", Update, 1100), &[]),
         ("a hung update", |c| _ = c.doing("g1r1", Update, 1200), &[("g1r1", Late, Blocking)]),
         ("hung in a checksum after its gradient",
@@ -181,6 +198,8 @@ fn the_rank_that_the_others_wait_for_is_named() {
             |c| { in_collectives(c, Compute, 9000, [(false, 0), (true, 1), (true, 1)]); c.doing("g1r0", UserCode, 9000); }, &[]),
         ("none when that rank has just finished, and the others' reports are on their way",
             |c| { in_collectives(c, Compute, 2000, [(false, 9), (true, 8), (true, 8)]); let it = c.session("g1r0"); (it.report.computed, it.finished_at) = (Some(Step(2)), NOW) }, &[]),
+        ("none when that rank's vote has come before its next heartbeat",
+            |c| { in_collectives(c, Compute, 2000, [(false, 9), (true, 8), (true, 8)]); votes(c, "g1r0") }, &[]),
         ("without collectives, each late rank",
             |c| ["g1r0", "g1r2"].iter().for_each(|it| _ = c.doing(it, Compute, 2000)),
             &[("g1r0", Late, Blocking), ("g1r2", Late, Blocking)]),
@@ -264,6 +283,27 @@ fn a_reduction_is_redone_later_each_time() {
             (NOW - ms(60_000), redos);
         leader.sessions.all.iter_mut().for_each(|it| it.report.activity.elapsed = ms(stalled_ms));
         assert_eq!(is_reduction_stalled(leader.view(NOW, run_state)), is_stalled);
+    }
+}
+
+#[test]
+fn a_vote_that_is_held_back_for_a_standby_is_no_stalled_reduction() {
+    let mut cluster = Cluster::new();
+    cluster.timing().round_began_at = NOW - ms(60_000);
+    for session in &mut cluster.leader.sessions.all {
+        let activity = &mut session.report.activity;
+        (activity.elapsed, activity.waits_for) = (ms(10_000), Some(Blocker::Peers));
+    }
+    assert!(!is_reduction_stalled(cluster.leader.view(NOW, &cluster.run_state)));
+}
+
+#[test]
+fn a_spare_is_busy_only_once_it_takes_longer_than_the_participants_did() {
+    for (millis, expected) in [(2600, false), (2800, true)] {
+        let mut cluster = Cluster::new();
+        cluster.doing("g1r1", Init, millis);
+        let view = cluster.leader.view(NOW, &cluster.run_state);
+        assert_eq!(is_busy(view, cluster.host("g1r1")), expected);
     }
 }
 
