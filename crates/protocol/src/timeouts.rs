@@ -99,6 +99,25 @@ timeouts! {
     final_save, "final_save_s" = 120_000;
     /// A new host is refused if another host of its name still sends heartbeats after this long.
     duplicate_name, "duplicate_name_s" = 8_000;
+    /// A new leader gets this long before hosts that cannot hear it make it hand over. It gets 4
+    /// and then 16 times as long if earlier handovers have not helped.
+    handover, "handover_s" = 1_500;
+
+    /// A copy, upload or download of a shard fails after this long, plus the time that its bytes
+    /// need.
+    shard_transfer, "shard_transfer_s" = 60_000;
+    /// A save no longer delays the next one after this long, plus three times what half of its
+    /// shards took.
+    save_late, "save_late_s" = 2_000;
+    /// How long a host whose disk has failed or was slow is avoided when shards are placed.
+    disk_quarantine, "disk_quarantine_s" = 30_000;
+    /// The shards of a host that has been away for this long are copied again.
+    holder_absence, "holder_absence_s" = 2_000;
+    /// A restore waits at least this long for absent shards before it turns to an older checkpoint.
+    holder_wait, "holder_wait_s" = 10_000;
+    /// A restore waits at least this long for an absent store before it replays the run from step
+    /// 0.
+    store_wait, "store_wait_s" = 120_000;
 
     /// A host that has not heard a leader for this long asks the coordinators for another.
     leader_silence, "leader_silence_s" = 1_000;

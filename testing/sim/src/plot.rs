@@ -4,11 +4,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use spareline_coordinator_core::{
     machine::Event,
-    run_state::{RunState, Tier},
+    run_state::{HostRecord, Phase, Role, RunState, Tier},
 };
 use spareline_protocol::{Command, Ending, Step};
 
 use crate::{
+    checker::are_apart,
     nemesis::Nemesis,
     record::{
         Expect,
@@ -261,6 +262,7 @@ impl World {
     }
 
     /// Gives the command that a halted or held run, or one with an emptied store, is waiting for.
+    /// A stop that has no disks for its last checkpoint gets them.
     fn help_as_operator(&mut self) {
         let Some(run_state) = self.leader().and_then(|leader| self.run_state_of(leader)) else {
             return;
@@ -270,7 +272,24 @@ impl World {
             self.command(Command::Resume);
         } else if self.lists_only_deleted_checkpoints(run_state) {
             self.command(Command::ForgetStore);
+        } else if run_state.phase() == Phase::Stopping && !self.has_disks_for_a_checkpoint() {
+            self.heal_all_but(|fault| !matches!(fault, Fault::DiskFull(_)));
+            self.host_nodes().for_each(|node| self.start(node));
         }
+    }
+
+    /// Whether each rank has a host that can write its shard, and another that can take the copy.
+    fn has_disks_for_a_checkpoint(&self) -> bool {
+        let Some(run_state) = self.run_state() else { return true };
+        let can_write = |&(_, record): &(_, &HostRecord)| {
+            let node = self.named(&record.name);
+            record.role != Role::Dismissed && node.is_some_and(|node| !self.is_disk_full(node))
+        };
+        let hosts = || run_state.assignments().hosts().filter(can_write);
+        self.shape.spec.ranks().all(|rank| {
+            let mut lane = hosts().filter(|(_, it)| it.slot().is_some_and(|at| at.rank == rank));
+            lane.any(|(a, _)| hosts().any(|(b, _)| are_apart(run_state, [a, b])))
+        })
     }
 
     fn lists_only_deleted_checkpoints(&self, run_state: &RunState) -> bool {
@@ -302,7 +321,11 @@ impl World {
         let has_stopped = |world: &Self| {
             working.iter().all(|&(node, life)| life.is_none() || world.process(node).life != life)
         };
-        self.demand("a clean stop", self.recovery_time(), has_stopped)?;
+        // The only other disk may have left with a drained host.
+        if !self.run_until(secs(5), has_stopped)? {
+            self.help_as_operator();
+        }
+        self.demand("a clean stop", self.recovery_time() - secs(5), has_stopped)?;
         let saved =
             self.run_state().and_then(|run_state| run_state.catalog().newest_in(self.last_tier()));
         let has_ended = self.run_state().is_some_and(|run_state| run_state.ending().is_some());

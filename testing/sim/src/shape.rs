@@ -157,6 +157,12 @@ impl Shape {
         self.layout(Rank(0)).state_bytes / u64::from(chunk.of)
     }
 
+    /// How long a whole checkpoint takes over one link, of which gradients take half.
+    pub(crate) fn checkpoint_transfer_time(&self) -> Duration {
+        let bytes = self.layout(Rank(0)).state_bytes * u64::from(self.spec.hosts_per_group);
+        ms(self.link_bytes_per_s.map_or(0, |rate| bytes * 2000 / rate))
+    }
+
     /// How many of the coordinators' disks may be bad at a time without the loss of a commit.
     pub(crate) fn bad_disks_max(&self) -> usize {
         (self.spec.bad_coordinator_disks.unwrap_or(1) as usize).min(self.coordinators / 2)

@@ -162,3 +162,20 @@ fn the_rank_that_is_slow_in_every_step_is_the_first_to_be_replaced() {
         assert_only_replaced(&mut world, slot, node);
     }
 }
+
+/// Their complaints make each leader hand over, and one must last long enough to replace them.
+#[test]
+fn hosts_that_hear_no_leader_at_all_are_replaced() {
+    for seed in 0..5 {
+        let mut shape = Shape { coordinators: 5, ..sharded(3, 1, 400) };
+        shape.spec.relays = Some(true);
+        let mut world = at_step(shape, seed, 3);
+        let deaf = ["g0r0", "g2r0"].map(|slot| holder(&world, slot));
+        let nodes = world.host_nodes().chain(world.coordinator_nodes());
+        let from = nodes.filter(|node| !deaf.contains(node)).collect();
+        let cut = Fault::Cut { from, to: deaf.into(), is_one_way: true, severs: false };
+        world.inflict(cut, FOR_GOOD);
+        assert_comes(&mut world, |world| !is_whole(world));
+        assert_comes(&mut world, is_whole);
+    }
+}

@@ -76,7 +76,7 @@ impl World {
         });
         match (crowded, self.checker.crowded) {
             (Some(shard), Some((earlier, since))) if shard == earlier => {
-                if self.now > since + CALM_MIN {
+                if self.now > since + CALM_MIN + self.shape.checkpoint_transfer_time() {
                     let what = format!("the copies of {:?} stay in one rank or domain", shard.id);
                     self.breach(Rule::Checkpoint, what);
                 }
@@ -184,7 +184,7 @@ impl World {
 }
 
 /// Whether two hosts are in different domains and ranks, as far as the cluster has several.
-fn are_apart(run_state: &RunState, hosts: [HostId; 2]) -> bool {
+pub fn are_apart(run_state: &RunState, hosts: [HostId; 2]) -> bool {
     let [a, b] = hosts.map(|host| run_state.assignments().host(host));
     let has_domains = run_state.assignments().hosts().any(|(_, other)| other.domain != a.domain);
     let is_one_rank = a.slot().zip(b.slot()).is_some_and(|(a, b)| a.rank == b.rank);

@@ -10,6 +10,7 @@ mod store;
 use spareline_coordinator_core::run_state::{CatalogChange, Change};
 use spareline_protocol::{LogId, Step};
 
+pub use self::checkpoints::are_apart;
 use crate::{
     record::verdict::{Breach, Rule},
     state::{fault::Fault, process::Node},

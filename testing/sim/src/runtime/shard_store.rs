@@ -29,8 +29,7 @@ impl World {
     /// Like [`Self::keep_after`], for work that must first move a shard over the host's link.
     fn transfer(&mut self, delay: Duration, node: Node, shard: &Shard, work: ShardStoreWork) {
         if delay.is_zero() && self.shape.link_bytes_per_s.is_some() {
-            let bytes = self.shape.chunk_bytes(shard.id.chunk);
-            self.enqueue(node, Flow::Checkpoints, bytes, Cargo::Checkpoint(work));
+            self.enqueue(node, Flow::Checkpoints, shard.size_bytes, Cargo::Checkpoint(work));
         } else {
             self.keep_after(delay, node, work);
         }
@@ -53,7 +52,11 @@ impl World {
         let Snapshot { bytes, start, stop, digest } = snapshot;
         let mut checksum = [0; 32];
         checksum[..8].copy_from_slice(&digest.0.to_le_bytes());
-        let shard = Shard { id, start, stop, size_bytes: bytes.len() as u64, digest, checksum };
+        let size_bytes = match self.shape.link_bytes_per_s {
+            Some(_) => self.shape.chunk_bytes(id.chunk),
+            None => bytes.len() as u64,
+        };
+        let shard = Shard { id, start, stop, size_bytes, digest, checksum };
         self.files.insert(shard, bytes);
         self.keep_after(Duration::ZERO, node, ShardStoreWork::Store(shard));
     }
@@ -72,8 +75,9 @@ impl World {
                 .retain(|(shard, holder)| *holder != node || !ids.contains(&shard.id));
         }
         shard_store.storage_task(storage_task);
-        let new = shard_store.open_jobs().filter(|(job_id, _)| !known.contains(job_id));
-        for (job_id, job) in Vec::from_iter(new.map(|(job_id, job)| (job_id, job.clone()))) {
+        let open = Vec::from_iter(shard_store.open_jobs().map(|(id, job)| (id, job.clone())));
+        self.hosts[node.0].link.retain_jobs(|job_id| open.iter().any(|(id, _)| *id == job_id));
+        for (job_id, job) in open.into_iter().filter(|(job_id, _)| !known.contains(job_id)) {
             let work = ShardStoreWork::Job(job_id);
             match job {
                 Job::Copy(source) => {

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use spareline_protocol::JobId;
+
 use crate::state::{
     connection::{ConnectionId, Packet},
     event::ShardStoreWork,
@@ -30,6 +32,16 @@ pub struct Link {
 impl Link {
     pub fn has_queued(&self, flow: Flow) -> bool {
         self.flows.contains_key(&flow)
+    }
+
+    /// Drops the transfers of the jobs that the leader has cancelled.
+    pub fn retain_jobs(&mut self, is_open: impl Fn(JobId) -> bool) {
+        if let Some(queue) = self.flows.get_mut(&Flow::Checkpoints) {
+            queue.retain(|(_, cargo)| {
+                !matches!(cargo, Cargo::Checkpoint(ShardStoreWork::Job(id)) if !is_open(*id))
+            });
+        }
+        self.flows.retain(|_, queue| !queue.is_empty());
     }
 
     /// Drops the packets of a connection that `is_wanted` rejects.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use spareline_protocol::{
     CheckpointCommand, Digest, DomainId, GroupSet, HostId, Peer, Rank, RestoreId, RunId, RunSpec,
-    Slot, Step,
+    Slot, Step, Timeouts,
 };
 
 use crate::run_state::{Catalog, CatalogEntry};
@@ -89,6 +89,10 @@ pub enum CheckpointAction {
 }
 
 impl ClusterView<'_> {
+    pub(super) fn timeouts(&self) -> &Timeouts {
+        &self.spec.timeouts
+    }
+
     pub(super) fn host(&self, host: HostId) -> Option<&HostView> {
         self.hosts.get(host.index())
     }

@@ -1,17 +1,11 @@
 //! Which host has which shard, as the shard stores have reported it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{HostId, Inventory, Now, Shard, ShardId, Step};
 
 use super::ClusterView;
 use crate::run_state::PlacedShard;
-
-/// How long a host that failed or was slow is avoided, as long as other hosts can do the work.
-const QUARANTINED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Inventories {
@@ -22,7 +16,8 @@ pub struct Inventories {
     /// count as copies.
     in_memory: BTreeMap<Shard, Vec<HostId>>,
     troubles: BTreeMap<HostId, String>,
-    quarantined_until: BTreeMap<HostId, Now>,
+    /// When each host last failed or was slow.
+    failed_at: BTreeMap<HostId, Now>,
     /// Increases whenever an inventory is added or forgotten.
     pub version: u64,
 }
@@ -137,11 +132,11 @@ impl Inventories {
     }
 
     pub fn quarantine(&mut self, now: Now, host: HostId) {
-        self.quarantined_until.insert(host, now + QUARANTINED_FOR);
+        self.failed_at.insert(host, now);
     }
 
-    pub fn is_quarantined(&self, now: Now, host: HostId) -> bool {
-        self.quarantined_until.get(&host).is_some_and(|&until| now < until)
+    pub fn is_quarantined(&self, now: Now, cluster: &ClusterView, host: HostId) -> bool {
+        self.failed_at.get(&host).is_some_and(|&at| now < at + cluster.timeouts().disk_quarantine)
     }
 }
 

@@ -15,20 +15,24 @@ use crate::run_state::Tier;
 
 /// The most transfers to and from the store that the whole cluster runs at once.
 const TRANSFERS_MAX: usize = 64;
-/// A job fails after this long, plus the time that its bytes need at the slowest expected rate.
-const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 /// The slowest rate that is expected of a transfer without a rate limit.
 const SLOWEST_BYTES_PER_S: u64 = 4 << 20;
+const DOUBLINGS_MAX: u32 = 6;
 
 pub struct Jobs {
     next: JobId,
     open: BTreeMap<HostId, BTreeMap<JobId, Open>>,
     /// The hosts whose list of jobs has changed since it was last sent.
     unsent: BTreeSet<HostId>,
+    /// How often the time for a job has doubled. On a link that is slower than expected, a new
+    /// attempt at a transfer that has timed out would otherwise time out too.
+    doublings: u32,
 }
 
 struct Open {
     job: Job,
+    /// When the job would be overdue without the doublings.
+    expected_by: Now,
     deadline: Now,
     outcome: Option<Outcome>,
 }
@@ -44,22 +48,21 @@ pub struct Ended {
 impl Jobs {
     pub fn new(term: u64) -> Self {
         let next = JobId { term, serial: 0 };
-        Self { next, open: BTreeMap::new(), unsent: BTreeSet::new() }
+        Self { next, open: BTreeMap::new(), unsent: BTreeSet::new(), doublings: 0 }
     }
 
-    pub fn assign(&mut self, now: Now, host: HostId, job: Job) {
-        let (size_bytes, bytes_per_s) = match &job {
-            Job::Copy(source) => (source.shard.size_bytes, 0),
-            Job::Upload { shard, bytes_per_s } | Job::Download { shard, bytes_per_s } => {
-                (shard.size_bytes, *bytes_per_s)
-            }
-            _ => (0, 0),
-        };
-        let slowest = if bytes_per_s == 0 { u64::MAX } else { bytes_per_s.div_ceil(4) };
-        let allowed_s = (size_bytes / slowest.min(SLOWEST_BYTES_PER_S)).min(u32::MAX.into());
-        let deadline = now + OVERDUE_AFTER + Duration::from_secs(allowed_s);
+    pub fn assign(&mut self, now: Now, cluster: &ClusterView, host: HostId, job: Job) {
+        // The job may have to wait for the others of its host.
+        let others = self.open.get(&host).into_iter().flat_map(BTreeMap::values);
+        let jobs = others.map(|open| &open.job).chain([&job]);
+        let seconds = jobs.map(|job| transfer_seconds(cluster, job)).sum();
+        let allowed = cluster.timeouts().shard_transfer + Duration::from_secs(seconds);
+        let (expected_by, deadline) = (now + allowed, now + allowed * (1 << self.doublings));
         self.next.serial += 1;
-        self.open.entry(host).or_default().insert(self.next, Open { job, deadline, outcome: None });
+        self.open
+            .entry(host)
+            .or_default()
+            .insert(self.next, Open { job, expected_by, deadline, outcome: None });
         self.unsent.insert(host);
     }
 
@@ -101,13 +104,20 @@ impl Jobs {
     }
 
     pub fn take_ended(&mut self, now: Now, cluster: &ClusterView) -> Vec<Ended> {
-        let mut ended = Vec::new();
+        let (mut ended, doubled) = (Vec::new(), (self.doublings + 1).min(DOUBLINGS_MAX));
         self.open.retain(|&host, jobs| {
             let alive = cluster.is_alive(host);
             let is_over = |open: &Open| open.outcome.is_some() || !alive || now >= open.deadline;
-            for (_, Open { job, outcome, .. }) in jobs.extract_if(.., |_, open| is_over(open)) {
+            for (_, Open { job, outcome, expected_by, .. }) in
+                jobs.extract_if(.., |_, open| is_over(open))
+            {
                 if outcome.is_none() {
                     self.unsent.insert(host);
+                }
+                match transfer_of(&job).map(|_| &outcome) {
+                    Some(None) if alive => self.doublings = doubled,
+                    Some(Some(Outcome::Done)) if now < expected_by => self.doublings = 0,
+                    _ => {}
                 }
                 let overdue = || alive.then(|| Outcome::Failed("it took too long".into()));
                 ended.push(Ended { host, job, outcome: outcome.or_else(overdue) });
@@ -168,4 +178,23 @@ impl Jobs {
             count => (count, unspent / count as u64),
         }
     }
+}
+
+/// The shard that a job moves, and its rate limit, which is 0 if there is none.
+fn transfer_of(job: &Job) -> Option<(&Shard, u64)> {
+    match job {
+        Job::Copy(source) => Some((&source.shard, 0)),
+        Job::Upload { shard, bytes_per_s } | Job::Download { shard, bytes_per_s } => {
+            Some((shard, *bytes_per_s))
+        }
+        _ => None,
+    }
+}
+
+/// How long the job's bytes take at the slowest rate that is expected.
+fn transfer_seconds(cluster: &ClusterView, job: &Job) -> u64 {
+    let Some((shard, bytes_per_s)) = transfer_of(job) else { return 0 };
+    let limits = [bytes_per_s, cluster.spec.link_mbit.saturating_mul(125_000)];
+    let slowest = limits.into_iter().filter(|&limit| limit > 0).map(|limit| limit.div_ceil(4));
+    (shard.size_bytes / slowest.fold(SLOWEST_BYTES_PER_S, u64::min)).min(u32::MAX.into())
 }

@@ -14,8 +14,6 @@ use super::{
 };
 use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 
-/// A holder that is away for less than this is expected back, with its disk.
-pub(super) const BRIEF_ABSENCE: Duration = Duration::from_secs(2);
 /// The most copies that are made at once to replace lost ones, because they share the network with
 /// training.
 const REPAIRS_MAX: usize = 256;
@@ -48,7 +46,12 @@ impl CheckpointManager {
         else {
             return false;
         };
-        self.jobs.assign(now, host, Job::Copy(Source { shard, holders: cluster.peers(holders) }));
+        self.jobs.assign(
+            now,
+            cluster,
+            host,
+            Job::Copy(Source { shard, holders: cluster.peers(holders) }),
+        );
         true
     }
 
@@ -59,7 +62,9 @@ impl CheckpointManager {
     /// The holders in the catalog that have sent no inventory, but will probably do so soon.
     pub(super) fn expected_back(&self, cluster: &ClusterView, placed: &PlacedShard) -> Vec<HostId> {
         let is_expected = |&host: &HostId| {
-            cluster.host(host).is_some_and(|view| view.alive || view.absent_for < BRIEF_ABSENCE)
+            cluster.host(host).is_some_and(|view| {
+                view.alive || view.absent_for < cluster.timeouts().holder_absence
+            })
         };
         self.inventories.silent(cluster, placed).filter(is_expected).collect()
     }
@@ -117,7 +122,7 @@ impl CheckpointManager {
             return false;
         }
         let hosts = cluster.hosts.iter().map(|view| match view.rank() {
-            _ if !view.alive => u64::from(view.absent_for < BRIEF_ABSENCE),
+            _ if !view.alive => u64::from(view.absent_for < cluster.timeouts().holder_absence),
             None => 2,
             Some(rank) => 3 + u64::from(rank.0),
         });

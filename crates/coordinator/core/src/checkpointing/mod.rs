@@ -40,7 +40,7 @@ use self::{
     inventories::Inventories,
     jobs::{Ended, Jobs},
     load_plan::LoadPlan,
-    pending::{RestoreChoice, Save, Upload},
+    pending::{RestoreChoice, Save, SaveProgress, Upload},
     proposals::Proposals,
     spread::RoundRobin,
     store_health::StoreHealth,
@@ -87,8 +87,7 @@ pub struct CheckpointManager {
     upload: Option<Upload>,
     store: StoreHealth,
     swept: Vec<Step>,
-    /// The furthest that an upload has got, as a step and a count of shards, and when.
-    upload_record: ((Step, usize), Now),
+    progress: SaveProgress,
     /// Steps for which the store has a checkpoint that the log does not know.
     occupied: BTreeSet<Step>,
 
@@ -141,7 +140,7 @@ impl CheckpointManager {
             upload: None,
             store: StoreHealth::default(),
             swept: Vec::new(),
-            upload_record: ((Step(0), 0), now),
+            progress: SaveProgress::default(),
             occupied: BTreeSet::new(),
             choice: None,
             load_plan: LoadPlan::default(),
@@ -229,6 +228,11 @@ impl CheckpointManager {
         };
         let is_pointless = cluster.position == Step(0) || !cluster.has_two_disks();
         is_pointless || cluster.catalog.get(cluster.position).is_some_and(is_kept)
+    }
+
+    /// When a save or an upload last made progress.
+    pub fn progressed_at(&self) -> Now {
+        self.progress.at
     }
 
     /// Why the last request to the store failed, unless one has succeeded since.

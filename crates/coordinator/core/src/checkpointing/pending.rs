@@ -1,10 +1,15 @@
 //! The state of the saves, the upload and the choice of a restore that are in progress.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{
     CheckpointCommand, Digest, HostId, Incarnation, Now, Shard, ShardId, Step,
 };
+
+use crate::run_state::Tier;
 
 pub struct Save {
     pub step: Step,
@@ -65,4 +70,22 @@ pub struct StoreWait {
     pub fallback: Step,
     /// How long the wait may still last, or `None` if it has no limit.
     pub time_left: Option<Duration>,
+}
+
+/// When a checkpoint last got further towards a tier than any before it. Writing the same shards
+/// again does not count, so a stop cannot wait for ever on a disk or a store that loses them.
+#[derive(Default)]
+pub struct SaveProgress {
+    /// The newest step that has shards in each tier, and how many.
+    furthest: BTreeMap<Tier, (Step, usize)>,
+    pub at: Now,
+}
+
+impl SaveProgress {
+    pub fn note(&mut self, now: Now, tier: Tier, step: Step, shards: usize) {
+        let furthest = self.furthest.entry(tier).or_default();
+        if (step, shards) > *furthest {
+            (*furthest, self.at) = ((step, shards), now);
+        }
+    }
 }

@@ -15,10 +15,6 @@ use super::{
 };
 use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 
-const TIMEOUT_MIN: Duration = Duration::from_secs(10);
-/// The shortest wait for an absent store when the alternative is to replay from step 0. It outlasts
-/// a late mount or the restart of a file server.
-const STORE_TIMEOUT_MIN: Duration = Duration::from_secs(120);
 /// A live host gets this many times as long to send its inventory as an absent one gets to return,
 /// because it is verifying its shards first.
 const REPORT_TIMEOUT_FACTOR: u32 = 6;
@@ -108,14 +104,14 @@ impl CheckpointManager {
             return self.verify(now, cluster, checkpoint);
         }
         let fallback = self.fallback(cluster, step);
-        let wait_limit = replay_time(cluster, fallback, step).max(TIMEOUT_MIN);
+        let wait_limit = replay_time(cluster, fallback, step).max(cluster.timeouts().holder_wait);
         let is_damaged = |placed: &&PlacedShard| self.damaged_in_store.contains(&placed.shard.id);
         if checkpoint.in_store && !missing.iter().any(is_damaged) {
             let limit = match fallback {
                 // Step 0 is another run's checkpoint, which that run may have removed since. So the
                 // wait has no limit.
                 Step(0) if cluster.spec.origin.is_some() => None,
-                Step(0) => Some(wait_limit.max(STORE_TIMEOUT_MIN)),
+                Step(0) => Some(wait_limit.max(cluster.timeouts().store_wait)),
                 _ => Some(wait_limit),
             };
             // Waiting costs nothing while too few hosts are alive to replay.
@@ -184,7 +180,7 @@ impl CheckpointManager {
         wait_limit: Duration,
     ) -> bool {
         // Waiting costs nothing while too few hosts are alive to replay. After a blackout, the
-        // absent hosts get `TIMEOUT_MIN` from the moment that enough hosts are back.
+        // absent hosts get `holder_wait` from the moment that enough hosts are back.
         let quorate_for = self.quorate_since.map_or(Duration::ZERO, |at| now.saturating_sub(at));
         self.inventories.silent(cluster, placed).any(|host| match cluster.host(host) {
             Some(view) if view.alive => {
@@ -193,7 +189,9 @@ impl CheckpointManager {
                 let limit = wait_limit.saturating_mul(REPORT_TIMEOUT_FACTOR);
                 since.is_none_or(|since| now.saturating_sub(since) < limit)
             }
-            Some(view) => view.absent_for < wait_limit || quorate_for < TIMEOUT_MIN,
+            Some(view) => {
+                view.absent_for < wait_limit || quorate_for < cluster.timeouts().holder_wait
+            }
             None => false,
         })
     }
@@ -210,7 +208,9 @@ impl CheckpointManager {
             let holders: BTreeSet<_> = holders
                 .flat_map(|placed| self.inventories.holders(cluster, &placed.shard))
                 .collect();
-            holders.into_iter().for_each(|host| self.jobs.assign(now, host, Job::Verify(step)));
+            holders
+                .into_iter()
+                .for_each(|host| self.jobs.assign(now, cluster, host, Job::Verify(step)));
         }
         // One verified copy of each shard is enough, so that a host with a stuck disk cannot hold
         // up the run.

@@ -5,8 +5,6 @@
 //! commit n+1 logs the digests of state n ──► they match, both copies reported ──► Complete
 //! ```
 
-use std::time::Duration;
-
 use spareline_protocol::{CheckpointCommand, Chunk, Digest, HostId, Job, Now, Rank, ShardId, Step};
 
 use super::{
@@ -21,10 +19,9 @@ use crate::run_state::{CatalogEntry, PlacedShard, Tier};
 const CHUNK_BYTES_MIN: u64 = 256 << 10;
 /// The size of a float32 parameter with Adam's two moments. It only has to be roughly right.
 const BYTES_PER_PARAMETER: u64 = 12;
-/// A save is late after this multiple of the time that half of its shards took, plus `LATE_GRACE`.
+/// A save is late after this multiple of the time that half of its shards took, plus `save_late`.
 const LATE_FACTOR: u32 = 3;
-const LATE_GRACE: Duration = Duration::from_secs(2);
-/// If not even half of its shards arrive, a save is late after this multiple of `LATE_GRACE`.
+/// If not even half of its shards arrive, a save is late after this multiple of `save_late`.
 const STUCK_GRACES: u32 = 30;
 
 enum SaveProgress {
@@ -144,7 +141,8 @@ impl CheckpointManager {
         let chunks_max = slice_bytes.div_ceil(CHUNK_BYTES_MIN).max(1) as usize;
         let mut pieces = Vec::new();
         for (rank, mut lane) in cluster.spec.ranks().zip(lanes) {
-            let is_sound = |&(host, _): &(HostId, _)| !self.inventories.is_quarantined(now, host);
+            let is_sound =
+                |&(host, _): &(HostId, _)| !self.inventories.is_quarantined(now, cluster, host);
             if lane.iter().any(is_sound) {
                 lane.retain(is_sound);
             }
@@ -169,7 +167,7 @@ impl CheckpointManager {
                 SaveProgress::Waiting => self.saves.push(save),
                 SaveProgress::Torn(why) => {
                     self.save_trouble = Some(format!("the save of step {step} failed: {why}"));
-                    self.retry_at = now + LATE_GRACE / 4;
+                    self.retry_at = now + cluster.timeouts().save_late / 4;
                 }
                 // The catalog already lists this step. If the listed checkpoint is unreadable, it
                 // is retired so that this save can take its place. Otherwise this save is dropped.
@@ -220,8 +218,9 @@ impl CheckpointManager {
                 ));
             }
         }
+        self.progress.note(now, Tier::Disks, save.step, placed.len());
         if placed.len() < save.pieces.len() {
-            self.check_lateness(now, save, placed.len(), &awaited);
+            self.check_lateness(now, cluster, save, placed.len(), &awaited);
             let unwritten = save.pieces.iter().any(|piece| piece.shard.is_none());
             if save.late && unwritten && cluster.paused && save.step == cluster.position {
                 // The run is paused, so no later step will replace this save. It is failed so that
@@ -255,12 +254,19 @@ impl CheckpointManager {
 
     /// Marks a save as late, and avoids the hosts that delay it. Hosts are compared with each
     /// other, so there is no timeout to tune.
-    fn check_lateness(&mut self, now: Now, save: &mut Save, safe_count: usize, awaited: &[HostId]) {
+    fn check_lateness(
+        &mut self,
+        now: Now,
+        cluster: &ClusterView,
+        save: &mut Save,
+        safe_count: usize,
+        awaited: &[HostId],
+    ) {
         let elapsed = now.saturating_sub(save.began);
         if save.half_took.is_none() && safe_count * 2 >= save.pieces.len() {
             save.half_took = Some(elapsed);
         }
-        let grace = LATE_GRACE * (1 << self.saves_overtaken.min(16));
+        let grace = cluster.timeouts().save_late * (1 << self.saves_overtaken.min(16));
         let limit = save.half_took.map_or(grace * STUCK_GRACES, |half| half * LATE_FACTOR + grace);
         if save.late || elapsed < limit || awaited.is_empty() {
             return;

@@ -75,7 +75,7 @@ impl RoundRobin {
         let mut best = None;
         let mut passed = Vec::new();
         while let Some(host) = self.queue.pop_front() {
-            let drawbacks = (inventories.is_quarantined(now, host), !is_assigned(host));
+            let drawbacks = (inventories.is_quarantined(now, cluster, host), !is_assigned(host));
             if fits(host) && best.is_none_or(|(least, _)| drawbacks < least) {
                 best = Some((drawbacks, host));
             }

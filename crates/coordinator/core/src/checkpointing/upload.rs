@@ -44,13 +44,13 @@ impl CheckpointManager {
         let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
         for shard in waiting.into_iter().take(count) {
             let load = |&host: &HostId| {
-                (self.inventories.is_quarantined(now, host), self.jobs.count_on(host))
+                (self.inventories.is_quarantined(now, cluster, host), self.jobs.count_on(host))
             };
             let mut holders = self.inventories.holders(cluster, &shard);
             let first = self.store.failure_count % holders.len();
             holders.rotate_left(first);
             if let Some(host) = holders.into_iter().min_by_key(load) {
-                self.jobs.assign(now, host, Job::Upload { shard, bytes_per_s });
+                self.jobs.assign(now, cluster, host, Job::Upload { shard, bytes_per_s });
             }
         }
     }
@@ -104,10 +104,7 @@ impl CheckpointManager {
     pub(super) fn on_uploaded(&mut self, now: Now, id: ShardId) {
         if let Some(upload) = self.upload.as_mut().filter(|upload| upload.step == id.step) {
             upload.sent.insert(id);
-            let reached = (id.step, upload.sent.len());
-            if reached > self.upload_record.0 {
-                self.upload_record = (reached, now);
-            }
+            self.progress.note(now, Tier::Store, id.step, upload.sent.len());
         }
     }
 
@@ -120,12 +117,6 @@ impl CheckpointManager {
                 "`spareline checkpoint save --durable` tries the store",
             )
         })
-    }
-
-    /// When an upload last got further than any before it. Sending the same shards again does not
-    /// count, so a stop cannot wait for ever on a store that loses them.
-    pub fn upload_progressed_at(&self) -> Now {
-        self.upload_record.1
     }
 
     pub(super) fn on_published(&mut self, now: Now, step: Step, outcome: &Outcome) {
@@ -174,7 +165,7 @@ impl CheckpointManager {
         let able = cluster.living().map(|(host, _)| host);
         let able: Vec<_> = able.filter(|&host| self.inventories.has_reported(host)).collect();
         if let Some(turn) = self.store.failure_count.checked_rem(able.len()) {
-            self.jobs.assign(now, able[turn], job);
+            self.jobs.assign(now, cluster, able[turn], job);
         }
     }
 }

@@ -166,28 +166,27 @@ impl Leader {
         {
             return Some(Entry::LogDigests { step, digests });
         }
+        let is_saved = self.with_cluster(now, run_state, |it, cluster| it.is_saved(cluster));
+        let view = self.sessions.view(now, run_state);
+        // Nothing is saved until a restore has ended, which it normally does with its first step.
+        if run_state.is_loading() && digests.is_some() && !is_saved {
+            return Some(Entry::Loaded);
+        }
         if run_state.phase() != Phase::Stopping {
             return is_everyone_leaving(view).then_some(stop);
         }
         // A script that has reached its last step expects the final state in its model, even if
         // that needs a restore. An operator's stop waits only for the save.
-        let view = self.sessions.view(now, run_state);
         let is_arriving = run_state.is_starting_up() && self.recovery.participants(view).is_none();
         if !is_asked_to_stop && (is_arriving || digests.is_none()) {
             return None;
         }
         self.checkpoint_manager.request_save();
-        let began = *self.stopping_since.get_or_insert(now);
-        let waited = now.saturating_sub(began.max(self.checkpoint_manager.upload_progressed_at()));
-        let mut staying =
-            run_state.assignments().hosts().filter(|(_, host)| host.role != Role::Dismissed);
-        let can_save = digests.is_some() && staying.nth(1).is_some();
-        let save_timeout =
-            if can_save { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
-        let is_saved = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
-            checkpoint_manager.is_saved(cluster)
-        });
-        let is_over = is_saved || waited > save_timeout + self.sessions.timing.step.get() * 2;
+        let began =
+            self.checkpoint_manager.progressed_at().max(*self.stopping_since.get_or_insert(now));
+        let timeout =
+            if digests.is_some() { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
+        let is_over = is_saved || now > began + timeout + view.timing().step.get() * 2;
         let ending = if run_state.is_finishing() { Ending::Finished } else { Ending::Stopped };
         is_over.then_some(Entry::End(ending(step)))
     }

@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use spareline_consensus::ReplicaId;
 use spareline_protocol::Now;
 
 use super::LinkId;
@@ -17,6 +18,9 @@ const HANG_UP_LASTS: Duration = Duration::from_secs(3);
 pub(super) struct HostLinks {
     names: BTreeMap<LinkId, String>,
     leaderless: BTreeMap<LinkId, Now>,
+    /// The latest leader, and how often the leader has changed since every host last heard one.
+    leader: Option<ReplicaId>,
+    futile_changes: u32,
     /// By name, the hosts whose connections have closed lately.
     hung_up: BTreeMap<String, Now>,
 }
@@ -59,5 +63,23 @@ impl HostLinks {
     pub fn leaderless_count(&mut self, now: Now) -> u32 {
         self.leaderless.retain(|_, at| now < *at + LEADERLESS_LASTS);
         self.leaderless.len() as u32
+    }
+
+    /// To be called regularly, with the leader that this coordinator knows of.
+    pub fn note_leader(&mut self, leader: Option<ReplicaId>) {
+        let is_new = leader.is_some_and(|leader| self.leader.replace(leader) != Some(leader));
+        self.futile_changes =
+            if self.leaderless.is_empty() { 0 } else { self.futile_changes + u32::from(is_new) };
+    }
+
+    /// How many times longer than usual a leader waits before it hands over. Hosts that can send
+    /// but not receive hear no leader at all, and some leader must last long enough to replace them.
+    pub fn handover_backoff(&self) -> u32 {
+        match self.futile_changes {
+            0 | 1 => 1,
+            2 => 4,
+            // By default this outlasts the wait for an outage.
+            _ => 16,
+        }
     }
 }

@@ -26,8 +26,6 @@ use crate::{
 
 /// How often a follower tells the leader about the hosts that hear no leader.
 const LEADERLESS_CHECK_GAP: Duration = Duration::from_millis(100);
-/// A new leader gets this long to reach the hosts, before their complaints can make it hand over.
-const NEW_LEADER_GRACE: Duration = Duration::from_millis(1500);
 
 /// An entry with its timestamp, as the Raft log stores it.
 #[derive(Serialize, Deserialize)]
@@ -166,6 +164,7 @@ impl Coordinator {
             self.leaderless_check_at = now + LEADERLESS_CHECK_GAP;
             self.links.expire(now);
             let leaderless = self.links.leaderless_count(now);
+            self.links.note_leader(self.replica.leader());
             if leaderless > 0
                 && let Some(leader) = self.replica.leader()
                 && leader != self.replica.status().me
@@ -270,10 +269,9 @@ impl Coordinator {
     /// Hands over to a follower if many hosts reach that follower but hear no leader. A leader that
     /// is cut off from the hosts, but not from its followers, would otherwise evict healthy groups.
     fn on_leaderless(&mut self, now: Now, follower: usize, count: u32) {
-        let is_settled = self
-            .leadership
-            .as_ref()
-            .is_some_and(|leadership| now > leadership.since + NEW_LEADER_GRACE);
+        let grace = self.config.spec.timeouts.handover * self.links.handover_backoff();
+        let is_settled =
+            self.leadership.as_ref().is_some_and(|leadership| now > leadership.since + grace);
         let is_receiving =
             self.leading().is_some_and(|(leader, run_state)| leader.is_receiving(run_state));
         // A single host justifies a change of leader only if the run is stalled.

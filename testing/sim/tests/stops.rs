@@ -1,0 +1,94 @@
+//! A clean stop must save its last step, also when that is difficult.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::Tier;
+use spareline_protocol::{Command, Ending, Step};
+use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+
+const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn at_step_3(shape: Shape) -> World {
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    assert_eq!(world.run_until(secs(60), |world| world.committed() == Step(3)), Ok(true));
+    world
+}
+
+fn restart(world: &mut World, node: Node) {
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(1));
+}
+
+fn has_ended(world: &World) -> bool {
+    world.run_state().is_some_and(|run_state| run_state.ending().is_some())
+}
+
+fn newest_in(world: &World, tier: Tier) -> Option<Step> {
+    world.run_state()?.catalog().newest_in(tier)
+}
+
+#[track_caller]
+fn assert_stops_saved(world: &mut World, limit: Duration, tier: Tier) {
+    assert_eq!(world.run_until(limit, has_ended), Ok(true));
+    assert_eq!(world.run_state().unwrap().ending(), Some(&Ending::Stopped(world.committed())));
+    assert_eq!(newest_in(world, tier), Some(world.committed()));
+}
+
+/// Each shard takes 77 s on the link.
+fn with_slow_links(link_mbit: u64) -> Shape {
+    let mut shape = Shape { ballast_bytes: 3_200_000, ..Shape::plain(1, 2) };
+    (shape.link_bytes_per_s, shape.spec.link_mbit) = (Some(125_000), link_mbit);
+    shape.spec.store = Some("store".into());
+    shape
+}
+
+#[test]
+fn a_stop_waits_for_a_second_disk() {
+    let mut world = at_step_3(Shape::plain(1, 1));
+    let drained = world.holder("g0r0".parse().unwrap()).unwrap();
+    world.inflict(Fault::Drain(drained), Duration::ZERO);
+    assert_eq!(world.run_for(secs(10)), Ok(()));
+    world.command(Command::Stop);
+    assert_eq!(world.run_until(secs(30), has_ended), Ok(false));
+    restart(&mut world, drained);
+    assert_stops_saved(&mut world, secs(5), Tier::Disks);
+}
+
+#[test]
+fn a_stop_saves_again_if_the_checkpoint_that_was_just_loaded_is_damaged() {
+    let mut world = at_step_3(Shape::plain(2, 1));
+    for command in [Command::Hold { after: None }, Command::Save] {
+        world.command(command);
+        assert_eq!(world.run_for(secs(3)), Ok(()));
+    }
+    world.host_nodes().for_each(|node| restart(&mut world, node));
+    assert_eq!(world.run_for(secs(10)), Ok(()));
+    assert_eq!(world.run_state().unwrap().restored_from(), world.committed());
+
+    world.host_nodes().for_each(|node| world.inflict(Fault::Rot(node), Duration::ZERO));
+    assert_eq!(world.run_for(secs(31)), Ok(()));
+    world.command(Command::Stop);
+    assert_stops_saved(&mut world, secs(10), Tier::Disks);
+    assert_eq!(world.run_for(secs(1)), Ok(()));
+    let stopped_at = world.committed();
+    world.host_nodes().for_each(|node| restart(&mut world, node));
+    assert_eq!(world.run_until(secs(60), |world| world.committed() > stopped_at), Ok(true));
+    assert_eq!(world.run_state().unwrap().restored_from(), stopped_at);
+}
+
+/// The copies and the uploads together take longer than `final_save_s`.
+#[test]
+fn a_stop_waits_for_as_long_as_its_copies_and_uploads_make_progress() {
+    let mut world = at_step_3(with_slow_links(1));
+    world.command(Command::Stop);
+    assert_stops_saved(&mut world, secs(300), Tier::Store);
+}
+
+#[test]
+fn a_transfer_that_has_timed_out_gets_longer_the_next_time() {
+    let mut world = at_step_3(with_slow_links(0));
+    world.command(Command::Save);
+    let is_durable = |world: &World| newest_in(world, Tier::Store).is_some();
+    assert_eq!(world.run_until(secs(600), is_durable), Ok(true));
+}
