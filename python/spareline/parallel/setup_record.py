@@ -7,6 +7,7 @@ difference that no longer holds, and the whole group has to run set-up again.
 """
 
 import json
+import sys
 from dataclasses import dataclass, field
 from hashlib import blake2b
 from traceback import walk_stack
@@ -23,6 +24,12 @@ from spareline.tensors import memory, overwrite
 #: A rank that receives more than this during set-up keeps no record. Three processes hold each.
 RECORD_BYTES_MAX = 128 << 20
 _CHUNK_BYTES = 4 << 20  # A TCPStore refuses values of more than 8 MiB.
+#: The variable in which each of these functions of PyTorch has the true sizes of what it sends.
+_PICKLE_SIZES = {
+    "all_gather_object": "local_size",
+    "gather_object": "local_size",
+    "scatter_object_list": "tensor_sizes",
+}
 
 
 @dataclass
@@ -92,7 +99,6 @@ class Signer:
 
     def __init__(self) -> None:
         self._received_bytes = 0
-        self._announced_bytes: int | None = None
 
     def sign(self, call: Call) -> str | None:
         """Returns `None` if the call cannot be recorded."""
@@ -105,23 +111,20 @@ class Signer:
             return None
         arguments = [_describe(each) for each in [*call.args, *call.kwargs.values()]]
         digest = blake2b(f"{call.subgroup.name}{arguments}".encode(), digest_size=16)
-        for tensor in self._without_padding(call):
+        for tensor in _without_padding(call.inputs()):
             digest.update(memory(tensor.detach().cpu()).data)
         return f"{call.method}:{digest.hexdigest()}"
 
-    def _without_padding(self, call: Call) -> list[Tensor]:
-        """To gather objects, PyTorch gathers their sizes and pads each with arbitrary bytes."""
-        inputs, size, self._announced_bytes = call.inputs(), self._announced_bytes, None
-        if "gather" in call.method and len(inputs) == 1 and inputs[0].dim() == 1:
-            if inputs[0].dtype == torch.uint8 and size is not None and _is_gathering_objects():
-                return [inputs[0][:size]]
-            if inputs[0].dtype == torch.int64 and len(inputs[0]) == 1:
-                self._announced_bytes = int(inputs[0])
-        return inputs
 
-
-def _is_gathering_objects() -> bool:
-    return any(frame.f_code.co_name.endswith("gather_object") for frame, _ in walk_stack(None))
+def _without_padding(inputs: list[Tensor]) -> list[Tensor]:
+    """To gather or scatter objects, PyTorch pads their pickles with arbitrary bytes."""
+    if inputs and all(tensor.dtype == torch.uint8 for tensor in inputs):
+        for frame, _ in walk_stack(sys._getframe()):
+            if variable := _PICKLE_SIZES.get(frame.f_code.co_name):
+                sizes = list(tensors_in([frame.f_locals.get(variable)]))
+                if len(sizes) == len(inputs):
+                    return [each[: int(size)] for each, size in zip(inputs, sizes, strict=True)]
+    return inputs
 
 
 def _describe(argument: object) -> object:
