@@ -2,7 +2,7 @@
 
 import gc
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from copy import copy
 from typing import Any
 
@@ -12,9 +12,25 @@ from torch.distributed.tensor import DTensor, _random
 
 from spareline.errors import RestartRequired
 
+_FSDP_SETTINGS = (
+    "_auto_reshard_after_forward",
+    "all_reduce_grads",
+    "is_last_backward",
+    "manual_backward_finalization",
+    "post_forward_mesh_info",
+    "reduce_grads",
+    "reshard_after_backward",
+)
+
 
 def fsdp_modules(model: nn.Module) -> list[Any]:
     return [module for module in model.modules() if isinstance(module, FSDPModule)]
+
+
+def fsdp_param_groups(state: Any) -> list[Any]:
+    groups = getattr(state, "_fsdp_param_groups", None)
+    groups = [state._fsdp_param_group] if groups is None else groups
+    return [group for group in groups if group is not None]
 
 
 def reset_fsdp(modules: Iterable[Any]) -> None:
@@ -24,6 +40,35 @@ def reset_fsdp(modules: Iterable[Any]) -> None:
             raise RestartRequired("a pass was aborted, and this PyTorch cannot reset FSDP2")
         if module._get_fsdp_state()._is_root:
             module.reset_iter_state()
+
+
+class FsdpSettings:
+    """What `set_reshard_after_forward` and its relatives had set before the first pass.
+
+    They decide which collectives a pass calls. A pass may change them, as a chunked loss does, so
+    an old rank would otherwise begin with other settings than a new one, and both would hang.
+    """
+
+    def __init__(self, modules: Iterable[Any]) -> None:
+        self._states = [module._get_fsdp_state() for module in modules]
+        self._saved = [
+            {name: getattr(holder, name) for name in _FSDP_SETTINGS if hasattr(holder, name)}
+            for holder in self._holders()
+        ]
+
+    def reset(self) -> None:
+        for holder, settings in zip(self._holders(), self._saved, strict=True):
+            vars(holder).update(settings)
+        for state in self._states:
+            if state._is_root and state._auto_reshard_after_forward:
+                # FSDP2 does this itself at the start of the first pass.
+                for group in fsdp_param_groups(state):
+                    group.post_forward_mesh_info = None
+
+    def _holders(self) -> Iterator[Any]:
+        # In the first pass all modules take over the context of their root, so roots come last.
+        for state in reversed(self._states):
+            yield from (state, state._state_ctx, *fsdp_param_groups(state))
 
 
 class Pipelines:

@@ -15,7 +15,13 @@ from spareline.errors import GroupBroken, RestartRequired
 from spareline.parallel import topology
 from spareline.parallel.communicator import is_out_of_memory
 from spareline.parallel.connections import identify
-from spareline.parallel.recovery import Pipelines, fsdp_modules, reset_fsdp, start_dtensor_rng
+from spareline.parallel.recovery import (
+    FsdpSettings,
+    Pipelines,
+    fsdp_modules,
+    reset_fsdp,
+    start_dtensor_rng,
+)
 from spareline.parallel.replica_group import ReplicaGroup
 from spareline.parallel.topology import DataParallel, Topology
 from spareline.state.state import State
@@ -45,7 +51,8 @@ class Sharding:
         #: Whether the optimizer or `on_step` communicates, so that all ranks must update together.
         self.collective_update = collective_update and group.size > 1
         self._task_began_at, self._task_s = 0.0, 0.0
-        self._pipelines: Pipelines | None = None
+        #: What a pass changes in PyTorch's objects, as a new rank has it.
+        self._before_first_pass: list[FsdpSettings | Pipelines] = []
         #: Whether this process has yet to finish a pass, since it began or since one was aborted.
         self._needs_warmup = True
         self._warmup_attempts: Counter[str] = Counter()
@@ -55,7 +62,7 @@ class Sharding:
 
     def end_setup(self) -> Any:
         """Returns the findings of the first warm-up pass, unless this process must run it."""
-        self._pipelines = Pipelines()
+        self._before_first_pass = [FsdpSettings(self._fsdp), Pipelines()]
         start_dtensor_rng(self._state.parameters.values())
         findings = self.group.end_setup(self._state.device)
         if findings is not None:
@@ -131,9 +138,9 @@ class Sharding:
         self._warmup_attempts[identify(members.peers)] += 1
         if self._warmup_attempts[identify(members.peers)] > _WARMUP_ATTEMPTS_MAX:
             raise RestartRequired("the group's old and new processes cannot finish a pass together")
-        assert self._pipelines is not None
         self._needs_warmup = True
-        self._pipelines.reset()
+        for saved in self._before_first_pass:
+            saved.reset()
         return True
 
     def end_warmup(self) -> None:

@@ -14,7 +14,7 @@ from torch.distributed.device_mesh import DeviceMesh
 from torch.utils.data import DistributedSampler
 
 from spareline.errors import refusal
-from spareline.parallel.recovery import fsdp_modules
+from spareline.parallel.recovery import fsdp_modules, fsdp_param_groups
 from spareline.state import digest
 from spareline.state.boxes import ranges_of, shape_of
 
@@ -162,12 +162,8 @@ def _check_data_ranks(ranks: Sequence[DataRank]) -> None:
 
 def _widest_fsdp_mesh(model: nn.Module) -> Any:
     """Experts are sharded over fewer ranks than the rest of the model."""
-    infos = []
-    for module in fsdp_modules(model):
-        state = module._get_fsdp_state()
-        groups = getattr(state, "_fsdp_param_groups", None)
-        groups = [state._fsdp_param_group] if groups is None else groups
-        infos += [group.mesh_info for group in groups if group is not None]
+    states = [module._get_fsdp_state() for module in fsdp_modules(model)]
+    infos = [group.mesh_info for state in states for group in fsdp_param_groups(state)]
     return max(infos, key=lambda info: _fsdp_rank(info).size, default=None)
 
 
