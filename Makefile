@@ -14,12 +14,18 @@ CARGO_TEST := cargo test --workspace --locked
 # Most of a test's time goes into waiting for the processes that it has started.
 PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
 	pytest --numprocesses=auto --maxprocesses=4 --dist=worksteal
+# torchtitan needs older versions of some libraries than the other tests do. They are kept here,
+# and take precedence in its tests only.
+TORCHTITAN := $(CURDIR)/$(VENV)/torchtitan
+TORCHTITAN_TESTS := --disable-plugin-autoload -p xdist python/tests/test_torchtitan*.py
 
-.PHONY: test test-rust test-python test-mesh test-deploy build extension check lint format golden
+.PHONY: test test-rust test-python test-mesh test-torchtitan test-torchtitan-full test-deploy \
+	build extension check lint format golden
 
-test: build extension
+test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
 	$(PYTEST) python/tests
+	PYTHONPATH=$(TORCHTITAN) $(PYTEST) --maxprocesses=2 $(TORCHTITAN_TESTS)
 	$(PYTEST) deploy/tests
 
 # The Rust tests start an S3 server from the environment.
@@ -32,6 +38,13 @@ test-python: extension
 # Every fault in every parallel layout, with three groups of four processes.
 test-mesh: extension
 	FULL_FAULTS=1 pytest python/tests/test_mesh.py
+
+test-torchtitan: extension $(TORCHTITAN)/.ready
+	PYTHONPATH=$(TORCHTITAN) $(PYTEST) --maxprocesses=2 $(TORCHTITAN_TESTS)
+
+# Every layout, with three groups. It prints how far each is from plain torchtitan.
+test-torchtitan-full: extension $(TORCHTITAN)/.ready
+	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(TORCHTITAN_TESTS)
 
 test-deploy: build $(VENV)/.ready
 	$(PYTEST) deploy/tests
@@ -67,4 +80,11 @@ $(VENV)/.ready: pyproject.toml
 	$(VENV)/bin/pip install --quiet uv
 	$(VENV)/bin/uv pip install --quiet --compile-bytecode \
 		--requirements pyproject.toml --extra huggingface --extra lightning --group dev --group deploy
+	touch $@
+
+# PyTorch comes from the main environment, and the CUDA kernels' compiler is not needed.
+$(TORCHTITAN)/.ready: $(VENV)/.ready
+	rm -rf $(TORCHTITAN)
+	printf '%s\n' torch numpy nvidia-cutlass-dsl | $(VENV)/bin/uv pip install --excludes /dev/stdin \
+		--quiet --compile-bytecode --target $(TORCHTITAN) --requirements pyproject.toml --extra torchtitan
 	touch $@

@@ -40,6 +40,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [Stopping early](stopping-early.md) | A finish in place of a commit, and why `break` is refused. |
 | [Seeking in a stream](streams.md) | Loader states as a checked cache that travels in the gradient. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | The first design for FSDP2, which gave wrong answers. |
+| [torchtitan's trainer](torchtitan.md) | Groups in place of `dp_replicate`, and what comparing with plain torchtitan found. |
 | [Replacing one rank](replacing-a-rank.md) | Real collectives in any layout, and set-up for a rank that comes late. |
 | [Catching up when the optimizer communicates](updates-that-communicate.md) | How a group with a sharded Muon rejoins. |
 | [Taking Spareline's work off a GPU's critical path](off-the-critical-path.md) | Copies as checked guesses, and one kernel; off until a GPU has run them. |

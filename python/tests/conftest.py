@@ -1,3 +1,5 @@
+from importlib.util import find_spec
+
 import pytest
 import torch
 
@@ -5,6 +7,9 @@ from cluster import Cluster
 
 # As under `spareline run`: the number of threads decides the last bits of a sum.
 torch.set_num_threads(1)
+
+# `make test-torchtitan` runs these, with the packages that they need.
+collect_ignore_glob = [] if find_spec("torchtitan") else ["test_torchtitan*.py"]
 
 NEEDS_GPU = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
 

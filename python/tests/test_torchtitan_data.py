@@ -1,4 +1,4 @@
-"""torchtitan's own data loader as a stream. `uv pip install --group torchtitan` installs it."""
+"""torchtitan's own data loader as a stream. `make test-torchtitan` runs this."""
 
 from contextlib import closing
 from itertools import islice

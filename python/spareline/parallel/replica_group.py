@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from datetime import timedelta
 from enum import Enum, auto
 from importlib import import_module
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
@@ -34,12 +34,23 @@ _LAST_BARRIER_S = 30.0
 _current: "ReplicaGroup | None" = None
 
 
+class RunShape(NamedTuple):
+    """What every host of a run knows once it has a rank."""
+
+    #: How many replica groups the run has at full strength.
+    groups: int
+    #: How many hosts each of them has.
+    ranks: int
+    #: The run's `--seed`.
+    seed: int
+
+
 def init_process_group(
     backend: str | None = None,
     *,
     timeout: timedelta | None = None,
     device_id: torch.device | int | None = None,
-) -> None:
+) -> RunShape:
     """Takes the place of `torch.distributed.init_process_group` for a sharded model.
 
     It joins the run and waits for a slot. Afterwards the world of torch.distributed is this host's
@@ -49,6 +60,9 @@ def init_process_group(
         backend: As for PyTorch. By default, NCCL for CUDA tensors and Gloo for CPU tensors.
         timeout: Only a timeout above 30 minutes has an effect: the leader decides who is late.
         device_id: This process's GPU.
+
+    Returns:
+        The size and the seed of the run, as for dividing a global batch among the groups.
 
     Raises:
         RunExit: The run ended while this host was a spare.
@@ -78,6 +92,7 @@ def init_process_group(
     dist.init_process_group(
         backend, store=dist.HashStore(), rank=slot.rank, world_size=slot.ranks, timeout=timeout
     )
+    return RunShape(slot.groups, slot.ranks, slot.seed)
 
 
 def current() -> "ReplicaGroup | None":

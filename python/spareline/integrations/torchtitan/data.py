@@ -1,0 +1,114 @@
+"""torchtitan's data loaders, opened for whichever group a host computes for.
+
+torchtitan builds one loader for a fixed data-parallel rank. Here the rank in the whole run is
+`group * ranks + rank`, as it is with `dp_replicate`, and a host's group can change.
+"""
+
+import time
+from collections.abc import Generator, Iterator
+from dataclasses import dataclass, replace
+from itertools import islice
+from typing import Any
+
+from torchtitan.components.data.loader import BaseDataLoader
+from torchtitan.components.data.types import TrainingMicrobatch
+from torchtitan.config import Configurable
+
+from spareline.data.stream import Stream, StreamShard
+
+#: One rank's microbatches for one step.
+StepData = list[TrainingMicrobatch]
+
+
+class GroupLoaders(Configurable):  # type: ignore[misc]
+    """Stands in for the trainer's loader, and keeps the arguments that it was to be built with."""
+
+    @dataclass(kw_only=True, slots=True)
+    class Config(BaseDataLoader.Config):  # type: ignore[misc]
+        loader: BaseDataLoader.Config
+
+    @classmethod
+    def around(cls, loader: BaseDataLoader.Config) -> Config:
+        return cls.Config(loader=loader, max_num_documents=loader.max_num_documents)
+
+    def __init__(self, config: Config, *, dp_rank: int, dp_world_size: int, **rest: Any) -> None:
+        self._config, self._arguments = config.loader, rest
+        #: This rank among those of its group that get different batches.
+        self.data_parallel = (dp_rank, dp_world_size)
+        self._loading_s: list[float] = []
+
+    def stream(self, microbatches: int) -> Stream:
+        """A loader that runs out ends the run, as it does in plain torchtitan."""
+        epochs = None if getattr(self._config, "repeat", False) else 1
+        return Stream(self._open, epochs=epochs, microbatches=microbatches)
+
+    def take_loading_times(self) -> list[float]:
+        """The seconds that each microbatch has taken since the last call."""
+        times = self._loading_s.copy()
+        self._loading_s.clear()
+        return times
+
+    def close(self) -> None:
+        """The run closes the loaders that it has opened."""
+
+    def _open(self, shard: StreamShard) -> "_TimedLoader":
+        place = {"dp_rank": shard.index, "dp_world_size": shard.count}
+        return _TimedLoader(self._config.build(**place, **self._arguments), self._loading_s)
+
+
+class _TimedLoader:
+    def __init__(self, loader: BaseDataLoader, times_s: list[float]) -> None:
+        self._loader, self._times_s = loader, times_s
+        self.state_dict, self.load_state_dict = loader.state_dict, loader.load_state_dict
+        self.close = loader.close
+
+    def __iter__(self) -> Iterator[TrainingMicrobatch]:
+        start = time.perf_counter()
+        for microbatch in self._loader:
+            self._times_s.append(time.perf_counter() - start)
+            yield microbatch
+            start = time.perf_counter()
+
+
+def validate_for_all_groups(validator: Any, groups: int, microbatches_per_step: int) -> None:
+    """Makes one group validate on the samples that plain torchtitan would give to all of them."""
+    steps, loader = validator.config.steps, validator.dl_config
+    if steps > 0:
+        validator.config = replace(validator.config, steps=steps * groups)
+        validator.dl_config = _GroupsInTurn.Config(
+            loader=loader,
+            groups=groups,
+            microbatches=steps * microbatches_per_step,
+            max_num_documents=loader.max_num_documents,
+        )
+
+
+class _GroupsInTurn(Configurable):  # type: ignore[misc]
+    """The first microbatches of this rank's loader in each group, one group after another."""
+
+    @dataclass(kw_only=True, slots=True)
+    class Config(BaseDataLoader.Config):  # type: ignore[misc]
+        loader: BaseDataLoader.Config
+        groups: int
+        microbatches: int
+
+    def __init__(self, config: Config, *, dp_rank: int, dp_world_size: int, **rest: Any) -> None:
+        self._microbatches = self._read(config, dp_rank, dp_world_size, rest)
+
+    def __iter__(self) -> Iterator[TrainingMicrobatch]:
+        return self._microbatches
+
+    def close(self) -> None:
+        self._microbatches.close()
+
+    @staticmethod
+    def _read(
+        config: Config, rank: int, ranks: int, arguments: dict[str, Any]
+    ) -> Generator[TrainingMicrobatch, None, None]:
+        for group in range(config.groups):
+            place = {"dp_rank": group * ranks + rank, "dp_world_size": config.groups * ranks}
+            loader = config.loader.build(**place, **arguments)
+            try:
+                yield from islice(loader, config.microbatches)
+            finally:
+                loader.close()

@@ -1,0 +1,228 @@
+"""torchtitan's `Trainer`, with Spareline's replica groups in place of `dp_replicate`.
+
+torchtitan builds, parallelizes and initializes the model, and runs the forward and backward passes,
+as if one group were the whole job. Spareline runs the loop and the update.
+"""
+
+import gc
+import inspect
+import logging
+from collections.abc import Iterable
+from copy import deepcopy
+from dataclasses import dataclass, fields
+from typing import Any
+
+import torch
+import torch.distributed as dist
+import torch.distributed.config
+from torch import Tensor
+from torchtitan.config import ConfigLoader, apply_overrides
+from torchtitan.distributed.flex_shard import DistMuon
+from torchtitan.observability import structured_logger
+from torchtitan.observability.logging import init_logger
+from torchtitan.tools import filesystem, utils
+from torchtitan.trainer import Trainer
+
+from spareline.errors import refusal
+from spareline.integrations.torchtitan import config as settings
+from spareline.integrations.torchtitan.data import GroupLoaders, StepData, validate_for_all_groups
+from spareline.integrations.torchtitan.experts import LoadBalancing, aux_loss_metrics
+from spareline.integrations.torchtitan.reporting import Reporter, without_writers
+from spareline.parallel.replica_group import init_process_group
+from spareline.run import Run
+from spareline.training.trainer import Transport
+from spareline.training.update import Commit
+
+_log = logging.getLogger(__name__)
+
+
+def main(args: list[str] | None = None) -> None:
+    """Takes the place of `python -m torchtitan.train`, with the same options and recipes."""
+    init_logger()
+    config = with_spareline(ConfigLoader().load(args))
+    structured_logger.init_structured_logger(
+        "training", config.dump_folder, enable=config.debug.enable_structured_logging
+    )
+    config.build().train()
+
+
+def with_spareline(config: Trainer.Config, **options: Any) -> "SparelineTrainer.Config":
+    """The same recipe for `SparelineTrainer`. `options` are the fields that its config adds."""
+    if not isinstance(config, SparelineTrainer.Config) and type(config) is not Trainer.Config:
+        name = type(config).__qualname__
+        raise refusal(
+            f"the recipe is a {name}, and that trainer's own code would not run",
+            "start from the recipe without torchft, whose place Spareline takes"
+            if hasattr(config, "fault_tolerance")
+            else "use a Trainer.Config, or derive the trainer from SparelineTrainer",
+        )
+    kind = type(config) if isinstance(config, SparelineTrainer.Config) else SparelineTrainer.Config
+    return kind(**{each.name: getattr(config, each.name) for each in fields(config)} | options)
+
+
+class SparelineTrainer(Trainer):  # type: ignore[misc]
+    """Building it joins the run and waits for a slot, so a spare stays in the constructor."""
+
+    @dataclass(kw_only=True, slots=True)
+    class Config(Trainer.Config):  # type: ignore[misc]
+        exchange: Transport = "spareline"
+        """How gradients travel between groups, as for `spareline.Run`."""
+
+    def __init__(self, config: Config) -> None:
+        self._recipe = recipe = deepcopy(config)
+        if recipe.override.imports:
+            apply_overrides(recipe.override, recipe)
+        settings.check(recipe)
+
+        # torchtitan sets these only if it initializes torch.distributed itself.
+        dist.config.pipeline_per_edge_p2p = recipe.parallelism.pipeline_parallel_degree > 1
+        torch.autograd.set_multithreading_enabled(False)
+        shape = init_process_group(device_id=utils.get_local_device())
+        self._groups = shape.groups
+
+        config = deepcopy(recipe)
+        config.override.imports = []
+        settings.for_one_group(config, shape.groups, shape.seed)
+        config.metrics = without_writers(recipe.metrics)
+        config.dataloader = GroupLoaders.around(config.dataloader)
+        # Its decorator would swallow the `RunExit` of a host that is released while it builds.
+        inspect.unwrap(Trainer.__init__)(self, config)
+        if config.validator is not None:
+            validate_for_all_groups(self.validator, shape.groups, self.num_pp_microbatches)
+
+        context = self.engine.parallelism_context
+        self._microbatches = self.gradient_accumulation_steps * self.num_pp_microbatches
+        microbatch_tokens = config.training.num_tokens_per_microbatch_per_dp_rank
+        self._rank_tokens = self._microbatches * microbatch_tokens
+        self._group_tokens = self._rank_tokens * context.dp_shard
+        self._step_tokens = self._group_tokens * shape.groups
+        meshes = [context.get_optional_mesh(name) for name in ("loss", "tp")]
+        self._is_first_of_stage = all(each is None or each.get_local_rank() == 0 for each in meshes)
+        self._progress = {"step": 0, "tokens_seen": 0}
+
+    def train(self) -> None:
+        """Returns on the hosts that have the final weights, and raises `RunExit` on the others."""
+        engine = self.engine
+        try:
+            self._balancing = LoadBalancing(engine)
+            self._load_initial_weights()
+            _create_muon_state(engine.optim.optimizers)
+            self.run = Run(
+                engine.model_parts,
+                list(engine.optim.optimizers),
+                state={"lr_scheduler": engine.optim.lr_schedulers, "progress": self._progress},
+                clip_norm=float(self.config.optim.max_norm),
+                on_step=self.on_step,
+                exchange=self.config.exchange,
+                data_parallel=self.dataloader.data_parallel,
+            )
+            is_logging_rank = self._is_first_of_stage and engine.pp_has_last_stage
+            self._reporter = Reporter(self, self.run, self._recipe, is_logging_rank=is_logging_rank)
+            stream = self.dataloader.stream(self._microbatches)
+            self.run.train(self.compute_step, stream, steps=self.config.training.steps)
+            self._export_final_weights()
+        finally:
+            self.close()
+        _log.info("Training completed")
+
+    def compute_step(self, data: StepData) -> None:
+        """Computes this group's gradient and hands it in. It may run any number of times a step."""
+        engine, run = self.engine, self.run
+        if run.is_warmup_pass:
+            # torchtitan turns off automatic collection, and an aborted pass leaves cycles behind.
+            gc.collect()
+        engine.num_completed_steps = run.current_step - 1
+        structured_logger.set_step(run.current_step)
+        self._reporter.begin_step(self._rank_tokens, self.dataloader.take_loading_times())
+        learning_rates = engine.optim.lr_schedulers.get_metrics()
+
+        loss, tokens, stats = self._forward_backward(data)
+        commit = run.step(loss, divide_by=tokens / self._step_tokens, stats=stats)
+        if commit is None:
+            return
+        if self._reporter.should_log(commit.step):
+            divisor = int(commit.stats["loss_tokens"]) / self._step_tokens or 1
+            extra = learning_rates | aux_loss_metrics(commit.stats, divisor)
+            extra["n_tokens_seen"] = self._progress["tokens_seen"]
+            extra["replica_groups"] = commit.groups
+            self._reporter.log(commit, float(commit.stats["max_loss"].max()), extra)
+        self._reporter.end_step(commit.step)
+
+    def on_step(self, commit: Commit) -> None:
+        """Runs after each update, on every host and in replays too."""
+        self._balancing.update_biases(commit.stats)
+        self._progress["step"] = commit.step
+        self._progress["tokens_seen"] += commit.groups * self._group_tokens
+
+    def _forward_backward(self, data: StepData) -> tuple[Tensor | None, Tensor, dict[str, Tensor]]:
+        """Returns the group's loss, the number of tokens in it, and the statistics for the step.
+
+        torchtitan divides the loss by the step's number of tokens, which is not known before the
+        commit. So it is given the number of a full step, and `divide_by` makes the correction.
+        """
+        engine, size = self.engine, self.num_pp_microbatches
+        own = torch.stack([each.loss_token_counts for each in data]).sum(0).to(engine.device)
+        routed = torch.stack([each.routing_token_counts for each in data]).sum(0).to(engine.device)
+        counts = self._reduce(torch.cat([own.flatten(), routed.flatten()]), "dp", dist.ReduceOp.SUM)
+        tokens = counts[0]
+        # Further objectives have counts of their own, which keep their ratio to the first.
+        if self.run.is_warmup_pass and self._groups > 1 and self._has_further_objectives(counts):
+            _log.warning(
+                "the auxiliary or multi-token losses count other tokens than the main loss, so "
+                "each is a mean within its group, and the groups are weighted as in the main loss"
+            )
+        scaled = (counts.double() * self._step_tokens / tokens.clamp(min=1)).float()
+        scaled[0] = self._step_tokens
+        loss = engine.forward_backward(
+            microbatch_groups=[data[first : first + size] for first in range(0, len(data), size)],
+            global_loss_token_counts=scaled[: own.numel()].view_as(own),
+            global_routing_token_counts=scaled[own.numel() :].view_as(routed),
+        ).loss
+
+        stats, group_loss = self._balancing.take_stats(), None
+        if engine.pp_has_last_stage:
+            group_loss = self._reduce(loss.sum(), "loss", dist.ReduceOp.SUM)
+            own_mean = loss.sum() * self._step_tokens / own.flatten()[0].clamp(min=1)
+            # Statistics are summed over the groups, so each group's maximum has its own place.
+            maxima = own_mean.new_zeros(self._groups)
+            maxima[self.run.batch_id.group] = self._reduce(own_mean, "loss", dist.ReduceOp.MAX)
+            stats |= {"max_loss": maxima, "loss_tokens": tokens}
+        return group_loss, tokens.double(), stats if self._is_first_of_stage else {}
+
+    def _has_further_objectives(self, counts: Tensor) -> bool:
+        is_used = self._balancing.has_aux_losses or self._recipe.dataloader.num_mtp_layers > 0
+        return is_used and bool((counts != counts[0]).any())
+
+    def _reduce(self, values: Tensor, mesh_name: str, operation: Any) -> Tensor:
+        if (mesh := self.engine.parallelism_context.get_optional_mesh(mesh_name)) is not None:
+            dist.all_reduce(values, operation, mesh.get_group())
+        return values
+
+    def _load_initial_weights(self) -> None:
+        """Every host loads them. If the run is past step 0, its state then replaces them."""
+        if self.config.checkpointer is None:
+            return
+        checkpointer = self.engine.checkpointer
+        if self.config.checkpointer.load_step == -1 and checkpointer._find_load_step() > 0:
+            raise refusal(
+                f"{checkpointer.folder} has checkpoints from which plain torchtitan would resume, "
+                "but a new run takes only the weights from a torchtitan checkpoint",
+                "choose another checkpointer.folder, and give one step's folder as "
+                "checkpointer.initial_load_path",
+            )
+        self.engine.load_checkpoint()
+
+    def _export_final_weights(self) -> None:
+        if self.config.checkpointer is not None and self.run.is_main_group:
+            checkpointer = self.engine.checkpointer
+            # In the folder itself, the export would pass for a checkpoint to resume from.
+            checkpointer.folder = filesystem.join(checkpointer.folder, "export")
+            checkpointer.save(self._progress["step"], last_step=True)
+
+
+def _create_muon_state(optimizers: Iterable[Any]) -> None:
+    """`DistMuon` creates it only in its first step, which is in the warm-up pass and is undone."""
+    for optimizer in optimizers:
+        if isinstance(optimizer, DistMuon):
+            for parameter in (p for group in optimizer.param_groups for p in group["params"]):
+                optimizer.state[parameter]["momentum_buffer"] = torch.zeros_like(parameter)

@@ -1,0 +1,191 @@
+"""The example's recipes in every layout, for plain torchtitan and for Spareline.
+
+titan_script.py OUT MODEL LAYOUT [FEATURE...]            under `spareline run`
+titan_script.py OUT MODEL LAYOUT [FEATURE...] --plain    under torchrun, following OUT/log.json
+
+LAYOUT is "none", or dimensions of two ranks each, as in "fsdp+tp". `recipe` has the features.
+"""
+
+import json
+import os
+import sys
+import time
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "examples" / "titan"))
+import on_cpu  # noqa: F401
+
+# isort: split
+import recipes
+import torch
+from torchtitan.components.checkpointer import CheckpointManager
+from torchtitan.components.data import ConcatThenSplitPackingConfig, GrainDataLoader
+from torchtitan.components.data.text_datasets import TextProcessor
+from torchtitan.components.data.types import TokenizedTrainingMicrobatch
+from torchtitan.components.loss import IGNORE_INDEX
+from torchtitan.components.optim import DistMuon
+from torchtitan.components.validator import Validator
+from torchtitan.config.parallelism import ParallelismConfig
+from torchtitan.config.transform import ContextParallelTransform, apply_transforms
+from torchtitan.distributed.flex_shard import BucketConfig, ComputeLayout, Owned
+from torchtitan.models.common.attention import cp_attention, cp_mla, mla
+from torchtitan.models.common.attention.attention import FlexInnerAttention
+from torchtitan.models.deepseek_v3.mtp import MTPLoss
+from torchtitan.observability.logging import init_logger
+from torchtitan.trainer import Trainer
+
+GROUPS = 3 if "FULL_FAULTS" in os.environ else 2
+STEPS = 12
+DEGREES = {
+    "fsdp": "data_parallel_shard_degree",
+    "tp": "tensor_parallel_degree",
+    "pp": "pipeline_parallel_degree",
+    "ep": "expert_parallel_degree",
+}
+
+
+class Prompts(TextProcessor):
+    """Leaves most of some documents out of the loss, so that the groups' token counts differ."""
+
+    @dataclass(kw_only=True, slots=True)
+    class Config(TextProcessor.Config):
+        pass
+
+    def __call__(self, *args):
+        sequence = super().__call__(*args)
+        labels = sequence.labels.copy()
+        labels[: -2 if labels[0] % 2 else 1] = IGNORE_INDEX
+        return replace(sequence, labels=labels)
+
+
+def recipe(out: Path, model: str, layout: str, features: list[str]) -> Trainer.Config:
+    names = layout.split("+")
+    parallelism = ParallelismConfig(
+        **{DEGREES[name]: 2 for name in names if name in DEGREES},
+        data_parallel_replicate_degree=GROUPS,
+        num_pp_microbatches=2,
+        pipeline_parallel_schedule="Interleaved1F1B" if "interleaved" in features else "1F1B",
+    )
+    options = {"num_mtp_layers": 1} if "mtp" in features else {}
+    config = getattr(recipes, model)(parallelism, 4 if "pp" in names else 2, **options)
+    config.dump_folder = str(out)
+    config.training.steps = 100_000 if "faults" in features else STEPS
+    config.optim.lr_scheduler.total_steps = config.training.steps
+    config.metrics = replace(config.metrics, log_freq=1, enable_tensorboard=True)
+    config.checkpointer = CheckpointManager.Config(interval=100_000)
+    if "mtp" in features:
+        config.loss = MTPLoss.Config(global_vocab_size=config.model.vocab_size)
+        config.dataloader.num_mtp_layers = 1
+    if "prompts" in features:
+        documents = replace(recipes.documents("train"), processor=Prompts.Config())
+        config.dataloader.dataset = ConcatThenSplitPackingConfig(dataset=documents)
+    if "accumulate" in features:
+        passes = 2 * GROUPS * (2 if "fsdp" in names else 1) * (2 if "pp" in names else 1)
+        tokens = config.training.num_tokens_per_microbatch_per_dp_rank
+        config.training.num_tokens_per_train_step = passes * tokens
+    if "validate" in features:
+        dataset = ConcatThenSplitPackingConfig(dataset=recipes.documents("validation"))
+        loader = GrainDataLoader.Config(dataset=dataset)
+        config.validator = Validator.Config(freq=6, steps=2, dataloader=loader)
+    if "bfloat16" in features:
+        config.training.mixed_precision_param = "bfloat16"
+    if "pretrained" in features:
+        config.checkpointer.initial_load_path = str(out.parent / "seed/checkpoint/step-0")
+        config.checkpointer.initial_load_in_hf = "huggingface" in features
+    if "muon" in features:
+        matrices = [f"layers.{i}.attention.wo.weight" for i in range(len(config.model.layers))]
+        whole = ComputeLayout({"dp_shard": Owned()}, compute_dtype=torch.bfloat16)
+        muon = DistMuon.Config(
+            pattern=r"attention\.wo\.weight",
+            compute_sharding_by_fqn=dict.fromkeys(matrices, whole),
+            bucket_configs=[BucketConfig(name="wo", patterns=tuple(matrices))],
+        )
+        config.optim.optimizer.optimizers.insert(0, muon)
+    if "profile" in features:
+        config.profiler = replace(config.profiler, enable_profiling=True, profile_freq=5)
+    if "cp" in names:
+        config.parallelism.context_parallel_degree = 2
+        config.training.num_tokens_per_microbatch_per_dp_rank = 256  # One block for each rank.
+        attention = {FlexInnerAttention: cp_attention.AllGatherKVFlexInnerAttention}
+        if model == "deepseek":
+            attention = {mla.MLAAttention: cp_mla.AllGatherKVMLAFlexAttention}
+        config = apply_transforms(config, [ContextParallelTransform(inner_attention_map=attention)])
+    return config
+
+
+def save_seed_checkpoint(config: Trainer.Config, in_hf: bool) -> None:
+    config.checkpointer.last_save_in_hf = in_hf
+    config.create_seed_checkpoint, config.debug.seed = True, 1
+    config.parallelism = ParallelismConfig()
+    trainer = config.build()
+    trainer.engine.save_checkpoint(last_step=True)
+    trainer.close()
+
+
+def run_plain(config: Trainer.Config, log: list[list[int]]) -> None:
+    """A replica that the log leaves out of a step gets only padding, and keeps its place."""
+
+    class FollowsLog(Trainer):
+        def train_step(self, microbatches) -> None:
+            group = self.engine.parallelism_context.get_mesh("dp_replicate").get_local_rank()
+            if group in log[self.engine.num_completed_steps]:
+                super().train_step(microbatches)
+            else:
+                super().train_step(self.padding())
+
+        def padding(self):
+            size = config.training.num_tokens_per_microbatch_per_dp_rank
+            while True:
+                self.metrics_processor.data_loading_times.append(0)
+                yield TokenizedTrainingMicrobatch(
+                    input=torch.zeros(size, dtype=torch.long),
+                    labels=torch.full((size,), IGNORE_INDEX),
+                    positions=torch.arange(size) % recipes.CONTEXT,
+                    padding_mask=torch.ones(size, dtype=torch.bool),
+                    loss_token_counts=torch.tensor(0),
+                    routing_token_counts=torch.tensor([0]),
+                )
+
+    config.training.steps = len(log)
+    trainer = FollowsLog(config)
+    trainer.train()
+    trainer.close()
+
+
+def run_with_spareline(config: Trainer.Config, out: Path) -> None:
+    from spareline.integrations.torchtitan import SparelineTrainer, with_spareline
+
+    class Paced(SparelineTrainer):
+        """Keeps the run short while a process restarts, and ends it when the test says so."""
+
+        groups = GROUPS
+
+        def compute_step(self, data) -> None:
+            if self.groups < GROUPS:
+                time.sleep(1)
+            if (out / "finish").exists():
+                self.run.stop()
+            super().compute_step(data)
+
+        def on_step(self, commit) -> None:
+            super().on_step(commit)
+            self.groups = commit.groups
+
+    Paced(with_spareline(config)).train()
+
+
+if __name__ == "__main__":
+    init_logger()
+    out, model, layout, *features = sys.argv[1:]
+    out = Path(out)
+    if "bfloat16" not in features:
+        # torchtitan computes the experts in bfloat16, whose rounding would hide small mistakes.
+        torch.Tensor.bfloat16 = torch.Tensor.float
+    if "--seed-checkpoint" in features:
+        save_seed_checkpoint(recipe(out / "seed", model, layout, []), "huggingface" in features)
+    elif "--plain" in features:
+        log = json.loads((out / "log.json").read_text())
+        run_plain(recipe(out / "plain", model, layout, features), log)
+    else:
+        run_with_spareline(recipe(out / "spareline", model, layout, features), out)
