@@ -106,15 +106,13 @@ def measure(groups: int, script_options: list[str], kills: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    shared = {"device": "cpu", "width": 64, "layers": 2, "context": 64, "exchange": "spareline"}
+    shared = {"device": "cpu", "width": 64, "layers": 2, "context": 64}
     for name, default in shared.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--groups", type=int, nargs="+", default=[1, 3])
     parser.add_argument("--kills", type=int, choices=range(3), default=2)
-    parser.add_argument("--fast-cuda", action="store_true")
     args = parser.parse_args()
     options = [f"--{name}={getattr(args, name)}" for name in shared]
-    options += ["--fast-cuda"] if args.fast_cuda else []
     print(f"plain PyTorch: {plain_step_s(args) * 1000:.1f} ms a step")
     for groups in args.groups:
         measure(groups, options, args.kills)

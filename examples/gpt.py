@@ -20,8 +20,7 @@ parser.add_argument("--width", type=int, default=64, help="a multiple of 32")
 parser.add_argument("--layers", type=int, default=2)
 parser.add_argument("--context", type=int, default=64)
 parser.add_argument("--device", default="cpu")
-parser.add_argument("--exchange", default="spareline", choices=["spareline", "gloo", "nccl"])
-parser.add_argument("--fast-cuda", action="store_true", help="not yet run on a GPU")
+parser.add_argument("--bfloat16-wire", action="store_true", help="halve the bytes between groups")
 args = parser.parse_args()
 
 # After a restore, Spareline replays the steps since the checkpoint. They must come out the same.
@@ -39,8 +38,7 @@ run = spareline.Run(
     optimizer,
     state={"scheduler": scheduler},
     clip_norm=1.0,
-    exchange=args.exchange,
-    fast_cuda=args.fast_cuda,
+    wire_dtype=torch.bfloat16 if args.bfloat16_wire else torch.float32,
 )
 for inputs, targets in run.batches(loader, steps=args.steps):
     logits = model(inputs.to(args.device))

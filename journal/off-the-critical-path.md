@@ -1,5 +1,7 @@
 # Taking Spareline's work off a GPU's critical path
 
+*`fast_cuda` has since been replaced by [an exchange on the device](buckets-during-backward.md).*
+
 **Problem.** On one H200, a development build made a 126 ms step of an 86-million-parameter GPT 72 ms
 longer. A reading of the code showed what stood between the backward pass and the next forward pass,
 one after another, for 343 MB of gradient and 1 GB of state:

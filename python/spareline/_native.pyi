@@ -18,7 +18,7 @@ class InternalError(SparelineError): ...
 
 def main(args: Sequence[str]) -> int: ...
 def digest(runs: Sequence[tuple[int, int, _Memory]]) -> int: ...
-def gather(floats: _Memory, sources: Sequence[tuple[int, _Memory]]) -> bool: ...
+def fingerprints(lists: Sequence[Sequence[_Memory]]) -> tuple[list[int], bool]: ...
 def read_shard(file: Bytes) -> tuple[list[tuple[str, str, list[int], Bytes]], dict[str, str]]: ...
 
 @final
@@ -30,10 +30,8 @@ class Bytes:
 class Sum:
     count: int
     def __new__(cls, blocks: Sequence[Bytes], count: int) -> Sum: ...
-    def average_into(self, target: _Memory, summed_bytes: int) -> None: ...
     def copy_into(self, target: _Memory, start: int) -> None: ...
     def is_view_of(self, whole: Bytes) -> bool: ...
-    def norm_squared(self, spans: Sequence[tuple[int, int]]) -> float: ...
 
 @final
 class Snapshot:
@@ -81,6 +79,24 @@ class BuiltModel:
         cls, rank_parameters: int, last_step: int | None, builds_alone: bool, updates_alone: bool
     ) -> BuiltModel: ...
 
+_Members: TypeAlias = tuple[list[Peer], int]
+
+@final
+class Plan:
+    round: tuple[int, int, int]
+    participants: _Members | None
+    lane: _Members | None
+    workers: list[int]
+    own_groups: list[int]
+    def __new__(
+        cls,
+        round: tuple[int, int, int],
+        participants: _Members | None,
+        lane: _Members | None,
+        workers: Sequence[int],
+        own_groups: Sequence[int],
+    ) -> Plan: ...
+
 @final
 class Origin:
     def read(self, each: Callable[[Bytes], None]) -> None: ...
@@ -113,16 +129,8 @@ class Task:
         members: GroupMembers
 
     class Exchange(Task):
-        restore: int
-        generation: int
-        peers: list[Peer]
-        place: int
-        workers: list[int]
-        parts: list[Bytes]
-
-    class Measure(Task):
-        __match_args__ = ("total",)
-        total: Sum
+        __match_args__ = ("plan",)
+        plan: Plan
 
     class Apply(Task):
         step: int
@@ -145,8 +153,6 @@ class Done:
             state_bytes: int,
             chunks_max: int,
             update_may_span_chunks: bool,
-            own_exchange: bool,
-            measures_sum: bool,
             built: BuiltModel | None,
         ) -> None: ...
 
@@ -160,7 +166,6 @@ class Done:
     class Computed(Done):
         def __init__(
             self,
-            gradient: Bytes,
             finite: bool,
             digest: int,
             loss: float | None,
@@ -168,12 +173,9 @@ class Done:
         ) -> None: ...
 
     class Exchanged(Done):
-        def __init__(self, total: Bytes) -> None: ...
+        def __init__(self, total: Bytes, norm_squared: float) -> None: ...
 
     class Overflowed(Done): ...
-
-    class Measured(Done):
-        def __init__(self, norm_squared: float) -> None: ...
 
     class Applied(Done):
         def __init__(self, before: int, after: int) -> None: ...
@@ -211,6 +213,7 @@ class Host:
         trainer_port: int,
     ) -> Host: ...
     def next_task(self, on_idle: Callable[[], object] | None = None) -> Task: ...
+    def next_plan(self) -> Plan | None: ...
     def assignment(self) -> Assignment | None: ...
     def has_ended(self) -> bool: ...
     def answer(self, done: Done) -> None: ...

@@ -19,8 +19,6 @@ from spareline.data.source import EndOfStream, Source
 from spareline.data.stream import Stream
 from spareline.data.stream_source import StreamSource
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
-from spareline.gradients.exchange import Exchange
-from spareline.gradients.overlap import OverlappedGradients
 from spareline.parallel import replica_group
 from spareline.parallel.store import StoreServer
 from spareline.state.model import facts, join_parts
@@ -63,15 +61,15 @@ class Run:
         clip_norm: The largest 2-norm of the gradient, once averaged over the groups.
         on_step: Called after each update, on every host and in replays too. It may change the
             model and `state`, and what it does to them may depend only on them and the `Commit`.
-        exchange: How gradients travel between groups: by Spareline's own connections, or over a
-            torch.distributed backend.
+        exchange: The torch.distributed backend between groups. By default it is NCCL for a model
+            on a GPU, and Gloo for a model on the CPU or for hosts that share a GPU.
+        wire_dtype: The type in which gradients travel between groups. `torch.bfloat16` halves the
+            bytes. They are still added in float32, and the average is then rounded to bfloat16.
         data_parallel: For a sharded model, the ranks of a group that get different batches: a
             mesh, a process group or `(rank, size)`. By default the loader's `DistributedSampler`
             says, or else the mesh of FSDP2.
         collective_update: Lets `on_step` call collectives inside the group. A group then catches
             up more slowly after a fault. An optimizer that communicates is found without this.
-        fast_cuda: Experimental, and **not yet run on a GPU**. Copies gradients to the host during
-            the backward pass, and takes digests with a Triton kernel. A CPU model ignores it.
     """
 
     def __init__(
@@ -83,13 +81,15 @@ class Run:
         schedulers: Sequence[object] | None = None,
         clip_norm: float | None = None,
         on_step: Callable[[Commit], object] | None = None,
-        exchange: Transport = "spareline",
+        exchange: Transport = "auto",
+        wire_dtype: torch.dtype = torch.float32,
         data_parallel: "DataParallel | None" = None,
         collective_update: bool = False,
-        fast_cuda: bool = False,
     ) -> None:
         if exchange not in get_args(Transport):
             raise refusal(f"exchange is {exchange!r}", f"choose one of {get_args(Transport)}")
+        if wire_dtype not in (torch.float32, torch.bfloat16):
+            raise refusal(f"wire_dtype is {wire_dtype}", "choose torch.float32 or torch.bfloat16")
         optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
         self._setup = Setup(
             model if isinstance(model, nn.Module) else join_parts(model),
@@ -99,7 +99,7 @@ class Run:
             on_step,
             exchange,
             replica_group.current(),
-            fast_cuda,
+            wire_dtype,
             schedulers,
             data_parallel,
             collective_update,
@@ -108,10 +108,9 @@ class Run:
         if exchange == "nccl" and self._trainer.state.device.type == "cpu":
             raise refusal(
                 'exchange is "nccl", but the model is on the CPU',
-                'move the model to a GPU, or choose "gloo"',
+                "move the model to a GPU, or leave `exchange` out",
             )
         self._connection: Connection | None = None
-        self._exchange: Exchange | None = None
         self._waiting: Task | None = None
         self._batch_id: BatchId | None = None
         self._started = False
@@ -279,6 +278,7 @@ class Run:
             trainer.finish_warmup_pass(metrics)
             return None
         if batch_id is self._warmup_id:
+            trainer.gradients.end_backward()  # So that the first step's buckets leave early too.
             trainer.clear()
             return None
         for_stream, stream = None, self._stream
@@ -286,6 +286,8 @@ class Run:
             for_stream = stream.floats_to_send(batch_id, self.current_step, trainer.stream_floats)
         self._finish_task(trainer.finish(metrics, for_stream, self._stop_to_send))
         task = self._serve(self._connection, until_applied=True)
+        if isinstance(task, Task.Compute):
+            trainer.gradients.copy_kept(task.step)
         if not (isinstance(task, Task.Apply) and task.is_participant):
             return None
         trainer.checks.after_commit()
@@ -368,7 +370,7 @@ class Run:
                 except EndOfStream:
                     # The pass must run for the other ranks' sake. Its step will not commit.
                     batch, self._stop_to_send = load.warmup_batch(self._warmup_id), task.step
-            yield from self._offer(batch, batch_id)
+            yield from self._offer(batch, batch_id, (task.step, task.group))
         else:
             self._finish_task(Done.Failed())
 
@@ -415,8 +417,10 @@ class Run:
         if batch_id is not None and batch_id is not self._warmup_id:
             self._finish_task(Done.Failed())
 
-    def _offer(self, batch: Any, batch_id: BatchId) -> Iterator[Any]:
-        self._trainer.clear()
+    def _offer(
+        self, batch: Any, batch_id: BatchId, part: tuple[int, int] | None = None
+    ) -> Iterator[Any]:
+        self._trainer.begin_pass(part)
         self._trainer.checks.begin_body(is_warmup=self._connection is None)
         seed_everything(batch_id.seed)
         self._batch_id = batch_id
@@ -430,25 +434,16 @@ class Run:
 
     def _join(self, shared: list[tuple[str, str]], steps: int | None) -> Connection:
         setup, trainer = self._setup, self._trainer
-        own_exchange = setup.exchange != "spareline"
         if setup.group is not None:
             connection, self._waiting = setup.group.connection, setup.group.slot
         else:
             parameters = sum(parameter.numel() for parameter in setup.model.parameters())
-            shared, store = facts(setup.model) + shared, StoreServer if own_exchange else None
-            connection = Connection(parameters, shared, steps, serve_store=store)
-        if own_exchange:
-            self._exchange = self._open_exchange(connection.host.cancelled)
+            shared = facts(setup.model) + shared
+            connection = Connection(parameters, shared, steps, serve_store=StoreServer)
+        trainer.connect(connection.host.next_plan)
         connection.host.serve_snapshots(trainer.state.view)
         self._connection = connection
         return connection
-
-    def _open_exchange(self, cancelled: Callable[[], bool]) -> Exchange:
-        gradients = self._trainer.gradients
-        if self._setup.exchange == "gloo":
-            return Exchange(gradients.layout, torch.device("cpu"), cancelled)
-        mirror = gradients.mirror if isinstance(gradients, OverlappedGradients) else None
-        return Exchange(gradients.layout, self._trainer.state.device, cancelled, mirror)
 
     def _serve(self, connection: Connection, *, until_applied: bool = False) -> Task:
         """Answers tasks until one needs the loop. That one is kept waiting."""
@@ -479,10 +474,7 @@ class Run:
             return done
         if isinstance(task, Task.Rendezvous | Task.Digest):
             self._prepare_stream(task)
-        if not isinstance(task, Task.Exchange):
-            return self._trainer.serve(task)
-        assert self._exchange is not None
-        return self._exchange.add_up(task)
+        return self._trainer.serve(task)
 
     def _leave_unless_finished(self, end: Task.End, steps: int | None) -> None:
         """The code after the loop would take stale or half-trained weights for the result."""
@@ -503,6 +495,4 @@ class Run:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
-        if self._exchange is not None:
-            self._exchange.close()
         self._trainer.close()

@@ -17,8 +17,6 @@ SPARELINE = Path(sys.executable).with_name("spareline")
 SCRIPT = Path(__file__).with_name("script.py")
 # Only a bound on a failing test. Several interpreters importing torch on two cores take a while.
 PATIENCE_S = 180
-#: Set this variable to run the CUDA tests with `Run(fast_cuda=True)`.
-FAST_CUDA = "FAST_CUDA" in os.environ
 
 
 def lines(path: Path) -> list:

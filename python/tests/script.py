@@ -11,8 +11,7 @@ from torch.utils.data import DataLoader
 
 import spareline
 import workload
-from cluster import FAST_CUDA
-from spareline.gradients import mirror, overlap
+from spareline.gradients import layout
 
 parser = argparse.ArgumentParser()
 parser.add_argument("out", type=Path)
@@ -20,15 +19,14 @@ parser.add_argument("--steps", type=int)
 parser.add_argument("--fsdp", action="store_true")
 parser.add_argument("--catch", action="store_true", help="use run.train, not a for loop")
 parser.add_argument("--device", default="cpu")
-parser.add_argument("--exchange", default="spareline")
 parser.add_argument("--workers", type=int, default=0)
 parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
 parser.add_argument("--crash-at", type=int, help="the batch that no host gets past")
 parser.add_argument("--odd-host", help="the host whose model differs")
 args = parser.parse_args()
 name = os.environ.get("SPARELINE_NAME", "far")
-# So that `fast_cuda` cuts even this model's gradient into several buckets and chunks.
-overlap._BUCKET_BYTES, mirror._CHUNK_BYTES = 256, 1 << 18
+# So that even this model's gradient is cut into several buckets.
+layout._BUCKETS_WANTED, layout._BUCKET_FLOATS_MIN = 8, 64
 
 model = workload.build_model(args.fsdp).to(args.device)
 if name == args.odd_host:
@@ -65,8 +63,6 @@ run = spareline.Run(
     state={"scheduler": scheduler, "counters": counters},
     clip_norm=workload.CLIP_NORM,
     on_step=count,
-    exchange=args.exchange,
-    fast_cuda=FAST_CUDA,
 )
 seen = open(args.out / f"{name}.seen.jsonl", "a", buffering=1)  # noqa: SIM115
 

@@ -1,9 +1,15 @@
 """Stands in for the native host, so that a whole training loop runs in one process, at once."""
 
+import threading
 from collections.abc import Generator
 from types import SimpleNamespace
 
-from spareline._native import Done, GroupMembers, Sum, Task
+from spareline._native import Done, GroupMembers, Peer, Plan, Sum, Task
+
+
+def alone(step: int, generation: int = 0) -> Plan:
+    """The plan of a round that has only this host."""
+    return Plan((0, generation, step), ([Peer("127.0.0.1", 0)], 0), None, [0], [0])
 
 
 class StubRun:
@@ -16,13 +22,18 @@ class StubRun:
 
     def connect(self, parameters, facts, steps, **_) -> SimpleNamespace:
         """Takes the place of `Connection`."""
-        return SimpleNamespace(host=_Host(self, steps), close=lambda: None)
+        host = _Host(self, steps)
+        return SimpleNamespace(host=host, close=host.is_closed.set)
 
 
 class _Host:
     def __init__(self, run: StubRun, steps: int) -> None:
         self._tasks = self._work(run, steps)
         self._done: Done | None = None
+        self.is_closed = threading.Event()
+
+    def next_plan(self) -> None:
+        self.is_closed.wait()
 
     def next_task(self, on_idle=None) -> Task:
         return self._tasks.send(self._done)
@@ -51,7 +62,8 @@ class _Host:
             if (done.stop_asked_in or 0) > run.step:
                 steps, is_finished = step - 1, True
                 break
-            applied = yield Task.Apply(step, Sum([done.gradient], 1), 0.0, True, True, True)
+            done = yield Task.Exchange(alone(step))
+            applied = yield Task.Apply(step, Sum([done.total], 1), 0.0, True, True, True)
             assert applied.before == digest
             digest = applied.after
         run.step, run.digest = steps, digest

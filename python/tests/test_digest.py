@@ -9,7 +9,6 @@ from importlib.util import find_spec
 import pytest
 import torch
 
-from cluster import FAST_CUDA
 from conftest import NEEDS_GPU
 from spareline.state import device_digest, digest
 from spareline.tensors import as_bytes
@@ -28,6 +27,7 @@ def assert_agrees_with_the_native_code(way, device: str) -> None:
         runs.append((key, as_bytes(tensor.to(device)[1:]).view(digest._WORDS[width])))
     expected = digest.of_tensors({name: tensor[1:] for name, tensor in tensors.items()})
     assert int(way(runs)()) % digest.MODULUS == expected
+    assert int(way(runs, True)()) == int(device_digest.with_torch(runs, True)()) != int(way(runs)())
 
 
 def test_torch(device, monkeypatch):
@@ -51,7 +51,7 @@ def test_the_kernel_in_tritons_interpreter():
 def test_a_reader_follows_tensors_that_change_or_move(device):
     tensors = {"dense": torch.randn(5, 3, device=device), "empty": torch.ones(0, device=device)}
     tensors["strided"] = torch.randn(4, 6, device=device).t()
-    reader = digest.Reader(use_kernel=FAST_CUDA)
+    reader = digest.Reader()
     for change in [
         lambda: None,
         lambda: tensors["dense"].add_(1),
@@ -70,10 +70,7 @@ def test_a_reader_follows_tensors_that_change_or_move(device):
 def test_a_tensor_of_more_words_than_an_int32_counts():
     ones = torch.ones(words := (1 << 31) + 5, dtype=torch.int8, device="cuda")
     expected = words * digest._key("ones") + words * (words - 1)
-    assert (
-        digest.Reader(use_kernel=FAST_CUDA).start({"ones": ones}).wait()
-        == expected % digest.MODULUS
-    )
+    assert digest.Reader().start({"ones": ones}).wait() == expected % digest.MODULUS
 
 
 if __name__ == "__main__":

@@ -1,88 +1,280 @@
-"""The exchange over torch.distributed, with threads for hosts."""
+"""The exchange between groups, with a thread for each host and the test for their leader."""
 
 import subprocess
 import sys
-import time
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
+from queue import SimpleQueue
 
 import pytest
 import torch
+from torch import nn
 
-from cluster import FAST_CUDA
 from conftest import NEEDS_GPU
-from spareline._native import Bytes, Done, Peer, Task
-from spareline.gradients.exchange import Exchange
-from spareline.gradients.layout import Layout
-from spareline.gradients.mirror import Mirror
+from spareline._native import Bytes, Done, Peer, Plan, Sum
+from spareline.gradients import layout
+from spareline.gradients.all_reduce import AllReduce
+from spareline.gradients.packing import Gradients
+from spareline.parallel.communicator import Backends
 from spareline.parallel.store import StoreServer
+from spareline.state.state import State
+
+PATIENCE_S = 120
+
+
+class Host:
+    def __init__(self, device: str, wire_dtype: torch.dtype) -> None:
+        layers = [nn.Linear(50, 50) for _ in range(4)]
+        self.model = nn.Sequential(*layers, nn.BatchNorm1d(50, affine=False)).to(device)
+        self.last = layers[-1].weight
+        self.gradients = Gradients(State(self.model, [], {}), wire_dtype)
+        self.plans: SimpleQueue[Plan | None] = SimpleQueue()
+        self.gradients.connect(Backends.named("gloo"), self.plans.get, self.gradients.parameters)
+        #: What the loop left for each group's batch: its gradients, and one of its buffers.
+        self.left: dict[int, tuple[list, torch.Tensor]] = {}
+        self.sends: list[tuple[int, bool]] = []
+        self.has_sent = threading.Condition()
+
+    def backward(self, layers: int = 5) -> None:
+        inputs = torch.randn(3, 50, device=self.last.device)
+        self.model[:layers](inputs).mul(inputs).sum().backward()
+
+    def wait_for_guesses(self) -> None:
+        """Until every bucket that was offered has been packed, so that an edit comes too late."""
+        offered = self.gradients._watcher.gradient.early
+        with self.has_sent:
+            assert self.has_sent.wait_for(lambda: len(self.sends) >= len(offered), PATIENCE_S)
+
+    def compute(self, step: int, group: int, body=backward) -> bool:
+        self.gradients.copy_kept(step)
+        self.gradients.begin((step, group))
+        body(self)
+        left = [p.grad if p.grad is None else p.grad.cpu().clone() for p in self.model.parameters()]
+        self.left[group] = left, self.model[-1].running_mean.cpu().clone()
+        self.gradients.end_backward()
+        return self.gradients.collect(float(group)).is_finite
+
+
+class Lane:
+    def __init__(self, peer: Peer, hosts: int, device: str, wire_dtype=torch.float32) -> None:
+        self.hosts = [Host(device, wire_dtype) for _ in range(hosts)]
+        self.step, self.generation = 1, 0
+        self._peer, self._wire_dtype = peer, wire_dtype
+
+    def announce(self, workers: list[int] | None = None) -> list[Plan]:
+        size = len(self.hosts)
+        self._workers = workers = workers or list(range(size))
+        plans = []
+        for rank, host in enumerate(self.hosts):
+            own = [group for group, worker in enumerate(workers) if worker == rank]
+            members = [self._peer] * size, rank
+            plans.append(Plan((0, self.generation, self.step), members, members, workers, own))
+            host.sends.clear()
+            host.plans.put(plans[-1])
+        return plans
+
+    def exchange(self, plans: list[Plan], body=Host.backward, *, only_on: int | None = None):
+        def work(rank: int) -> Done:
+            host, plan = self.hosts[rank], plans[rank]
+            for group in plan.own_groups if body else []:
+                host.compute(self.step, group, body if only_on in (None, rank) else Host.backward)
+            return host.gradients.exchange(plan)
+
+        with ThreadPoolExecutor(len(self.hosts)) as pool:
+            return list(pool.map(work, range(len(self.hosts))))
+
+    def run_step(self, body=Host.backward, workers=None, only_on: int | None = None) -> None:
+        self.check(self.exchange(self.announce(workers), body, only_on=only_on))
+
+    def check(self, results: list[Done]) -> None:
+        """Every host must apply the average of what the loops left, bit for bit."""
+        parts = [self.hosts[rank].left[group] for group, rank in enumerate(self._workers)]
+        expected = [self._mean(each) for each in zip(*(left for left, _ in parts), strict=True)]
+        squares = sum(each.double().square().sum() for each in expected if each is not None)
+        assert len({(bytes(done.total), done.norm_squared) for done in results}) == 1
+        for host, done in zip(self.hosts, results, strict=True):
+            assert done.norm_squared == pytest.approx(float(squares), rel=1e-12)
+            copy = bytes(done.total)
+            # First the host's own staged sum, then the same as a standby would receive it.
+            for blocks in [done.total], [Bytes(copy[:7004]), Bytes(copy[7004:])]:
+                with host.gradients.averaged(Sum(blocks, len(parts))) as loss:
+                    assert [bits(p.grad) for p in host.model.parameters()] == [*map(bits, expected)]
+                    assert loss == pytest.approx((len(parts) - 1) / 2)
+                    assert host.model[-1].running_mean.cpu().equal(parts[0][1])
+                    host.model[0].weight.grad.zero_()  # As clipping changes it.
+            assert bytes(done.total) == copy
+        self.step += 1
+
+    def _mean(self, gradients):
+        if all(each is None for each in gradients):
+            return None
+        zeros = torch.zeros_like(next(each for each in gradients if each is not None))
+        sent = [(zeros if g is None else g).to(self._wire_dtype).float() for g in gradients]
+        return (reduce(torch.add, sent) / len(sent)).to(self._wire_dtype).float()
+
+
+def bits(tensor: torch.Tensor | None) -> bytes | None:
+    return None if tensor is None else tensor.cpu().numpy().tobytes()
 
 
 @pytest.fixture
-def peer(monkeypatch):
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    rendezvous = StoreServer("127.0.0.1")
-    yield Peer("127.0.0.1", rendezvous.port)
+def peer():
+    server = StoreServer("127.0.0.1")
+    yield Peer("127.0.0.1", server.port)
 
 
-def exchange(floats: int, backend: str = "gloo", cancelled=lambda: False) -> Exchange:
-    layout = Layout([], carried_bytes=3)
-    layout.summed_bytes, layout.size_bytes = 4 * floats, 4 * floats + 3
-    device = torch.device("cpu" if backend == "gloo" else "cuda:0")
-    mirror = Mirror(layout.size_bytes, device) if backend == "nccl" and FAST_CUDA else None
-    return Exchange(layout, device, cancelled, mirror)
+@pytest.fixture
+def lane_of(peer, device, monkeypatch):
+    monkeypatch.setattr(layout, "_BUCKET_FLOATS_MIN", 1000)
+    hosts, send = [], AllReduce.send
+
+    def noting(all_reduce, index, offers, *, is_guess):
+        send(all_reduce, index, offers, is_guess=is_guess)
+        host = next(each for each in hosts if each.gradients.layout is all_reduce._layout)
+        with host.has_sent:
+            host.sends.append((index, is_guess))
+            host.has_sent.notify_all()
+
+    def make(size: int, **options) -> Lane:
+        lane = Lane(peer, size, device, **options)
+        hosts.extend(lane.hosts)
+        return lane
+
+    monkeypatch.setattr(AllReduce, "send", noting)
+    yield make
+    for host in hosts:
+        host.plans.put(None)
+        host.gradients.close()
 
 
-@pytest.mark.parametrize("floats", [2, 1001])
+@pytest.mark.parametrize("wire_dtype", [torch.float32, torch.bfloat16])
 @pytest.mark.parametrize(
-    ("backend", "hosts", "workers"),
-    [
-        ("gloo", 4, [0, 1, 2, 3]),
-        ("gloo", 3, [1, 0, 1, 1, 0]),  # A replay: one host has three parts, and one has none.
-        # NCCL refuses two ranks on one GPU.
-        pytest.param("nccl", 1, [0, 0, 0], marks=NEEDS_GPU),
-    ],
+    ("hosts", "workers"),
+    # In the last two, as in a replay, a host has several gradients or none.
+    [(1, [0]), (4, [0, 1, 2, 3]), (3, [1, 0, 1, 1, 0]), (1, [0, 0, 0])],
 )
-def test_parts_are_added_in_ascending_order(peer, floats, backend, hosts, workers):
-    parts = [torch.randn(floats) * 10**i for i in range(len(workers))]
-    packed = [part.numpy().tobytes() + bytes([i + 1] * 3) for i, part in enumerate(parts)]
-
-    def add_up(place: int) -> bytes:
-        own = [Bytes(part) for part, by in zip(packed, workers, strict=True) if by == place]
-        done = exchanges[place].add_up(Task.Exchange(0, 1, [peer] * hosts, place, workers, own))
-        return bytes(done.total)
-
-    exchanges = [exchange(floats, backend) for _ in range(hosts)]
-    with ThreadPoolExecutor(hosts) as pool:
-        totals = list(pool.map(add_up, range(hosts)))
-    for each in exchanges:
-        each.close()
-    assert set(totals) == {reduce(torch.add, parts).numpy().tobytes() + b"\1\1\1"}
+def test_gradients_are_added_in_ascending_order(lane_of, hosts, workers, wire_dtype):
+    lane = lane_of(hosts, wire_dtype=wire_dtype)
+    for _ in range(3):
+        lane.run_step(workers=workers)
 
 
-@pytest.mark.parametrize("backend", ["gloo", pytest.param("nccl", marks=NEEDS_GPU)])
-def test_finite_parts_that_add_up_to_infinity_give_no_sum(peer, backend):
-    part = Bytes(torch.tensor([1.0, -3e38]).numpy().tobytes() + bytes(3))
-    ours = exchange(2, backend)
-    done = ours.add_up(Task.Exchange(0, 1, [peer], 0, [0, 0], [part, part]))
-    ours.close()
-    assert isinstance(done, Done.Overflowed)
+@pytest.mark.parametrize("passes", [1, 3])
+def test_a_steady_loop_sends_every_bucket_once_and_before_its_step(lane_of, passes, caplog):
+    def body(host: Host) -> None:
+        for _ in range(passes):
+            host.backward()
+        host.wait_for_guesses()
+
+    lane = lane_of(2)
+    for _ in range(3):
+        lane.run_step(body)
+    count = len(lane.hosts[0].gradients.layout.buckets)
+    assert count > 3 and not caplog.messages
+    for host in lane.hosts:
+        assert sorted(host.sends) == [(index, True) for index in range(count)]
 
 
-def test_a_cancel_frees_a_host_whose_peer_stands_still(peer):
-    cancel_at = float("inf")
-    ours, theirs = exchange(2, cancelled=lambda: time.monotonic() > cancel_at), exchange(2)
-    tasks = [Task.Exchange(0, 1, [peer] * 2, place, [0, 1], [Bytes(bytes(11))]) for place in (0, 1)]
+def test_buckets_leave_in_the_order_of_the_backward_pass(lane_of):
+    def in_reverse(host: Host) -> None:
+        inputs = torch.randn(3, 50, device=host.last.device)
+        nn.Sequential(*reversed(host.model[:4]))(inputs).sum().backward()
+
+    lane = lane_of(2)
+    for _ in range(2):
+        lane.run_step(in_reverse)
+    assert [index for index, _ in lane.hosts[0].sends if index] == [1, 2, 3]
+
+
+SURPRISES = {
+    "another pass": Host.backward,
+    "a pass through half": lambda host: host.backward(2),
+    "an edit that autograd does not count": lambda host: host.last.grad.data.mul_(0.5),
+    "one bit": lambda host: host.last.grad.data.view(torch.int32)[7, 7].bitwise_xor_(1),
+    "another tensor": lambda host: setattr(host.last, "grad", torch.ones_like(host.last)),
+    "no gradient": lambda host: setattr(host.last, "grad", None),
+}
+
+
+@pytest.mark.parametrize("surprise", SURPRISES)
+def test_a_wrong_guess_on_one_host_is_corrected_and_explained(lane_of, surprise, caplog):
+    def body(host: Host) -> None:
+        host.backward()
+        host.wait_for_guesses()
+        SURPRISES[surprise](host)
+
+    lane = lane_of(3)
+    lane.run_step()
+    lane.run_step(body, only_on=1)
+    assert len(lane.hosts[0].sends) > len(lane.hosts[0].gradients.layout.buckets)
+    assert ("accumulate" if "pass" in surprise else "changes gradients") in caplog.text
+    lane.run_step(lambda host: (host.backward(), SURPRISES[surprise](host)), only_on=1)
+    assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)
+    lane.run_step(lambda host: host.backward(2))
+
+
+def test_a_gradient_that_was_computed_again_replaces_what_was_sent(lane_of):
+    lane = lane_of(1)
+    lane.run_step()
+    plans, host = lane.announce(), lane.hosts[0]
+    host.compute(lane.step, 0, lambda host: (host.backward(), host.wait_for_guesses()))
+    lane.check(lane.exchange(plans))
+
+
+def test_a_replay_survives_a_loop_that_reuses_the_memory_of_its_gradients(lane_of):
+    lane = lane_of(1)
+    reused = torch.empty_like(lane.hosts[0].last)
+
+    def body(host: Host) -> None:
+        host.last.grad = reused.zero_()
+        host.backward()
+
+    lane.run_step(body, workers=[0, 0])
+
+
+@pytest.mark.parametrize("value", [float("nan"), float("-inf")])
+def test_a_gradient_that_is_not_finite_is_reported(lane_of, value):
+    host = lane_of(1).hosts[0]
+    assert host.compute(1, 0)
+    assert not host.compute(1, 0, lambda host: (host.backward(), host.last.grad[7, 7].fill_(value)))
+
+
+def test_finite_gradients_that_add_up_to_infinity_give_no_sum(lane_of):
+    lane = lane_of(3)
+    results = lane.exchange(
+        lane.announce(), lambda host: (host.backward(), host.last.grad[7, 7].fill_(-3e38))
+    )
+    assert all(isinstance(done, Done.Overflowed) for done in results)
+
+
+def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(lane_of):
+    lane = lane_of(3)
+    lane.run_step()
+    plans = lane.announce()
+    lane.hosts.pop()
+    for rank, host in enumerate(lane.hosts):
+        host.compute(lane.step, rank)
     with ThreadPoolExecutor(2) as pool:
-        for done in pool.map(Exchange.add_up, [ours, theirs], tasks):
-            assert isinstance(done, Done.Exchanged)
-    cancel_at = time.monotonic() + 0.2
-    assert isinstance(ours.add_up(tasks[0]), Done.Failed)
-    theirs.close()
-    ours.close()
+        stuck = [pool.submit(h.gradients.exchange, plans[i]) for i, h in enumerate(lane.hosts)]
+        lane.generation += 1
+        plans = lane.announce()
+        assert all(isinstance(each.result(PATIENCE_S), Done.Failed) for each in stuck)
+    lane.check(lane.exchange(plans, body=None))
 
 
-def test_no_communicator_is_connecting_while_the_interpreter_shuts_down(peer):
+@NEEDS_GPU
+def test_a_bucket_waits_for_a_device_that_lags(lane_of):
+    lane = lane_of(1)
+    if lane.hosts[0].last.is_cuda:
+        lane.hosts[0].last.register_hook(lambda _: torch.cuda._sleep(100_000_000))
+    for _ in range(3):
+        lane.run_step()
+    assert len(lane.hosts[0].sends) == len(lane.hosts[0].gradients.layout.buckets)
+
+
+def test_no_communicator_is_connecting_while_the_interpreter_shuts_down(peer, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
     script = f"""
 import atexit, os, threading
 atexit.register(lambda: os._exit(threading.active_count() - 1))  # The first runs last.

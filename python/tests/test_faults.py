@@ -3,9 +3,7 @@
 import time
 from collections import Counter
 from contextlib import closing
-from itertools import pairwise
 from signal import SIGCONT, SIGKILL, SIGSTOP
-from statistics import median
 
 import torch
 from torch.distributed.fsdp import FSDPModule
@@ -88,10 +86,9 @@ def test_a_flipped_bit_and_a_nan_reach_no_commit_or_checkpoint(cluster: Cluster,
     check(cluster, groups=2, device=device)
 
 
-def test_lane_threads_under_tls_and_a_link_cap(tmp_path, device: str):
-    link_mbit, gradient_bits = 100, 32 * workload.build_model().wide.numel()
+def test_resyncs_under_tls_and_a_link_cap(tmp_path, device: str):
     with closing(SecuredCluster(tmp_path)) as cluster:
-        cluster.deploy(5, f"--device {device}", groups=3, link_mbit=link_mbit)
+        cluster.deploy(5, f"--device {device}", groups=3, link_mbit=100)
         cluster.train(groups=3, steps=10)
         assert "spareline-move" in cluster.thread_names(cluster.holder(0))
         cluster.send(SIGKILL, cluster.holder(0))
@@ -105,14 +102,9 @@ def test_lane_threads_under_tls_and_a_link_cap(tmp_path, device: str):
         cluster.stop()
     check(cluster, groups=3, device=device)
 
-    # The threads chunk one cap. Each of three hosts sends two thirds of its part and of the sum.
-    times = [commit["t"] for commit in cluster.events("committed", "c0")]
-    least_s = 4 / 3 * gradient_bits / (link_mbit * 1e6)
-    assert median(b - a for a, b in pairwise(times)) > least_s
 
-
-def test_gradients_over_gloo(cluster: Cluster, device: str):
-    options = "--groups 3 --checkpoint-every 0", f"--exchange gloo --device {device}"
+def test_the_lane_outlives_its_first_host_and_a_zombie(cluster: Cluster, device: str):
+    options = "--groups 3 --checkpoint-every 0", f"--device {device}"
     cluster.start(*options)
     cluster.train(groups=3)
     survivor = cluster.holder(2)

@@ -58,7 +58,8 @@ def test_an_abort_frees_a_receive_and_a_late_send_writes_nothing(connect):
 
 def test_an_abort_frees_a_connect_whose_peer_never_comes(connect):
     ours = connect(0, 2)
-    with pytest.raises(PeerLostError), ours.aborting_when(lambda: True, "too late"), ours.use():
+    threading.Timer(0.01, ours.abort, ["too late"]).start()
+    with pytest.raises(PeerLostError), ours.use():
         pass
 
 

@@ -1,6 +1,7 @@
 """The trainer's contract with the host, without a cluster."""
 
 import copy
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -9,9 +10,8 @@ from torch.optim.swa_utils import AveragedModel
 
 import spareline
 import workload
-from cluster import FAST_CUDA
 from spareline import SparelineError
-from spareline._native import Bytes, Sum, Task
+from spareline._native import Bytes, Task
 from spareline.data.batch import seed_everything
 from spareline.state import digest
 from spareline.state.state import State
@@ -36,7 +36,6 @@ class Host:
         self.optimizer = OPTIMIZERS[optimizer](self.model.parameters())
         scheduler = torch.optim.lr_scheduler.MultiStepLR(self.optimizer, [2, 4])
         self.extras = {"scheduler": scheduler, **options.pop("state", {})}
-        options["fast_cuda"] = FAST_CUDA
         setup = Setup(self.model, [self.optimizer], self.extras, 0.5, **options)
         self.trainer = Trainer(setup, folder)
         self.state = self.trainer.state
@@ -46,15 +45,15 @@ class Host:
         return [*self.model.parameters(), *self.state.buffers.committed.values(), *moments]
 
     def compute(self, step: int):
-        self.trainer.clear()
+        self.trainer.begin_pass()
         seed_everything(step)
         loss = workload.backward(self.model, torch.randn(8, 7), torch.randint(3, (8,)))
-        return self.trainer.finish(Metrics(loss))
+        done = self.trainer.finish(Metrics(loss))
+        total = self.trainer.gradients.sum_alone()
+        return SimpleNamespace(total=total, digest=done.digest, finite=done.finite)
 
     def apply(self, step: int, done, whole: bool = True) -> int:
-        return self.trainer.serve(
-            Task.Apply(step, Sum([done.gradient], 1), 0.0, whole, True, True)
-        ).after
+        return self.trainer.serve(Task.Apply(step, done.total, 0.0, whole, True, True)).after
 
 
 @pytest.mark.parametrize("optimizer", OPTIMIZERS)
@@ -91,13 +90,15 @@ def test_the_seed_is_kept(tmp_path, device):
     assert not host.optimizer.state
 
 
-def test_a_gradient_stays_as_it_is_while_the_runtime_holds_it(tmp_path, device):
+def test_a_sum_stays_as_it_is_while_the_runtime_holds_it(tmp_path, device):
     host = Host(tmp_path, device)
-    held = host.compute(1).gradient
-    before = bytes(held)
+    held, size = host.compute(1).total, host.trainer.gradients.layout.size_bytes
+    before, after = bytearray(size), bytearray(size)
+    held.copy_into(before, 0)
     for step in range(1, 4):
         host.apply(step, host.compute(step))
-    assert bytes(held) == before
+    held.copy_into(after, 0)
+    assert after == before
 
 
 def test_damage_shows_in_the_digest_and_a_nan_in_the_gradient(tmp_path, device):
@@ -123,12 +124,12 @@ def test_a_flip_in_any_tensor_shows_in_the_next_vote_and_in_a_copy(tmp_path, dev
 def test_a_flip_between_the_vote_and_the_update_is_not_taken_for_part_of_it(tmp_path, device):
     host = Host(tmp_path, device)
     done = host.compute(1)
-    applied = host.trainer.serve(Task.Apply(1, Sum([done.gradient], 1), 0.0, True, True, True))
+    applied = host.trainer.serve(Task.Apply(1, done.total, 0.0, True, True, True))
     assert applied.before == done.digest
     for index in range(len(host.tensors())):
         done, tensor = host.compute(2), host.tensors()[index]
         workload.flip(tensor)
-        applied = host.trainer.serve(Task.Apply(2, Sum([done.gradient], 1), 0.0, True, True, True))
+        applied = host.trainer.serve(Task.Apply(2, done.total, 0.0, True, True, True))
         if tensor is host.model.frozen:  # No update reads it, so the next vote is soon enough.
             assert host.compute(3).digest != applied.after
         else:
@@ -168,7 +169,8 @@ def test_parameters_keep_their_memory_format(tmp_path, device):
         Trainer(Setup(m, [torch.optim.Adam(m.parameters())], {}), tmp_path) for m in models
     )
     models[0](torch.ones(1, 3, 4, 4, device=device)).sum().backward()
-    source.serve(Task.Apply(1, Sum([source.finish(Metrics()).gradient], 1), 0.0, True, True, True))
+    source.finish(Metrics())
+    source.serve(Task.Apply(1, source.gradients.sum_alone(), 0.0, True, True, True))
     joiner.serve(Task.Install([source.state.snapshot(0, 1).bytes]))
     assert joiner.serve(Task.Digest()).digest == source.state.digest().wait()
     assert torch.equal(models[0].weight, models[1].weight)

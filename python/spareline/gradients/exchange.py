@@ -1,130 +1,208 @@
-"""Gradients between groups over torch.distributed, in place of Spareline's own connections."""
+"""Exchanges gradients with the other groups, beside the training loop.
 
-import time
-from collections import defaultdict
-from collections.abc import Callable
-from contextlib import suppress
+Two threads do that. One waits for the host's plans, and so aborts a round as soon as the leader
+has, even while the loop is deep in a backward pass. The other runs one `AllReduce` for each round.
+The loop itself only offers buckets, so a slow or lost peer never holds up its pass.
+"""
 
-import torch
-import torch.distributed as dist
-from torch import Tensor
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from queue import SimpleQueue
 
-from spareline._native import Bytes, Done, Sum, Task
-from spareline.gradients.layout import Layout
-from spareline.gradients.mirror import Mirror
-from spareline.gradients.pool import Pool
-from spareline.parallel.communicator import Backends, Communicator, PeerLostError
-from spareline.tensors import all_finite, as_memory
+from spareline._native import Done, Plan
+from spareline.gradients.all_reduce import AllReduce, Report, Settings
+from spareline.gradients.backward import BackwardWatcher, Gradient, Offer
+from spareline.gradients.lane import Lane, Lanes, bucket_order
+from spareline.parallel.background import in_background
+from spareline.parallel.communicator import Backends, PeerLostError
 
 # Every survivor sees a peer's death as a broken collective. To report that at once would have them
-# all fenced, so they first give the leader time to find the culprit.
+# all evicted, so they first give the leader time to find the culprit.
 _VERDICT_WAIT_S = 10.0
 
 
-class Exchange:
-    """An all-to-all, a sum in ascending group order, and an all-gather.
+class _Stage(Enum):
+    #: The attempt has not touched the buffer yet.
+    WAITING = auto()
+    REDUCING = auto()
+    ENDED = auto()
 
-    That moves as many bytes as an all-reduce, whose order of addition depends on the ring.
-    Each generation has a process group of its own, so a fenced host has no way into a later sum.
-    """
+
+@dataclass(eq=False)
+class _Attempt:
+    """This host's part in one round. The watcher's condition guards its fields."""
+
+    plan: Plan
+    lane: Lane
+    stage: _Stage = _Stage.WAITING
+    #: The gradients that the host has confirmed. Until then, all that is sent is a guess.
+    confirmed: Sequence[Gradient] | None = None
+    wrong_guesses: list[int] = field(default_factory=list)
+    #: `None` if a peer was lost. An exception is a fault of this process, such as lack of memory.
+    outcome: Done | Exception | None = None
+    is_called_off: bool = False
+
+    def has_ended(self) -> bool:
+        return self.stage is _Stage.ENDED
+
+
+class Exchange:
+    """`next_plan` blocks until the host has a new plan, and gives `None` once it has ended."""
 
     def __init__(
         self,
-        layout: Layout,
-        device: torch.device,
-        cancelled: Callable[[], bool],
-        mirror: Mirror | None = None,
+        settings: Settings,
+        watcher: BackwardWatcher,
+        backends: Backends,
+        next_plan: Callable[[], Plan | None],
     ) -> None:
-        """Over NCCL if `device` is a GPU, where a `mirror` saves uploads. Otherwise over Gloo."""
-        self._layout = layout
-        self._mirror = mirror
-        self._device = device
-        self._on_gpu = device.type == "cuda"
-        self._cancelled = cancelled
-        self._pool = Pool(layout.size_bytes, pinned=self._on_gpu)
-        self._communicator: Communicator | None = None
+        self._settings, self._watcher, self._changed = settings, watcher, watcher.changed
+        self._lanes = Lanes(backends, settings.buffer.device, lambda: watcher.ready_at)
+        self._round = (-1, -1, -1)
+        self._attempt: _Attempt | None = None
+        #: The attempt that the reducing thread is working on. It may have been called off.
+        self._running: _Attempt | None = None
+        self._is_closed = False
+        self._queue: SimpleQueue[_Attempt | None] = SimpleQueue()
+        settings.buffer.reserve()
+        in_background("plans", lambda: self._follow_plans(next_plan))
+        in_background("all-reduce", self._run_attempts)
 
-    def add_up(self, task: Task.Exchange) -> Done:
-        """Fails if the round was aborted or a peer is lost."""
-        parts = [self._to_tensor(part) for part in task.parts]
-        total, communicator = self._empty_total(), self._communicator_for(task)
-        watching = communicator.aborting_when(self._cancelled, "the step was called off")
-        with suppress(PeerLostError), watching, communicator.use() as group:
-            self._add_up(group, task.workers, parts, total)
-            is_finite = bool(all_finite(self._layout.floats(total)))  # This waits for NCCL.
-            communicator.check()
-            return Done.Exchanged(self._to_bytes(total)) if is_finite else Done.Overflowed()
-        deadline = time.monotonic() + _VERDICT_WAIT_S
-        while not self._cancelled() and time.monotonic() < deadline:
-            time.sleep(0.002)
-        return Done.Failed()
+    def finish(self, plan: Plan, gradients: Sequence[Gradient]) -> Done:
+        """Answers `Task.Exchange`: confirms this host's gradients, and waits for the sum."""
+        with self._changed:
+            if plan.round > self._round:
+                self._follow(plan)
+            attempt = self._attempt
+            if attempt is None or attempt.plan.round != plan.round:
+                return Done.Failed()
+            attempt.confirmed = gradients
+            self._changed.notify_all()
+            # An abort can take a while, but only the next use of the buffer has to wait for it.
+            self._changed.wait_for(lambda: attempt.has_ended() or attempt.is_called_off)
+            outcome, attempt.outcome, attempt.confirmed = attempt.outcome, None, None
+            if outcome is None:
+                self._changed.wait_for(lambda: attempt.is_called_off, _VERDICT_WAIT_S)
+                return Done.Failed()
+        if isinstance(outcome, Exception):
+            raise outcome
+        if gradients:
+            self._watcher.note_wrong_guesses(gradients[0], attempt.wrong_guesses)
+        return outcome
+
+    def release_buffer(self) -> None:
+        """Waits until no all-reduce uses the buffer. One that does is of a round that is over."""
+        with self._changed:
+            attempt = self._running
+            if attempt is not None and attempt.stage is _Stage.REDUCING:
+                self._call_off(attempt)
+                self._changed.wait_for(attempt.has_ended)
 
     def close(self) -> None:
-        # Not aborted, because a slower peer may still be receiving the last sum.
-        self._communicator = None
+        with self._changed:
+            self._is_closed = True
+            if self._attempt is not None:
+                self._call_off(self._attempt)
+            self._lanes.close()
+        self._queue.put(None)
 
-    def _communicator_for(self, task: Task.Exchange) -> Communicator:
-        name = f"lane/{task.restore}/{task.generation}"
-        if self._communicator is None or self._communicator.name != name:
-            if self._communicator is not None:
-                self._communicator.abort("its generation has ended")
-            backends = Backends.named("nccl" if self._on_gpu else "gloo")
-            gpu = self._device if self._on_gpu else None
-            self._communicator = Communicator(
-                name, task.peers[0], task.place, len(task.peers), backends, gpu
-            )
-        return self._communicator
+    def _follow_plans(self, next_plan: Callable[[], Plan | None]) -> None:
+        try:
+            while (plan := next_plan()) is not None:
+                with self._changed:
+                    self._follow(plan)
+        finally:
+            self.close()
 
-    def _empty_total(self) -> Tensor:
-        if self._on_gpu:
-            return torch.empty(self._layout.size_bytes, dtype=torch.uint8, device=self._device)
-        return self._pool.take()
+    def _follow(self, plan: Plan) -> None:
+        if plan.round < self._round or self._is_closed:
+            return
+        is_new, self._round = plan.round > self._round, plan.round
+        lane = self._lanes.follow(plan)
+        if self._attempt is not None and (is_new or lane is not self._attempt.lane):
+            self._call_off(self._attempt)
+            self._attempt = None
+        if is_new and lane is not None:
+            self._attempt = _Attempt(plan, lane)
+            self._queue.put(self._attempt)
 
-    def _to_tensor(self, part: Bytes) -> Tensor:
-        if self._mirror is None:
-            return torch.from_numpy(as_memory(part).copy()).to(self._device)
-        return self._mirror.upload(Sum([part], 1)).clone()
+    def _call_off(self, attempt: _Attempt) -> None:
+        attempt.is_called_off = True
+        self._changed.notify_all()
+        # The communicator of a finished attempt serves the next step too.
+        if not attempt.has_ended():
+            attempt.lane.abort("the round was called off")
 
-    def _to_bytes(self, total: Tensor) -> Bytes:
-        """The host keeps each sum for followers to fetch."""
-        if self._mirror is None:
-            return self._pool.lend(self._pool.take().copy_(total) if self._on_gpu else total)
-        self._mirror.will_change()
-        self._mirror.flat.copy_(total)
-        self._mirror.download(0, len(total))
-        return self._mirror.hand_over()
+    def _run_attempts(self) -> None:
+        while (attempt := self._queue.get()) is not None:
+            self._running = attempt
+            outcome: Done | Exception | None
+            try:
+                with self._settings.buffer.stream.as_current():
+                    outcome = self._run(attempt)
+            except PeerLostError:
+                outcome = None
+            except Exception as error:
+                outcome = error
+            with self._changed:
+                attempt.stage = _Stage.ENDED
+                attempt.outcome, outcome = None if attempt.is_called_off else outcome, None
+                self._changed.notify_all()
 
-    def _add_up(
-        self, group: dist.ProcessGroup, workers: list[int], parts: list[Tensor], total: Tensor
-    ) -> None:
-        """`workers` has, for each part in ascending order, the rank that computed it."""
-        layout, size, floats = self._layout, group.size(), self._layout.summed_bytes // 4
-        width = -(-floats // size)
-        widths = [max(0, min(width, floats - rank * width)) for rank in range(size)]
-        mine = widths[group.rank()]
+    def _run(self, attempt: _Attempt) -> Done:
+        lane, all_reduce = attempt.lane, None
+        try:
+            with lane.use() as group:
+                all_reduce = AllReduce(self._settings, group, attempt.plan.workers)
+                report = self._reduce(attempt, all_reduce)
+        except Exception:
+            lane.abort("its all-reduce has failed")
+            if all_reduce is not None:
+                all_reduce.drain()
+            raise
+        if report.has_overflowed:
+            return Done.Overflowed()
+        total = self._settings.buffer.hand_over()
+        return Done.Exchanged(total, report.norm_squared)
 
-        # In a replay a rank may have several parts, or none. Each turn moves one of every rank.
-        arrived: dict[int, list[Tensor]] = defaultdict(list)
-        for turn in range(max(map(workers.count, workers))):
-            expected = [mine if turn < workers.count(rank) else 0 for rank in range(size)]
-            incoming = torch.empty(sum(expected), device=self._device)
-            outgoing, sent = incoming.new_empty(0), [0] * size
-            if turn < len(parts):
-                outgoing, sent = layout.floats(parts[turn]), widths
-            group.alltoall_base(incoming, outgoing, expected, sent, dist.AllToAllOptions()).wait()
-            for rank, block in enumerate(incoming.split(expected)):
-                arrived[rank].append(block)
+    def _reduce(self, attempt: _Attempt, all_reduce: AllReduce) -> Report:
+        for index in attempt.lane.order:
+            offers, is_guess = self._wait_for_bucket(attempt, index)
+            all_reduce.send(index, offers, is_guess=is_guess)
+        with self._changed:
+            while (gradients := self._confirmed(attempt)) is None:
+                self._changed.wait()
+        while True:
+            report = all_reduce.report(gradients, self._watcher.ready_at)
+            # An aborted NCCL kernel raises nothing, and leaves garbage.
+            attempt.lane.check()
+            if not report.stale:
+                attempt.lane.order = bucket_order(report.ready_at)
+                return report
+            attempt.wrong_guesses += report.own_stale
+            for index in report.stale:
+                all_reduce.send(index, [each.final[index] for each in gradients], is_guess=False)
 
-        blocks = torch.empty(size, width, device=self._device)
-        ours = torch.zeros(width, device=self._device)
-        first, *others = (arrived[rank].pop(0) for rank in workers)
-        ours[:mine] = first
-        for block in others:
-            ours[:mine] += block
-        group.allgather([list(blocks)], [ours]).wait()
-        layout.floats(total).copy_(blocks.view(-1)[:floats])
+    def _wait_for_bucket(self, attempt: _Attempt, index: int) -> tuple[list[Offer], bool]:
+        """The bucket for each of this host's gradients, and whether it may yet change."""
+        groups, step = attempt.plan.own_groups, attempt.plan.round[2]
+        # A host that computes several batches in a replay sends them when it has all.
+        wanted = (step, groups[0]) if len(groups) == 1 else ()
+        with self._changed:
+            while True:
+                gradients, latest = self._confirmed(attempt), self._watcher.gradient
+                if gradients is None and latest.batch == wanted and latest.final:
+                    gradients = [latest]
+                if gradients is not None:
+                    attempt.stage = _Stage.REDUCING
+                    return [each.final[index] for each in gradients], False
+                if latest.batch == wanted and index in latest.early:
+                    attempt.stage = _Stage.REDUCING
+                    return [latest.early[index]], True
+                self._changed.wait()
 
-        if len(carried := layout.carried(total)):
-            if group.rank() == workers[0]:
-                carried.copy_(layout.carried(parts[0]))
-            group.broadcast(carried, workers[0]).wait()
+    def _confirmed(self, attempt: _Attempt) -> Sequence[Gradient] | None:
+        if attempt.is_called_off:
+            raise PeerLostError("the round was called off")
+        return attempt.confirmed

@@ -1,16 +1,18 @@
-"""Gradients as the flat bytes that travel between groups.
+"""A step's gradient as flat bytes, and the buckets in which it travels between groups.
 
     | each parameter's gradient | a flag for each | the loss | metrics |  the buffers  |
-    |<------------------------ float32, summed ----------------------->|<-- carried -->|
+    |<--- float32, averaged --->|<------- float32 notes, summed ------>|<-- carried -->|
 
 The metrics are there only if the loop has any. The first of them is the gradient's divisor. If the
 data is a stream, they end with room for its resume points.
 A flag is 1 where the backward pass reached the parameter. One that no group reached keeps
 `grad = None`, so that the optimizer skips it as it would in plain PyTorch.
+
+The layout follows from the parameters' shapes alone, so every host of a lane has the same.
 """
 
-from collections.abc import Iterable
-from itertools import accumulate
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 
 import torch
 from torch import Tensor, nn
@@ -19,37 +21,74 @@ from spareline.tensors import local
 
 # CUDA kernels add in another order when a tensor is not aligned as a fresh one would be.
 _ALIGNMENT_FLOATS = 64
+_BUCKETS_WANTED = 32
+_BUCKET_FLOATS_MIN = 1 << 18
+_BUCKET_FLOATS_MAX = 1 << 24
+_VECTOR_FLOATS_MAX = 1 << 16
+
+
+@dataclass(frozen=True)
+class Bucket:
+    #: Indices into `Layout.parameters`.
+    members: list[int]
+    #: Its range in the buffer, counted in floats.
+    start: int
+    stop: int
 
 
 class Layout:
     def __init__(
-        self, parameters: Iterable[nn.Parameter], carried_bytes: int, metrics_floats: int = 0
+        self, parameters: Iterable[nn.Parameter], carried_bytes: int = 0, metrics_floats: int = 0
     ) -> None:
         self.parameters = list(parameters)
-        self._shapes = [local(parameter).shape for parameter in self.parameters]
-        sizes = (-(-shape.numel() // _ALIGNMENT_FLOATS) for shape in self._shapes)
-        #: Where each parameter's gradient begins, and last where the flags do.
-        self.offsets = list(accumulate((4 * _ALIGNMENT_FLOATS * size for size in sizes), initial=0))
-        self.metrics_offset = self.offsets[-1] + 4 * (len(self.parameters) + 1)
+        self.shapes = [local(parameter).shape for parameter in self.parameters]
+        #: The range of each parameter's gradient in floats, with its padding.
+        self.spans = [(0, 0)] * len(self.shapes)
+        # Biases and norm weights go into the bucket that leaves last. Under sequence parallelism
+        # they are final only after the pass, and would otherwise hold back every bucket.
+        order = sorted(range(len(self.shapes)), key=lambda i: not _is_vector(self.shapes[i]))
+        end = 0
+        for index in order:
+            start = end
+            end += -(-self.shapes[index].numel() // _ALIGNMENT_FLOATS) * _ALIGNMENT_FLOATS
+            self.spans[index] = start, end
+        self.gradient_floats = end
+        self.bucket_floats = min(
+            max(end // _BUCKETS_WANTED, _BUCKET_FLOATS_MIN), _BUCKET_FLOATS_MAX
+        )
+        self.buckets = list(self._cut(order))
+        self.metrics_offset = 4 * (end + len(self.parameters) + 1)
         self.metrics_floats = metrics_floats
         self.summed_bytes = self.metrics_offset + 4 * metrics_floats
         self.size_bytes = self.summed_bytes + carried_bytes
 
-    def floats(self, flat: Tensor) -> Tensor:
-        return flat[: self.summed_bytes].view(torch.float32)
-
-    def views(self, flat: Tensor) -> list[Tensor]:
-        """Each parameter's gradient."""
-        floats = self.floats(flat)
-        pieces = zip(self.offsets, self._shapes, strict=False)
-        return [floats[offset // 4 :][: shape.numel()].view(shape) for offset, shape in pieces]
+    def gradients(self, flat: Tensor) -> Tensor:
+        return flat[: 4 * self.gradient_floats].view(torch.float32)
 
     def notes(self, flat: Tensor) -> Tensor:
-        """The flags, and then the loss."""
-        return self.floats(flat)[self.offsets[-1] // 4 : self.metrics_offset // 4]
-
-    def metrics(self, flat: Tensor) -> Tensor:
-        return self.floats(flat)[self.metrics_offset // 4 :]
+        return flat[4 * self.gradient_floats : self.summed_bytes].view(torch.float32)
 
     def carried(self, flat: Tensor) -> Tensor:
         return flat[self.summed_bytes :]
+
+    def views(self, floats: Tensor, members: Iterable[int], first: int = 0) -> list[Tensor]:
+        """The gradients of these parameters in `floats`, which begins at the float `first`."""
+        pieces = ((self.spans[index][0] - first, self.shapes[index]) for index in members)
+        return [floats[start : start + shape.numel()].view(shape) for start, shape in pieces]
+
+    def _cut(self, order: list[int]) -> Iterator[Bucket]:
+        """The first buckets are smaller, because a backward pass usually ends with them."""
+        has_one = self.gradient_floats <= self.bucket_floats
+        limit = self.bucket_floats // (1 if has_one else 8)
+        members: list[int] = []
+        start = 0
+        for index in order:
+            members.append(index)
+            stop, is_vector = self.spans[index][1], _is_vector(self.shapes[index])
+            if stop - start >= (self.bucket_floats if is_vector else limit) or index == order[-1]:
+                yield Bucket(members, start, stop)
+                members, start, limit = [], stop, min(2 * limit, self.bucket_floats)
+
+
+def _is_vector(shape: torch.Size) -> bool:
+    return len(shape) <= 1 and shape.numel() <= _VECTOR_FLOATS_MAX

@@ -1,177 +1,177 @@
-"""From the parameters' `grad` to the bytes that the host sends, and from their sum back."""
+"""The trainer's side of the exchange: from each parameter's `grad` to a sum, and back."""
 
-from abc import ABC, abstractmethod
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
-from dataclasses import dataclass
-from itertools import pairwise
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from typing import NamedTuple
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
-from spareline import _native
+from spareline._native import Done, Plan, Sum
+from spareline.gradients.all_reduce import AllReduce, Settings, to_device
+from spareline.gradients.backward import BackwardWatcher, Gradient, Offer, Summary
+from spareline.gradients.exchange import Exchange
+from spareline.gradients.fingerprint import inspect
 from spareline.gradients.layout import Layout
-from spareline.gradients.pool import Pool
+from spareline.gradients.sum_buffer import SumBuffer, record_event
+from spareline.parallel.communicator import Backends
 from spareline.state.state import State
-from spareline.tensors import Memory, all_finite, is_sharded, local, memory
+from spareline.tensors import all_finite, is_sharded, local, memory
 
 Loss = Tensor | float | None
 
-# A smaller gradient is copied sooner than it is handed to the native code.
-_GATHER_BYTES_MIN = 1 << 16
 
-
-@dataclass(frozen=True)
-class Gradient:
-    data: _native.Bytes
-    finite: bool
+class Collected(NamedTuple):
+    is_finite: bool
     loss: float
 
 
-class Gradients(ABC):
-    def __init__(self, state: State, metrics_floats: int = 0) -> None:
-        trained = [p for name, p in state.parameters.items() if name not in state.frozen]
-        self.layout = Layout(trained, state.buffers.size_bytes, metrics_floats)
-        self.parameters = self.layout.parameters
-        self._buffers = state.buffers
+class Gradients:
+    """For each pass, call `begin`, `end_backward` and `collect`, in that order."""
 
-    def begin(self) -> None:
-        """Backward passes follow, and then `collect`."""
+    def __init__(self, state: State, wire_dtype: torch.dtype = torch.float32) -> None:
+        self.parameters = [p for name, p in state.parameters.items() if name not in state.frozen]
+        self._buffers, self._device = state.buffers, state.device
+        self.layout = Layout(self.parameters, state.buffers.size_bytes)
+        buffer = SumBuffer(self.layout.size_bytes, self._device)
+        self._settings = Settings(self.layout, buffer, wire_dtype)
+        self._watcher = BackwardWatcher(self.layout, self._device)
+        #: The finished gradients of the current step. They outlive a round that is aborted.
+        self._kept: dict[tuple[int, int], Gradient] = {}
+        self._exchange: Exchange | None = None
+
+    def make_room(self, metrics_floats: int) -> None:
+        """Fits the layout to the metrics and the buffers that the warm-up pass has shown."""
+        self.layout = Layout(self.parameters, self._buffers.size_bytes, metrics_floats)
+        self._settings = replace(self._settings, layout=self.layout)
+        self._settings.buffer.resize(self.layout.size_bytes)
+
+    def connect(
+        self,
+        backends: Backends,
+        next_plan: Callable[[], Plan | None],
+        measured: Collection[Tensor] = (),
+    ) -> None:
+        """Starts the exchange. It reports the squared norm of the `measured` parameters."""
+        wanted = set(map(id, measured))
+        indices = {index for index, p in enumerate(self.parameters) if id(p) in wanted}
+        settings = replace(self._settings, measured=indices)
+        self._exchange = Exchange(settings, self._watcher, backends, next_plan)
+
+    def begin(self, batch: tuple[int, int] | None = None) -> None:
+        """Backward passes follow, for this step and this group's batch, or else to warm up."""
         self.clear()
+        step = None if batch is None else batch[0]
+        self._kept = {key: it for key, it in self._kept.items() if key[0] == step and key != batch}
+        self._watcher.begin(batch)
 
-    @abstractmethod
-    def collect(self, loss: Loss, metrics: Tensor | None = None) -> Gradient:
-        """Takes what the backward passes left in the parameters and the buffers."""
+    def end_backward(self) -> None:
+        """The gradients are final, so the remaining buckets can leave."""
+        self._watcher.end()
 
-    @abstractmethod
-    def averaged(self, total: _native.Sum) -> AbstractContextManager[float]:
+    def collect(self, loss: Loss, metrics: Tensor | None = None) -> Collected:
+        """Checks the gradients, and keeps them with the buffers. This waits for the device."""
+        gradient, layout, device = self._watcher.gradient, self.layout, self._device
+        flags = [float(parameter.grad is not None) for parameter in self.parameters]
+        plain_loss = 0.0 if loss is None or isinstance(loss, Tensor) else float(loss)
+        notes = to_device([*flags, plain_loss], device)
+        if isinstance(loss, Tensor):
+            notes[-1] = local(loss).mean()
+        extra = notes.new_zeros(layout.metrics_floats)
+        notes = torch.cat([notes, extra if metrics is None else extra.copy_(metrics)])
+        carried = notes.new_empty(layout.size_bytes - layout.summed_bytes, dtype=torch.uint8)
+        self._buffers.pack(carried)
+        reached = [[each for each in offer.tensors if each is not None] for offer in gradient.final]
+        fingerprints, is_finite = inspect(reached, device)
+        verdict = torch.stack([(is_finite & all_finite(notes)).float(), notes[len(flags)]]).tolist()
+        gradient.summary = Summary(fingerprints, notes, carried)
+        if gradient.batch is not None:
+            self._kept[gradient.batch] = gradient
+        self._detach()
+        return Collected(bool(verdict[0]), verdict[1])
+
+    def copy_kept(self, step: int) -> None:
+        """Before the loop runs again for the same step, as it may reuse its gradients' memory."""
+        for (of_step, _), gradient in self._kept.items():
+            if of_step == step and gradient is self._watcher.gradient:
+                copies = [
+                    [None if each is None else each.clone() for each in offer.tensors]
+                    for offer in gradient.final
+                ]
+                event = record_event(self._device)
+                gradient.early, gradient.final = {}, [Offer(each, event) for each in copies]
+
+    def exchange(self, plan: Plan) -> Done:
+        assert self._exchange is not None
+        step = plan.round[2]
+        return self._exchange.finish(plan, [self._kept[step, group] for group in plan.own_groups])
+
+    def sum_alone(self) -> Sum:
+        """The collected gradient as the sum of a step that has no other group."""
+        gradient, buffer = self._watcher.gradient, self._settings.buffer
+        all_reduce = AllReduce(self._settings, None, [0])
+        with buffer.stream.as_current():
+            for index, offer in enumerate(gradient.final):
+                all_reduce.send(index, [offer], is_guess=False)
+            all_reduce.report([gradient], self._watcher.ready_at)
+        return Sum([buffer.hand_over()], 1)
+
+    @contextmanager
+    def averaged(self, total: Sum) -> Iterator[float]:
         """Sets every `grad` to the groups' average and commits the buffers. Gives the mean loss."""
+        self.clear()
+        self._kept.clear()
+        if self._exchange is not None:
+            self._exchange.release_buffer()
+        layout, divisor = self.layout, self.divisor(total)
+        flat = self._settings.buffer.load(total)
+        notes = _read(total, 4 * layout.gradient_floats, len(self.parameters) + 1)
+        *flags, loss = (notes / total.count).tolist()
+        floats = layout.gradients(flat)
+        if divisor != 1:
+            floats.div_(divisor)
+        views = layout.views(floats, range(len(self.parameters)))
+        for parameter, view, flag in zip(self.parameters, views, flags, strict=True):
+            parameter.grad = _as_gradient(parameter, view) if flag else None
+        self._buffers.commit(layout.carried(flat))
+        yield loss / divisor
+        self._detach()
 
-    def norm_squared(self, total: _native.Sum, without: Iterable[Tensor] = ()) -> float:
-        """Of this rank's piece of the averaged gradient, leaving out some parameters."""
-        skipped, floats = set(map(id, without)), [offset // 4 for offset in self.layout.offsets]
-        spans = zip(self.parameters, pairwise(floats), strict=True)
-        return total.norm_squared([span for p, span in spans if id(p) not in skipped])
-
-    def summed_metrics(self, total: _native.Sum, floats: int | None = None) -> Tensor:
+    def summed_metrics(self, total: Sum, floats: int | None = None) -> Tensor:
         """The sum of the groups' metrics, or of their first `floats`, on the CPU."""
         floats = self.layout.metrics_floats if floats is None else floats
-        summed = torch.empty(floats, dtype=torch.float32, device="cpu")
-        if len(summed):
-            total.copy_into(memory(summed), self.layout.metrics_offset)
-        return summed
+        return _read(total, self.layout.metrics_offset, floats)
 
-    def divisor(self, total: _native.Sum) -> float:
+    def divisor(self, total: Sum) -> float:
         """The mean of the groups' `divide_by`. A step without any tokens is not divided."""
         if not self.layout.metrics_floats:
             return 1
         return float(self.summed_metrics(total, 1)) / total.count or 1
 
     def clear(self) -> None:
+        """Drops the gradient of a pass that has not been collected."""
+        self._watcher.forget()
+        self._detach()
+
+    def close(self) -> None:
+        if self._exchange is not None:
+            self._exchange.close()
+        self._watcher.close()
+        self._kept.clear()
+        self.clear()
+
+    def _detach(self) -> None:
         for parameter in self.parameters:
             parameter.grad = None
 
-    def close(self) -> None:
-        self.clear()
 
-    def _pack_rest(
-        self, flat: Tensor, loss: Loss, metrics: Tensor | None, *, non_blocking: bool = False
-    ) -> None:
-        """All that follows the gradients."""
-        flags = [float(parameter.grad is not None) for parameter in self.parameters]
-        plain_loss = 0.0 if loss is None or isinstance(loss, Tensor) else float(loss)
-        notes = self.layout.notes(flat)
-        pinned = non_blocking and flat.is_cuda
-        values = torch.tensor([*flags, plain_loss], device="cpu", pin_memory=pinned)
-        notes.copy_(values, non_blocking=non_blocking)
-        if isinstance(loss, Tensor):
-            notes[-1] = local(loss).mean()
-        if metrics is not None:
-            self.layout.metrics(flat).copy_(metrics)
-        self._buffers.pack(self.layout.carried(flat))
-
-    def _unpack(
-        self, total: _native.Sum, flat: Tensor, views: Sequence[Tensor], flags: Sequence[float]
-    ) -> None:
-        if (divisor := self.divisor(total)) != 1:
-            self.layout.floats(flat)[: self.layout.offsets[-1] // 4].div_(divisor)
-        for parameter, view, flag in zip(self.parameters, views, flags, strict=True):
-            parameter.grad = _as_gradient(parameter, view) if flag else None
-        self._buffers.commit(self.layout.carried(flat))
-
-
-class CpuGradients(Gradients):
-    def __init__(self, state: State, metrics_floats: int = 0) -> None:
-        super().__init__(state, metrics_floats)
-        self._pool = Pool(self.layout.size_bytes)
-
-    def collect(self, loss: Loss, metrics: Tensor | None = None) -> Gradient:
-        block, layout = self._pool.take(), self.layout
-        small: list[tuple[Tensor, nn.Parameter]] = []
-        large: list[tuple[int, Memory]] = []
-        for offset, view, p in zip(
-            layout.offsets, layout.views(block), self.parameters, strict=False
-        ):
-            if p.grad is None or p.grad.dtype != view.dtype or view.nbytes < _GATHER_BYTES_MIN:
-                small.append((view, p))
-            else:
-                large.append((offset, memory(local(p.grad).to_dense())))
-        pack(small)
-        self._pack_rest(block, loss, metrics)
-        finite = _native.gather(block.numpy()[: layout.summed_bytes], large)
-        self.clear()
-        return Gradient(self._pool.lend(block), finite, float(layout.notes(block)[-1]))
-
-    @contextmanager
-    def averaged(self, total: _native.Sum) -> Iterator[float]:
-        block = self._pool.take()
-        total.average_into(block.numpy(), self.layout.summed_bytes)
-        *flags, loss = self.layout.notes(block).tolist()
-        self._unpack(total, block, self.layout.views(block), flags)
-        yield loss / self.divisor(total)
-        self.clear()
-        self._pool.give_back(block)
-
-
-class CudaGradients(Gradients):
-    """Goes to the host and back in one piece, on the current stream, and waits for each copy."""
-
-    def __init__(self, state: State, metrics_floats: int = 0) -> None:
-        super().__init__(state, metrics_floats)
-        self._flat = torch.zeros(self.layout.size_bytes, dtype=torch.uint8, device=state.device)
-        self._views = self.layout.views(self._flat)
-        self._pool = Pool(self.layout.size_bytes, pinned=True)
-
-    def collect(self, loss: Loss, metrics: Tensor | None = None) -> Gradient:
-        pack(list(zip(self._views, self.parameters, strict=True)))
-        self._pack_rest(self._flat, loss, metrics)
-        self.clear()
-        finite = bool(all_finite(self.layout.floats(self._flat)))
-        block = self._pool.take().copy_(self._flat)
-        return Gradient(self._pool.lend(block), finite, float(self.layout.notes(block)[-1]))
-
-    @contextmanager
-    def averaged(self, total: _native.Sum) -> Iterator[float]:
-        block = self._pool.take()
-        total.average_into(block.numpy(), self.layout.summed_bytes)
-        *flags, loss = self.layout.notes(block).tolist()
-        self._unpack(total, self._flat.copy_(block), self._views, flags)
-        self._pool.give_back(block)
-        yield loss / self.divisor(total)
-        self.clear()
-
-
-def pack(places: Sequence[tuple[Tensor, nn.Parameter]]) -> None:
-    """Copies each parameter's gradient to its view, in few kernels."""
-    views, gradients = [], []
-    for view, parameter in places:
-        if parameter.grad is None:
-            view.zero_()
-        else:
-            views.append(view)
-            gradients.append(local(parameter.grad).to_dense())
-    if views:
-        torch._foreach_copy_(views, gradients)
+def _read(total: Sum, offset_bytes: int, floats: int) -> Tensor:
+    """These come from the host's copy, so that nothing waits for a GPU."""
+    values = torch.empty(floats, dtype=torch.float32, device="cpu")
+    if floats:
+        total.copy_into(memory(values), offset_bytes)
+    return values
 
 
 def _as_gradient(parameter: Tensor, average: Tensor) -> Tensor:

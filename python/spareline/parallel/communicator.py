@@ -1,12 +1,13 @@
 """Gloo and NCCL connections that any thread can abort, also while they are being made."""
 
 import atexit
+import logging
 import os
 import re
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import timedelta
 from typing import Any
 from weakref import WeakSet
@@ -37,8 +38,8 @@ _NETWORK_ERROR = re.compile(
 _UNUSED_TAG = 1 << 30
 _POLL_S = 0.002
 _POLL_MAX_S = 0.05
-_WATCH_S = 0.01
 
+_log = logging.getLogger(__name__)
 _communicators: "WeakSet[Communicator]" = WeakSet()
 
 
@@ -53,6 +54,11 @@ class Backends:
     timeout: timedelta = TIMEOUT_MIN
     #: A `ProcessGroupNCCL.Options`, if the script gave one.
     nccl_options: Any = None
+    #: The address that Gloo listens on, unless GLOO_SOCKET_IFNAME is set. By default Gloo looks up
+    #: the machine's name.
+    own_ip: str | None = None
+    #: NCCL refuses ranks that share a GPU. This lets such ranks use Gloo instead.
+    may_share_gpu: bool = False
 
     @classmethod
     def named(cls, name: str, timeout: timedelta | None = None, options: Any = None) -> "Backends":
@@ -84,6 +90,8 @@ class Communicator:
         meeting_point: The peer whose store the ranks meet at. A lone rank needs none.
         device: The GPU that NCCL connects at once. Without it NCCL connects at its first use.
         after: Connect only once this one has. NCCL needs the same order on all ranks.
+        store_user: Communicators that may connect at the same time need different values. By
+            default it is the rank.
     """
 
     def __init__(
@@ -95,13 +103,16 @@ class Communicator:
         backends: Backends,
         device: torch.device | None = None,
         after: "Communicator | None" = None,
+        store_user: object = None,
     ) -> None:
         self.name = name
         #: Why the communicator can no longer be used, or `None` while it can.
         self.failure: BaseException | None = None
         self._rank, self._size, self._meeting_point = rank, size, meeting_point
         #: Communicators that connect one after another share a client of the store.
-        self._store_user: int = rank if after is None else after._store_user
+        self._store_user: object = rank if after is None else after._store_user
+        if store_user is not None:
+            self._store_user = store_user
         #: Whether a backend may be waiting in the store, for a rank that may never come.
         self._may_hold_store = False
         self._lock = threading.Lock()
@@ -130,33 +141,17 @@ class Communicator:
             self.abort(str(error))
             raise PeerLostError(str(self.failure)) from None
 
-    @contextmanager
-    def aborting_when(self, is_unwanted: Callable[[], bool], reason: str) -> Iterator[None]:
-        """Asks `is_unwanted` from another thread until the block ends."""
-        done = threading.Event()
-
-        def watch() -> None:
-            while not done.wait(_WATCH_S):
-                if is_unwanted():
-                    return self.abort(reason)
-
-        in_background(f"{self.name} watchdog", watch)
-        try:
-            yield
-        finally:
-            done.set()
-
     def check(self) -> None:
         if isinstance(self.failure, PeerLostError):
             raise PeerLostError(str(self.failure))
         if self.failure is not None:
             raise self.failure
 
-    def abort(self, reason: str) -> None:
+    def abort(self, reason: str, *, wait: bool = True) -> None:
         """Frees every thread that waits in this communicator. No peer can write to it again."""
-        self._fail(PeerLostError(reason))
+        self._fail(PeerLostError(reason), wait)
 
-    def _fail(self, failure: BaseException) -> None:
+    def _fail(self, failure: BaseException, wait: bool = True) -> None:
         with self._lock:
             self.failure = self.failure or failure
             aborts, self._aborts = self._aborts, []
@@ -166,7 +161,10 @@ class Communicator:
             forget_store(self._meeting_point, self._store_user)
         self._settled.set()
         for abort in aborts:
-            abort()
+            if wait:
+                abort()
+            else:
+                in_background(f"{self.name} abort", abort)
 
     def _connect(
         self,
@@ -180,6 +178,8 @@ class Communicator:
             store = self._meet()
             self._may_hold_store = True
             self.check()
+            if backends.may_share_gpu and _shares_gpu(store, self._rank, self._size, device):
+                backends = replace(backends, by_device={"cuda": "gloo"})
             group = self._create(store, backends, device)
             self._may_hold_store = backends.uses_nccl and device is None
         except Exception as error:
@@ -212,9 +212,7 @@ class Communicator:
         kinds, rank, size = dist.ProcessGroup.BackendType, self._rank, self._size
         group = dist.ProcessGroup(store, rank, size)
         if "gloo" in backends.by_device.values():
-            gloo = dist.ProcessGroupGloo(
-                dist.PrefixStore("gloo", store), rank, size, backends.timeout
-            )
+            gloo = _create_gloo(dist.PrefixStore("gloo", store), rank, size, backends)
             self._on_abort(lambda: _abort_gloo(gloo))
             for device_type in [key for key, name in backends.by_device.items() if name == "gloo"]:
                 group._register_backend(torch.device(device_type), kinds.GLOO, gloo)
@@ -248,6 +246,31 @@ def is_network_error(error: BaseException) -> bool:
     kinds = PeerLostError | dist.DistNetworkError | dist.DistStoreError
     is_listed = isinstance(error, kinds) or _NETWORK_ERROR.search(str(error)) is not None
     return is_listed and not is_out_of_memory(error)
+
+
+def _shares_gpu(store: dist.Store, rank: int, size: int, device: torch.device | None) -> bool:
+    if device is None:
+        return False
+    # With different values of NCCL_HOSTID, NCCL takes the ranks for different machines.
+    own = f"{torch.cuda.get_device_properties(device).uuid} {os.environ.get('NCCL_HOSTID')}"
+    store.set(f"gpu/{rank}", own)
+    is_shared = len(set(store.multi_get([f"gpu/{each}" for each in range(size)]))) < size
+    if is_shared:
+        _log.warning("several hosts share a GPU, so they exchange gradients over Gloo, not NCCL")
+    return is_shared
+
+
+def _create_gloo(store: dist.Store, rank: int, size: int, backends: Backends) -> Any:
+    gloo: Any = dist.ProcessGroupGloo
+    if backends.own_ip is None or "GLOO_SOCKET_IFNAME" in os.environ:
+        return gloo(store, rank, size, backends.timeout)
+    options = gloo._Options()
+    options._timeout = backends.timeout
+    try:
+        options._devices = [gloo.create_device(hostname=backends.own_ip)]
+    except RuntimeError:  # Behind address translation, a host cannot listen on its public address.
+        options._devices = [gloo.create_default_device()]
+    return gloo(store, rank, size, options)
 
 
 def _create_nccl(

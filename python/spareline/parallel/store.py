@@ -39,7 +39,7 @@ class StoreServer:
 
 @contextmanager
 def store_of(
-    peer: Peer, is_wanted: Callable[[], bool], user: int | None = None
+    peer: Peer, is_wanted: Callable[[], bool], user: object = None
 ) -> Iterator[dist.Store]:
     """This process's client of the store of `peer`. It can block, so use it in the background.
 
@@ -60,13 +60,13 @@ def store_of(
         raise
 
 
-def forget_store(peer: Peer, user: int | None) -> None:
+def forget_store(peer: Peer, user: object) -> None:
     """For a client that has failed, or that a thread may be stuck in."""
     with _lock:
         _clients.pop(_key(peer, user), None)
 
 
-def _key(peer: Peer, user: int | None) -> tuple[object, ...]:
+def _key(peer: Peer, user: object) -> tuple[object, ...]:
     return peer.ip, peer.trainer_port, peer.incarnation, user
 
 

@@ -18,16 +18,21 @@ Launch = Callable[[], Tensor]
 _TILE_WORDS = 1 << 15
 # Without the kernel, small tensors are joined to save launches. This bounds the scratch to 200 MB.
 _BATCH_WORDS_MAX = 1 << 23
+# The kernel has the same constant.
+_MULTIPLIER = 0x5851F42D4C957F2D
 
 _log = logging.getLogger(__name__)
 
 
-def prepare(runs: Sequence[Run], *, use_kernel: bool) -> Launch:
-    """The runs are on one device, and must stay where they are."""
-    return (with_kernel if use_kernel and _has_kernel(runs[0][1].device) else with_torch)(runs)
+def prepare(runs: Sequence[Run], *, scrambled: bool = False) -> Launch:
+    """The runs are on one device, and must stay where they are.
+
+    With `scrambled`, each weight is hashed first, so that regular edits cannot cancel out.
+    """
+    return (with_kernel if _has_kernel(runs[0][1].device) else with_torch)(runs, scrambled)
 
 
-def with_kernel(runs: Sequence[Run]) -> Launch:
+def with_kernel(runs: Sequence[Run], scrambled: bool = False) -> Launch:
     """One launch that reads each word once, however many tensors there are."""
     from spareline.state.digest_kernel import add_tiles
 
@@ -38,15 +43,15 @@ def with_kernel(runs: Sequence[Run]) -> Launch:
         total = torch.zeros((), dtype=torch.int64, device=device)
         with torch.cuda.device(device):
             # There are no floats, but Triton 3.9 warns unless it is told.
-            add_tiles[(len(tiles),)](tiles, total, enable_fp_fusion=False)
+            add_tiles[(len(tiles),)](tiles, total, scrambled, enable_fp_fusion=False)
         return total
 
     return launch
 
 
-def with_torch(runs: Sequence[Run]) -> Launch:
+def with_torch(runs: Sequence[Run], scrambled: bool = False) -> Launch:
     """The same from torch's own operations, which need no compiler but move many more bytes."""
-    return partial(_add_batches, list(_batches(runs)), runs[0][1].device)
+    return partial(_add_batches, list(_batches(runs)), runs[0][1].device, scrambled)
 
 
 @cache
@@ -54,11 +59,12 @@ def _has_kernel(device: torch.device) -> bool:
     # Triton comes with PyTorch on Linux, but needs a C compiler and a GPU that it knows.
     probe = [(3, torch.arange(-9, 5, device=device).to(torch.int32))]
     try:
-        found = int(with_kernel(probe)())
+        found = [int(with_kernel(probe, scrambled)()) for scrambled in (False, True)]
     except Exception as error:
         _log.warning("digests will be slow, as Triton does not work here: %s", error)
         return False
-    assert found == int(with_torch(probe)()), "the kernel gives a wrong digest"
+    expected = [int(with_torch(probe, scrambled)()) for scrambled in (False, True)]
+    assert found == expected, "the kernel gives a wrong digest"
     return True
 
 
@@ -93,7 +99,7 @@ def _batches(runs: Sequence[Run]) -> Iterator[list[Run]]:
         yield batch
 
 
-def _add_batches(batches: list[list[Run]], device: torch.device) -> Tensor:
+def _add_batches(batches: list[list[Run]], device: torch.device, scrambled: bool) -> Tensor:
     total = torch.zeros((), dtype=torch.int64, device=device)
     for batch in batches:
         joined = torch.cat([words for _, words in batch]) if len(batch) > 1 else batch[0][1]
@@ -103,6 +109,10 @@ def _add_batches(batches: list[list[Run]], device: torch.device) -> Tensor:
             shifts.append(_signed(key - 2 * start))
             start += len(words)
         torch._foreach_add_(weights.split([len(words) for _, words in batch]), shifts)
+        if scrambled:
+            weights *= _MULTIPLIER
+            weights = (weights ^ (weights >> 29)) * _MULTIPLIER
+            weights = (weights ^ (weights >> 32)) | 1
         total += weights.mul_(joined).sum()
     return total
 

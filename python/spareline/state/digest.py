@@ -43,10 +43,9 @@ class Pending:
 class Reader:
     """Digests the same tensors in step after step, and prepares anew only when one has moved."""
 
-    def __init__(self, *, use_kernel: bool = False) -> None:
-        self._use_kernel = use_kernel
+    def __init__(self) -> None:
         self._places: list[object] = []
-        self._runs = _Runs({}, use_kernel)
+        self._runs = _Runs({})
 
     def start(self, tensors: Mapping[str, Tensor]) -> Pending:
         """Queues a digest of these tensors, behind the work that is already on the device."""
@@ -57,15 +56,15 @@ class Reader:
             (dense if piece.is_contiguous() else strided)[name] = piece
         places: list[object] = [(k, t.data_ptr(), t.nbytes, t.dtype) for k, t in dense.items()]
         if places != self._places:
-            self._runs, self._places = _Runs(dense, self._use_kernel), places
+            self._runs, self._places = _Runs(dense), places
         # Non-contiguous tensors are read from row-major copies, which are made anew each time.
-        return self._runs.start() + _Runs(strided, self._use_kernel).start()
+        return self._runs.start() + _Runs(strided).start()
 
 
 class _Runs:
     """Tensors as runs of words. It holds their memory, so that their addresses are not reused."""
 
-    def __init__(self, tensors: Mapping[str, Tensor], use_kernel: bool) -> None:
+    def __init__(self, tensors: Mapping[str, Tensor]) -> None:
         self._here = []
         elsewhere = defaultdict(list)
         for name, tensor in tensors.items():
@@ -75,9 +74,7 @@ class _Runs:
             else:
                 words = as_bytes(tensor.detach()).view(_WORDS[width])
                 elsewhere[tensor.device].append((key, words))
-        self._launches = [
-            device_digest.prepare(runs, use_kernel=use_kernel) for runs in elsewhere.values()
-        ]
+        self._launches = [device_digest.prepare(runs) for runs in elsewhere.values()]
 
     def start(self) -> Pending:
         queued = tuple(launch() for launch in self._launches)

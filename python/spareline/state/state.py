@@ -53,8 +53,6 @@ class State:
         model: nn.Module,
         optimizers: Sequence[Optimizer],
         extras: Mapping[str, object],
-        *,
-        use_kernel: bool = False,
     ) -> None:
         self.parameters = parameters(model)
         self.device = _device_of(self.parameters)
@@ -69,8 +67,8 @@ class State:
         self.frozen: dict[str, Tensor] = {
             name: p for name, p in self.parameters.items() if not p.requires_grad
         }
-        self._reader = Reader(use_kernel=use_kernel)
-        self._frozen_reader = Reader(use_kernel=use_kernel)
+        self._reader = Reader()
+        self._frozen_reader = Reader()
         self._frozen_digest = Pending()
         self._units: dict[str, _Unit] = {}
         self._staging = Staging(self.device)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
@@ -11,12 +11,12 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline._native import Done, Origin, Sum, Task
+from spareline._native import Done, Origin, Plan, Task
 from spareline.data import resume_points
 from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, RestartRequired, refusal
-from spareline.gradients.overlap import OverlappedGradients
-from spareline.gradients.packing import CpuGradients, CudaGradients, Gradients
+from spareline.gradients.packing import Gradients
+from spareline.parallel.communicator import Backends
 from spareline.state.attributes import Value, differences
 from spareline.state.digest import Pending
 from spareline.state.initial import InitialState
@@ -33,7 +33,7 @@ if TYPE_CHECKING:
     from spareline.parallel.sharding import Sharding
     from spareline.parallel.topology import DataParallel
 
-Transport = Literal["spareline", "gloo", "nccl"]
+Transport = Literal["auto", "gloo", "nccl"]
 
 _CHANGE_IT_AT_A_COMMIT = (
     "run.step() advances the schedulers; make other changes in Run(on_step=...), which every host "
@@ -50,10 +50,10 @@ class Setup:
     state: Mapping[str, object]
     clip_norm: float | None = None
     on_step: Callable[[Commit], object] | None = None
-    exchange: Transport = "spareline"
+    exchange: Transport = "auto"
     #: `None` unless the script has called `init_process_group`.
     group: "ReplicaGroup | None" = None
-    fast_cuda: bool = False
+    wire_dtype: torch.dtype = torch.float32
     schedulers: Sequence[object] | None = None
     data_parallel: "DataParallel | None" = None
     collective_update: bool = False
@@ -64,11 +64,11 @@ class Trainer:
 
     def __init__(self, setup: Setup, folder: Path) -> None:
         _reshard(setup)
-        self.state = State(setup.model, setup.optimizers, setup.state, use_kernel=setup.fast_cuda)
+        self.state = State(setup.model, setup.optimizers, setup.state)
         self.sharding = _sharding_of(self.state, setup)
         setup.model.zero_grad()
         self._metrics = MetricsFormat(Metrics(), self.state.device)
-        self.gradients = _gradients_of(self.state, setup, 0)
+        self.gradients = Gradients(self.state, setup.wire_dtype)
         #: How many floats after the metrics carry a stream's resume points.
         self.stream_floats = 0
         self.checks = LoopChecks(self.state)
@@ -113,6 +113,7 @@ class Trainer:
             ("optimizer", ", ".join(type(each).__name__ for each in setup.optimizers)),
             ("clip_norm", str(setup.clip_norm)),
             ("exchange", setup.exchange),
+            ("wire_dtype", str(setup.wire_dtype)),
         ]
         for index, optimizer in enumerate(setup.optimizers):
             for number, group in enumerate(optimizer.param_groups):
@@ -134,6 +135,17 @@ class Trainer:
         self._attributes_before_warmup = self.state.attributes.read()
         self.state.record_setup(facts)
         self._refresh(self.state.digest)
+
+    def connect(self, next_plan: Callable[[], Plan | None]) -> None:
+        """Starts to exchange gradients with the other groups, as the host's plans direct."""
+        exchange, is_on_gpu = self._setup.exchange, self.state.device.type == "cuda"
+        backends = Backends.named("nccl" if is_on_gpu and exchange != "gloo" else "gloo")
+        measured: list[Tensor] = []
+        if self.sharding is not None and self._measures():
+            replicas = set(self.sharding.topology.replicas)
+            measured = [p for name, p in self.state.parameters.items() if name not in replicas]
+        backends = replace(backends, may_share_gpu=exchange == "auto")
+        self.gradients.connect(backends, next_plan, measured)
 
     def serve(self, task: Task) -> Done:
         match task:
@@ -157,10 +169,8 @@ class Trainer:
             case Task.Rendezvous():
                 # The loop answers this for a group that must meet. A lone host is warm already.
                 return Done.Rendezvous()
-            case Task.Measure(total):
-                replicas = [] if self.sharding is None else self.sharding.topology.replicas
-                without = [self.state.parameters[name] for name in replicas]
-                return Done.Measured(self.gradients.norm_squared(total, without))
+            case Task.Exchange(plan):
+                return self.gradients.exchange(plan)
             case Task.Apply():
                 return self._apply(task)
         raise AssertionError(f"{task} is for the loop to answer")
@@ -179,9 +189,14 @@ class Trainer:
         (rank, ranks), stream = sharding.data, sharding.topology.rng_stream
         return BatchId(group, batch, rank, slot.groups, ranks, slot.seed, stream)
 
+    def begin_pass(self, batch: tuple[int, int] | None = None) -> None:
+        """For this step and this group's batch, or else for a warm-up pass."""
+        self.clear()
+        self.gradients.begin(batch)
+
     def clear(self) -> None:
         """Undoes what earlier passes left behind, an evaluation's included."""
-        self.gradients.begin()
+        self.gradients.clear()
         self.state.buffers.reset()
         if self.sharding is not None:
             self.sharding.reshard()
@@ -192,7 +207,7 @@ class Trainer:
         """Collects the gradient that the loop's body has computed."""
         group = None if self.sharding is None else self.sharding.group
         try:
-            self._reduce_gradients()
+            self._end_backward()
             loss, floats = self._metrics.pack(metrics, None if group is None else group.sum)
         except GroupBroken:
             self.clear()
@@ -211,7 +226,7 @@ class Trainer:
         self.state.constants.check()
         divisor = 1 if floats is None else float(floats[0]) or 1
         reported = None if loss is None else gradient.loss / divisor
-        return Done.Computed(gradient.data, gradient.finite, digest, reported, stop_asked_in)
+        return Done.Computed(gradient.is_finite, digest, reported, stop_asked_in)
 
     def finish_warmup_pass(self, metrics: Metrics) -> None:
         """Tries the optimizers too, whose state exists only after a step, and undoes it all.
@@ -226,14 +241,15 @@ class Trainer:
         changed_attributes = differences(self._attributes_before_warmup, state.attributes.read())
         changed_buffers = [state.buffers.places[name] for name in state.buffers.changed()]
         described = MetricsFormat.describe(metrics)
-        self._reduce_gradients()
+        self._end_backward()
         if self.sharding is None:
             merged = MetricsFormat.merge([described], 0, [0])
         else:
             ranks, duplicates = self.sharding.compare_ranks(described)
             merged = MetricsFormat.merge(ranks, self.sharding.group.rank, duplicates)
         # The gradients are made dense, and of the types that a committed step will have.
-        total = Sum([self.gradients.collect(None).data], 1)
+        self.gradients.collect(None)
+        total = self.gradients.sum_alone()
         watching = nullcontext() if self.sharding is None else self.sharding.trying_optimizers()
         with watching, self.gradients.averaged(total):
             self._update.try_optimizers()
@@ -262,10 +278,7 @@ class Trainer:
         state.constants.check()
         self._metrics = MetricsFormat.of_group(metrics, state.device)
         if unsaved or self._metrics.floats or self.stream_floats:
-            self.gradients.close()
-            self.gradients = _gradients_of(
-                state, self._setup, self._stream_offset() + self.stream_floats
-            )
+            self.gradients.make_room(self._stream_offset() + self.stream_floats)
         self._refresh(state.digest)
         if unsaved:
             self._initial.close()
@@ -322,8 +335,6 @@ class Trainer:
             state_bytes=self.state.size_bytes(),
             chunks_max=1 if entangled else len(self.state.parameters),
             update_may_span_chunks=self._update.runs_user_code,
-            own_exchange=self._setup.exchange != "spareline",
-            measures_sum=self._measures(),
             built=None if self.sharding is None else self.sharding.describe(self.last_step),
         )
 
@@ -369,9 +380,10 @@ class Trainer:
             task.step, task.total, norm_squared, self.gradients, self._metrics
         )
 
-    def _reduce_gradients(self) -> None:
+    def _end_backward(self) -> None:
         if self.sharding is not None:
             self.sharding.reduce_gradients()
+        self.gradients.end_backward()
 
     def _refresh(self, digest: Callable[[], Pending]) -> int:
         self.state.refresh()
@@ -389,12 +401,6 @@ class Trainer:
             raise refusal(
                 f"the loop changed `{changed[0]}` outside a commit", _CHANGE_IT_AT_A_COMMIT
             )
-
-
-def _gradients_of(state: State, setup: Setup, metrics_floats: int) -> Gradients:
-    if state.device.type == "cpu":
-        return CpuGradients(state, metrics_floats)
-    return (OverlappedGradients if setup.fast_cuda else CudaGradients)(state, metrics_floats)
 
 
 def _reshard(setup: Setup) -> None:

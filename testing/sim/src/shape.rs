@@ -47,7 +47,6 @@ pub struct Shape {
     pub parameters: u64,
     pub chunks_max: u32,
     pub own_exchange: bool,
-    pub measures_sum: bool,
     /// Whether computing and warming up are collectives, which wait for every host of the group.
     pub has_collectives: bool,
 }
@@ -82,7 +81,6 @@ impl Shape {
             parameters: 16,
             chunks_max: 2,
             own_exchange: false,
-            measures_sum: false,
             has_collectives: false,
         }
     }
@@ -120,8 +118,7 @@ impl Shape {
             },
             parameters: dice.pick(&[1000, 50_000 * ranks as u64, 1 << 30]),
             chunks_max: dice.pick(&[1, 2, 5, 24]),
-            own_exchange: dice.chance(0.15),
-            measures_sum: dice.chance(0.25),
+            own_exchange: dice.chance(0.15) | dice.chance(0.25),
             has_collectives: dice.chance(0.35),
             meeting_time: dice.between(ms(100), secs(3)) * u32::from(dice.chance(0.1)),
             spec,
@@ -199,7 +196,6 @@ impl Shape {
             chunks_max: self.chunks_max,
             update_may_span_chunks: false,
             own_exchange: self.own_exchange,
-            measures_sum: self.measures_sum,
             ..Layout::default()
         }
     }

@@ -148,7 +148,7 @@ fn a_broken_link_is_found_though_the_trainers_make_their_own_exchange() {
 #[test]
 fn a_hang_between_gradient_and_vote_is_found_in_time_however_long_steps_are() {
     let mut shape = Shape::plain(3, 2);
-    (shape.compute_time, shape.measures_sum) = (Duration::from_secs(20), true);
+    (shape.compute_time, shape.own_exchange) = (Duration::from_secs(20), true);
     shape.jitter = 0.1;
     for seed in 0..10 {
         let mut world = at_step(shape.clone(), seed, 2);

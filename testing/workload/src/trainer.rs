@@ -101,7 +101,7 @@ impl Trainer {
                 let (before, after) = self.state.slice.write().apply(&sum);
                 Done::Applied { before, after }
             }
-            Task::Exchange { .. } | Task::Measure(_) => unreachable!("the layout asks for neither"),
+            Task::Exchange { .. } => unreachable!("the layout does not ask for it"),
         };
         while self.hooks.switches().hang && !self.cancel.is_final() {
             std::thread::sleep(HANG_POLL);

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use spareline_host::all_finite;
+use twox_hash::XxHash3_64;
 
 use crate::spread::{PIECE_BYTES, spread};
 
@@ -81,41 +82,24 @@ fn extend<const WIDTH: usize>(word: [u8; WIDTH]) -> u64 {
     i64::from(i32::from_le_bytes(wide) >> (32 - 8 * WIDTH)) as u64
 }
 
-/// Copies each source to its offset in `floats`, and says whether all of `floats` is then finite.
-/// A piece is checked while it is still in the cache. `None` unless the sources fit, in order.
-pub fn gather(mut floats: &mut [u8], sources: &[(usize, &[u8])]) -> Option<bool> {
-    let size_bytes = floats.len();
-    let mut pieces = Vec::new();
-    for &(offset, source) in sources {
-        let gap_bytes = offset.checked_sub(size_bytes - floats.len())?;
-        let gap = floats.split_off_mut(..gap_bytes)?.chunks_mut(PIECE_BYTES);
-        pieces.extend(gap.map(|piece| (piece, None)));
-        let target = floats.split_off_mut(..source.len())?.chunks_mut(PIECE_BYTES);
-        pieces.extend(target.zip(source.chunks(PIECE_BYTES).map(Some)));
+/// A hash of each list of float32 tensors, and whether all of their elements are finite.
+///
+/// The state's digest would not do here. It is linear, so an edit such as negating a small
+/// gradient can cancel out in it.
+pub fn fingerprints(lists: &[Vec<&[u8]>]) -> (Vec<u64>, bool) {
+    let pieces = lists.iter().enumerate().flat_map(|(list, tensors)| {
+        let pieces = tensors.iter().flat_map(|floats| floats.chunks(PIECE_BYTES));
+        pieces.zip(0..).map(move |(piece, seed)| (list, seed, piece))
+    });
+    let size_bytes = lists.iter().flatten().map(|floats| floats.len()).sum();
+    let results = spread(size_bytes, pieces, |(list, seed, piece)| {
+        (list, XxHash3_64::oneshot_with_seed(seed, piece), all_finite(piece))
+    });
+    let mut hashes = vec![0u64; lists.len()];
+    for &(list, hash, _) in &results {
+        hashes[list] = hashes[list].wrapping_add(hash);
     }
-    pieces.extend(floats.chunks_mut(PIECE_BYTES).map(|piece| (piece, None)));
-    let finite = spread(size_bytes, pieces.into_iter(), |(piece, source)| {
-        if let Some(source) = source {
-            piece.copy_from_slice(source);
-        }
-        all_finite(piece)
-    });
-    Some(!finite.contains(&false))
-}
-
-/// Joins the blocks of a sum into `target`, dividing the floats in its first `summed_bytes`.
-pub fn average_into(mut target: &mut [u8], blocks: &[Bytes], summed_bytes: usize, count: u32) {
-    let (size_bytes, count) = (target.len(), count as f32);
-    let pieces = blocks.iter().flat_map(|block| block.chunks(PIECE_BYTES)).map_while(|sums| {
-        let summed = summed_bytes.saturating_sub(size_bytes - target.len()).min(sums.len());
-        Some((target.split_off_mut(..sums.len())?.split_at_mut(summed), sums))
-    });
-    spread(size_bytes, pieces, |((averages, carried), sums)| {
-        for (average, sum) in averages.as_chunks_mut().0.iter_mut().zip(floats(sums)) {
-            *average = (sum / count).to_le_bytes();
-        }
-        carried.copy_from_slice(&sums[averages.len()..]);
-    });
+    (hashes, results.iter().all(|&(_, _, is_finite)| is_finite))
 }
 
 /// Fills `target` from the joined `blocks`, beginning at `start`. `None` if they end too soon.
@@ -131,28 +115,6 @@ pub fn copy_into(mut target: &mut [u8], blocks: &[Bytes], mut start: usize) -> O
         piece.copy_from_slice(&source[..piece.len()]);
     });
     target.is_empty().then_some(())
-}
-
-/// The squared norm of the first `length` averaged floats. It does not depend on where the blocks
-/// are cut, which changes with the participant set, and so a replay clips by the same factor.
-pub fn norm_squared(blocks: &[Bytes], length: usize, count: u32) -> f64 {
-    let square = |sum: f32| f64::from(sum / count as f32).powi(2);
-    let (mut totals, mut start) = ([0.0; LANES], 0);
-    for block in blocks {
-        let block = &block[..block.len().min(4 * (length - start))];
-        let (rows, rest) = block.as_chunks::<{ 4 * LANES }>();
-        for row in rows {
-            totals.iter_mut().zip(floats(row)).for_each(|(total, sum)| *total += square(sum));
-        }
-        totals.iter_mut().zip(floats(rest)).for_each(|(total, sum)| *total += square(sum));
-        totals.rotate_left(rest.len() / 4);
-        start += block.len() / 4;
-    }
-    totals.iter().sum()
-}
-
-fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
-    bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes)
 }
 
 #[cfg(test)]
@@ -186,12 +148,6 @@ mod tests {
             let joined = blocks.concat();
             prop_assert_eq!(copied, joined.get(start..start + length));
         }
-
-        #[test]
-        fn the_norm_does_not_depend_on_the_cut(sums in vec(-1e6f32..1e6, 1..100), at in 0..100usize) {
-            let norm = |at| norm_squared(&cut(&sums, &[7; 5], at), sums.len() - 1, 3);
-            prop_assert_eq!(norm(at), norm(0));
-        }
     }
 
     #[test]
@@ -203,25 +159,12 @@ mod tests {
     }
 
     #[test]
-    fn gathering_checks_what_it_copies_and_what_was_there() {
+    fn a_fingerprint_shows_an_edit_that_cancels_out_in_the_digest() {
         let bytes = |floats: &[f32]| cut(floats, &[], 0).concat();
-        for position in 0..5 {
-            let mut floats = [1.0, 2.0, 3.0, 4.0, 5.0];
-            floats[position] = f32::INFINITY;
-            let mut target = bytes(&[floats[0], 0.0, floats[2], 0.0, floats[4]]);
-            let (second, fourth) = (bytes(&floats[1..2]), bytes(&floats[3..4]));
-            assert_eq!(gather(&mut target, &[(4, &second), (12, &fourth)]), Some(false));
-            assert_eq!(target, bytes(&floats));
-        }
-        let mut target = bytes(&[f32::NAN]);
-        assert_eq!(gather(&mut target, &[(0, &[0; 4])]), Some(true));
-        assert_eq!(gather(&mut target, &[(4, &[0; 4])]), None);
-    }
-
-    #[test]
-    fn only_summed_floats_are_divided() {
-        let mut target = [0; 15];
-        average_into(&mut target, &cut(&[3.0, 6.0, -9.0], &[1, 2, 3], 1), 12, 3);
-        assert_eq!(target[..], cut(&[1.0, 2.0, -3.0], &[1, 2, 3], 0).concat());
+        let (before, negated) = (bytes(&[1.0, -2.0, -3.0, 4.0]), bytes(&[-1.0, 2.0, 3.0, -4.0]));
+        assert_eq!(digest::<4>(7, &before), digest::<4>(7, &negated));
+        let (hashes, is_finite) = fingerprints(&[vec![&before], vec![&negated], vec![&before]]);
+        assert!(is_finite && hashes[0] != hashes[1] && hashes[0] == hashes[2]);
+        assert!(!fingerprints(&[vec![&before, &bytes(&[f32::NAN])]]).1);
     }
 }

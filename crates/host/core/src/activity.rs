@@ -174,7 +174,6 @@ fn phase_of(job: Job) -> HostPhase {
         Job::Apply(_) => HostPhase::Update,
         Job::Compute(..) => HostPhase::Compute,
         Job::Exchange(..) => HostPhase::Reduce,
-        Job::Measure(..) => HostPhase::GradNorm,
     }
 }
 

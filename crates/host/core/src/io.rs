@@ -8,7 +8,7 @@ use spareline_protocol::{
     RunId, RunSpec, ShardId, Slot, Source, Step, StorageTask, Up,
 };
 
-use super::task::{Done, Snapshot, Task, TaskProgress};
+use super::task::{Done, ExchangePlan, Snapshot, Task, TaskProgress};
 
 /// What a host knows when its process starts.
 #[derive(Clone, Debug)]
@@ -99,6 +99,8 @@ pub enum Effect {
     Abandon,
     /// While this is true, resync and checkpoint traffic must leave the link to the gradients.
     Exchanging(bool),
+    /// Show the trainer this plan in place of the last, whether or not it is working on a task.
+    Plan(Box<ExchangePlan>),
     /// Give the trainer this task. It is idle.
     Task(Task),
     /// Tell the trainer to give up its task. It must still answer the task.

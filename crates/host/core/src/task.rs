@@ -28,12 +28,12 @@ pub enum Task {
     /// Run the forward and backward pass on one batch, without changing the state. Gives
     /// `Computed` or `Failed`.
     Compute { step: Step, part: Part, members: GroupMembers },
-    /// Only with [`Layout::own_exchange`]: all-reduce the gradients with the other participants,
-    /// adding in ascending order of group. Gives `Exchanged`, `Overflowed` or `Failed`.
-    Exchange { round: Round, lane: Vec<Option<Peer>>, parts: Vec<(GroupId, Bytes)> },
-    /// Only with [`Layout::measures_sum`]: find this rank's part of the squared norm of the
-    /// averaged gradient. Gives `Measured`.
-    Measure(Sum),
+    /// Only with [`Layout::own_exchange`]: finish the all-reduce of this round, adding in ascending
+    /// order of group. Gives `Exchanged`, `Overflowed` or `Failed`.
+    ///
+    /// The trainer may have sent buckets already. But it must not let any peer complete the sum
+    /// before this task has confirmed that its latest gradients for `parts` are the ones to use.
+    Exchange { plan: Box<ExchangePlan>, parts: Vec<(GroupId, Bytes)> },
     /// Run the optimizer on the sum of a committed step. Gives `Applied`.
     ///
     /// During a resync the host has only some chunks of the state, and `whole` is false. So the
@@ -63,7 +63,8 @@ pub enum Done {
         after: Duration,
     },
     Computed {
-        /// Laid out as the [`Layout`] says.
+        /// Laid out as the [`Layout`] says. With [`Layout::own_exchange`] the host only hands it
+        /// back in `Task::Exchange`, so a trainer that keeps its gradients leaves it empty.
         gradient: Bytes,
         finite: bool,
         /// The state's checksum, taken *after* the pass. It then shows any corruption that may
@@ -74,10 +75,9 @@ pub enum Done {
         /// without the step of this gradient, unless the request is an outdated one.
         stop_asked_in: Option<Step>,
     },
-    Exchanged(Bytes),
+    Exchanged(Reduced),
     /// The gradients add up to something that is not finite.
     Overflowed,
-    Measured(f64),
     /// The state's checksums before and after the update. They are ignored during a resync. Without
     /// `before`, corruption between the vote and the update would look like part of the update.
     Applied {
@@ -89,6 +89,25 @@ pub enum Done {
     OutOfStep,
     /// The task was cancelled, or broke without harm to the state.
     Failed,
+}
+
+/// Who exchanges gradients in the current round, for a trainer with [`Layout::own_exchange`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExchangePlan {
+    pub round: Round,
+    /// The hosts of this host's lane by group, including those that sit this round out.
+    pub lane: Vec<Option<Peer>>,
+    /// The group that this host works for. `None` if it has no part in the round, or no longer.
+    pub own_group: Option<GroupId>,
+}
+
+/// The result of a trainer's own exchange. It is the same on every participant of the lane.
+#[derive(Clone, Debug, Default)]
+pub struct Reduced {
+    /// Of the size that the [`Layout`] says. The host keeps it for standbys, and never reads it.
+    pub sum: Bytes,
+    /// This rank's part of the averaged gradient's squared norm, or 0 if the update needs none.
+    pub norm_squared: f64,
 }
 
 /// What the trainer says about its task while it works. All of it counts from the moment at which
@@ -154,8 +173,6 @@ pub struct Layout {
     pub update_may_span_chunks: bool,
     /// The trainer moves gradients between groups itself, as over NCCL.
     pub own_exchange: bool,
-    /// The update needs the norm of the gradient across all ranks.
-    pub measures_sum: bool,
     /// For the leader, if the host joined before building its model.
     pub built: Option<BuiltModel>,
 }

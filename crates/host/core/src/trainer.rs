@@ -23,7 +23,6 @@ pub enum Job {
     /// Computing the gradient of this group's batch.
     Compute(PassId, GroupId),
     Exchange(Generation, Step),
-    Measure(Generation, Step),
     Apply(Step),
 }
 

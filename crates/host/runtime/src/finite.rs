@@ -1,4 +1,5 @@
 /// Whether these little-endian f32 hold no NaN and no infinity. They need not be aligned.
+#[inline]
 pub fn all_finite(floats: &[u8]) -> bool {
     const EXPONENT: u32 = 0x7f80_0000;
     const EXPONENT_ONE: u32 = 0x0080_0000;

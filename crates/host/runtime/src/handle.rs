@@ -18,7 +18,7 @@ use crate::{
     progress::Progress,
     runtime::{Contact, Local, Runtime, Setup},
     snapshotter::Snapshotter,
-    task_queue::{Cancel, Next, TaskQueue},
+    task_queue::{Cancel, Next, Plans, TaskQueue},
 };
 
 /// Together with the threads of the trainer, the network and the snapshots, a host has at most six.
@@ -82,6 +82,10 @@ impl Host {
 
     pub fn cancel_token(&self) -> Cancel {
         Cancel(self.task_queue.clone())
+    }
+
+    pub fn plans(&self) -> Plans {
+        Plans(self.task_queue.clone())
     }
 
     /// The handle through which the trainer reports its collectives and the script's phases.

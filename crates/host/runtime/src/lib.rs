@@ -35,6 +35,6 @@ pub use options::Options;
 pub use progress::Progress;
 pub use snapshotter::Snapshotter;
 pub use spareline_host_core::{
-    Done, GroupMembers, Layout, ScriptPhase, Snapshot, StepRole, Sum, Task,
+    Done, ExchangePlan, GroupMembers, Layout, Reduced, ScriptPhase, Snapshot, StepRole, Sum, Task,
 };
-pub use task_queue::{Cancel, Next};
+pub use task_queue::{Cancel, Next, Plans};

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use spareline_host_core::{GroupMembers, Task};
+use spareline_host_core::{ExchangePlan, GroupMembers, Task};
 use spareline_protocol::Ending;
 
 /// What a trainer is to do next.
@@ -21,6 +21,8 @@ pub enum Next {
 pub(crate) struct TaskQueue {
     tray: Mutex<Tray>,
     changed: Condvar,
+    /// Another thread waits for plans, and a task should not wake it.
+    has_plan: Condvar,
 }
 
 #[derive(Default)]
@@ -30,6 +32,7 @@ struct Tray {
     cancelled: bool,
     ending: Option<Ending>,
     group: Option<GroupMembers>,
+    plan: Option<ExchangePlan>,
 }
 
 impl Tray {
@@ -54,6 +57,7 @@ impl TaskQueue {
     /// The first ending stands.
     pub fn end(&self, ending: Ending) {
         self.change(|tray| tray.ending = tray.ending.take().or(Some(ending)));
+        self.has_plan.notify_all();
     }
 
     pub fn ending(&self) -> Option<Ending> {
@@ -73,6 +77,12 @@ impl TaskQueue {
         }
     }
 
+    /// Replaces a plan that the trainer has not taken yet.
+    pub fn show_plan(&self, plan: ExchangePlan) {
+        self.tray.lock().plan = Some(plan);
+        self.has_plan.notify_all();
+    }
+
     pub fn next(&self, timeout: Duration) -> Next {
         let mut tray = self.wait(timeout, |tray| tray.task.is_some() || tray.ending.is_some());
         match tray.ending.clone() {
@@ -90,6 +100,19 @@ impl TaskQueue {
         let mut tray = self.tray.lock();
         self.changed.wait_while_for(&mut tray, |tray| !done(tray), timeout);
         tray
+    }
+}
+
+/// Where a trainer that exchanges gradients itself hears of each new round, on any one thread.
+#[derive(Clone)]
+pub struct Plans(pub(crate) Arc<TaskQueue>);
+
+impl Plans {
+    /// Waits for a plan that is newer than the last. Returns `None` once the host has ended.
+    pub fn next(&self) -> Option<ExchangePlan> {
+        let mut tray = self.0.tray.lock();
+        self.0.has_plan.wait_while(&mut tray, |tray| tray.plan.is_none() && tray.ending.is_none());
+        tray.plan.take().filter(|_| tray.ending.is_none())
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_coordinator::admin::Span;
-use spareline_host_core::{Done, Layout, Snapshot, Task};
+use spareline_host_core::{Done, Layout, Reduced, Snapshot, Task};
 use spareline_protocol::{Digest, Step};
 
 /// Each step takes longer by a uniform draw up to this fraction.
@@ -44,8 +44,7 @@ impl Trainer {
                 loss: None,
                 stop_asked_in: None,
             },
-            Task::Exchange { .. } => Done::Exchanged(Bytes::new()),
-            Task::Measure(_) => Done::Measured(0.0),
+            Task::Exchange { .. } => Done::Exchanged(Reduced::default()),
             Task::Apply { step, sum, .. } => {
                 let before = self.state;
                 self.state = update(before, step, sum.count as usize);

@@ -13,7 +13,7 @@ impl World {
             None if step == checker.replay.last().next() => {}
             _ => return self.breach(Rule::Log, format!("step {step} is committed a second time")),
         }
-        checker.replay.push(log_id, groups, self.shape.measures_sum);
+        checker.replay.push(log_id, groups, self.shape.own_exchange);
         checker.counts.steps += 1;
         let is_full = groups.len() == self.shape.spec.groups as usize;
         checker.full_steps = if is_full { checker.full_steps + 1 } else { 0 };

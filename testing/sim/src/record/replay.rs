@@ -44,13 +44,13 @@ impl Replay {
         self.states.push(state);
     }
 
-    pub fn push(&mut self, log_id: LogId, groups: &GroupSet, measures_sum: bool) {
+    pub fn push(&mut self, log_id: LogId, groups: &GroupSet, has_norm: bool) {
         let mut state = self.states[self.log.len()].clone();
         let parts = groups.iter().map(|group| Part { group, batch: self.batches[group.index()] });
         let sum_of = |slice: &Slice| slice.add_up(parts.clone().map(|part| slice.gradient(part)));
         let sums: Vec<_> = state.iter().map(sum_of).collect();
         let norms = state.iter().zip(&sums).map(|(slice, sum)| slice.norm_squared(sum));
-        let norm_squared = if measures_sum { norms.sum() } else { 0.0 };
+        let norm_squared = if has_norm { norms.sum() } else { 0.0 };
         for (slice, sum) in state.iter_mut().zip(&sums) {
             slice.update(sum, groups.len() as u32, norm_squared);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_host_core::{Done, Event, Snapshot, Task, TaskProgress};
+use spareline_host_core::{Done, Event, Reduced, Snapshot, Task, TaskProgress};
 use spareline_protocol::{Chunk, Peer};
 
 use crate::{
@@ -34,7 +34,7 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
         (Task::Compute { step, part, members }, Task::Compute { step: s, part: p, members: c }) => {
             (step, part, members.version) == (s, p, c.version)
         }
-        (Task::Exchange { round: a, .. }, Task::Exchange { round: b, .. }) => a == b,
+        (Task::Exchange { plan: a, .. }, Task::Exchange { plan: b, .. }) => a.round == b.round,
         _ => false,
     }
 }
@@ -101,9 +101,12 @@ impl World {
             {
                 members.peers.clone()
             }
-            Task::Exchange { round, lane, .. } => {
-                round.participants.iter().filter_map(|group| lane[group.index()]).collect()
-            }
+            Task::Exchange { plan, .. } => plan
+                .round
+                .participants
+                .iter()
+                .filter_map(|group| plan.lane[group.index()])
+                .collect(),
             _ => Vec::new(),
         }
     }
@@ -215,9 +218,13 @@ impl World {
                 }
             }
             Task::Exchange { .. } => {
-                Done::Exchanged(pack(&self.exchanged(node, company), self.shape.ballast_bytes))
+                let words = self.exchanged(node, company);
+                let slice = &self.hosts[node.0].trainer.slice;
+                Done::Exchanged(Reduced {
+                    sum: pack(&words, self.shape.ballast_bytes),
+                    norm_squared: slice.norm_squared(&words),
+                })
             }
-            Task::Measure(sum) => Done::Measured(slice.norm_squared(&slice.unpack(&sum.blocks))),
             Task::Apply { sum, norm_squared, .. } => {
                 let before = slice.digest();
                 slice.update(&slice.unpack(&sum.blocks), sum.count, norm_squared);

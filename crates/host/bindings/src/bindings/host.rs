@@ -5,12 +5,13 @@ use std::{fmt::Display, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 use anyhow::Context;
 use parking_lot::Mutex;
 use pyo3::{exceptions::PyValueError, prelude::*};
-use spareline_host::{self as host, Cancel, Next, Progress, ScriptPhase, Snapshotter};
-use spareline_protocol::{Chunk, Ending, GroupId, Model, PlacementHint, Refusal, Step};
+use spareline_host::{self as host, Cancel, Next, Plans, Progress, ScriptPhase, Snapshotter};
+use spareline_protocol::{Chunk, Ending, Model, Peer, PlacementHint, Refusal, Step};
 use spareline_store::snapshot::{Label, Sink};
 
 use super::{
     failure,
+    plan::Plan,
     snapshot::View,
     task::{Assignment, Done, Task},
 };
@@ -104,8 +105,8 @@ pub struct Host {
     cancel: Cancel,
     progress: Progress,
     snapshots: Arc<Snapshots>,
-    /// That of the latest `Compute`, which an `Exchange` follows.
-    group: Mutex<GroupId>,
+    plans: Plans,
+    peer: Peer,
 }
 
 #[pymethods]
@@ -126,8 +127,9 @@ impl Host {
         let start = || host::Host::start(options, Model { parameters, facts }, snapshots.clone());
         let host = py.detach(start).map_err(failure)?;
         let (cancel, progress) = (host.cancel_token(), host.progress());
+        let (plans, peer) = (host.plans(), host.peer());
         let running = Mutex::new(Some(Arc::new(host)));
-        Ok(Self { running, cancel, progress, snapshots, group: Mutex::default() })
+        Ok(Self { running, cancel, progress, snapshots, plans, peer })
     }
 
     /// Waits without the GIL. Raises for Ctrl-C, and if the run cannot go on.
@@ -152,17 +154,14 @@ impl Host {
                     return Ok(Task::End { step: None, is_finished: false });
                 }
                 Next::End(Ending::Failed(refusal)) => return Err(failure(refusal)),
-                Next::Task(task) => {
-                    if let host::Task::Compute { members, .. } = &task {
-                        *self.group.lock() = members.slot.group;
-                    }
-                    match Task::new(task, *self.group.lock()) {
-                        Some(task) => return Ok(task),
-                        None => host.finish(host::Done::Failed),
-                    }
-                }
+                Next::Task(task) => return Ok(Task::new(task, self.peer)),
             }
         }
+    }
+
+    /// Waits for the next plan without the GIL. Returns `None` once the host has ended.
+    fn next_plan(&self, py: Python<'_>) -> Option<Plan> {
+        py.detach(|| self.plans.next()).map(|plan| Plan::new(&plan, self.peer))
     }
 
     fn answer(&self, done: Done) -> PyResult<()> {

@@ -1,6 +1,8 @@
 mod errors;
 mod host;
 mod memory;
+mod peer;
+mod plan;
 mod snapshot;
 mod task;
 mod tensors;
@@ -32,8 +34,10 @@ mod _native {
         host::{Host, Options},
         main,
         memory::Bytes,
+        peer::Peer,
+        plan::Plan,
         snapshot::{Snapshot, View},
-        task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Peer, Task},
-        tensors::{Sum, digest, gather, read_shard},
+        task::{Assignment, BuiltModel, Done, GroupMembers, Origin, Task},
+        tensors::{Sum, digest, fingerprints, read_shard},
     };
 }

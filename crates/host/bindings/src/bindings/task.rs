@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use spareline_host as host;
-use spareline_protocol::{self as protocol, Digest, GroupId, Round};
+use spareline_protocol::{self as protocol, Digest};
 
-use super::{failure, memory::Bytes, tensors::Sum};
+use super::{failure, memory::Bytes, peer::Peer, plan::Plan, tensors::Sum};
 
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
@@ -32,18 +32,8 @@ pub enum Task {
         batch: u64,
         members: GroupMembers,
     },
-    /// `peers` are the participant set's hosts in this lane. `place`, and for each part of the sum its entry
-    /// in `workers`, are positions among them. `parts` are this host's own.
     Exchange {
-        restore: u64,
-        generation: u64,
-        peers: Vec<Peer>,
-        place: usize,
-        workers: Vec<usize>,
-        parts: Vec<Bytes>,
-    },
-    Measure {
-        total: Sum,
+        plan: Plan,
     },
     Apply {
         step: u64,
@@ -70,8 +60,6 @@ pub enum Done {
         state_bytes: u64,
         chunks_max: u32,
         update_may_span_chunks: bool,
-        own_exchange: bool,
-        measures_sum: bool,
         built: Option<BuiltModel>,
     },
     Changed {},
@@ -80,7 +68,6 @@ pub enum Done {
     },
     Rendezvous {},
     Computed {
-        gradient: Bytes,
         finite: bool,
         digest: u64,
         loss: Option<f32>,
@@ -88,11 +75,9 @@ pub enum Done {
     },
     Exchanged {
         total: Bytes,
-    },
-    Overflowed {},
-    Measured {
         norm_squared: f64,
     },
+    Overflowed {},
     Applied {
         before: u64,
         after: u64,
@@ -123,16 +108,6 @@ impl BuiltModel {
         let last_step = last_step.map(protocol::Step);
         Self(protocol::BuiltModel { rank_parameters, last_step, needs_group })
     }
-}
-
-/// Where another host's torch.distributed store is.
-#[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
-#[derive(Clone)]
-pub struct Peer {
-    ip: String,
-    trainer_port: u16,
-    /// Different for every process.
-    incarnation: u64,
 }
 
 /// The hosts of this host's group, by rank.
@@ -193,18 +168,10 @@ impl GroupMembers {
     }
 }
 
-#[pymethods]
-impl Peer {
-    #[new]
-    fn new(ip: String, trainer_port: u16) -> Self {
-        Self { ip, trainer_port, incarnation: 0 }
-    }
-}
-
 impl Task {
-    /// `own_group` is that of the host's latest slot. `None` if the task cannot be done.
-    pub fn new(task: host::Task, own_group: GroupId) -> Option<Self> {
-        Some(match task {
+    /// `own` is this host's address.
+    pub fn new(task: host::Task, own: protocol::Peer) -> Self {
+        match task {
             host::Task::Prepare { run, slot, spec } => Self::Prepare {
                 rank: slot.rank.0,
                 ranks: spec.hosts_per_group,
@@ -225,11 +192,7 @@ impl Task {
                 batch: part.batch,
                 members: members.into(),
             },
-            host::Task::Exchange { round, lane, parts } => {
-                let parts = parts.into_iter().map(|(_, part)| Bytes(part)).collect();
-                Self::exchange(&round, &lane, own_group, parts)?
-            }
-            host::Task::Measure(sum) => Self::Measure { total: Sum(sum) },
+            host::Task::Exchange { plan, .. } => Self::Exchange { plan: Plan::new(&plan, own) },
             host::Task::Apply { step, sum, norm_squared, whole, role } => Self::Apply {
                 step: step.0,
                 total: Sum(sum),
@@ -238,32 +201,7 @@ impl Task {
                 is_participant: role != host::StepRole::Standby,
                 is_first_participant: role == host::StepRole::FirstParticipant,
             },
-        })
-    }
-
-    fn exchange(
-        round: &Round,
-        lane: &[Option<protocol::Peer>],
-        own_group: GroupId,
-        parts: Vec<Bytes>,
-    ) -> Option<Self> {
-        let place = |group| round.participants.iter().position(|listed| listed == group);
-        let peer = |group: GroupId| lane.get(group.index())?.map(Peer::from);
-        Some(Self::Exchange {
-            restore: round.restore.0,
-            generation: round.generation.0,
-            peers: round.participants.iter().map(peer).collect::<Option<_>>()?,
-            place: place(own_group)?,
-            workers: round.parts().map(|(_, worker)| place(worker)).collect::<Option<_>>()?,
-            parts,
-        })
-    }
-}
-
-impl From<protocol::Peer> for Peer {
-    fn from(peer: protocol::Peer) -> Self {
-        let ip = peer.address.ip().to_string();
-        Self { ip, trainer_port: peer.trainer_port, incarnation: peer.incarnation.0 }
+        }
     }
 }
 
@@ -283,8 +221,6 @@ impl From<Done> for host::Done {
                 state_bytes,
                 chunks_max,
                 update_may_span_chunks,
-                own_exchange,
-                measures_sum,
                 built,
             } => Self::Prepared(host::Layout {
                 summed_bytes,
@@ -292,26 +228,26 @@ impl From<Done> for host::Done {
                 state_bytes,
                 chunks_max,
                 update_may_span_chunks,
-                own_exchange,
-                measures_sum,
+                own_exchange: true,
                 built: built.map(|built| built.0),
             }),
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
-            Done::Computed { gradient, finite, digest, loss, stop_asked_in } => {
+            Done::Computed { finite, digest, loss, stop_asked_in } => {
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {
-                    gradient: gradient.0,
+                    gradient: bytes::Bytes::new(),
                     finite,
                     digest: Digest(digest),
                     loss,
                     stop_asked_in,
                 }
             }
-            Done::Exchanged { total } => Self::Exchanged(total.0),
+            Done::Exchanged { total, norm_squared } => {
+                Self::Exchanged(host::Reduced { sum: total.0, norm_squared })
+            }
             Done::Overflowed {} => Self::Overflowed,
-            Done::Measured { norm_squared } => Self::Measured(norm_squared),
             Done::Applied { before, after } => {
                 Self::Applied { before: Digest(before), after: Digest(after) }
             }

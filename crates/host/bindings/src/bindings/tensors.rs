@@ -21,12 +21,13 @@ pub fn digest(py: Python<'_>, runs: Vec<(u64, usize, Memory)>) -> u64 {
     py.detach(|| passes::digest_all(&runs))
 }
 
-/// Copies each source to its offset in `floats`, and says whether all of them are then finite.
+/// A hash of each list of float32 tensors, and whether all of their elements are finite.
 #[pyfunction]
-pub fn gather(py: Python<'_>, mut floats: Memory, sources: Vec<(usize, Memory)>) -> PyResult<bool> {
-    let sources: Vec<_> = sources.iter().map(|(offset, data)| (*offset, data.as_ref())).collect();
-    let floats = floats.writable()?;
-    py.detach(|| passes::gather(floats, &sources)).ok_or_else(|| invalid("the sources do not fit"))
+pub fn fingerprints(py: Python<'_>, lists: Vec<Vec<Memory>>) -> (Vec<i64>, bool) {
+    let lists: Vec<Vec<_>> =
+        lists.iter().map(|it| it.iter().map(AsRef::as_ref).collect()).collect();
+    let (hashes, is_finite) = py.detach(|| passes::fingerprints(&lists));
+    (hashes.into_iter().map(u64::cast_signed).collect(), is_finite)
 }
 
 #[pyfunction]
@@ -57,20 +58,6 @@ impl Sum {
         self.0.count
     }
 
-    fn average_into(
-        &self,
-        py: Python<'_>,
-        mut target: Memory,
-        summed_bytes: usize,
-    ) -> PyResult<()> {
-        let (target, host::Sum { blocks, count }) = (target.writable()?, &self.0);
-        if target.len() != blocks.iter().map(|block| block.len()).sum::<usize>() {
-            return Err(invalid("the sum is not of the gradient's size"));
-        }
-        py.detach(|| passes::average_into(target, blocks, summed_bytes, *count));
-        Ok(())
-    }
-
     /// Fills `target` with the bytes from `start` on, as they are.
     fn copy_into(&self, py: Python<'_>, mut target: Memory, start: usize) -> PyResult<()> {
         let target = target.writable()?;
@@ -85,24 +72,6 @@ impl Sum {
             rest.split_off(..block.len()).is_some_and(|next| ptr::eq(next, &block[..]))
         };
         self.0.blocks.iter().filter(|block| !block.is_empty()).all(is_next) && rest.is_empty()
-    }
-
-    /// Of the average, over these half-open ranges of floats.
-    fn norm_squared(&self, py: Python<'_>, spans: Vec<(usize, usize)>) -> f64 {
-        let of_span = |&(start, stop): &(usize, usize)| {
-            let mut skipped = 4 * start;
-            let rest = self.0.blocks.iter().map(|block| {
-                let cut = skipped.min(block.len());
-                skipped -= cut;
-                block.slice(cut..)
-            });
-            passes::norm_squared(
-                &rest.collect::<Vec<_>>(),
-                stop.saturating_sub(start),
-                self.0.count,
-            )
-        };
-        py.detach(|| spans.iter().map(of_span).sum())
     }
 }
 

@@ -419,8 +419,8 @@ impl Host {
                 Job::Compute(_, group),
                 Done::Computed { gradient, finite, digest, loss, stop_asked_in },
             ) => {
-                let size = self.replica.layout().map(Layout::gradient_bytes);
-                assert_eq!(Some(gradient.len()), size, "a gradient is as large as its layout says");
+                let fits = |it: &Layout| it.own_exchange || it.gradient_bytes() == gradient.len();
+                assert!(self.replica.layout().is_some_and(fits), "a gradient fits its layout");
                 if !self.replica.has_digest(digest) {
                     return Err(Discard::CorruptAfterCompute);
                 } else if finite {
@@ -429,13 +429,12 @@ impl Host {
                     self.reporter.raise(view, TroubleKind::NonFinite);
                 }
             }
-            (Job::Exchange(..), Done::Exchanged(sum)) => self.step.on_exchanged(Some(sum)),
+            (Job::Exchange(..), Done::Exchanged(reduced)) => self.step.on_exchanged(Some(reduced)),
             (Job::Exchange(..), Done::Overflowed) => {
                 self.reporter.raise(view, TroubleKind::Overflow)
             }
             // A peer or a link has failed. The next heartbeat finds out which, and reports it.
             (Job::Exchange(..), _) => self.step.on_exchanged(None),
-            (Job::Measure(..), Done::Measured(norm_squared)) => self.vote(norm_squared),
             _ => self.reporter.raise(view, TroubleKind::Failed),
         }
         Ok(())
@@ -501,6 +500,7 @@ impl Host {
         }
         // This comes after every possible discard, because a discard makes a pass useless.
         self.cancel_useless_task(now);
+        self.step.announce_plan(&self.view, self.replica.layout(), &mut self.out);
         self.exchange_and_vote(now);
         // A save is of one exact step, so it must start before the next update does.
         if let Some((at, _)) = self.holds() {
@@ -568,9 +568,7 @@ impl Host {
             Job::Compute(pass, _) => {
                 task.status == Status::Wanted && self.step.pass() == Some(pass)
             }
-            Job::Exchange(generation, step) | Job::Measure(generation, step) => {
-                self.step.round() == Some((generation, step))
-            }
+            Job::Exchange(generation, step) => self.step.round() == Some((generation, step)),
             // A process group stays useful even if the host has to resync in the meantime.
             Job::Rendezvous(version) => self.view.group_version() == Some(version),
             // The other tasks cannot be interrupted.
@@ -588,15 +586,11 @@ impl Host {
         self.replica.is_current(&self.view) && !self.reporter.is_blocked()
     }
 
-    /// Whether the sum is staged, and nothing but its norm stands between the host and its vote.
+    /// Whether the sum is staged, and nothing holds back the vote.
     fn is_ready_to_vote(&self) -> bool {
         self.step.stage() == Some(Stage::Reduced)
             && self.can_contribute()
             && !self.backpressure.delays_vote(&self.view)
-    }
-
-    fn needs_norm(&self) -> bool {
-        self.replica.layout().is_some_and(|layout| layout.measures_sum)
     }
 
     fn exchange_and_vote(&mut self, now: Now) {
@@ -607,14 +601,14 @@ impl Host {
             self.reporter.raise(&self.view, trouble);
         }
         self.step.reserve_link(now, self.view.heartbeat() * 2, &mut self.out);
-        if self.is_ready_to_vote() && !self.needs_norm() {
-            self.vote(0.0);
+        if self.is_ready_to_vote() {
+            self.vote();
         }
     }
 
-    fn vote(&mut self, norm_squared: f64) {
+    fn vote(&mut self) {
         if let (Some(slot), Some(state)) = (self.view.active_slot(), self.replica.verified())
-            && let Some(vote) = self.step.cast_vote(slot, state.digest, norm_squared)
+            && let Some(vote) = self.step.cast_vote(slot, state.digest)
         {
             self.control.send(Request::Vote(vote), &mut self.out);
         }
@@ -649,9 +643,6 @@ impl Host {
         // check keeps it from computing in between.
         if self.rendezvous.ready_for(now)? != self.view.group_version()? || !self.can_contribute() {
             return None;
-        }
-        if self.is_ready_to_vote() && self.needs_norm() {
-            return self.step.norm_task();
         }
         self.step.compute_task(now, &self.view)
     }

@@ -15,14 +15,14 @@ use super::{all_reduce::AllReduce, link_monitor::LinkMonitor, participants::Part
 use crate::{
     blocks::Blocks,
     io::Effect,
-    task::{Layout, Sum},
+    task::{Layout, Reduced, Sum},
     view::ClusterView,
 };
 
 #[derive(Debug)]
 enum Exchange {
     BuiltIn(AllReduce),
-    /// The trainer has its own means, such as NCCL, and exchanges gradients as a task.
+    /// The trainer has its own means, such as NCCL, and finishes the exchange as a task.
     ByTrainer(Blocks, TrainerExchange),
 }
 
@@ -34,7 +34,7 @@ enum TrainerExchange {
     },
     /// The collective broke. It is not tried again in this round.
     Failed,
-    Done(Bytes),
+    Done(Reduced),
 }
 
 /// How far an attempt has come.
@@ -105,12 +105,20 @@ impl Attempt {
         let blocks = match &self.exchange {
             Exchange::BuiltIn(all_reduce) => all_reduce.sum()?,
             // Standbys fetch a sum by blocks, whoever has added it up.
-            Exchange::ByTrainer(blocks, TrainerExchange::Done(sum)) => {
+            Exchange::ByTrainer(blocks, TrainerExchange::Done(Reduced { sum, .. })) => {
                 (0..blocks.count()).map(|block| sum.slice(blocks.range(block))).collect()
             }
             Exchange::ByTrainer(..) => return None,
         };
         Some(Sum { blocks, count: self.group_count })
+    }
+
+    /// What the trainer has measured in its own exchange, once that is complete.
+    pub fn reduced(&self) -> Option<&Reduced> {
+        match &self.exchange {
+            Exchange::ByTrainer(_, TrainerExchange::Done(reduced)) => Some(reduced),
+            Exchange::ByTrainer(..) | Exchange::BuiltIn(_) => None,
+        }
     }
 
     pub fn vote(&self) -> Option<CastVote> {
@@ -154,9 +162,9 @@ impl Attempt {
     }
 
     /// The trainer has finished its exchange, and has a sum unless the collective broke.
-    pub fn on_exchanged(&mut self, sum: Option<Bytes>) {
+    pub fn on_exchanged(&mut self, reduced: Option<Reduced>) {
         if let Exchange::ByTrainer(_, state) = &mut self.exchange {
-            *state = sum.map_or(TrainerExchange::Failed, TrainerExchange::Done);
+            *state = reduced.map_or(TrainerExchange::Failed, TrainerExchange::Done);
         }
     }
 
@@ -253,7 +261,8 @@ mod tests {
         assert_eq!(attempt.stage(), Stage::Computing);
         assert!(attempt.hand_to_trainer(ms(0)));
         assert_eq!(attempt.stage(), Stage::Reducing);
-        attempt.on_exchanged(Some(Bytes::from_static(&[0; 4])));
+        let sum = Bytes::from_static(&[0; 4]);
+        attempt.on_exchanged(Some(Reduced { sum, ..Reduced::default() }));
         assert_eq!((attempt.stage(), attempt.sum().unwrap().count), (Stage::Reduced, 2));
     }
 

@@ -10,6 +10,7 @@ mod early_frames;
 mod gradients;
 mod link_monitor;
 mod participants;
+mod plan;
 mod preconnect;
 
 use std::time::Duration;
@@ -25,11 +26,12 @@ use self::{
     attempt::{Attempt, CastVote},
     early_frames::{EarlyFrames, Frame},
     gradients::Gradients,
+    plan::{PlanAnnouncer, plan},
     preconnect::Preconnect,
 };
 use super::{
     io::{Effect, Record},
-    task::{Layout, Sum, Task, TaskProgress},
+    task::{Layout, Reduced, Sum, Task, TaskProgress},
     trainer::{Job, Order},
     view::{ClusterView, PassId},
 };
@@ -40,6 +42,7 @@ pub struct CurrentStep {
     attempt: Option<Attempt>,
     early_frames: EarlyFrames,
     preconnect: Preconnect,
+    plans: PlanAnnouncer,
     /// What the runtime was last told with [`Effect::Exchanging`].
     holds_link: bool,
     /// A gradient is many frames, and its rejection needs only one line in the history.
@@ -107,6 +110,17 @@ impl CurrentStep {
     ) {
         if let Some(layout) = layout {
             self.preconnect.update(view, layout, out);
+        }
+    }
+
+    pub fn announce_plan(
+        &mut self,
+        view: &ClusterView,
+        layout: Option<&Layout>,
+        out: &mut Vec<Effect>,
+    ) {
+        if layout.is_some_and(|layout| layout.own_exchange) {
+            self.plans.update(view, self.attempt.is_some(), out);
         }
     }
 
@@ -208,27 +222,22 @@ impl CurrentStep {
             return Some((Job::Compute(gradients.pass, part.group), task));
         }
         attempt.hand_to_trainer(now).then(|| {
-            let (round, lane) = (view.round.clone(), view.lane().peers.clone());
-            let task = Task::Exchange { round, lane, parts: gradients.for_round(view) };
+            let task = Task::Exchange {
+                plan: Box::new(plan(view, true)),
+                parts: gradients.for_round(view),
+            };
             (Job::Exchange(generation, step), task)
         })
     }
 
-    /// The task of finding the norm of the staged sum, which gradient clipping needs.
-    pub fn norm_task(&self) -> Option<Order> {
-        let attempt = self.attempt.as_ref().filter(|it| it.stage() == Stage::Reduced)?;
-        let (generation, step) = attempt.round;
-        Some((Job::Measure(generation, step), Task::Measure(attempt.sum()?)))
-    }
-
-    pub fn on_exchanged(&mut self, sum: Option<Bytes>) {
+    pub fn on_exchanged(&mut self, reduced: Option<Reduced>) {
         if let Some(attempt) = &mut self.attempt {
-            attempt.on_exchanged(sum);
+            attempt.on_exchanged(reduced);
         }
     }
 
     /// Votes for the staged sum. `digest` is that of the state that the gradient was computed from.
-    pub fn cast_vote(&mut self, slot: Slot, digest: Digest, norm_squared: f64) -> Option<Vote> {
+    pub fn cast_vote(&mut self, slot: Slot, digest: Digest) -> Option<Vote> {
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Reduced)?;
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
         let took = gradients.took.unwrap_or_default();
@@ -236,7 +245,7 @@ impl CurrentStep {
             generation,
             step,
             digest,
-            norm_squared,
+            norm_squared: attempt.reduced().map_or(0.0, |it| it.norm_squared),
             loss: gradients.loss,
             took,
             excused: took.min(gradients.snapshot_delay + gradients.script_time),
@@ -347,7 +356,7 @@ mod tests {
         let (mut step, commit) = (CurrentStep::default(), commit(&[0], 5));
         work(&mut step, &view(&[0], 5));
         assert!(step.take_committed(&commit).is_none());
-        step.cast_vote(SLOT, DIGEST, 0.0).unwrap();
+        step.cast_vote(SLOT, DIGEST).unwrap();
         assert!(
             step.take_committed(&StepRecord { generation: Generation(2), ..commit.clone() })
                 .is_none()

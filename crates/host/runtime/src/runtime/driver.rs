@@ -144,6 +144,7 @@ impl Driver {
             }
             Effect::Abandon => self.peers.abandon(),
             Effect::Exchanging(exchanging) => self.context.network.set_exchanging(exchanging),
+            Effect::Plan(plan) => self.task_queue.show_plan(*plan),
             Effect::Task(task) => {
                 if matches!(task, Task::Exchange { .. }) {
                     self.context.hooks.reach(Moment::Exchange);

@@ -1,0 +1,61 @@
+//! [`host::ExchangePlan`] in the terms of torch.distributed: hosts by rank.
+
+use pyo3::prelude::*;
+use spareline_host as host;
+use spareline_protocol::{self as protocol, GroupId};
+
+use super::peer::Peer;
+
+/// Who exchanges gradients in one round.
+#[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
+#[derive(Clone)]
+pub struct Plan {
+    /// The restore, the generation and the step. A later round compares as greater.
+    round: (u64, u64, u64),
+    /// The lane's hosts that take part. `None` unless this host is one of them.
+    participants: Option<Members>,
+    /// All hosts of the lane, which are the participants once every absent group is back.
+    lane: Option<Members>,
+    /// For each gradient of the sum, in the order of addition, the rank that computes it.
+    workers: Vec<usize>,
+    /// The groups whose gradients this host computes, in that order.
+    own_groups: Vec<u32>,
+}
+
+/// Hosts in ascending order of group, and this host's rank among them.
+type Members = (Vec<Peer>, usize);
+
+impl Plan {
+    pub fn new(plan: &host::ExchangePlan, own: protocol::Peer) -> Self {
+        let host::ExchangePlan { round, lane, own_group } = plan;
+        let members = |peers: Vec<protocol::Peer>| {
+            let rank = peers.iter().position(|peer| peer.incarnation == own.incarnation)?;
+            Some((peers.into_iter().map(Peer::from).collect(), rank))
+        };
+        let peer = |group: GroupId| *lane.get(group.index())?;
+        let rank = |group| round.participants.iter().position(|listed| listed == group);
+        let own_parts = round.parts().filter(|&(_, worker)| Some(worker) == *own_group);
+        Self {
+            round: (round.restore.0, round.generation.0, round.step.0),
+            participants: own_group
+                .and_then(|_| members(round.participants.iter().map(peer).collect::<Option<_>>()?)),
+            lane: members(lane.iter().flatten().copied().collect()),
+            workers: round.parts().filter_map(|(_, worker)| rank(worker)).collect(),
+            own_groups: own_parts.map(|(part, _)| part.group.0).collect(),
+        }
+    }
+}
+
+#[pymethods]
+impl Plan {
+    #[new]
+    fn from_fields(
+        round: (u64, u64, u64),
+        participants: Option<Members>,
+        lane: Option<Members>,
+        workers: Vec<usize>,
+        own_groups: Vec<u32>,
+    ) -> Self {
+        Self { round, participants, lane, workers, own_groups }
+    }
+}

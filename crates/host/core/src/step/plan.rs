@@ -1,0 +1,51 @@
+//! Tells a trainer that exchanges gradients itself who takes part in the current round.
+//!
+//! The trainer hears this whatever task it is working on. So it can connect to its peers and send
+//! buckets during the backward pass, and can abort that as soon as the leader has evicted a peer.
+
+use spareline_protocol::{Generation, Slot, Step};
+
+use crate::{io::Effect, task::ExchangePlan, view::ClusterView};
+
+#[derive(Debug, Default)]
+pub struct PlanAnnouncer {
+    /// All that the latest plan depends on: its round, the lane's version, the host's slot, and
+    /// whether the host had an attempt.
+    announced: Option<(Generation, Step, u64, Option<Slot>, bool)>,
+}
+
+impl PlanAnnouncer {
+    pub fn update(&mut self, view: &ClusterView, has_attempt: bool, out: &mut Vec<Effect>) {
+        let (round, lane) = (&view.round, view.lane());
+        let current = Some((round.generation, round.step, lane.version, view.slot(), has_attempt));
+        if std::mem::replace(&mut self.announced, current) != current {
+            out.push(Effect::Plan(Box::new(plan(view, has_attempt))));
+        }
+    }
+}
+
+pub fn plan(view: &ClusterView, has_attempt: bool) -> ExchangePlan {
+    ExchangePlan {
+        round: view.round.clone(),
+        lane: view.lane().peers.clone(),
+        own_group: view.active_slot().filter(|_| has_attempt).map(|slot| slot.group),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{SLOT, view};
+
+    #[test]
+    fn a_plan_is_announced_once_and_withdrawn_with_its_attempt() {
+        let (mut announcer, view) = (PlanAnnouncer::default(), view(&[0, 1], 5));
+        let announced = [true, true, false].map(|has_attempt| {
+            let mut out = Vec::new();
+            announcer.update(&view, has_attempt, &mut out);
+            let Some(Effect::Plan(plan)) = out.pop() else { return None };
+            Some(plan.own_group)
+        });
+        assert_eq!(announced, [Some(Some(SLOT.group)), None, Some(None)]);
+    }
+}

@@ -1,0 +1,61 @@
+# Buckets during the backward pass
+
+2027-01-01
+
+**The problem.** Nothing left a host until its backward pass was over. On capped links, with layers
+that sleep as an accelerator computes, a step took 1.25 times as long as under plain DDP with 4 groups,
+and 1.38 times with 8. On a GPU the gradient also went through host memory, and for a sharded model one
+CPU thread took its norm. Faults cost a run far less than that.
+
+## The design
+
+A hook on each parameter counts autograd's accumulations. When a bucket has had as many as in recent
+passes, the hook offers it to another thread. That thread copies it into a staging buffer and reduces it
+there: an all-to-all, a float32 sum in ascending order of group, and a second all-to-all. The loop's own
+`grad` is only read, so after a fault the survivors send it again and recompute nothing.
+
+One rule makes this safe. **Everything that is sent before `Task::Exchange` is a guess.** That task
+tells the trainer which gradients the host stands by. Only then does the trainer send its last message,
+which names the buckets that differ from those gradients. No peer has a sum without that message. So an
+edit after the backward pass, one more `backward()`, a cancelled pass and a pass on corrupt weights are
+all the same case, and the host's state machine needs to know of none of them. It gained one effect,
+which shows the trainer the current round, and it lost the task that measured the norm.
+
+## The choices
+
+These were decided by reasoning, unless a number is given.
+
+**How to see that a bucket has changed.** Autograd's version counter misses edits through `.data`.
+Keeping what was sent and comparing the bits is exact, but takes another gradient's worth of GPU memory.
+The state's digest was at hand, but it is linear: negating `[1, -2, -3, 4]` leaves it unchanged, as a
+test now shows. So buckets get a real hash: XXH3 on a CPU, and the digest's kernel with hashed weights on a GPU.
+The hash is taken of the copy that is sent, so it is right even if the loop writes during the copying.
+
+**The order of the buckets.** All hosts must issue their collectives in one order. The reverse order
+of the parameters is usually right, but one parameter that is registered last and used first would hold
+back every bucket. An order that is fixed in the warm-up pass would have to be recorded for ranks that
+skip that pass. Since the order cannot change the result, the hosts simply agree on it as they go: each
+step's last message says when each bucket was ready, and so does a new communicator's first.
+
+**Small parameters go together.** Under sequence parallelism a norm's weight is final only after the
+pass. With buckets in the order of the parameters, every bucket would have one.
+
+**One communicator for each generation.** A communicator for each pair of hosts would survive a kill
+untouched, but NCCL would need 47 on each GPU of a run with 48 groups. PyTorch 2.16 can reconfigure a
+communicator, but 2.11 cannot, and we did not want two ways. Gloo connected 8 ranks in 10 to 14 ms on a
+loaded machine, so we build a new one. That starts when the leader announces the generation, and runs
+beside the pass. While a group is absent, the communicator for its return is connected in advance.
+
+**The buffer holds the average.** Each host divides only its own block, so on a GPU the buffer becomes
+`grad` without another pass.
+
+**Standbys still fetch sums from host memory.** On a GPU a copy stream writes each finished bucket to
+pinned memory. That left the resync protocol, and all that the simulator has shown about it, unchanged.
+
+**Clipping inside the loop and `GradScaler` stay refused.** The exchange would now deliver what such a
+loop leaves in `grad`. But the loop would still clip each group's gradient, where DDP clips the average.
+
+## What it cost
+
+Gradients between PyTorch hosts no longer have TLS, a CRC or the `link_mbit` cap, because
+torch.distributed has none of them.

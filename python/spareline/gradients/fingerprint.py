@@ -1,0 +1,47 @@
+"""Hashes of buckets, which show whether a gradient has changed since it was sent.
+
+They are compared only within one process, so a GPU and a CPU need not give the same hash.
+"""
+
+import math
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from spareline import _native
+from spareline.state import device_digest
+from spareline.tensors import memory
+
+
+def fingerprint(bucket: Sequence[Tensor], device: torch.device) -> Tensor:
+    """One int64 on the device, of these dense tensors as float32. It does not wait for a GPU."""
+    floats = _as_floats(bucket)
+    if device.type == "cpu":
+        return torch.tensor(_native.fingerprints([list(map(memory, floats))])[0][0], device=device)
+    if not floats:
+        return torch.zeros((), dtype=torch.int64, device=device)
+    runs = [(index << 40 | 1, each.view(-1).view(torch.int32)) for index, each in enumerate(floats)]
+    return device_digest.prepare(runs, scrambled=True)()
+
+
+def inspect(buckets: Sequence[Sequence[Tensor]], device: torch.device) -> tuple[Tensor, Tensor]:
+    """The `fingerprint` of each bucket, and whether all elements are finite."""
+    tensors = [each for bucket in buckets for each in bucket if each.numel()]
+    if device.type != "cpu":
+        largest = torch._foreach_norm(tensors or [torch.zeros(1, device=device)], math.inf)
+        is_finite = torch.stack(largest).float().isfinite().all()
+        return torch.stack([fingerprint(bucket, device) for bucket in buckets]), is_finite
+    # One call can use several threads. But other types are converted first, which takes memory.
+    needs_copies = any(each.dtype != torch.float32 for each in tensors)
+    calls = [[bucket] for bucket in buckets] if needs_copies else [list(buckets)]
+    results = [
+        _native.fingerprints([list(map(memory, _as_floats(bucket))) for bucket in call])
+        for call in calls
+    ]
+    hashes = torch.tensor([each for hashes, _ in results for each in hashes], device=device)
+    return hashes, torch.tensor(all(is_finite for _, is_finite in results), device=device)
+
+
+def _as_floats(bucket: Sequence[Tensor]) -> list[Tensor]:
+    return [each.float().contiguous() for each in bucket if each.numel()]
