@@ -65,7 +65,7 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
 
     @dataclass(kw_only=True, slots=True)
     class Config(Trainer.Config):  # type: ignore[misc]
-        exchange: Transport = "spareline"
+        exchange: Transport = "auto"
         """How gradients travel between groups, as for `spareline.Run`."""
 
     def __init__(self, config: Config) -> None:
