@@ -44,6 +44,7 @@ const AGAINST_TRAINING: &[Kind] = &[
     |world| vec![Fault::Drain(world.any_host())],
     |world| vec![Fault::Terminate(world.any_node())],
     |world| world.any_hosts().into_iter().map(Fault::Terminate).collect(),
+    |world| vec![Fault::StopInScript(world.any_host())],
     |world| vec![world.dice.pick(&[Fault::Hold, Fault::Hold, Fault::Stop])],
 ];
 

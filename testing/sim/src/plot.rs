@@ -6,7 +6,7 @@ use spareline_coordinator_core::{
     machine::Event,
     run_state::{HostRecord, Phase, Role, RunState, Tier},
 };
-use spareline_protocol::{Command, Ending, Step};
+use spareline_protocol::{Command, Ending, NeedsGroup, Step};
 
 use crate::{
     checker::are_apart,
@@ -45,9 +45,10 @@ impl World {
         // Hosts that are assigned as they arrive may leave a domain without a spare of its own.
         let has_spares = self.shape.spares_per_domain > 0
             && (spec.borrow_spares || self.shape.has_placement_hints);
+        let can_prepare_alone = self.shape.needs_group.unwrap_or_default() == NeedsGroup::ToCompute;
         match self.dice.within(1..=10) {
             1..=3 if can_lose_group => self.play_single_faults()?,
-            4 if has_spares && !has_end => self.play_drains()?,
+            4 if has_spares && !has_end && can_prepare_alone => self.play_drains()?,
             _ => self.play_storm()?,
         }
         if self.checker.log.was_over_budget() {
@@ -261,14 +262,14 @@ impl World {
         self.demand(&format!("after the healing, {what}"), Duration::ZERO, |_| false)
     }
 
-    /// Gives the command that a halted or held run, or one with an emptied store, is waiting for.
+    /// Gives the command that a halted, finished or held run, or one with an emptied store, is waiting for.
     /// A stop that has no disks for its last checkpoint gets them.
     fn help_as_operator(&mut self) {
         let Some(run_state) = self.leader().and_then(|leader| self.run_state_of(leader)) else {
             return;
         };
-        let has_failed = matches!(run_state.ending(), Some(Ending::Failed(_)));
-        if has_failed || run_state.hold().is_some_and(|hold| !hold.then_stop) {
+        let is_over = matches!(run_state.ending(), Some(Ending::Failed(_) | Ending::Finished(_)));
+        if is_over || run_state.hold().is_some_and(|hold| !hold.then_stop) {
             self.command(Command::Resume);
         } else if self.lists_only_deleted_checkpoints(run_state) {
             self.command(Command::ForgetStore);
@@ -313,11 +314,12 @@ impl World {
         (self.checker.expect, self.checker.restarts_exits) = (Expect::Anything, false);
         let working = self.shape.spec.slots().filter_map(|slot| self.holder(slot));
         let working: Vec<_> = working.map(|node| (node, self.process(node).life)).collect();
-        if self.dice.chance(0.5) {
-            self.inflict(Fault::Stop, Duration::ZERO);
-        } else {
-            self.host_nodes().for_each(|node| self.inflict(Fault::Terminate(node), Duration::ZERO));
-        }
+        let faults = match self.dice.within(1..=3) {
+            1 => vec![Fault::Stop],
+            2 => working.iter().map(|&(node, _)| Fault::StopInScript(node)).collect(),
+            _ => self.host_nodes().map(Fault::Terminate).collect(),
+        };
+        faults.into_iter().for_each(|fault| self.inflict(fault, Duration::ZERO));
         let has_stopped = |world: &Self| {
             working.iter().all(|&(node, life)| life.is_none() || world.process(node).life != life)
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_host_core::Layout;
-use spareline_protocol::{Chunk, Rank, RunId, RunSpec, Step};
+use spareline_protocol::{BuiltModel, Chunk, NeedsGroup, Rank, RunId, RunSpec, Step};
 
 use crate::{
     dice::Dice,
@@ -20,6 +20,8 @@ pub struct Shape {
     pub spares_per_domain: u32,
     /// Whether each host is started with the slot that it is to have.
     pub has_placement_hints: bool,
+    /// Otherwise only the hosts can tell the coordinators what the store holds.
+    pub coordinators_see_store: bool,
     pub last_step: Option<Step>,
     pub snapshot_every_entries: u64,
 
@@ -49,6 +51,8 @@ pub struct Shape {
     pub own_exchange: bool,
     /// Whether computing and warming up are collectives, which wait for every host of the group.
     pub has_collectives: bool,
+    /// What a rank of a sharded model cannot do alone. Such hosts join before they build the model.
+    pub needs_group: Option<NeedsGroup>,
 }
 
 impl Shape {
@@ -65,6 +69,7 @@ impl Shape {
             coordinators: 3,
             spares_per_domain: 1,
             has_placement_hints: true,
+            coordinators_see_store: true,
             last_step: None,
             snapshot_every_entries: 1000,
             compute_time: secs(1),
@@ -82,6 +87,7 @@ impl Shape {
             chunks_max: 2,
             own_exchange: false,
             has_collectives: false,
+            needs_group: None,
         }
     }
 
@@ -101,6 +107,7 @@ impl Shape {
             link_bytes_per_s: None,
             spares_per_domain: dice.pick(&[0, 1, 1, if spec.slot_count() > 8 { 0 } else { 2 }]),
             has_placement_hints: dice.chance(0.5),
+            coordinators_see_store: dice.chance(0.7),
             last_step: dice.chance(0.06).then(|| Step(dice.within(1..=40).into())),
             snapshot_every_entries: dice.pick(&[3, 20, 200]),
             compute_time,
@@ -120,9 +127,14 @@ impl Shape {
             chunks_max: dice.pick(&[1, 2, 5, 24]),
             own_exchange: dice.chance(0.15) | dice.chance(0.25),
             has_collectives: dice.chance(0.35),
+            needs_group: None,
             meeting_time: dice.between(ms(100), secs(3)) * u32::from(dice.chance(0.1)),
             spec,
         };
+        if shape.has_collectives && ranks > 1 {
+            use NeedsGroup::*;
+            shape.needs_group = dice.pick(&[None, Some(ToCompute), Some(ToBuild), Some(ToUpdate)]);
+        }
         if shape.coordinators == 5 {
             shape.spec.bad_coordinator_disks = dice.pick(&[None, Some(2)]);
         }
@@ -165,6 +177,10 @@ impl Shape {
         (self.spec.bad_coordinator_disks.unwrap_or(1) as usize).min(self.coordinators / 2)
     }
 
+    pub(crate) fn update_needs_group(&self) -> bool {
+        self.needs_group == Some(NeedsGroup::ToUpdate)
+    }
+
     pub(crate) fn domains(&self) -> u32 {
         self.spec.slot_count() as u32 / self.spec.hosts_per_domain
     }
@@ -193,10 +209,15 @@ impl Shape {
                 Some(_) => self.ballast_bytes as u64 * 3,
                 None => u64::from(self.chunks_max) << 20,
             },
-            chunks_max: self.chunks_max,
+            // Such an update cannot be applied to a part of the state.
+            chunks_max: if self.update_needs_group() { 1 } else { self.chunks_max },
             update_may_span_chunks: false,
             own_exchange: self.own_exchange,
-            ..Layout::default()
+            built: self.needs_group.map(|needs_group| BuiltModel {
+                rank_parameters: self.parameters / u64::from(self.spec.hosts_per_group),
+                last_step: self.last_step,
+                needs_group,
+            }),
         }
     }
 }

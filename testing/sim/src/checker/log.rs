@@ -52,22 +52,23 @@ impl World {
 
     /// A coordinator receives a message from a host.
     pub(crate) fn check_last_seen_entries(&mut self, node: Node, up: &Up) {
-        let mut hear = |said: &LastSeen| {
-            if said.run == Some(RUN) {
-                self.check_proof(node, said.log_id);
-            }
+        let of_run =
+            |said: &LastSeen| Vec::from_iter((said.run == Some(RUN)).then_some(said.log_id));
+        // An inventory names no run, so it is proof only from a host that this leader knows.
+        let leader = self.run_state_of(node).filter(|_| self.leader() == Some(node));
+        let is_known =
+            |from| leader.is_some_and(|it| it.assignments().by_incarnation(from).is_some());
+        let shown = |(from, request): &(_, Request)| match request {
+            Request::Hello(hello) => of_run(&hello.last_seen),
+            Request::Inventory(inventory) if is_known(*from) => inventory.store_log_ids.clone(),
+            _ => Vec::new(),
         };
-        match up {
-            Up::LastSeen(last_seen) => hear(last_seen),
-            Up::Requests(requests) => {
-                for (_, request) in requests {
-                    if let Request::Hello(hello) = request {
-                        hear(&hello.last_seen);
-                    }
-                }
-            }
-            _ => {}
-        }
+        let proofs = match up {
+            Up::LastSeen(last_seen) => of_run(last_seen),
+            Up::Requests(requests) => requests.iter().flat_map(shown).collect(),
+            _ => Vec::new(),
+        };
+        proofs.into_iter().for_each(|entry| self.check_proof(node, entry));
     }
 
     /// A coordinator is shown that `entry` was committed.

@@ -8,7 +8,7 @@ mod steps;
 mod store;
 
 use spareline_coordinator_core::run_state::{CatalogChange, Change};
-use spareline_protocol::{LogId, Step};
+use spareline_protocol::{Ending, LogId, Step};
 
 pub use self::checkpoints::are_apart;
 use crate::{
@@ -77,6 +77,8 @@ impl World {
             Change::Fault { fault, .. } => self.check_blame(by, fault),
             Change::Restore { id, step } => {
                 self.check_restore(step);
+                self.checker.stops_outdated_until =
+                    self.checker.stops_outdated_until.max(self.committed().previous());
                 (self.checker.restore, self.checker.position) = (id, step);
             }
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
@@ -87,6 +89,7 @@ impl World {
             Change::Assigned { host, .. } | Change::Replacement { host, .. } => {
                 self.checker.last_mentioned = self.named(&self.host_name(by, host));
             }
+            Change::Ended(Ending::Finished(last)) => self.check_finish(last),
             Change::Diverged { step } => {
                 self.breach(Rule::Log, format!("the replay of step {step} diverged"));
             }

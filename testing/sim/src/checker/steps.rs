@@ -30,7 +30,7 @@ impl World {
 
     pub(crate) fn check_vote(&mut self, node: Node, vote: &Vote) {
         if let Some(slot) = self.hosts[node.0].trainer.slot {
-            self.checker.votes.insert((vote.generation, vote.step, slot), vote.digest);
+            self.checker.votes.insert((vote.generation, vote.step, slot), *vote);
         }
     }
 
@@ -49,7 +49,16 @@ impl World {
         for group in record.participants.iter() {
             for slot in self.shape.spec.members(group) {
                 let voted = self.checker.votes.get(&(record.generation, step, slot)).copied();
-                if voted != self.checker.replay.digest(step.previous(), slot.rank) {
+                let asked_in = voted.and_then(|vote| vote.stop_asked_in);
+                if !is_replay && asked_in > Some(self.checker.stops_outdated_until) {
+                    self.breach(
+                        Rule::Stop,
+                        format!("step {step} commits, though {slot} asked to stop"),
+                    );
+                }
+                if voted.map(|vote| vote.digest)
+                    != self.checker.replay.digest(step.previous(), slot.rank)
+                {
                     self.breach(
                         Rule::Fence,
                         format!("step {step} is settled without a sound vote of {slot}"),
@@ -57,6 +66,16 @@ impl World {
                 }
             }
         }
+    }
+
+    /// A run finishes only where a vote for the next step has asked for that.
+    pub(super) fn check_finish(&mut self, last: Step) {
+        let mut votes = self.checker.votes.values();
+        let is_asked = votes.any(|vote| vote.step == last.next() && vote.stop_asked_in.is_some());
+        if !is_asked || last != self.committed() {
+            self.breach(Rule::Stop, format!("no script asked to finish at step {last}"));
+        }
+        self.checker.stops_outdated_until = last;
     }
 
     pub(crate) fn check_task(&mut self, node: Node, task: &Task) {

@@ -10,7 +10,7 @@ use std::{
     rc::Rc,
 };
 
-use spareline_protocol::{Digest, Generation, LogId, RestoreId, Shard, Slot, Step};
+use spareline_protocol::{Generation, LogId, RestoreId, Shard, Slot, Step, Vote};
 
 use crate::{
     record::{
@@ -51,7 +51,10 @@ pub struct Checker {
     pub position: Step,
     pub restore: RestoreId,
     pub settled_by: LogId,
-    pub votes: BTreeMap<(Generation, Step, Slot), Digest>,
+    pub votes: BTreeMap<(Generation, Step, Slot), Vote>,
+    /// A script's request to stop no longer counts if it was made in this step or before, because
+    /// the run has finished there once, or has gone past it and is replaying.
+    pub stops_outdated_until: Step,
     pub checkpoints: Rc<BTreeMap<Step, Vec<Shard>>>,
     /// Checkpoints that a crash has at some time left without any copy of a shard.
     pub lost_checkpoints: BTreeSet<Step>,
@@ -94,9 +97,10 @@ impl Checker {
     }
 
     pub fn add_bookmark(&mut self, log_id: LogId) {
-        let Self { position, restore, .. } = *self;
+        let Self { position, restore, stops_outdated_until, .. } = *self;
         let checkpoints = self.checkpoints.clone();
-        self.bookmarks.insert(log_id, Bookmark { position, restore, checkpoints });
+        self.bookmarks
+            .insert(log_id, Bookmark { position, restore, stops_outdated_until, checkpoints });
     }
 
     /// Makes the record that of the branch which `next` continues, as it was where `next` leaves
@@ -111,6 +115,7 @@ impl Checker {
         Bookmark {
             position: self.position,
             restore: self.restore,
+            stops_outdated_until: self.stops_outdated_until,
             checkpoints: self.checkpoints,
         } = found.map(|(_, bookmark)| bookmark.clone()).unwrap_or_default();
         // The branch that was left may have swept the checkpoint that this one knows as durable.
@@ -124,6 +129,7 @@ impl Checker {
 pub struct Bookmark {
     position: Step,
     restore: RestoreId,
+    stops_outdated_until: Step,
     checkpoints: Rc<BTreeMap<Step, Vec<Shard>>>,
 }
 

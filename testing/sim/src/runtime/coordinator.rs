@@ -61,7 +61,7 @@ impl World {
     }
 
     pub(crate) fn read_store(&mut self, node: Node) {
-        if self.shape.spec.store.is_none() {
+        if self.shape.spec.store.is_none() || !self.shape.coordinators_see_store {
             return;
         }
         let is_readable = !self.is_store_down() && !self.is_store_absent();

@@ -12,6 +12,7 @@ use crate::{
         event::{Errand, Happening, Local, ShardStoreWork},
         fault::Fault,
         process::Node,
+        trainer::Stop,
     },
     time::{ms, secs},
     world::World,
@@ -73,6 +74,7 @@ impl World {
             Fault::Terminate(node) => self.terminate(node),
             Fault::Hold => self.command(Command::Hold { after: None }),
             Fault::Stop => self.command(Command::Stop),
+            Fault::StopInScript(node) => self.hosts[node.0].trainer.stop = Stop::Due,
             _ => {}
         }
     }

@@ -44,9 +44,12 @@ impl World {
             run_name: None,
             peer,
             placement_hint: host.placement_hint,
-            last_step: self.shape.last_step,
+            last_step: self.shape.last_step.filter(|_| self.shape.needs_group.is_none()),
         };
-        let model = Model { parameters: self.shape.parameters, facts: Vec::new() };
+        let model = match self.shape.needs_group {
+            Some(_) => Model::default(),
+            None => Model { parameters: self.shape.parameters, facts: Vec::new() },
+        };
         host.machine = Some(Host::new(Config {
             identity,
             model,

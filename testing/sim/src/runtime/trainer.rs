@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use spareline_host_core::{Done, Event, Reduced, Snapshot, Task, TaskProgress};
-use spareline_protocol::{Chunk, Peer};
+use spareline_host_core::{Done, Event, Reduced, Snapshot, StepRole, Task, TaskProgress};
+use spareline_protocol::{Chunk, Peer, Step};
 
 use crate::{
     model::Slice,
@@ -35,6 +35,7 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
             (step, part, members.version) == (s, p, c.version)
         }
         (Task::Exchange { plan: a, .. }, Task::Exchange { plan: b, .. }) => a.round == b.round,
+        (Task::Apply { step: a, .. }, Task::Apply { step: b, .. }) => a == b,
         _ => false,
     }
 }
@@ -121,6 +122,9 @@ impl World {
         if self.is_hung(node, is_computing && !running.is_cancelled) {
             return self.look_again(POLL, node);
         }
+        if matches!(running.task, Task::Apply { .. }) && self.shape.update_needs_group() {
+            return self.go_on_with_group_update(node);
+        }
         let company = self.company(&running.task);
         let is_broken = company.iter().any(|&peer| !self.is_running(peer));
         let is_linked =
@@ -137,11 +141,57 @@ impl World {
             let done = self.perform(node, &[]);
             self.answer(node, done);
         } else {
-            let nodes: Vec<_> = company.into_iter().map(Self::node_of).collect();
-            nodes.iter().for_each(|&node| self.report_collective(node, false));
-            let results: Vec<_> = nodes.iter().map(|&node| self.perform(node, &nodes)).collect();
-            nodes.into_iter().zip(results).for_each(|(node, done)| self.answer(node, done));
+            self.finish_together(company);
         }
+    }
+
+    fn finish_together(&mut self, company: Vec<Peer>) {
+        let nodes: Vec<_> = company.into_iter().map(Self::node_of).collect();
+        nodes.iter().for_each(|&node| self.report_collective(node, false));
+        let results: Vec<_> = nodes.iter().map(|&node| self.perform(node, &nodes)).collect();
+        nodes.into_iter().zip(results).for_each(|(node, done)| self.answer(node, done));
+    }
+
+    /// An update that is a collective, as in the Python package. A participant waits for its group
+    /// until that breaks up, and a standby for about one pass. Each gives up its state otherwise.
+    fn go_on_with_group_update(&mut self, node: Node) {
+        let host = &self.hosts[node.0];
+        let Some(Running { task: Task::Apply { step, whole, role, .. }, done_at, .. }) =
+            host.trainer.running
+        else {
+            return;
+        };
+        let group = host.machine.as_ref().and_then(|machine| machine.group());
+        let version = group.map(|group| group.version);
+        let has_met = |&peer: &Peer| {
+            let members = self.hosts[Self::node_of(peer).0].trainer.members.as_ref();
+            self.is_running(peer) && members.is_some_and(|it| Some(it.version) == version)
+        };
+        let company = group.map_or(Vec::new(), |group| group.peers.clone());
+        let patience = self.shape.compute_time.max(ms(300));
+        let is_linked =
+            |a: &Peer| company.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)));
+        if !whole || company.is_empty() || !company.iter().all(has_met) {
+            self.answer(node, Done::OutOfStep);
+        } else if company.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer)) {
+            self.finish_together(company);
+        } else if let Some(other) =
+            company.iter().find_map(|&peer| self.applies_other_step(peer, step))
+        {
+            [node, other].into_iter().for_each(|node| self.answer(node, Done::OutOfStep));
+        } else if role == StepRole::Standby && self.now > done_at + patience {
+            self.answer(node, Done::OutOfStep);
+        } else {
+            self.report_collective(node, true);
+            self.look_again(POLL, node);
+        }
+    }
+
+    fn applies_other_step(&self, peer: Peer, own: Step) -> Option<Node> {
+        let node = Self::node_of(peer);
+        let task = &self.hosts[node.0].trainer.running.as_ref()?.task;
+        let is_responsive = !self.is_hung(node, false) && !self.process(node).is_paused;
+        (matches!(*task, Task::Apply { step, .. } if step != own) && is_responsive).then_some(node)
     }
 
     /// Tells the host about the one collective with which the simulated trainer ends a task.
@@ -201,9 +251,10 @@ impl World {
             Task::Rendezvous(members) => {
                 trainer.slot = Some(members.slot);
                 let is_alone = members.peers.is_empty();
+                trainer.members = Some(members).filter(|_| !is_alone);
                 Done::Rendezvous { after: self.dice.up_to(shape.warm_time * u32::from(is_alone)) }
             }
-            Task::Compute { part, .. } => {
+            Task::Compute { step, part, .. } => {
                 let mut words = slice.gradient(part);
                 if !finite {
                     words.fill(f32::NAN.to_bits());
@@ -214,7 +265,7 @@ impl World {
                     finite,
                     digest: slice.digest(),
                     loss: None,
-                    stop_asked_in: None,
+                    stop_asked_in: trainer.stop.on_pass(step),
                 }
             }
             Task::Exchange { .. } => {

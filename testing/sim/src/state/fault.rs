@@ -78,6 +78,8 @@ pub enum Fault {
     /// An operator holds the run, and resumes it when the fault ends.
     Hold,
     Stop,
+    /// The script on this host calls `run.stop()` in its next pass.
+    StopInScript(Node),
 }
 
 impl Fault {
@@ -108,6 +110,7 @@ impl Fault {
             | Self::Rot(node)
             | Self::DiskFull(node)
             | Self::Drain(node)
+            | Self::StopInScript(node)
             | Self::Terminate(node) => vec![node],
             Self::RaftNoise
             | Self::StoreRot

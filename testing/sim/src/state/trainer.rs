@@ -1,7 +1,7 @@
 //! A simulated trainer's memory, and the task that it is running.
 
-use spareline_host_core::Task;
-use spareline_protocol::Slot;
+use spareline_host_core::{GroupMembers, Task};
+use spareline_protocol::{Slot, Step};
 
 use crate::{model::Slice, time::Time};
 
@@ -15,9 +15,34 @@ pub struct Trainer {
     pub is_unchecked: bool,
     /// A bit has flipped in this process at some time.
     pub was_flipped: bool,
+    /// The group that it last met with.
+    pub members: Option<GroupMembers>,
+    pub stop: Stop,
     pub running: Option<Running>,
     pub tasks_begun: u64,
     pub snapshots_open: u32,
+}
+
+/// Whether the script has called `run.stop()`.
+#[derive(Clone, Copy, Default)]
+pub enum Stop {
+    #[default]
+    NotAsked,
+    Due,
+    AskedIn(Step),
+}
+
+impl Stop {
+    /// Returns the request that goes with the gradient of this step. A request lets the step in
+    /// which it was made commit, so only later gradients carry it.
+    pub fn on_pass(&mut self, step: Step) -> Option<Step> {
+        match *self {
+            Self::AskedIn(asked_in) => return Some(asked_in).filter(|&it| it < step),
+            Self::Due => *self = Self::AskedIn(step),
+            Self::NotAsked => {}
+        }
+        None
+    }
 }
 
 pub struct Running {

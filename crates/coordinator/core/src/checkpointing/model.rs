@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use spareline_protocol::{
-    CheckpointId, Inventory, Job, JobId, Outcome, Shard, ShardId, Source, Step, StorageTask,
+    CheckpointId, Inventory, Job, JobId, LogId, Outcome, Shard, ShardId, Source, Step, StorageTask,
 };
 
 /// An object store that records which shards and manifests it has, without their bytes.
@@ -18,6 +18,8 @@ pub struct ModelStore {
     pub manifests: BTreeSet<Step>,
     /// Which checkpoint each of the manifests is of.
     pub published: BTreeMap<Step, CheckpointId>,
+    /// The log entry that each of the manifests names.
+    pub log_ids: BTreeMap<Step, LogId>,
     /// Whether the store refuses every request.
     pub is_down: bool,
     /// Whether the store answers but appears empty, as a mount point does before the mount.
@@ -52,6 +54,7 @@ pub struct ModelShardStore {
     /// The shards that [`StorageTask::SetAside`] has moved away.
     pub set_aside: Vec<Shard>,
     in_store: Vec<Step>,
+    store_log_ids: Vec<LogId>,
     has_failed_write: bool,
     damaged_count: u64,
     jobs: BTreeMap<JobId, (Job, Option<Outcome>)>,
@@ -125,6 +128,8 @@ impl ModelShardStore {
         can_fetch: impl FnOnce(&Source) -> bool,
     ) {
         let Some((job, None)) = self.jobs.get(&job_id).cloned() else { return };
+        let log_ids =
+            Vec::from_iter(store.manifests.iter().filter_map(|it| store.log_ids.get(it)).copied());
         let outcome = match &job {
             Job::Copy(source) if can_fetch(source) => self.store(source.shard),
             Job::Copy(_) => Outcome::Failed("no holder gave it".into()),
@@ -162,6 +167,7 @@ impl ModelShardStore {
             {
                 store.manifests.insert(manifest.step);
                 store.published.insert(manifest.step, manifest.id());
+                store.log_ids.insert(manifest.step, manifest.log_id);
                 Outcome::Done
             }
             Job::Download { .. } | Job::Publish { .. } => {
@@ -180,6 +186,15 @@ impl ModelShardStore {
                 Outcome::Done
             }
         };
+        // A host reads the manifests before it changes any, and before it calls a shard lost.
+        let has_read_manifests = match job {
+            Job::Publish { .. } | Job::Sweep { .. } => true,
+            Job::Download { .. } => outcome != Outcome::Done,
+            _ => false,
+        };
+        if has_read_manifests && !matches!(outcome, Outcome::StoreFailed(_)) {
+            self.store_log_ids = log_ids;
+        }
         self.jobs.insert(job_id, (job, Some(outcome)));
     }
 
@@ -202,7 +217,7 @@ impl ModelShardStore {
             disk_trouble: (self.is_full && self.has_failed_write).then(|| "it is full".into()),
             in_memory: self.in_memory.iter().copied().collect(),
             damaged_count: self.damaged_count,
-            store_log_ids: Vec::new(),
+            store_log_ids: self.store_log_ids.clone(),
         }
     }
 }
