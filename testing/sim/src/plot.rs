@@ -154,11 +154,7 @@ impl World {
             let steps = if nth + 1 < count { self.dice.within(0..=4) } else { 6 };
             (0..steps).try_for_each(|_| self.demand_step())?;
         }
-        // A host that hangs while it builds the model is noticed only when a second host finishes
-        // first. If both hang, that takes longer than this test waits.
-        let hangs_twice = self.host_nodes().filter(|&node| self.is_hung(node, false)).count() > 1
-            && self.hosts.iter().any(|host| host.trainer.is_preparing());
-        if self.has_spares_for_faults() && !self.is_state_marooned() && !hangs_twice {
+        if self.has_spares_for_faults() && !self.is_state_marooned() {
             self.demand_full_strength()?;
         }
         Ok(())

@@ -54,13 +54,6 @@ pub struct Running {
 }
 
 impl Trainer {
-    pub fn is_preparing(&self) -> bool {
-        self.running.as_ref().is_some_and(|running| match &running.task {
-            Task::Rendezvous(members) => members.peers.is_empty(),
-            task => matches!(task, Task::Prepare { .. }),
-        })
-    }
-
     pub fn is_applying(&self) -> bool {
         matches!(self.running, Some(Running { task: Task::Apply { .. }, .. }))
     }
