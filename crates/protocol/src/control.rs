@@ -58,6 +58,9 @@ pub struct LastSeen {
     pub run: Option<RunId>,
     /// The latest log entry that the host has acted on.
     pub log_id: LogId,
+    /// The highest term that a leader has announced to this process. It ignores leaders of lower
+    /// terms.
+    pub term: u64,
 }
 
 /// A message from a host to the leader.

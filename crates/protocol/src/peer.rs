@@ -76,6 +76,9 @@ pub enum PeerMessage {
         /// The chunk that was asked for.
         chunk: Chunk,
     },
+    /// To the other ranks of a group whose update needs all of them: the sender could not apply a
+    /// step with them, and is fetching the state again.
+    OutOfStep,
 }
 
 /// Identifies one rank's state after one step, and the reduced gradient of that step.

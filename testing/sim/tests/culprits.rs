@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::Step;
+use spareline_protocol::{NeedsGroup, Step};
 use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(30);
@@ -176,6 +176,25 @@ fn hosts_that_hear_no_leader_at_all_are_replaced() {
         let cut = Fault::Cut { from, to: deaf.into(), is_one_way: true, severs: false };
         world.inflict(cut, FOR_GOOD);
         assert_comes(&mut world, |world| !is_whole(world));
+        assert_comes(&mut world, is_whole);
+    }
+}
+
+/// A rank that has resynced alone cannot apply the next step, and starts again. Two ranks that do
+/// so in turn would never hold the same step.
+#[test]
+fn ranks_whose_update_needs_each_other_resync_together() {
+    for seed in 0..10 {
+        let mut shape = Shape { needs_group: Some(NeedsGroup::ToUpdate), ..sharded(3, 2, 580) };
+        (shape.chunks_max, shape.spec.resync_mbit) = (5, 100);
+        shape.latency = Duration::from_millis(40);
+        let mut world = at_step(shape, seed, 3);
+        let node = holder(&world, "g1r0");
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, FOR_GOOD);
+        assert_comes(&mut world, |world| holder(world, "g1r0") != node);
+        let paused = Duration::from_millis(600 + 100 * seed);
+        assert_eq!(world.run_for(Duration::from_millis(200)), Ok(()));
+        world.inflict(Fault::Pause(holder(&world, "g1r0")), paused);
         assert_comes(&mut world, is_whole);
     }
 }

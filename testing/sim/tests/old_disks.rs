@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use spareline_protocol::Step;
+use spareline_coordinator_core::run_state::Tier;
+use spareline_protocol::{Command, Step};
 use spareline_sim::{Detail, Disk, Fault, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -48,4 +49,73 @@ fn a_lost_checkpoint_is_not_taken_for_an_identical_one_that_the_log_has_retired(
         assert_eq!(world.run_for(Duration::from_secs(20)), Ok(()));
         assert_eq!(world.leader(), None, "the store's proof pauses the run");
     }
+}
+
+fn restart_coordinators(world: &mut World, disk: Disk) {
+    for node in world.coordinator_nodes() {
+        world.inflict(Fault::Crash { node, disk, loses_power: false }, Duration::from_secs(1));
+    }
+    assert_eq!(world.run_for(Duration::from_secs(5)), Ok(()));
+}
+
+fn command(world: &mut World, command: Command) {
+    world.command(command);
+    assert_eq!(world.run_for(Duration::from_secs(3)), Ok(()));
+}
+
+/// The lost leaders commit nothing that a host hears of, so no host vetoes the old log.
+#[test]
+fn hosts_that_remember_a_lost_term_follow_the_next_leader() {
+    let mut world = World::new(Shape { coordinators: 1, ..Shape::plain(2, 1) }, 0, Detail::Story);
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(3)), Ok(true));
+    command(&mut world, Command::Hold { after: None });
+    world.back_up();
+    for disk in [Disk::Kept, Disk::Kept, Disk::Old] {
+        restart_coordinators(&mut world, disk);
+    }
+    assert_eq!(world.run_for(Duration::from_secs(5)), Ok(()));
+    command(&mut world, Command::Resume);
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(9)), Ok(true));
+}
+
+/// The log that survives knows the checkpoint, and retires it. Its manifest was written only after
+/// the lost steps, and the checker objects if a manifest that names a lost entry is swept.
+#[test]
+fn a_manifest_that_may_be_swept_proves_no_loss() {
+    let mut shape = Shape { coordinators: 1, coordinators_see_store: false, ..Shape::plain(2, 1) };
+    shape.spec.store = Some("store".into());
+    let mut world = World::new(shape, 0, Detail::Story);
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(3)), Ok(true));
+    world.inflict(Fault::StoreDown, Duration::from_secs(8));
+    command(&mut world, Command::Save);
+    let in_tier = |world: &World, tier| world.run_state().unwrap().catalog().steps_in(tier);
+    let saved = in_tier(&world, Tier::Disks);
+    world.back_up();
+    assert_eq!(world.run_until(LIMIT, |world| in_tier(world, Tier::Store) == saved), Ok(true));
+
+    for node in world.host_nodes() {
+        let crash = Fault::Crash { node, disk: Disk::Old, loses_power: false };
+        world.inflict(crash, Duration::from_secs(1));
+    }
+    restart_coordinators(&mut world, Disk::Old);
+    (0..6).for_each(|_| command(&mut world, Command::Save));
+    assert!(world.leader().is_some());
+    assert!(in_tier(&world, Tier::Store).first() > saved.first());
+}
+
+#[test]
+fn a_lost_checkpoint_pauses_the_run_though_only_the_hosts_see_the_store() {
+    let mut shape = Shape { coordinators: 1, coordinators_see_store: false, ..Shape::plain(2, 1) };
+    (shape.spec.checkpoint_every_steps, shape.spec.store) = (2, Some("store".into()));
+    let mut world = World::new(shape, 0, Detail::Story);
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(1)), Ok(true));
+    world.back_up();
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(8)), Ok(true));
+    for node in world.host_nodes() {
+        let crash = Fault::Crash { node, disk: Disk::Old, loses_power: false };
+        world.inflict(crash, Duration::from_secs(1));
+    }
+    restart_coordinators(&mut world, Disk::Old);
+    assert_eq!(world.run_for(Duration::from_secs(20)), Ok(()));
+    assert_eq!(world.leader(), None);
 }

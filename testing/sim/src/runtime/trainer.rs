@@ -172,6 +172,8 @@ impl World {
         let is_linked =
             |a: &Peer| company.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)));
         if !whole || company.is_empty() || !company.iter().all(has_met) {
+            // An update that was broken off may have changed some of the state.
+            self.checker.steps_since_loss = 0;
             self.answer(node, Done::OutOfStep);
         } else if company.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer)) {
             self.finish_together(company);

@@ -44,6 +44,14 @@ impl Replica {
         }
     }
 
+    /// Stops leading, so that the next election has a higher term than one which the replicas have
+    /// forgotten. The terms just after that one may have been used too, so it skips a block.
+    pub fn skip_past_term(&mut self, forgotten: u64) {
+        if (self.term()..u64::MAX / 2).contains(&forgotten) {
+            self.skip_terms(forgotten, 1);
+        }
+    }
+
     /// Whether this replica's log has the entry, and so everything that came before it.
     pub fn holds(&self, log_id: LogId) -> bool {
         if log_id.index >= self.node.raft.raft_log.first_index() {

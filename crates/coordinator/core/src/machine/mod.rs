@@ -26,6 +26,8 @@ use crate::{
 
 /// How often a follower tells the leader about the hosts that hear no leader.
 const LEADERLESS_CHECK_GAP: Duration = Duration::from_millis(100);
+/// A leader without a majority steps down well within this time.
+const DEPOSED_WITHIN: Duration = Duration::from_secs(3);
 
 /// An entry with its timestamp, as the Raft log stores it.
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub struct ReplicatedState {
 struct Leadership {
     term: u64,
     since: Now,
+    /// When a host first said that it has heard of a higher term.
+    outranked_at: Option<Now>,
     /// `None` until the entry that begins or amends the run has been applied.
     leader: Option<Leader>,
 }
@@ -191,6 +195,7 @@ impl Coordinator {
         match up {
             Up::LastSeen(last_seen) => {
                 self.note_last_seen(now, &last_seen);
+                self.note_term(now, last_seen.term);
                 if self.links.hear(link, last_seen.name) {
                     self.effects.extend(
                         self.announcement().map(|announcement| Effect::Down(link, announcement)),
@@ -228,7 +233,7 @@ impl Coordinator {
     /// If the host knows of a commit that our log lacks, this coordinator has stopped leading by
     /// the time this returns, so that it never welcomes the host to a shorter log.
     fn note_last_seen(&mut self, now: Now, last_seen: &LastSeen) {
-        let LastSeen { ref name, run: Some(run), log_id } = *last_seen else { return };
+        let LastSeen { ref name, run: Some(run), log_id, .. } = *last_seen else { return };
         self.note_commit(now, run, log_id, || format!("host {name}"));
     }
 
@@ -241,6 +246,16 @@ impl Coordinator {
         let Some(run) = run_state.map(RunState::run) else { return };
         for &log_id in log_ids {
             self.note_commit(now, run, log_id, || "the store".into());
+        }
+    }
+
+    /// A leader that keeps its majority has no successor. A higher term was then lost with the
+    /// coordinators' disks, and hosts that remember it follow nobody until an election passes it.
+    fn note_term(&mut self, now: Now, term: u64) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|it| it.term < term)
+            && now > *leadership.outranked_at.get_or_insert(now) + DEPOSED_WITHIN
+        {
+            self.replica.skip_past_term(term);
         }
     }
 
@@ -344,7 +359,8 @@ impl Coordinator {
             }
             Output::Reset => self.state = ReplicatedState::default(),
             Output::Leading { term } => {
-                self.leadership = Some(Leadership { term, since: now, leader: None });
+                self.leadership =
+                    Some(Leadership { term, since: now, outranked_at: None, leader: None });
                 match self.opening_entry() {
                     Some(entry) => self.propose(now, entry),
                     None => self.start_leading(now),

@@ -63,7 +63,7 @@ impl Rig {
 }
 
 fn last_seen(run: RunId, log_id: LogId) -> LastSeen {
-    LastSeen { name: "h0".into(), run: Some(run), log_id }
+    LastSeen { name: "h0".into(), run: Some(run), log_id, term: 0 }
 }
 
 /// As a relay relays it. A process that has trained before leaves out its model.

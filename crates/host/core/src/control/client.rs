@@ -117,6 +117,10 @@ impl Client {
         self.heartbeat_timeout
     }
 
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     pub fn leader_silent_for(&self, now: Now) -> Duration {
         now.saturating_sub(self.leader_heard_at)
     }

@@ -42,6 +42,10 @@ impl ControlPlane {
         self.client.heartbeat_timeout()
     }
 
+    pub fn term(&self) -> u64 {
+        self.client.term()
+    }
+
     pub fn leader_silent_for(&self, now: Now) -> Duration {
         self.client.leader_silent_for(now)
     }

@@ -358,6 +358,13 @@ impl Host {
             PeerMessage::Lagging(is_lagging) => self.backpressure.on_signal(now, from, is_lagging),
             PeerMessage::Ping => out.push(Effect::message(peer, PeerMessage::Pong)),
             PeerMessage::Pong => {}
+            // Ranks that start again at different times would miss each other in every attempt.
+            PeerMessage::OutOfStep => {
+                let is_standby = !view.is_paused() && !view.is_participant();
+                if is_standby && !round.loading && view.group_peers().contains(&peer) {
+                    self.discard(Discard::OutOfStep);
+                }
+            }
         }
     }
 
@@ -410,7 +417,12 @@ impl Host {
                     self.snapshots.on_state_verified();
                 }
             }
-            (Job::Apply(_), Done::OutOfStep) => return Err(Discard::OutOfStep),
+            (Job::Apply(_), Done::OutOfStep) => {
+                let me = self.config.identity.peer;
+                let others = view.group_peers().iter().filter(|&&peer| peer != me);
+                out.extend(others.map(|&peer| Effect::message(peer, PeerMessage::OutOfStep)));
+                return Err(Discard::OutOfStep);
+            }
             (Job::Seed | Job::Install | Job::Verify | Job::Apply(_), _) => {
                 return Err(Discard::TrainerFailed);
             }
@@ -692,7 +704,7 @@ impl Host {
 
     fn last_seen(&self) -> LastSeen {
         let name = self.config.identity.name.clone();
-        LastSeen { name, run: self.view.run(), log_id: self.view.log_id }
+        LastSeen { name, run: self.view.run(), log_id: self.view.log_id, term: self.control.term() }
     }
 
     fn hello(&self, now: Now, session: NewSession) -> Hello {
