@@ -108,6 +108,7 @@ class Task:
         groups: int
         seed: int
         origin: Origin | None
+        earlier_settings: list[tuple[int, list[tuple[str, str]]]]
         run: int
 
     class Seed(Task): ...
@@ -126,6 +127,8 @@ class Task:
         step: int
         group: int
         batch: int
+        dealt: tuple[int, int] | None
+        unused_steps: int
         members: GroupMembers
 
     class Exchange(Task):
@@ -139,6 +142,7 @@ class Task:
         whole: bool
         is_participant: bool
         is_first_participant: bool
+        unused_steps: int
 
     class End(Task):
         step: int | None
@@ -223,5 +227,8 @@ class Host:
     def begin_wait(self) -> None: ...
     def end_wait(self) -> None: ...
     def set_script_phase(self, phase: Literal["user_code", "load_batch"] | None) -> None: ...
+    def report_settings(
+        self, rank: int, values: Sequence[tuple[str, str]], fixed_data_source: str | None
+    ) -> None: ...
     def leave(self) -> None: ...
     def close(self) -> None: ...

@@ -132,9 +132,13 @@ class Run:
         self._assigned_group: int | None = None
         #: The group that this host last computed in. It can change after a fault.
         self.group: int | None = None
-        #: The number of the step that the latest batch is for, counted from 1 over the whole run.
-        #: It is 1 in the warm-up pass.
+        #: The `Commit.step` that the latest batch is for, counted from 1 over the whole run. It is
+        #: 1 in the warm-up pass.
         self.current_step = 1
+        #: The `Commit.log_step` that the latest batch is for.
+        self.current_log_step = 1
+        #: How many step numbers rewinds have left without an update, as far as this host knows.
+        self._unused_steps = 0
 
     @property
     def is_main_group(self) -> bool:
@@ -183,7 +187,7 @@ class Run:
         Args:
             source: A `DataLoader`, a `Stream`, or a function that gives the same batch whenever it
                 is given the same `BatchId`.
-            steps: The run stops cleanly after this step.
+            steps: The run stops cleanly once the model has had this many updates.
         """
         return Batches(self._loop(source, steps))
 
@@ -358,7 +362,9 @@ class Run:
     def _compute(self, load: Source, task: Task.Compute) -> Iterator[Any]:
         self.group = self._assigned_group = task.members.group
         if batch_id := self._trainer.begin(task):
-            self.current_step = self._script_step = task.step
+            self.current_log_step = self._script_step = task.step
+            self._unused_steps = task.unused_steps
+            self.current_step = task.step - task.unused_steps
             if task.group == self.group:
                 self._own_batch = task.step, batch_id
             # A request made during this very step must let it commit, also if it is redone.
@@ -441,6 +447,9 @@ class Run:
             shared = facts(setup.model) + shared
             connection = Connection(parameters, shared, steps, serve_store=StoreServer)
         trainer.connect(connection.host.next_plan)
+        can_be_resharded = self._source is None or self._source.can_be_resharded
+        fixed_source = None if can_be_resharded else "a stream (an IterableDataset or a Stream)"
+        connection.host.report_settings(self._rank, trainer.own_settings.encode(), fixed_source)
         connection.host.serve_snapshots(trainer.state.view)
         self._connection = connection
         return connection
@@ -467,6 +476,7 @@ class Run:
     def _answer(self, task: Task) -> Done:
         if isinstance(task, Task.Apply):
             outer, self._script_step = self._script_step, task.step if task.whole else None
+            self._unused_steps = task.unused_steps
             done = self._trainer.serve(task)
             self._script_step = self._script_step or outer
             if self._stream is not None:
@@ -481,9 +491,9 @@ class Run:
         commit = self._trainer.commit
         if end.step is None:
             raise RunExit(ExitReason.RELEASED)
-        if steps is not None and end.step < steps and not end.is_finished:
+        if steps is not None and end.step - self._unused_steps < steps and not end.is_finished:
             raise RunExit(ExitReason.STOPPED_EARLY)
-        if commit is None or commit.step != end.step:
+        if commit is None or commit.log_step != end.step:
             raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
 
     def _close(self) -> None:

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, GroupSet, LogId, Origin, Peer, Rank, RestoreId, RunId, RunSpec, Step};
+use crate::{
+    Digest, GroupSet, LogId, Origin, Peer, Rank, RestoreId, Rewinds, RunId, RunSpec, Step,
+};
 
 /// A shard that is larger than this moves to and from the store in parts of this size. S3 requires
 /// at least 5 MiB in each part.
@@ -252,12 +254,20 @@ pub struct RunRecord {
     pub origin: Option<RunId>,
     /// False while `spareline init` is at work. If it is interrupted, the run may never begin.
     pub has_begun: bool,
+    /// They show which checkpoints have abandoned weights.
+    pub rewinds: Rewinds,
 }
 
 impl RunRecord {
     /// The record of a run that has begun.
     pub fn new(run: RunId, spec: &RunSpec) -> Self {
         let origin = spec.origin.as_ref().map(|origin| origin.run);
-        Self { run, run_name: spec.name.clone(), origin, has_begun: true }
+        Self {
+            run,
+            run_name: spec.name.clone(),
+            origin,
+            has_begun: true,
+            rewinds: Rewinds::default(),
+        }
     }
 }

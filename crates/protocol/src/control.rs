@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, BuiltModel, CheckpointCommand, Digest, Generation, GroupId, Incarnation, Inventory,
-    LogId, Model, Peer, Rank, Refusal, RestoreId, Round, RunId, RunSpec, Slot, Step, StepRecord,
+    LogId, Model, Peer, PlanChange, Rank, Refusal, RestoreId, Round, RunId, RunSpec, Settings,
+    SettingsVersion, Slot, Step, StepRecord,
 };
 
 /// A message from a host or a relay to a coordinator.
@@ -74,6 +75,8 @@ pub enum Request {
     Vote(Vote),
     /// The checkpoint shards on the host's disk.
     Inventory(Box<Inventory>),
+    /// The settings of the host's script, and the rank that it has built. Sent in every session.
+    Settings(Rank, Box<Settings>),
 }
 
 /// Opens a session. A host sends it when it starts, to each new leader, and whenever its route to
@@ -248,6 +251,9 @@ pub enum Notice {
         run: RunId,
         /// The run's settings.
         spec: Box<RunSpec>,
+        /// Every version of the script's settings, if there are several. Only a process's first
+        /// welcome has them, because they change only while the run has no hosts.
+        settings: Vec<SettingsVersion>,
         /// The last entry that the leader has applied.
         log_id: LogId,
     },
@@ -354,4 +360,6 @@ pub enum Command {
         /// The host's name.
         host: String,
     },
+    /// Change the plan of the run.
+    Plan(PlanChange),
 }

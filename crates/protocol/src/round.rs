@@ -24,6 +24,14 @@ pub struct Round {
     /// Set until the first step after a start or a restore. Hosts then get their state from the
     /// seed (step 0) or from a checkpoint, and not from peers.
     pub loading: bool,
+    /// How many of the step numbers before this one have left no update in the state, because of
+    /// rewinds. It changes only with `restore`.
+    pub unused_steps: u64,
+    /// Set if the step before this one is a rewind that the run has just arrived at. The state is
+    /// then that of the step named here.
+    pub rewound_to: Option<Step>,
+    /// For each of `groups`, which batch of the data it uses. Empty unless the run has been resized.
+    pub dealt: Vec<DealtBatch>,
 }
 
 /// One group's contribution to a step.
@@ -34,6 +42,18 @@ pub struct Part {
     /// Which of the group's batches to use: the number of earlier steps that it took part in. The
     /// log alone therefore decides the data.
     pub batch: u64,
+    /// Set if the run has been resized. Data that has an order must then be chosen by this.
+    pub dealt: Option<DealtBatch>,
+}
+
+/// Which batch of the data a group uses, in a run that has been resized.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DealtBatch {
+    /// Counts the batches of all groups. Before any resize, batch `b` of group `g` is at position
+    /// `b * groups + g`.
+    pub position: u64,
+    /// The number of groups in this step. The group's next batch is usually that much further on.
+    pub groups: u32,
 }
 
 impl Round {
@@ -44,12 +64,18 @@ impl Round {
     pub fn parts(&self) -> impl Iterator<Item = (Part, GroupId)> + '_ {
         let idle = self.participants.iter().filter(|&group| !self.groups.contains(group));
         let mut stand_ins = idle.chain(self.participants.iter().cycle());
-        self.groups.iter().zip(&self.absences).filter_map(move |(group, absences)| {
-            let part = Part { group, batch: self.step.previous().0.saturating_sub(*absences) };
-            let worker =
-                if self.participants.contains(group) { group } else { stand_ins.next()? };
-            Some((part, worker))
-        })
+        self.groups.iter().zip(&self.absences).enumerate().filter_map(
+            move |(nth, (group, absences))| {
+                let part = Part {
+                    group,
+                    batch: self.step.previous().0.saturating_sub(*absences),
+                    dealt: self.dealt.get(nth).copied(),
+                };
+                let worker =
+                    if self.participants.contains(group) { group } else { stand_ins.next()? };
+                Some((part, worker))
+            },
+        )
     }
 }
 

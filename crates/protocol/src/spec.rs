@@ -40,6 +40,10 @@ pub struct RunSpec {
     /// The steps between two checkpoints. With 0, the run saves only on request and at a clean
     /// stop.
     pub checkpoint_every_steps: u64,
+    /// How many of the newest checkpoints the store keeps, or the disks if there is no store.
+    pub keep_last_checkpoints: u32,
+    /// The first checkpoint at or after each multiple of this step is pinned. 0: none is.
+    pub pin_checkpoint_every_steps: u64,
     /// The durable tier: a folder or an `s3://` URL.
     pub store: Option<String>,
     /// The limit on all that one host sends, in Mbit/s. 0 means no limit.
@@ -64,6 +68,8 @@ pub struct RunSpec {
     pub origin: Option<Origin>,
     /// How long the leader and the hosts wait before they conclude that something has failed.
     pub timeouts: Timeouts,
+    /// The number of groups that the run began with, if it has been resized. Only the log sets it.
+    pub resized_from: Option<u32>,
 }
 
 /// A checkpoint in the store that a new run starts from.
@@ -89,6 +95,9 @@ impl Default for RunSpec {
             borrow_spares: true,
             parameters: None,
             checkpoint_every_steps: 100,
+            keep_last_checkpoints: 2,
+            pin_checkpoint_every_steps: 0,
+            resized_from: None,
             store: None,
             link_mbit: 0,
             resync_mbit: 0,
@@ -136,6 +145,16 @@ impl RunSpec {
                 ),
                 format!("set hosts_per_domain to a divisor of {hosts_per_group}"),
             )
+        } else if self.keep_last_checkpoints < 2 {
+            (
+                format!("keep_last_checkpoints is {}", self.keep_last_checkpoints),
+                "keep at least 2, in case the newest turns out to be damaged".into(),
+            )
+        } else if self.resized_from.is_some() {
+            (
+                "resized_from cannot be configured".into(),
+                "remove it, and use `spareline resize`".into(),
+            )
         } else {
             return self.timeouts.validate(self.heartbeat());
         };
@@ -145,9 +164,38 @@ impl RunSpec {
     /// This spec, with those keys of `wanted` that may change during a run.
     #[must_use]
     pub fn amended(&self, wanted: &Self) -> Self {
-        let Self { accept_divergence, borrow_spares, checkpoint_every_steps, timeouts, .. } =
-            *wanted;
-        Self { accept_divergence, borrow_spares, checkpoint_every_steps, timeouts, ..self.clone() }
+        Self {
+            accept_divergence: wanted.accept_divergence,
+            borrow_spares: wanted.borrow_spares,
+            checkpoint_every_steps: wanted.checkpoint_every_steps,
+            keep_last_checkpoints: wanted.keep_last_checkpoints,
+            pin_checkpoint_every_steps: wanted.pin_checkpoint_every_steps,
+            // The run may have been resized to fewer groups than its configuration knows.
+            min_groups: if wanted.min_groups <= self.groups {
+                wanted.min_groups
+            } else {
+                self.min_groups
+            },
+            timeouts: wanted.timeouts,
+            ..self.clone()
+        }
+    }
+
+    /// The number of groups that the run began with. The layout of its data follows from that.
+    pub fn initial_groups(&self) -> u32 {
+        self.resized_from.unwrap_or(self.groups)
+    }
+
+    /// This spec as it is configured, without the effect of any resize.
+    #[must_use]
+    pub fn unresized(&self) -> Self {
+        Self { groups: self.initial_groups(), resized_from: None, ..self.clone() }
+    }
+
+    /// It goes by the initial size, so that hosts that joined before a resize agree with the rest.
+    fn is_large(&self) -> bool {
+        self.initial_groups() as usize * self.hosts_per_group as usize
+            > Self::SLOTS_WITHOUT_RELAYS_MAX
     }
 
     /// Every group, in ascending order.
@@ -199,13 +247,11 @@ impl RunSpec {
 
     /// The interval at which hosts and the leader send heartbeats.
     pub fn heartbeat(&self) -> std::time::Duration {
-        let is_large = self.slot_count() > Self::SLOTS_WITHOUT_RELAYS_MAX;
-        std::time::Duration::from_millis(if is_large { 250 } else { 100 })
+        std::time::Duration::from_millis(if self.is_large() { 250 } else { 100 })
     }
 
     /// Whether hosts reach the leader through their group's relay.
     pub fn uses_relays(&self) -> bool {
-        self.hosts_per_group > 1
-            && self.relays.unwrap_or(self.slot_count() > Self::SLOTS_WITHOUT_RELAYS_MAX)
+        self.hosts_per_group > 1 && self.relays.unwrap_or(self.is_large())
     }
 }

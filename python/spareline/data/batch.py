@@ -31,6 +31,9 @@ class BatchId:
     run_seed: int
     #: Tells apart ranks that get the same batch, if the script gave them different seeds.
     rng_stream: int = 0
+    #: The number of groups that train now, if the run has been resized. The fields above keep the
+    #: layout that the run began with: `group` and `batch` name a batch that no step has used yet.
+    resized_groups: int | None = None
 
     @property
     def seed(self) -> int:
@@ -54,7 +57,10 @@ class BatchId:
         return [_permute(index, samples, keys[epoch]) for epoch, index in places]
 
     def following(self) -> "BatchId":
-        return replace(self, batch=self.batch + 1)
+        """The batch that the same group will probably need next."""
+        position = self.batch * self.groups + self.group + (self.resized_groups or self.groups)
+        batch, group = divmod(position, self.groups)
+        return replace(self, group=group, batch=batch)
 
 
 def derive_seed(*words: object) -> int:

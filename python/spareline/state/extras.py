@@ -77,6 +77,30 @@ class Extras:
         }
         self._load(shard, device, values)
 
+    def change(self, before: Mapping[str, Any], after: Mapping[str, Any]) -> None:
+        """Takes on each initial value that differs between two versions of the settings."""
+        for name, content in self.read().items():
+            path = _path(name)
+            if repr(before[path]) != repr(after[path]):
+                self._set(name, _merge(content.values[path], before[path], after[path]), content)
+
+    def reset(self, initial: Mapping[str, Any], names: Collection[str] | None = None) -> None:
+        """Gives entries these initial values. Their tensors stay as they are."""
+        for name, content in self.read().items():
+            path = _path(name)
+            if (names is None or name in names) and repr(content.values[path]) != repr(
+                initial[path]
+            ):
+                self._set(name, initial[path], content)
+
+    def differ(
+        self, before: Mapping[str, Any], after: Mapping[str, Any], names: Collection[str]
+    ) -> bool:
+        return any(repr(before[_path(name)]) != repr(after[_path(name)]) for name in names)
+
+    def _set(self, name: str, value: Any, present: Content) -> None:
+        self._holders[name].load(tree.decode(value, lambda path, _: present.tensors[path].clone()))
+
     def _load(self, shard: Shard, device: torch.device, values: Mapping[str, Any]) -> None:
         def restore(name: str, on_cpu: bool) -> Tensor:
             return shard.pieces[name].to_tensor("cpu" if on_cpu else device)
@@ -96,6 +120,9 @@ def _merge(saved: Any, theirs: Any, ours: Any) -> Any:
             elif key not in items and key not in theirs and _has_no_tensor(ours[key]):
                 items[key] = ours[key]
         return {"dict": items}
+    nodes = saved, theirs, ours
+    if all(isinstance(each, list) and len(each) == len(saved) for each in nodes):
+        return [_merge(*items) for items in zip(*nodes, strict=True)]
     return ours if repr(ours) != repr(theirs) and _has_no_tensor(ours) else saved
 
 

@@ -3,6 +3,7 @@
 import logging
 from bisect import bisect_left
 from collections.abc import Collection, Mapping, Sequence
+from dataclasses import asdict
 from itertools import accumulate, islice
 from typing import Any, NamedTuple
 
@@ -21,6 +22,7 @@ from spareline.state.digest import Pending, Reader, of_values
 from spareline.state.extras import Extras
 from spareline.state.model import parameters
 from spareline.state.optimizers import owners_of
+from spareline.state.settings import Facts, Settings
 from spareline.state.shard import Content, Piece, Shard
 from spareline.tensors import Staging, is_sharded, local
 
@@ -61,6 +63,10 @@ class State:
         self.attributes = Attributes(model, optimizers)
         self.extras = Extras(model, optimizers, extras, self.attributes)
         self.resume_points = ResumePoints()
+        #: What must be the same in every script that trains this state.
+        self._facts: dict[str, str] = {}
+        #: The version of the script's settings that the state follows.
+        self.settings = Settings(0, {}, {})
         self._setup = Content()
         self._setup_digest = 0
         self._owners = owners_of(self.parameters, optimizers)
@@ -80,14 +86,20 @@ class State:
         sizes = (local(parameter).numel() for parameter in self.parameters.values())
         self._starts = list(accumulate(sizes, initial=first))
 
-    def record_setup(self, facts: Sequence[tuple[str, str]]) -> None:
-        """Makes the script's settings part of the state, so that every checkpoint has them.
+    def record_setup(self, facts: Facts, settings: Facts) -> None:
+        """Makes the script's set-up part of the state, so that every checkpoint has it.
 
-        Installing a shard overwrites the hyperparameters, and the batch size decides which samples
-        a batch number stands for. So a script with other settings must be told, by `install`.
+        The batch size, for one, decides which samples a batch number stands for. So `install`
+        refuses a script with other `facts`. The `settings` can change when the run resumes.
         """
         initial = {k: v for extra in self.extras.read().values() for k, v in extra.values.items()}
-        self._setup = Content(values={_SETUP: {"facts": dict(facts), "initial": initial}})
+        self._facts = dict(facts)
+        self.follow(Settings.decode(0, Settings(0, dict(settings), initial).encode()))
+
+    def follow(self, settings: Settings) -> None:
+        """Records that the state now has these settings. `refresh` must follow."""
+        self.settings = settings
+        self._setup = Content(values={_SETUP: {"facts": self._facts, **asdict(settings)}})
         self._setup_digest = of_values(self._setup.values)
 
     def refresh(self) -> None:
@@ -144,7 +156,9 @@ class State:
         """Overwrites what the shard holds of this host's slice. `refresh` must follow."""
         source = Shard(file)
         if _SETUP in source.values and self._setup.values:
-            _check_same_facts(self._setup.values[_SETUP]["facts"], source.values[_SETUP]["facts"])
+            setup = source.values[_SETUP]
+            _check_same_facts(self._facts, setup["facts"])
+            self.follow(Settings(setup["version"], setup["named"], setup["initial"]))
         if _SETUP in source.values:
             self.resume_points.install({name: it.data for name, it in source.pieces.items()})
         self._install_tensors(source)
@@ -159,11 +173,11 @@ class State:
         source = Shard(file)
         self._install_tensors(source)
         ours = self._setup.values[_SETUP]
-        theirs = source.values.get(_SETUP, {"facts": {}, "initial": {}})
+        theirs = source.values.get(_SETUP, {"named": {}, "initial": {}})
         schedule = [*self.extras.param_groups, *schedulers]
         prefixes = tuple(f"{name}[" for name in self.extras.param_groups)
-        names = [name for name in ours["facts"] if name in schedulers or name.startswith(prefixes)]
-        changed = [name for name in names if ours["facts"][name] != theirs["facts"].get(name)]
+        names = [name for name in ours["named"] if name in schedulers or name.startswith(prefixes)]
+        changed = [name for name in names if ours["named"][name] != theirs["named"].get(name)]
         if changed and _SETUP in source.values:
             _log.warning("`%s` differs from the earlier run's: the schedule restarts", changed[0])
         initial = theirs["initial"], ours["initial"]

@@ -1,6 +1,7 @@
 """Finds the learning-rate schedulers among the user's state, and steps them at each commit."""
 
 import inspect
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -61,6 +62,22 @@ class Schedulers:
     def step(self, step: int) -> None:
         for function in self._steps:
             function(step)
+
+    @property
+    def stepped_names(self) -> list[str]:
+        return list(self._stepped)
+
+    @contextmanager
+    def catching_up(self, updates: int) -> Iterator[None]:
+        """The block resets the schedulers. They are then stepped as often as they had been."""
+        # A run that began from another's checkpoint has gone on with that run's schedule.
+        counts = [getattr(each, "last_epoch", updates) for each in self._stepped.values()]
+        yield
+        with warnings.catch_warnings():
+            # PyTorch warns of a scheduler that is stepped before its optimizer.
+            warnings.simplefilter("ignore")
+            for step in range(1, max(counts, default=0) + 1):
+                self.step(step)
 
     @contextmanager
     def unchanged_by(self, culprit: str) -> Iterator[None]:

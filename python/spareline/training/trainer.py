@@ -21,6 +21,8 @@ from spareline.state.attributes import Value, differences
 from spareline.state.digest import Pending
 from spareline.state.initial import InitialState
 from spareline.state.model import Place
+from spareline.state.settings import Facts, SettingsHistory
+from spareline.state.shard import Content
 from spareline.state.state import State
 from spareline.tensors import is_sharded
 from spareline.training.checks import LoopChecks
@@ -89,6 +91,9 @@ class Trainer:
         # A snapshot does not wait for the device, so it must come after the digest, which does.
         self._initial = InitialState(self.state, folder)
         self._slot: Task.Prepare | None = None
+        #: The settings of this script. The state follows them from the step that the log names.
+        self.own_settings = self.state.settings
+        self._history = SettingsHistory(self.own_settings)
         #: The step that led to the present state, if this host applied it to a whole slice.
         self.commit: Commit | None = None
         #: Whether this host's group was the lowest of those that computed that step.
@@ -106,22 +111,34 @@ class Trainer:
             changed += written or ["a tensor's .data"]
         return changed
 
-    def facts(self) -> list[tuple[str, str]]:
-        """What must be the same on all hosts, apart from the model's tensors."""
-        setup = self._setup
+    def facts(self) -> Facts:
+        """What must be the same on all hosts for the whole run, apart from the model's tensors."""
+        setup, extras = self._setup, self.state.extras.read()
+        sizes = [[len(group["params"]) for group in each.param_groups] for each in setup.optimizers]
         facts = [
             ("optimizer", ", ".join(type(each).__name__ for each in setup.optimizers)),
-            ("clip_norm", str(setup.clip_norm)),
+            ("the sizes of the param_groups", str(sizes)),
             ("exchange", setup.exchange),
             ("wire_dtype", str(setup.wire_dtype)),
+            ("the entries of the state", ", ".join(extras)),
         ]
-        for index, optimizer in enumerate(setup.optimizers):
+        for name, content in extras.items():
+            if content.tensors:
+                digest = Content(content.tensors).digest()
+                facts.append((name, f"state with tensors of the initial digest {digest:016x}"))
+        return facts
+
+    def _settings(self) -> Facts:
+        """What must be the same on all hosts, but can change when the run resumes."""
+        clip_norm = self._setup.clip_norm
+        named = [("clip_norm", str(clip_norm if clip_norm is None else float(clip_norm)))]
+        for index, optimizer in enumerate(self._setup.optimizers):
             for number, group in enumerate(optimizer.param_groups):
                 where = f"optimizer[{index}].param_groups[{number}]"
-                facts += [(f"{where}.{k}", str(v)) for k, v in group.items() if "param" not in k]
+                named += [(f"{where}.{k}", str(v)) for k, v in group.items() if "param" not in k]
         for name, content in self.state.extras.read().items():
-            facts.append((name, f"state with initial digest {content.digest():016x}"))
-        return facts
+            named.append((name, f"state with initial digest {content.digest():016x}"))
+        return named
 
     def make_room_for_stream(self) -> None:
         """Takes effect when the warm-up pass fixes the layout of the gradient."""
@@ -133,7 +150,9 @@ class Trainer:
         self.state.constants.check()
         self.state.attributes.note_initial()
         self._attributes_before_warmup = self.state.attributes.read()
-        self.state.record_setup(facts)
+        self.state.record_setup(list(facts), self._settings())
+        self.own_settings = self.state.settings
+        self._history = SettingsHistory(self.own_settings)
         self._refresh(self.state.digest)
 
     def connect(self, next_plan: Callable[[], Plan | None]) -> None:
@@ -153,6 +172,9 @@ class Trainer:
                 return self._prepare(task)
             case Task.Seed():
                 self._initial.install()
+                if len(self._history.versions) > 1:
+                    self.state.follow(self._history.versions[0])
+                    self.state.extras.reset(self.state.settings.initial)
                 if origin := self._origin():
                     origin.read(partial(self.state.inherit, schedulers=self._schedulers.names))
                 self._forget_step()
@@ -179,7 +201,12 @@ class Trainer:
         """The batch to compute, or `None` if the group cannot."""
         if self.sharding is not None and not self.sharding.agrees_on(task):
             return None
-        return self.batch_id(task.group, task.batch)
+        batch_id = self.batch_id(task.group, task.batch)
+        if task.dealt is None:
+            return batch_id
+        position, groups = task.dealt
+        batch, group = divmod(position, batch_id.groups)
+        return replace(batch_id, group=group, batch=batch, resized_groups=groups)
 
     def batch_id(self, group: int, batch: int) -> BatchId:
         assert self._slot is not None
@@ -325,6 +352,7 @@ class Trainer:
         if group is not None and slot.rank != group.rank:
             raise RestartRequired(f"it was built as rank {group.rank}, and is now rank {slot.rank}")
         self._slot, self.state.resume_points.rank = slot, slot.rank
+        self._history = SettingsHistory(self.own_settings, slot.earlier_settings)
         # A host that resyncs applies steps while it has only some chunks of the state. An average
         # of the weights in `state` depends on all of them, so such a state is sent as one chunk.
         entangled = self._update.runs_user_code and self.state.extras_hold_tensors()
@@ -345,7 +373,8 @@ class Trainer:
         return None if self._slot is None else self._slot.origin
 
     def _measures(self) -> bool:
-        return self.sharding is not None and self._setup.clip_norm is not None
+        clips = any(settings.clip_norm is not None for settings in self._history.versions)
+        return self.sharding is not None and clips
 
     def _apply(self, task: Task.Apply) -> Done:
         if self.sharding is None:
@@ -376,8 +405,11 @@ class Trainer:
 
     def _queue_update(self, task: Task.Apply) -> Callable[[], Commit]:
         norm_squared = task.norm_squared if self._measures() else None
+        update, settings = task.step - task.unused_steps, self._history.of_step(task.step)
+        if settings.version != self.state.settings.version:
+            self._update.change_settings(settings, update - 1)
         return self._update.apply(
-            task.step, task.total, norm_squared, self.gradients, self._metrics
+            update, task.total, norm_squared, self.gradients, self._metrics, task.step
         )
 
     def _end_backward(self) -> None:

@@ -16,6 +16,7 @@ from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import refusal
 from spareline.gradients.packing import Gradients
 from spareline.state.optimizers import unsaved_tensors, with_wrapped
+from spareline.state.settings import Settings, rescale_learning_rates
 from spareline.state.state import State
 from spareline.tensors import local
 from spareline.training.metrics import MetricsFormat
@@ -26,6 +27,7 @@ from spareline.training.schedulers import Schedulers
 class Commit:
     """A committed step. Every host sees the same values."""
 
+    #: How many updates the model has had, including this one. A rewind takes it back.
     step: int
     #: How many groups' gradients went into it.
     groups: int
@@ -36,6 +38,8 @@ class Commit:
     grad_norm: float | None
     #: The `stats` that were passed to `Run.step`, summed over all of the step's batches.
     stats: Mapping[str, Any] = field(default_factory=dict)
+    #: The number of the step in the run's log, which only rises. Without a rewind it is `step`.
+    log_step: int = field(default=0, compare=False)
 
 
 class Update:
@@ -51,7 +55,6 @@ class Update:
     ) -> None:
         if clip_norm is not None and not clip_norm > 0:
             raise refusal(f"clip_norm is {clip_norm}", "pass a positive norm, or None not to clip")
-        self._clip_norm = clip_norm
         self._state = state
         self._optimizers = optimizers
         self._schedulers = schedulers
@@ -80,6 +83,7 @@ class Update:
         norm_squared: float | None,
         gradients: Gradients,
         metrics: MetricsFormat,
+        log_step: int,
     ) -> Callable[[], Commit]:
         """Queues the update on the device. Asking for its `Commit` may wait for the device.
 
@@ -92,7 +96,8 @@ class Update:
             norm_squared /= gradients.divisor(total) ** 2
 
         def commit() -> Commit:
-            return Commit(step, total.count, loss, None if norm is None else float(norm), stats)
+            grad_norm = None if norm is None else float(norm)
+            return Commit(step, total.count, loss, grad_norm, stats, log_step)
 
         with self._keeping_changes():
             with gradients.averaged(total) as loss:
@@ -105,6 +110,38 @@ class Update:
         if self.runs_user_code:
             self._state.constants.check()
         return commit
+
+    def change_settings(self, new: Settings, updates: int) -> None:
+        """Takes on another version of the settings, after this many updates.
+
+        Each value that the script has changed replaces the present one. A schedule that Spareline
+        steps is put where it would be if the run had had the new settings from its start.
+        """
+        extras, old = self._state.extras, self._state.settings
+        before = [dict(group) for group in self._groups()]
+        extras.change(old.initial, new.initial)
+        rescale_learning_rates(self._groups(), before)
+        stepped = self._schedulers.stepped_names
+        rates = [[group["lr"] for group in it] for it in map(self._initial_groups, (old, new))]
+        has_new_rates = repr(rates[0]) != repr(rates[1])
+        if stepped and (has_new_rates or extras.differ(old.initial, new.initial, stepped)):
+            with self._schedulers.catching_up(updates):
+                extras.reset(new.initial, stepped)
+                for group, initial in zip(self._groups(), self._initial_groups(new), strict=True):
+                    if isinstance(group["lr"], Tensor):
+                        raise refusal(
+                            "the schedule has changed, but the learning rate is a tensor",
+                            "set the schedule as it was, or start a new run with --from-store",
+                        )
+                    group["lr"] = initial["lr"]
+        self._state.follow(new)
+
+    def _groups(self) -> list[dict[str, Any]]:
+        return [group for optimizer in self._optimizers for group in optimizer.param_groups]
+
+    def _initial_groups(self, settings: Settings) -> list[dict[str, Any]]:
+        saved = [settings.initial[f"spareline.{name}"] for name in self._state.extras.param_groups]
+        return [{"lr": None} | group["dict"] for groups in saved for group in groups]
 
     def try_optimizers(self) -> None:
         """Steps the optimizers for the warm-up pass. The caller must undo that."""
@@ -153,12 +190,12 @@ class Update:
         return [len(group["params"]) for each in self._optimizers for group in each.param_groups]
 
     def _clip(self, parameters: Sequence[Tensor], norm_squared: float | None) -> Tensor | None:
-        if self._clip_norm is None:
+        if (clip_norm := self._state.settings.clip_norm) is None:
             return None
         if norm_squared is None:
-            return torch.nn.utils.clip_grad_norm_(parameters, self._clip_norm)
+            return torch.nn.utils.clip_grad_norm_(parameters, clip_norm)
         norm = torch.tensor(math.sqrt(norm_squared), dtype=torch.float32)
-        factor = float((self._clip_norm / (norm + 1e-6)).clamp(max=1.0))
+        factor = float((clip_norm / (norm + 1e-6)).clamp(max=1.0))
         if gradients := [local(p.grad) for p in parameters if p.grad is not None]:
             torch._foreach_mul_(gradients, factor)
         return norm

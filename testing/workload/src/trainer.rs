@@ -96,7 +96,7 @@ impl Trainer {
                 let waited = self.take_assignment(members.slot).elapsed();
                 Done::Rendezvous { after: self.workload.warmup.saturating_sub(waited) }
             }
-            Task::Compute { step, part, members } => self.compute(step, part, members.slot),
+            Task::Compute { step, part, members, .. } => self.compute(step, part, members.slot),
             Task::Apply { sum, .. } => {
                 let (before, after) = self.state.slice.write().apply(&sum);
                 Done::Applied { before, after }
@@ -251,8 +251,11 @@ mod tests {
         let mut trainer = prepared(Workload { parameters: 100, ..Workload::default() });
         let mut compute = || {
             let members = GroupMembers { slot: slot(0), version: 1, peers: Vec::new() };
-            let part = Part { group: GroupId(0), batch: 0 };
-            match trainer.perform(Task::Compute { step: Step(1), part, members }).unwrap() {
+            let part = Part { group: GroupId(0), batch: 0, dealt: None };
+            match trainer
+                .perform(Task::Compute { step: Step(1), unused_steps: 0, part, members })
+                .unwrap()
+            {
                 Done::Computed { gradient, .. } => gradient,
                 other => panic!("{other:?}"),
             }

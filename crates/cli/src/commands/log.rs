@@ -47,7 +47,11 @@ fn write_text(spans: &[Span], evictions: &[Eviction], mut out: impl Write) -> io
         {
             writeln!(out, "  after step {}, evicted {it}", it.after_step)?;
         }
-        if let Some(Span { first, last, groups }) = span {
+        if let Some(Span { first, last, groups, events }) = span {
+            events.iter().try_for_each(|event| writeln!(out, "  {event}"))?;
+            if groups.is_empty() {
+                continue;
+            }
             let steps = format!("{first}-{last}");
             writeln!(out, "steps {steps:15} {:3} groups: {}", groups.len(), ranges(groups))?;
         }
@@ -75,6 +79,7 @@ mod tests {
             first: Step(first),
             last: Step(last),
             groups: (0..groups).map(GroupId).collect(),
+            events: Vec::new(),
         };
         let (slot, reason) = ("g1r0".parse().ok(), "its connection closed".into());
         let eviction = Eviction { number: 1, after_step: Step(7), slot, host: "h1".into(), reason };

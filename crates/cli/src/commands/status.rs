@@ -167,6 +167,16 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 8
             "checkpoints",
             tiers.into_iter().filter_map(|(name, tier)| Some(describe_tier(name, tier?))).collect(),
         ),
+        (
+            "changes",
+            status
+                .plan_events
+                .iter()
+                .rev()
+                .take(EVICTIONS_SHOWN)
+                .map(ToString::to_string)
+                .collect(),
+        ),
         ("evictions", evictions.collect()),
         ("resyncs", resyncs.collect()),
         (

@@ -6,7 +6,7 @@ use spareline_coordinator::{
     admin::{Client, Error},
     status::{Condition, Detail, State, Status},
 };
-use spareline_protocol::{Refusal, Step};
+use spareline_protocol::{PlanChange, PlanEvent, PlanEventKind, Refusal, Step};
 
 use crate::{exit::Exit, options::Cluster, runtime};
 
@@ -35,7 +35,38 @@ pub enum Command {
     },
     /// Let a held, stopped or halted run go on
     #[command(after_help = "Example:\n  spareline resume --config run.toml")]
-    Resume(Options),
+    Resume {
+        /// Let the hosts that start next have other hyperparameters, from the next step on. The run
+        /// must have stopped
+        #[arg(long)]
+        new_settings: bool,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Go back to the state of a checkpoint, and train on with batches that no step has used yet
+    ///
+    /// The rewind takes the next step number, so step numbers still only rise. It deletes no
+    /// checkpoint, and a later rewind can undo it.
+    #[command(after_help = "Example:\n  spareline rewind --to 5000 --config run.toml --wait")]
+    Rewind {
+        /// The checkpoint's step, as `spareline checkpoint list` shows it
+        #[arg(long, value_name = "STEP")]
+        to: u64,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Add or remove groups while training goes on, without losing or repeating a sample
+    ///
+    /// New groups are made of spares, so start hosts for them. The hosts of removed groups, which
+    /// are the last ones, become spares. `spareline run` starts and stops the processes itself.
+    #[command(after_help = "Example:\n  spareline resize --groups 12 --config run.toml --wait")]
+    Resize {
+        /// The new number of groups
+        #[arg(long, value_name = "N")]
+        groups: u32,
+        #[command(flatten)]
+        options: Options,
+    },
     /// Finish the step in flight, save a checkpoint, and send the hosts home
     ///
     /// With --wait it exits 1 unless the last step has reached the disks and the store.
@@ -66,7 +97,7 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Drain, Hold, Resume, Stop};
+    use spareline_protocol::Command::{Drain, Hold, Plan, Resume, Stop};
 
     runtime::block_on(async {
         match command {
@@ -86,7 +117,35 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                     |status: &Status| matches!(status.state, State::Held | State::Stopped);
                 options.give(Hold { after: after.map(Step) }, "the run will hold", is_held).await
             }
-            Command::Resume(options) => {
+            Command::Rewind { to, options } => {
+                let status = options.cluster.client()?.status(Detail::Summary).await?;
+                let is_rewind = |it: &&PlanEvent| matches!(it.kind, PlanEventKind::RewoundTo(_));
+                let earlier_rewinds = status.plan_events.iter().filter(is_rewind).count();
+                let is_loaded = |status: &Status| {
+                    matches!(
+                        status.state,
+                        State::Training | State::Reduced | State::Held | State::Stopped
+                    )
+                };
+                let news = format!("the run goes on from the state of step {to}");
+                options
+                    .give(
+                        Plan(PlanChange::Rewind { to: Step(to), earlier_rewinds }),
+                        &news,
+                        is_loaded,
+                    )
+                    .await
+            }
+            Command::Resize { groups, options } => {
+                let is_whole =
+                    |status: &Status| status.groups == groups && status.state == State::Training;
+                let news = format!("the run will have {groups} groups after its next step");
+                options.give(Plan(PlanChange::Resize(groups)), &news, is_whole).await
+            }
+            Command::Resume { new_settings, options } => {
+                if new_settings {
+                    options.cluster.client()?.command(Plan(PlanChange::NewSettings)).await?;
+                }
                 let trains =
                     |status: &Status| matches!(status.state, State::Training | State::Reduced);
                 options.give(Resume, "the run may go on", trains).await

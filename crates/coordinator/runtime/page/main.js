@@ -91,6 +91,20 @@ function drawResyncs({ resyncs }) {
   byId("resyncs").replaceChildren(...resyncs.slice(0, RESYNCS_SHOWN_MAX).map(item), ...rest);
 }
 
+function describeChange({ rewound_to, resized_to, min_groups }) {
+  if (rewound_to !== undefined) return `rewound to the state of step ${count(rewound_to)}`;
+  if (resized_to !== undefined) return `resized to ${counted(resized_to, "group")}`;
+  return min_groups ? `min_groups changed from ${min_groups[0]} to ${min_groups[1]}` : "new settings in the script";
+}
+
+function drawPlan({ plan_events, checkpoints, step, updates }) {
+  const lines = plan_events.map((event) => `Step ${count(event.step)}: ${describeChange(event.kind)}`).reverse();
+  if (updates < step) lines.unshift(`The model has had ${counted(updates, "update")} in ${counted(step, "step")}`);
+  if (checkpoints.pinned.length) lines.unshift(`Pinned checkpoints: ${checkpoints.pinned.map(count).join(" · ")}`);
+  byId("plan-card").hidden = lines.length === 0;
+  byId("plan").replaceChildren(...lines.map((line) => html("li", {}, line)));
+}
+
 async function get(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Error(`${path} answered ${response.status}`);
@@ -102,6 +116,7 @@ function draw(status, timeline) {
   drawState(status);
   drawTiles(status, timeline);
   drawResyncs(status);
+  drawPlan(status);
   drawMap(status);
   drawIncidents(timeline);
   drawChart(byId("chart"), timeline[byId("range").value], timeline);

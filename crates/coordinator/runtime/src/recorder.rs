@@ -4,7 +4,7 @@
 use serde_json::json;
 use spareline_coordinator_core::run_state::{CatalogChange, Change, PlacedShard, RunState};
 use spareline_node::{Event, History, ShardCopies};
-use spareline_protocol::{Ending, HostId, LogId, Step};
+use spareline_protocol::{Ending, HostId, LogId, PlanEvent, Step};
 use tracing::{debug, error, info, warn};
 
 use crate::timeline::Timeline;
@@ -79,6 +79,11 @@ fn write_history(history: &History, run_state: &RunState, index: u64, change: &C
                 json!({"groups": [group], "host": host, "why": why}),
             );
         }
+        Change::Plan(PlanEvent { step, kind }) => {
+            let mut fields = json!(kind);
+            fields["step"] = json!(step);
+            return history.note(index, "plan", fields);
+        }
         Change::Diverged { step } => return history.note(index, "diverged", json!({"step": step})),
         _ => return,
     };
@@ -140,5 +145,10 @@ fn log(run_state: &RunState, change: &Change) {
         }
         Change::Ended(_) => info!(step = run_state.committed().0, "the run stopped"),
         Change::Resumed => info!("the run resumed"),
+        Change::Plan(event) => info!("{event}"),
+        Change::Refused(why) => warn!(cause = why.cause, "a command was refused"),
+        Change::SkippedAbandonedSteps { step, .. } => {
+            info!(step = step.0, "the replay skipped the steps that a rewind abandoned")
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use spareline_protocol::{
     Chunk, Digest, Down, Ending, Identity, Incarnation, Inventory, LogId, Model, Peer, PeerMessage,
-    RunId, RunSpec, ShardId, Slot, Source, Step, StorageTask, Up,
+    Rank, RunId, RunSpec, Settings, ShardId, Slot, Source, Step, StorageTask, Up,
 };
 
 use super::task::{Done, ExchangePlan, Snapshot, Task, TaskProgress};
@@ -70,6 +70,9 @@ pub enum Event {
     Inventory(Inventory),
     /// The process was asked to stop.
     Leave,
+    /// The trainer has these settings, and has built this rank. It must say so before its first task
+    /// with the model state.
+    Settings(Rank, Box<Settings>),
 }
 
 /// Something that the runtime must do. Effects must be carried out in order, because a record has

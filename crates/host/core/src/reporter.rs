@@ -3,7 +3,7 @@
 //! Each report replaces the previous one, so none needs an acknowledgement. A report goes out with
 //! every heartbeat, and at once if the leader may be waiting for its news.
 
-use spareline_protocol::{Inventory, Report, Trouble, TroubleKind};
+use spareline_protocol::{Inventory, Report, Request, Trouble, TroubleKind};
 
 use super::view::{ClusterView, Role};
 
@@ -14,6 +14,8 @@ pub struct Reporter {
     last_sent: Report,
     /// The shards on this host's disk, which every new leader needs to hear of.
     pub inventory: Option<Inventory>,
+    /// The trainer's settings, as a request, which every new leader is sent too.
+    pub settings: Option<Request>,
 }
 
 impl Reporter {

@@ -8,14 +8,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    BuiltModel, Digest, GroupId, NeedsGroup, Part, Peer, Round, RunId, RunSpec, Slot, Step,
+    BuiltModel, Digest, GroupId, NeedsGroup, Part, Peer, Round, RunId, RunSpec, Settings, Slot,
+    Step,
 };
 
 /// Work for a trainer. Each variant names the [`Done`] that answers it.
 #[derive(Clone, Debug)]
 pub enum Task {
     /// Allocate the model state of `slot.rank`. Its content may be anything. Gives `Prepared`.
-    Prepare { run: RunId, slot: Slot, spec: Box<RunSpec> },
+    ///
+    /// `earlier_settings` are those that the run had before the trainer's own, each with its last
+    /// step. A replay of those steps must use them.
+    Prepare { run: RunId, slot: Slot, spec: Box<RunSpec>, earlier_settings: Vec<(Step, Settings)> },
     /// Set the state to step 0: the seed, or the run's origin. Gives `Changed`.
     Seed,
     /// Overwrite parts of the state with these snapshots, in order. Gives `Changed`.
@@ -27,7 +31,9 @@ pub enum Task {
     Rendezvous(GroupMembers),
     /// Run the forward and backward pass on one batch, without changing the state. Gives
     /// `Computed` or `Failed`.
-    Compute { step: Step, part: Part, members: GroupMembers },
+    ///
+    /// After a rewind, the state has fewer updates than steps. `unused_steps` is the difference.
+    Compute { step: Step, unused_steps: u64, part: Part, members: GroupMembers },
     /// Only with [`Layout::own_exchange`]: finish the all-reduce of this round, adding in ascending
     /// order of group. Gives `Exchanged`, `Overflowed` or `Failed`.
     ///
@@ -38,7 +44,14 @@ pub enum Task {
     ///
     /// During a resync the host has only some chunks of the state, and `whole` is false. So the
     /// update of a chunk may depend only on that chunk, on chunk 0 and on this task.
-    Apply { step: Step, sum: Sum, norm_squared: f64, whole: bool, role: StepRole },
+    Apply {
+        step: Step,
+        unused_steps: u64,
+        sum: Sum,
+        norm_squared: f64,
+        whole: bool,
+        role: StepRole,
+    },
 }
 
 /// What a host did in a step that it applies.

@@ -102,7 +102,7 @@ pub fn shard(step: u64, holders: &[u64]) -> Source {
 /// The view of a member of a run with three groups.
 pub fn view(participants: &[u32], step: u64) -> ClusterView {
     let mut view = ClusterView::new(peer(0), None);
-    view.join(RunId(1), Box::new(spec()), &mut Vec::new());
+    view.join(RunId(1), Box::new(spec()), Vec::new(), &mut Vec::new());
     view.assign(Some(assignment()));
     view.set_lane(lane(&[0, 1, 2]));
     view.round = round(participants, step);

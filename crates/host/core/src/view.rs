@@ -4,7 +4,7 @@ use std::{sync::LazyLock, time::Duration};
 
 use spareline_protocol::{
     Assignment, Generation, GroupId, GroupSet, Lane, LogId, Peer, Rank, RestoreId, Round, RunId,
-    RunSpec, Slot, StateId, Step, Timeouts,
+    RunSpec, Settings, SettingsVersion, Slot, StateId, Step, Timeouts,
 };
 
 use super::{
@@ -65,6 +65,8 @@ pub struct ClusterView {
     /// The latest log entry that the host has acted on.
     pub log_id: LogId,
     pub round: Round,
+    /// The versions of the script's settings, from the first welcome.
+    settings: Vec<SettingsVersion>,
 }
 
 impl ClusterView {
@@ -78,12 +80,20 @@ impl ClusterView {
             outside_sources: Vec::new(),
             log_id: log_id.unwrap_or_default(),
             round: Round::default(),
+            settings: Vec::new(),
         }
     }
 
     /// Only the first welcome joins a run. Later ones come from new leaders of the same run.
-    pub fn join(&mut self, run: RunId, spec: Box<RunSpec>, out: &mut Vec<Effect>) {
+    pub fn join(
+        &mut self,
+        run: RunId,
+        spec: Box<RunSpec>,
+        settings: Vec<SettingsVersion>,
+        out: &mut Vec<Effect>,
+    ) {
         if let Membership::Pending { .. } = self.membership {
+            self.settings = settings;
             self.membership = Membership::Joined { run, spec: spec.clone() };
             out.push(Effect::Joined(run, spec));
         }
@@ -120,6 +130,19 @@ impl ClusterView {
             Membership::Pending { .. } => None,
             Membership::Joined { spec, .. } => Some(spec),
         }
+    }
+
+    /// A rank's settings before the present ones, oldest first, each with its last step.
+    pub fn earlier_settings(&self, rank: Rank) -> Vec<(Step, Settings)> {
+        let pairs = self.settings.iter().zip(self.settings.iter().skip(1));
+        pairs
+            .map(|(version, next)| (next.after, version.of(rank).cloned().unwrap_or_default()))
+            .collect()
+    }
+
+    /// The checkpoint that a loading round starts from.
+    pub fn checkpoint(&self) -> Step {
+        self.round.rewound_to.unwrap_or(self.last_committed())
     }
 
     pub fn heartbeat(&self) -> Duration {

@@ -8,7 +8,7 @@ use std::{
 
 use spareline_host_core::{Done, Event, GroupMembers};
 use spareline_node::Hooks;
-use spareline_protocol::{Ending, Model, Peer, Refusal};
+use spareline_protocol::{Ending, Model, Peer, Rank, Refusal, Settings};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::{
@@ -96,6 +96,11 @@ impl Host {
     /// Asks the leader to replace this host. Tasks go on until it has, and then end with [`Ending::Drained`].
     pub fn leave(&self) {
         self.tell(Local::Event(Event::Leave));
+    }
+
+    /// Tells the leader the trainer's settings, and which rank it has built.
+    pub fn report_settings(&self, rank: Rank, settings: Settings) {
+        self.tell(Local::Event(Event::Settings(rank, Box::new(settings))));
     }
 
     /// Why the host has ended, if it has.

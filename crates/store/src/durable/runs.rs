@@ -93,6 +93,11 @@ impl Store {
         {
             return Err(unavailable("its folder does not exist; is it mounted?"));
         }
+        // A job of a host that was paused may come after a newer one.
+        let is_newer = |it: RunRecord| it.rewinds.0.len() > record.rewinds.0.len();
+        if self.record(record.run).await.ok().flatten().is_some_and(is_newer) {
+            return Ok(());
+        }
         let json = serde_json::to_vec(record).expect("a record has only strings as keys");
         self.reach()?.put(&record_path(record.run), json.into()).await.map_err(unavailable)?;
         Ok(())

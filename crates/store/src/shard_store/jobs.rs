@@ -79,8 +79,11 @@ impl ShardStore {
                 self.present_store().await.map(drop)
             }
             Job::Record { record, is_new_store } => {
-                let store =
-                    if is_new_store { self.durable().await? } else { self.present_store().await? };
+                let store = if is_new_store {
+                    self.durable().await?
+                } else {
+                    self.reported_store().await?
+                };
                 Ok(store.write_record(&record).await?)
             }
             Job::Sweep { keep, retired } => {

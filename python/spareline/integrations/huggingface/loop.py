@@ -124,7 +124,7 @@ class Loop:
             self.records.note_warmup_pass()
         else:
             self._data.check(run.batch_id)
-        if run.is_warmup_pass or not self.records.is_next(step):
+        if run.is_warmup_pass or not self.records.is_next(run.current_log_step):
             self._set_main(False)
         if not run.is_warmup_pass:
             self._epochs.reach((step - 1) // self._steps_per_epoch)
@@ -140,7 +140,7 @@ class Loop:
             return
         if commit.step == self._state.max_steps:
             self._finish.claim()
-        if self.records.catch_up(commit.step):
+        if self.records.catch_up(commit.log_step):
             self._observe(commit)
         if self._is_stopping and run.is_main_group:
             self._finish.claim()

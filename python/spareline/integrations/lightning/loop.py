@@ -166,7 +166,7 @@ class Loop:
         commit = self.run.step(torch.stack(self._losses).sum(), stats=self._logs.end_pass())
         if commit is not None and commit.step == self._last_step:
             self._finish.claim()
-        if commit is None or not self.records.catch_up(commit.step):
+        if commit is None or not self.records.catch_up(commit.log_step):
             raise _NothingToObserve
         self._position.before_update(commit.step)
         self._elect(self.run.is_main)
@@ -188,7 +188,7 @@ class Loop:
             self.records.note_warmup_pass()
         else:
             self._data.check(run.batch_id)
-        if run.is_warmup_pass or not self.records.is_next(step):
+        if run.is_warmup_pass or not self.records.is_next(run.current_log_step):
             self._resign()
             self._modes.forget()
         self._logs.discard()

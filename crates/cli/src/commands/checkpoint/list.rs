@@ -39,7 +39,9 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         for found in of_run {
             let (step, size) = (found.step.0, HumanBytes(found.size_bytes()).to_string());
             let (shards, tiers) = (found.shards.len(), tiers(found).join(", "));
-            writeln!(out, "{step:>10}  {size:>12}  {shards:>6}  {tiers}")?;
+            let pinned = if found.is_pinned { " (pinned)" } else { "" };
+            let abandoned = if found.is_abandoned { " (abandoned by a rewind)" } else { "" };
+            writeln!(out, "{step:>10}  {size:>12}  {shards:>6}  {tiers}{pinned}{abandoned}")?;
         }
     }
     Ok(Exit::Success)
@@ -60,5 +62,7 @@ fn to_json(found: &Found) -> Value {
         "size_bytes": found.size_bytes(),
         "shards": found.shards.len(),
         "tiers": tiers(found),
+        "pinned": found.is_pinned,
+        "abandoned": found.is_abandoned,
     })
 }

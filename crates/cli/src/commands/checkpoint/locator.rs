@@ -44,6 +44,10 @@ pub struct Found {
     pub ranks: u32,
     pub on_disks: bool,
     pub in_store: bool,
+    /// Only a live run knows that.
+    pub is_pinned: bool,
+    /// A rewind has left its weights behind.
+    pub is_abandoned: bool,
     pub shards: Vec<(Shard, Vec<Holder>)>,
 }
 
@@ -98,6 +102,13 @@ impl Locator {
         let (store, mut locator) = (Store::open(location)?, Self::default());
         let context = || format!("cannot read the store {location}");
         for run in store.runs().await.with_context(context)? {
+            let rewinds = match store.record(run).await {
+                Ok(record) => record.map(|record| record.rewinds).unwrap_or_default(),
+                Err(error) => {
+                    locator.unreadable.push(error.to_string());
+                    Default::default()
+                }
+            };
             for step in store.steps(run).await.with_context(context)? {
                 match store.manifest(run, step).await {
                     Ok(manifest) => locator.checkpoints.push(Found {
@@ -108,6 +119,8 @@ impl Locator {
                         ranks: manifest.ranks,
                         on_disks: false,
                         in_store: true,
+                        is_pinned: false,
+                        is_abandoned: rewinds.is_abandoned(step),
                         shards: manifest.shards.into_iter().map(|shard| (shard, vec![])).collect(),
                     }),
                     Err(error) if store.is_published(run, step).await.with_context(context)? => {
@@ -142,6 +155,8 @@ impl Locator {
             ranks: status.hosts_per_group,
             on_disks: checkpoint.on_disks,
             in_store: checkpoint.in_store,
+            is_pinned: checkpoint.is_pinned,
+            is_abandoned: checkpoint.is_abandoned,
             shards: (checkpoint.shards.iter())
                 .map(|placed| {
                     let holders = placed.holders.iter().filter(|_| checkpoint.on_disks);
@@ -159,7 +174,7 @@ impl Locator {
         }
     }
 
-    /// The checkpoint of this step, or the newest. It never guesses between runs.
+    /// The checkpoint of this step, or the newest that is not abandoned. It never guesses between runs.
     pub fn pick(&self, step: Option<u64>, run_flag: &str) -> Result<&Found, Refusal> {
         for why in &self.unreadable {
             eprintln!("warning: {why}");
@@ -171,13 +186,15 @@ impl Locator {
             return Err(Refusal::new(cause, format!("choose one with {run_flag} ID")));
         }
         let mut newest_first = self.checkpoints.iter().rev();
-        newest_first.find(|found| step.is_none_or(|step| found.step.0 == step)).ok_or_else(|| {
-            let of_step = step.map(|step| format!(" of step {step}")).unwrap_or_default();
-            Refusal::new(
-                format!("there is no complete checkpoint{of_step}"),
-                "`spareline checkpoint list` shows what there is; `checkpoint save` makes one",
-            )
-        })
+        newest_first
+            .find(|found| step.map_or(!found.is_abandoned, |step| found.step.0 == step))
+            .ok_or_else(|| {
+                let of_step = step.map(|step| format!(" of step {step}")).unwrap_or_default();
+                Refusal::new(
+                    format!("there is no complete checkpoint{of_step}"),
+                    "`spareline checkpoint list` shows what there is; `checkpoint save` makes one",
+                )
+            })
     }
 
     /// The verified bytes of a shard, from a host or else from the store.

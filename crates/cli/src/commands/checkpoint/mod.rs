@@ -3,6 +3,7 @@ mod forget_store;
 mod list;
 mod locator;
 mod origin;
+mod pin;
 mod save;
 mod verify;
 
@@ -11,7 +12,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 pub use self::origin::FromStore;
 use crate::{exit::Exit, runtime};
 
-/// List, verify, save or export checkpoints
+/// List, verify, save, pin or export checkpoints
 ///
 /// With --store these read the store alone. With --config or --coordinators they ask the live
 /// run, and see the hosts' disks too.
@@ -33,6 +34,12 @@ enum Action {
     Verify(verify::Args),
     Save(save::Args),
     Export(export::Args),
+    /// Keep a checkpoint of a live run, however many newer ones there are
+    #[command(after_help = "Example:\n  spareline checkpoint pin 5000 --config run.toml")]
+    Pin(pin::Args),
+    /// Let a pinned checkpoint be removed again
+    #[command(after_help = "Example:\n  spareline checkpoint unpin 5000 --config run.toml")]
+    Unpin(pin::Args),
     ForgetStore(forget_store::Args),
 }
 
@@ -43,6 +50,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             Action::Verify(args) => verify::run(args).await,
             Action::Save(args) => save::run(args).await,
             Action::Export(args) => export::run(args).await,
+            Action::Pin(args) => pin::pin(args).await,
+            Action::Unpin(args) => pin::unpin(args).await,
             Action::ForgetStore(args) => forget_store::run(args).await,
         }
     })

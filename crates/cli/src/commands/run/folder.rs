@@ -163,7 +163,6 @@ fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
             ("run-name", spec.name.clone()),
             ("groups", spec.groups.to_string()),
             ("hosts-per-group", spec.hosts_per_group.to_string()),
-            ("min-groups", spec.min_groups.to_string()),
             ("seed", spec.seed.to_string()),
             ("store", spec.store.clone().unwrap_or_default()),
         ]
@@ -171,7 +170,10 @@ fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
     match settings(before).into_iter().zip(settings(now)).find(|(before, now)| before != now) {
         Some(((flag, before), (_, now))) => Err(Refusal::new(
             format!("--{flag} is {now}, but the run in this folder has {before}"),
-            "leave it out to resume that run, or pass a new folder as --dir",
+            match flag {
+                "groups" => "leave it out, and use `spareline resize` once the run is training",
+                _ => "leave it out to resume that run, or pass a new folder as --dir",
+            },
         )),
         None => Ok(()),
     }

@@ -53,6 +53,15 @@ pub struct Args {
     /// Steps between checkpoints; 0 saves only at the end [default: 100]
     #[arg(long, value_name = "STEPS")]
     checkpoint_every: Option<u64>,
+    /// How many of the newest checkpoints the store keeps [default: 2]
+    #[arg(long, value_name = "N")]
+    keep_last: Option<u32>,
+    /// Pin the first checkpoint at or after each multiple of this step; 0 pins none [default: 0]
+    #[arg(long, value_name = "STEPS")]
+    pin_every: Option<u64>,
+    /// Resume a run that has stopped with the hyperparameters that the script has now
+    #[arg(long)]
+    new_settings: bool,
     /// The durable tier: a folder or an s3:// URL [default: DIR/store]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
@@ -105,6 +114,8 @@ impl Args {
             min_groups: self.min_groups.unwrap_or(before.min_groups),
             seed: self.seed.unwrap_or(before.seed),
             checkpoint_every_steps: self.checkpoint_every.unwrap_or(before.checkpoint_every_steps),
+            keep_last_checkpoints: self.keep_last.unwrap_or(before.keep_last_checkpoints),
+            pin_checkpoint_every_steps: self.pin_every.unwrap_or(before.pin_checkpoint_every_steps),
             store: self.store.clone().or(before.store),
             accept_divergence: self.accept_divergence,
             ..before

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use spareline_node::local::{Listing, Port, node_command};
 use spareline_protocol::{Refusal, Slot};
 
@@ -31,6 +31,8 @@ pub struct Node {
     _page: Option<Port>,
     /// How many processes it has had.
     pub starts: u32,
+    /// It was told to leave, because the run has been resized and no longer needs it.
+    pub is_surplus: bool,
 }
 
 enum Life {
@@ -104,6 +106,7 @@ impl Node {
             command,
             log_start: 0,
             starts: 0,
+            is_surplus: false,
             _page: None,
             life: Life::Due(Instant::now()),
         }
@@ -144,6 +147,16 @@ impl Node {
 
     pub fn restart_after(&mut self, delay: Duration) {
         self.life = Life::Due(Instant::now() + delay);
+    }
+
+    /// Asks a host to leave the run, and does not start it again.
+    pub fn retire(&mut self) {
+        self.is_surplus = true;
+        match &self.life {
+            // It fails only for a process that is gone already.
+            Life::Running(child) => _ = kill_process(Pid::from_child(child), Signal::TERM),
+            Life::Due(_) | Life::Over => self.life = Life::Over,
+        }
     }
 
     pub fn is_over(&self) -> bool {

@@ -10,13 +10,13 @@ use anyhow::anyhow;
 use rustix::process::Signal;
 use spareline_coordinator::{
     admin::{Client, Init},
-    status::{Detail, State, Status},
+    status::{Condition, Detail, State, Status},
 };
 use spareline_net::{Network, Role, Security};
 use spareline_node::{StopSignals, local::Port};
-use spareline_protocol::{Command, Refusal};
+use spareline_protocol::{Command, PlanChange, Refusal, RunSpec};
 
-use super::{Args, folder::RunFolder, process::Node, progress::Progress};
+use super::{Args, HOSTS_MAX, folder::RunFolder, process::Node, progress::Progress};
 use crate::{commands::init, exit::Exit};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -28,22 +28,23 @@ const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
 /// The exit status of `spareline.RestartRequired`: a healthy rank of a sharded model starts over.
 const RESTART_REQUIRED: i32 = 75;
 
-pub struct Supervisor {
+pub struct Supervisor<'a> {
+    args: &'a Args,
     nodes: Vec<Node>,
     folder: RunFolder,
     client: Client,
     status: Status,
     progress: Progress,
     /// The `MASTER_PORT` of each group and of each spare.
-    _master_ports: Vec<Port>,
+    master_ports: Vec<Port>,
     /// Since the last new commit. A process that someone killed has not crashed.
     crashes: usize,
     /// When the first host came home from a run that had stopped.
     ended_at: Option<Instant>,
 }
 
-impl Supervisor {
-    pub fn start(args: &Args, folder: RunFolder) -> anyhow::Result<Self> {
+impl<'a> Supervisor<'a> {
+    pub fn start(args: &'a Args, folder: RunFolder) -> anyhow::Result<Self> {
         let coordinators = folder.coordinators.keys().map(|name| Node::coordinator(&folder, name));
         let mut nodes = coordinators.collect::<anyhow::Result<Vec<_>>>()?;
         let (groups, spares) = (folder.spec.groups, args.spares(&folder.spec));
@@ -63,12 +64,13 @@ impl Supervisor {
         eprintln!("logs: {}", folder.log("*").display());
         let (status, progress) = (Status::default(), Progress::default());
         Ok(Self {
+            args,
             nodes,
             folder,
             client,
             status,
             progress,
-            _master_ports: ports,
+            master_ports: ports,
             crashes: 0,
             ended_at: None,
         })
@@ -77,6 +79,8 @@ impl Supervisor {
     pub async fn run(mut self) -> anyhow::Result<Exit> {
         if self.folder.is_new() {
             self.initialize().await?;
+        } else if self.args.new_settings {
+            self.allow_new_settings().await?;
         }
         let outcome = self.supervise().await;
         if self.status.has_no_log {
@@ -93,12 +97,25 @@ impl Supervisor {
     /// hold a committed step.
     async fn initialize(&mut self) -> anyhow::Result<()> {
         let client = self.client.clone();
-        let mut beginning = std::pin::pin!(client.init(Init::within(INIT_TIMEOUT)));
+        init::explain(self.without_hosts(client.init(Init::within(INIT_TIMEOUT))).await?)?;
+        Ok(self.folder.mark_as_begun()?)
+    }
+
+    async fn allow_new_settings(&mut self) -> anyhow::Result<()> {
+        let client = self.client.clone().with_timeout(INIT_TIMEOUT);
+        for command in [Command::Plan(PlanChange::NewSettings), Command::Resume] {
+            self.without_hosts(client.command(command)).await??;
+        }
+        Ok(())
+    }
+
+    /// Keeps only the coordinators running until a request to them is answered.
+    async fn without_hosts<T>(&mut self, request: impl Future<Output = T>) -> anyhow::Result<T> {
+        let mut request = std::pin::pin!(request);
         loop {
-            self.start_due()?;
-            if let Ok(outcome) = tokio::time::timeout(TICK, &mut beginning).await {
-                init::explain(outcome)?;
-                return Ok(self.folder.mark_as_begun()?);
+            self.start_due(|node| !node.is_host())?;
+            if let Ok(outcome) = tokio::time::timeout(TICK, &mut request).await {
+                return Ok(outcome);
             }
             for (index, exit) in self.reap() {
                 self.on_exit(index, exit)?;
@@ -115,7 +132,7 @@ impl Supervisor {
         let mut signals = StopSignals::listen()?;
         let mut is_stopping = false;
         while !self.hosts().all(Node::is_over) {
-            self.start_due()?;
+            self.start_due(|_| true)?;
             let is_signalled = tokio::select! {
                 () = tokio::time::sleep(TICK) => false,
                 () = signals.next() => true,
@@ -149,10 +166,9 @@ impl Supervisor {
         self.nodes.iter().filter(|node| node.is_host())
     }
 
-    fn start_due(&mut self) -> anyhow::Result<()> {
+    fn start_due(&mut self, may_start: fn(&Node) -> bool) -> anyhow::Result<()> {
         let mut has_started = false;
-        let is_new = self.folder.is_new();
-        for node in self.nodes.iter_mut().filter(|node| !(is_new && node.is_host())) {
+        for node in self.nodes.iter_mut().filter(|node| may_start(node)) {
             has_started |= node.start_if_due()?;
         }
         if has_started {
@@ -187,7 +203,8 @@ impl Supervisor {
         for (index, exit) in exits {
             self.on_exit(index, exit)?;
         }
-        let has_gone_home = self.hosts().any(Node::is_over);
+        self.follow_resize()?;
+        let has_gone_home = self.hosts().any(|host| host.is_over() && !host.is_surplus);
         if self.status.state == State::Stopped && has_gone_home {
             self.ended_at.get_or_insert_with(Instant::now);
         }
@@ -196,6 +213,54 @@ impl Supervisor {
             // The others are in the code after their loop, which may take as long as it likes.
             let stragglers = hosts.filter(|h| !self.folder.has_applied(h.name(), self.status.step));
             stragglers.for_each(Node::kill);
+        }
+        Ok(())
+    }
+
+    /// Starts or stops hosts until there are as many as the run's present number of groups needs.
+    fn follow_resize(&mut self) -> anyhow::Result<()> {
+        let Status { current, groups, state, ref checkpoints, .. } = self.status;
+        if !current || self.ended_at.is_some() {
+            return Ok(());
+        }
+        let spec = RunSpec { groups, ..self.folder.spec.clone() };
+        let wanted = (spec.slot_count() + self.args.spares(&spec) as usize).min(HOSTS_MAX as usize);
+        let count = self.hosts().filter(|host| !host.is_surplus).count();
+        // Hosts that leave together could take both copies of a shard with them.
+        let is_stored = checkpoints.store.is_some_and(|store| store.step >= checkpoints.disks.step);
+        if count > wanted && state == State::Training && is_stored {
+            let spares = self.status.hosts.iter().filter(|it| it.condition == Condition::Spare);
+            let spares: Vec<_> = spares.map(|it| it.name.as_str()).collect();
+            let idle = self
+                .nodes
+                .iter_mut()
+                .rev()
+                .filter(|it| !it.is_surplus && spares.contains(&it.name()));
+            for node in idle.take(count - wanted) {
+                eprintln!("{} is no longer needed, and is stopped", node.name());
+                node.retire();
+            }
+        }
+        for _ in count..wanted {
+            // A host that was stopped comes back first, because its number decides its GPU.
+            match self.nodes.iter_mut().find(|node| node.is_surplus) {
+                Some(node) if node.is_over() => {
+                    node.is_surplus = false;
+                    node.restart_after(Duration::ZERO);
+                }
+                Some(_) => break,
+                None => {
+                    let (index, port) = (self.hosts().count(), Port::reserve()?);
+                    self.nodes.push(Node::host(
+                        &self.folder,
+                        self.args,
+                        index,
+                        None,
+                        port.address(),
+                    ));
+                    self.master_ports.push(port);
+                }
+            }
         }
         Ok(())
     }
@@ -213,6 +278,9 @@ impl Supervisor {
     fn on_exit(&mut self, index: usize, exit: ExitStatus) -> anyhow::Result<()> {
         let hosts = self.hosts().count();
         let node = &mut self.nodes[index];
+        if node.is_surplus {
+            return Ok(());
+        }
         if node.is_host() && exit.success() {
             if matches!(self.status.state, State::Training | State::Reduced | State::Paused) {
                 eprintln!("{} has left the run before its end, and is not restarted", node.name());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_protocol::{
-    CheckpointCommand, Digest, DomainId, GroupSet, HostId, Peer, Rank, RestoreId, RunId, RunSpec,
+    CheckpointCommand, Digest, DomainId, GroupSet, HostId, Peer, Rank, RestoreId, Rewinds, RunId, RunSpec,
     Slot, Step, Timeouts,
 };
 
@@ -26,6 +26,12 @@ pub struct ClusterView<'a> {
     pub position: Step,
     /// The last committed step.
     pub committed: Step,
+    /// The run's rewinds.
+    pub rewinds: &'a Rewinds,
+    /// A step that is saved whatever the interval is.
+    pub save_early: Option<Step>,
+    /// The most groups that the run has ever had.
+    pub groups_max: u32,
     /// The checkpoint that hosts are loading. Step 0 is the seed.
     pub loading: Option<Step>,
     /// Whether no group is working on a step.

@@ -9,7 +9,7 @@ use spareline_protocol::{
 
 use super::{
     CheckpointAction, CheckpointManager, ClusterView,
-    retention::{self, KEPT_PER_TIER, TierEntry},
+    retention::{self, KEPT_ON_DISKS, TierEntry},
     spread::Separation,
 };
 use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
@@ -83,13 +83,19 @@ impl CheckpointManager {
         self.unavailable.clear();
         self.under_replicated = 0;
         let mut tier: Vec<TierEntry> = Vec::new();
+        let kept = match cluster.spec.store {
+            Some(_) => KEPT_ON_DISKS,
+            None => cluster.spec.keep_last_checkpoints as usize,
+        };
         for checkpoint in cluster.catalog.in_tier(Tier::Disks).rev() {
             let step = checkpoint.step;
             let missing = checkpoint.shards.iter();
             let missing: Vec<_> =
                 missing.filter(|p| !self.inventories.is_held(cluster, &p.shard)).collect();
             let is_readable = missing.is_empty();
-            if is_readable && tier.iter().filter(|newer| newer.is_readable).count() < KEPT_PER_TIER
+            let is_pinned = checkpoint.is_pinned_in(Tier::Disks);
+            if is_readable
+                && (is_pinned || tier.iter().filter(|newer| newer.is_readable).count() < kept)
             {
                 self.repair(now, cluster, checkpoint);
             }
@@ -98,18 +104,21 @@ impl CheckpointManager {
             {
                 self.unavailable.insert(step);
             }
+            // An abandoned checkpoint is kept like any other, but replaces none.
+            let is_readable = is_readable && !checkpoint.is_abandoned;
             if is_readable && step <= cluster.position {
                 self.last_loaded = self.last_loaded.filter(|&loaded| loaded >= step);
             }
-            let is_in_use = self.upload.as_ref().is_some_and(|upload| upload.step == step);
+            let is_in_use =
+                is_pinned || self.upload.as_ref().is_some_and(|upload| upload.step == step);
             tier.push(TierEntry { step, is_readable, is_in_use });
         }
         // Nothing is removed during a restore, which may still have to use any older checkpoint.
         if self.is_restoring(cluster) {
             return;
         }
-        for step in retention::expired(&tier) {
-            self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
+        for step in retention::expired(&tier, kept) {
+            self.proposals.add(CatalogEntry::Expire { step, tier: Tier::Disks });
         }
         self.clear_disks(cluster, actions);
     }
@@ -237,7 +246,9 @@ impl CheckpointManager {
             return true;
         }
         let mut on_disks = cluster.catalog.in_tier(Tier::Disks).rev();
-        let Some(newest) = on_disks.find(|it| self.is_on_live_disks(cluster, it)) else {
+        let Some(newest) =
+            on_disks.find(|it| !it.is_abandoned && self.is_on_live_disks(cluster, it))
+        else {
             return true;
         };
         let mut hosts = cluster.hosts.to_vec();

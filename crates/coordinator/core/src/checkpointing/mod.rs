@@ -45,7 +45,7 @@ use self::{
     spread::RoundRobin,
     store_health::StoreHealth,
 };
-use crate::run_state::{CatalogEntry, Checkpoint};
+use crate::run_state::{CatalogEntry, Checkpoint, RecordState};
 
 /// Each pass visits every shard that is being saved or uploaded, so passes are less frequent in a
 /// larger cluster.
@@ -223,11 +223,13 @@ impl CheckpointManager {
     /// or cannot be saved at all.
     pub fn is_saved(&self, cluster: &ClusterView) -> bool {
         let is_kept = |checkpoint: &Checkpoint| match cluster.spec.store {
-            Some(_) => checkpoint.is_durable(),
+            Some(_) => checkpoint.is_durable() && cluster.catalog.record() == RecordState::Written,
             None => self.is_on_live_disks(cluster, checkpoint),
         };
         let is_pointless = cluster.position == Step(0) || !cluster.has_two_disks();
-        is_pointless || cluster.catalog.get(cluster.position).is_some_and(is_kept)
+        // The state of a rewind is in the checkpoint that it went back to.
+        let is_present = |it: &&Checkpoint| cluster.rewinds.resumes_at(it.step) == cluster.position;
+        is_pointless || cluster.catalog.restorable().filter(is_present).any(is_kept)
     }
 
     /// When a save or an upload last made progress.
@@ -335,7 +337,9 @@ impl CheckpointManager {
             (Job::Upload { shard, .. }, Outcome::Done) => self.on_uploaded(now, shard.id),
             (Job::Publish { manifest, .. }, _) => self.on_published(now, manifest.step, &outcome),
             (Job::Sweep { keep, .. }, Outcome::Done) => self.swept.clone_from(keep),
-            (Job::Record { .. }, Outcome::Done) => self.proposals.add(CatalogEntry::Recorded),
+            (Job::Record { record, .. }, Outcome::Done) => {
+                self.proposals.add(CatalogEntry::Recorded { rewinds: record.rewinds.0.len() });
+            }
             (Job::Download { shard, .. }, _) => self.on_downloaded(now, shard.id, &outcome),
             _ => {}
         }

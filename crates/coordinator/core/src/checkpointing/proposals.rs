@@ -35,7 +35,10 @@ impl Proposals {
             }
             CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.is_durable()),
             CatalogEntry::Incomplete { step } => catalog.get(step).is_some_and(|c| c.is_durable()),
-            CatalogEntry::Recorded => catalog.record() != RecordState::Written,
+            CatalogEntry::Recorded { rewinds } => {
+                catalog.record() != RecordState::Written && rewinds == cluster.rewinds.0.len()
+            }
+            CatalogEntry::Expire { step, tier } => catalog.may_expire(step, tier),
             CatalogEntry::Retire { step, tier } => catalog.get(step).is_some_and(|c| c.is_in(tier)),
             CatalogEntry::Moved { step, ref holders } => catalog.get(step).is_some_and(|c| {
                 holders.iter().any(|(id, now)| c.shard(*id).is_some_and(|was| was.holders != *now))
@@ -70,7 +73,7 @@ impl Proposals {
     }
 
     pub fn is_recording(&self) -> bool {
-        self.entries().any(|entry| matches!(entry, CatalogEntry::Recorded))
+        self.entries().any(|entry| matches!(entry, CatalogEntry::Recorded { .. }))
     }
 
     pub fn is_moving(&self) -> bool {
@@ -78,7 +81,10 @@ impl Proposals {
     }
 
     pub fn is_retiring(&self, step: Step, tier: Tier) -> bool {
-        self.entries().any(|entry| *entry == CatalogEntry::Retire { step, tier })
+        self.entries().any(|entry| {
+            [CatalogEntry::Retire { step, tier }, CatalogEntry::Expire { step, tier }]
+                .contains(entry)
+        })
     }
 
     /// Whether a pending entry could change which checkpoints a restore may use.

@@ -52,7 +52,7 @@ impl CheckpointManager {
             return None;
         }
         let ceiling = cluster.loading.unwrap_or(Step(u64::MAX));
-        for checkpoint in cluster.catalog.iter().rev().filter(|c| c.step <= ceiling) {
+        for checkpoint in cluster.catalog.restorable().rev().filter(|c| c.step <= ceiling) {
             self.choice.iter_mut().for_each(|it| it.expected = Some(checkpoint.step));
             match self.availability(now, cluster, checkpoint) {
                 Availability::Usable => return Some(checkpoint.step),
@@ -164,7 +164,8 @@ impl CheckpointManager {
 
     /// The newest checkpoint before `step` that seems to be readable, or step 0.
     fn fallback(&self, cluster: &ClusterView, step: Step) -> Step {
-        let mut older = cluster.catalog.iter().rev().filter(|checkpoint| checkpoint.step < step);
+        let mut older =
+            cluster.catalog.restorable().rev().filter(|checkpoint| checkpoint.step < step);
         let fallback = older.find(|checkpoint| {
             (checkpoint.is_durable() && self.store_down_since.is_none())
                 || self.is_on_live_disks(cluster, checkpoint)

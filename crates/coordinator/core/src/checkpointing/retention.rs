@@ -5,9 +5,9 @@
 
 use spareline_protocol::Step;
 
-/// How many readable checkpoints a tier keeps. The second is needed if the newest turns out to be
-/// damaged.
-pub const KEPT_PER_TIER: usize = 2;
+/// How many checkpoints the disks keep if the run has a store. The second is for when the newest
+/// turns out to be damaged.
+pub const KEPT_ON_DISKS: usize = 2;
 
 /// What retention needs to know about one checkpoint in a tier.
 #[derive(Clone, Copy, Debug)]
@@ -15,14 +15,14 @@ pub struct TierEntry {
     pub step: Step,
     /// Whether a restore could read every shard from this tier now.
     pub is_readable: bool,
-    /// Whether an upload or a replay depends on it.
+    /// It is pinned, or an upload or a replay depends on it.
     pub is_in_use: bool,
 }
 
-/// The checkpoints that have [`KEPT_PER_TIER`] newer readable ones, and are not in use.
-pub fn expired(tier: &[TierEntry]) -> Vec<Step> {
+/// The checkpoints that have `kept` newer readable ones, and are not in use.
+pub fn expired(tier: &[TierEntry], kept: usize) -> Vec<Step> {
     let is_replaced = |old: &TierEntry| {
-        tier.iter().filter(|new| new.step > old.step && new.is_readable).count() >= KEPT_PER_TIER
+        tier.iter().filter(|new| new.step > old.step && new.is_readable).count() >= kept
     };
     tier.iter().filter(|old| is_replaced(old) && !old.is_in_use).map(|old| old.step).collect()
 }
@@ -39,7 +39,7 @@ mod tests {
             is_in_use: letter == 'u',
         };
         let tier: Vec<_> = (0..).zip(tier.chars()).map(candidate).collect();
-        expired(&tier).into_iter().map(|step| step.0).collect()
+        expired(&tier, KEPT_ON_DISKS).into_iter().map(|step| step.0).collect()
     }
 
     #[test]

@@ -111,15 +111,12 @@ impl CheckpointManager {
         let last = complete
             .filter(|step| !self.unavailable.contains(step))
             .chain(self.proposals.completing())
-            .filter(|&step| step <= cluster.position)
+            .filter(|&step| step <= cluster.position && !cluster.rewinds.is_abandoned(step))
             .max()
             .unwrap_or_default();
-        // A run that starts from another run's checkpoint saves step 1, because the other run may
-        // remove that checkpoint.
-        let first = cluster.spec.origin.as_ref().map(|_| Step(1));
         self.wanted
             .into_iter()
-            .chain(first)
+            .chain(cluster.save_early)
             .any(|wanted| last < wanted && wanted <= cluster.position)
             || interval_of(cluster, cluster.position) > interval_of(cluster, last)
     }

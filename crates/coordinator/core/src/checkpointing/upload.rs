@@ -18,8 +18,10 @@ impl CheckpointManager {
         {
             return;
         }
-        if cluster.catalog.record() == RecordState::NewStore {
-            return self.write_record(now, cluster);
+        match cluster.catalog.record() {
+            RecordState::NewStore => return self.write_record(now, cluster, true),
+            RecordState::Outdated => self.write_record(now, cluster, false),
+            RecordState::Written => {}
         }
         self.retire_from_store(now, cluster);
         let Some(checkpoint) = self.choose_upload(cluster) else { return };
@@ -55,11 +57,14 @@ impl CheckpointManager {
         }
     }
 
-    fn write_record(&mut self, now: Now, cluster: &ClusterView) {
+    fn write_record(&mut self, now: Now, cluster: &ClusterView, is_new_store: bool) {
         let is_writing = self.jobs.iter().any(|(_, job)| matches!(job, Job::Record { .. }));
         if !is_writing && !self.proposals.is_recording() {
-            let record = Box::new(RunRecord::new(cluster.run, cluster.spec));
-            self.assign_store_job(now, cluster, Job::Record { record, is_new_store: true });
+            let record = Box::new(RunRecord {
+                rewinds: cluster.rewinds.clone(),
+                ..RunRecord::new(cluster.run, cluster.spec)
+            });
+            self.assign_store_job(now, cluster, Job::Record { record, is_new_store });
         }
     }
 
@@ -73,11 +78,12 @@ impl CheckpointManager {
         }
         let newest_durable = cluster.catalog.newest_in(Tier::Store);
         let is_candidate = |checkpoint: &&Checkpoint| {
-            Some(checkpoint.step) > newest_durable
+            (Some(checkpoint.step) > newest_durable && !checkpoint.is_abandoned
+                || checkpoint.is_pinned_in(Tier::Disks))
                 && !self.occupied.contains(&checkpoint.step)
                 && !self.proposals.is_retiring(checkpoint.step, Tier::Disks)
         };
-        let mut candidates = cluster.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
+        let candidates = cluster.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
         let begun = self.upload.as_ref().and_then(|upload| {
             let checkpoint = cluster.catalog.get(upload.step).filter(is_candidate)?;
             let mut unsent =
@@ -88,10 +94,16 @@ impl CheckpointManager {
         });
         let chosen = match begun {
             Some((checkpoint, true)) => Some(checkpoint),
-            _ => candidates
-                .find(|checkpoint| self.is_on_live_disks(cluster, checkpoint))
-                .filter(|newest| begun.is_none_or(|(begun, _)| newest.step > begun.step))
-                .or(begun.map(|(checkpoint, _)| checkpoint)),
+            _ => {
+                let ready: Vec<_> =
+                    candidates.filter(|it| self.is_on_live_disks(cluster, it)).collect();
+                // A pinned checkpoint takes up disk space until it is in the store, so it goes first.
+                let next = ready.iter().find(|it| it.is_pinned).or(ready.first()).copied();
+                next.filter(|next| {
+                    next.is_pinned || begun.is_none_or(|(begun, _)| next.step > begun.step)
+                })
+                .or(begun.map(|(checkpoint, _)| checkpoint))
+            }
         };
         let step = chosen.map(|checkpoint| checkpoint.step);
         if step != self.upload.as_ref().map(|upload| upload.step) {
@@ -140,15 +152,19 @@ impl CheckpointManager {
     }
 
     fn retire_from_store(&mut self, now: Now, cluster: &ClusterView) {
-        let keep = cluster.catalog.steps_in(Tier::Store);
-        let candidate = |&step| TierEntry {
-            step,
-            is_readable: cluster.catalog.get(step).is_some_and(Checkpoint::is_durable),
-            is_in_use: self.last_loaded == Some(step),
+        let entry = |it: &Checkpoint| TierEntry {
+            step: it.step,
+            is_readable: it.is_durable() && !it.is_abandoned,
+            is_in_use: it.is_pinned || self.last_loaded == Some(it.step),
         };
-        for step in retention::expired(&Vec::from_iter(keep.iter().map(candidate))) {
-            self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Store });
+        let tier: Vec<_> = cluster.catalog.in_tier(Tier::Store).map(entry).collect();
+        for step in retention::expired(&tier, cluster.spec.keep_last_checkpoints as usize) {
+            self.proposals.add(CatalogEntry::Expire { step, tier: Tier::Store });
         }
+        // A checkpoint that is only on the disks may yet be pinned or rewound to, and then uploaded.
+        let newest = tier.last().map(|it| it.step);
+        let keep: Vec<_> =
+            cluster.catalog.iter().map(|it| it.step).filter(|&it| Some(it) <= newest).collect();
         let sweeping = self.jobs.iter().any(|(_, job)| matches!(job, Job::Sweep { .. }));
         // The sweep does not wait for pending entries: with frequent saves, there always are some.
         if keep != self.swept && !sweeping {
@@ -179,7 +195,7 @@ fn manifest(cluster: &ClusterView, checkpoint: &Checkpoint) -> Manifest {
         step: checkpoint.step,
         saved_in_term: checkpoint.term,
         seed: cluster.spec.seed,
-        groups: cluster.spec.groups,
+        groups: cluster.groups_max,
         ranks: cluster.spec.hosts_per_group,
         parameters: cluster.parameters,
         shards: checkpoint.shards.iter().map(|placed| placed.shard).collect(),

@@ -153,7 +153,10 @@ impl Leader {
             // run the same script as before.
             let Hello { identity, model, .. } = &*join.hello;
             let is_pending = model.as_ref().is_some_and(Model::is_pending);
-            let last_step = identity.last_step.or(run_state.last_step().filter(|_| is_pending));
+            let last_step = identity
+                .last_step
+                .map(|last| run_state.step_of_update(last))
+                .or(run_state.last_step().filter(|_| is_pending));
             last_step.is_none_or(|last| last > run_state.committed())
         };
         let may_resume = matches!(ending, Ending::Stopped(_)) && run_state.spec().new_hosts_resume;
@@ -169,6 +172,7 @@ impl Leader {
 
     pub(super) fn on_joined(&mut self, now: Now, run_state: &RunState, host: HostId) {
         let mut session = Session::awaited(now);
+        self.unlogged_settings.remove(&host);
         if let Some(former) = self.sessions.all.get_mut(host.index()) {
             session.quarantine = former.quarantine;
             *former = session;
@@ -208,7 +212,17 @@ impl Leader {
         self.checkpoint_manager.on_welcome(host);
         let (run, spec, log_id) =
             (run_state.run(), Box::new(run_state.spec().clone()), run_state.log_id());
-        self.tell(run_state, host, Notice::Welcome { session: hello.session, run, spec, log_id });
+        let versions = run_state.settings_versions();
+        let settings = if hello.model.is_some() && versions.len() > 1 {
+            versions.to_vec()
+        } else {
+            Vec::new()
+        };
+        self.tell(
+            run_state,
+            host,
+            Notice::Welcome { session: hello.session, run, spec, settings, log_id },
+        );
         self.notify_changes(run_state, host);
         let records = run_state.records_since(hello.heard);
         self.tell(run_state, host, Notice::Advance { log_id, records, round: run_state.round() });

@@ -33,7 +33,8 @@ impl BuiltModels {
 
     /// The entry that must be in the log before any of these hosts is asked for a step.
     pub fn entry(&mut self, run_state: &RunState) -> Option<Entry> {
-        self.last_step.take_if(|&mut step| run_state.last_step() == Some(step));
+        self.last_step
+            .take_if(|&mut step| run_state.last_step() == Some(run_state.step_of_update(step)));
         self.last_step.map(Entry::LastStep)
     }
 

@@ -21,7 +21,7 @@ impl Leader {
         if let Some(refusal) = self.halt.take() {
             return Some(Entry::End(Ending::Failed(refusal)));
         }
-        if let Some(entry) = self.built.entry(run_state) {
+        if let Some(entry) = self.built.entry(run_state).or_else(|| self.log_settings(run_state)) {
             return Some(entry);
         }
         if self.votes.is_complete() {
@@ -72,7 +72,8 @@ impl Leader {
                     "replaying step {step} gave rank {} another state than the log has",
                     rank.0
                 ),
-                "the training step is not deterministic; use \
+                "if the script's code has changed since that step, it cannot repeat it; otherwise the \
+                 training step is not deterministic: use \
                  torch.use_deterministic_algorithms(True) with CUBLAS_WORKSPACE_CONFIG=:4096:8 and \
                  the same kind of hardware throughout, or set accept_divergence to go on from the \
                  replayed state",
@@ -206,7 +207,7 @@ impl Leader {
         let step = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
             checkpoint_manager.choose_restore(now, cluster)
         })?;
-        if is_loading && step >= run_state.position() {
+        if is_loading && step >= run_state.restored_from() {
             None
         } else if is_loading && lost_lane(self.sessions.view(now, run_state)).is_none() {
             Some(Entry::Loaded)
@@ -249,6 +250,10 @@ impl Leader {
             return None;
         }
         let view = self.sessions.view(now, run_state);
+        if run_state.is_before_abandoned_steps() {
+            // A host that has not applied the step yet would lose its state.
+            return settled_digests(view).map(|_| Entry::SkipAbandonedSteps(run_state.position()));
+        }
         let participants = self.recovery.participants(view)?;
         // A leader that has stopped hearing the hosts pauses the run, and would then resume it with
         // whichever group it heard last. So each host must have reported since the pause began.

@@ -17,6 +17,7 @@ mod requests;
 mod response;
 mod scheduling;
 mod sessions;
+mod settings;
 #[cfg(test)]
 mod testing;
 mod timing;
@@ -27,7 +28,10 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{Down, GroupSet, HostId, Incarnation, Notice, Now, Refusal, Step};
+use spareline_protocol::{
+    Down, GroupSet, HostId, Incarnation, Notice, Now, PlanEvent, PlanEventKind, Rank, Refusal,
+    Settings, Step,
+};
 
 pub use self::sessions::{LinkId, Presence, Session, View};
 use self::{
@@ -78,6 +82,8 @@ pub struct Leader {
     checkpoint_manager: CheckpointManager,
     recovery: Recovery,
     built: built::BuiltModels,
+    /// What hosts have reported for ranks whose settings the log does not have yet.
+    unlogged_settings: BTreeMap<HostId, (Rank, Settings)>,
 
     votes: Votes,
     /// When the step in flight began. `None` if it began under another leader, or was interrupted
@@ -127,6 +133,7 @@ impl Leader {
             checkpoint_manager: CheckpointManager::new(now, term),
             recovery: Recovery::new(now, run_state),
             built: built::BuiltModels::default(),
+            unlogged_settings: BTreeMap::new(),
             votes: Votes::new(run_state),
             step_began: None,
             stragglers: Stragglers::default(),
@@ -298,7 +305,9 @@ impl Leader {
     pub(crate) fn on_applied(&mut self, run_state: &RunState, changes: &[Change]) {
         let now = self.now();
         if let Some(Some(id)) = self.proposal.take() {
-            self.actions.push(Action::Answer(id, Ok(())));
+            let outcome =
+                if let [Change::Refused(why)] = changes { Err(why.clone()) } else { Ok(()) };
+            self.actions.push(Action::Answer(id, outcome));
         }
         self.wake_now();
         let (mut is_new_round, mut is_new_step, mut is_routine) = (false, false, true);
@@ -311,7 +320,10 @@ impl Leader {
                     self.sessions.timing.begin_round(now, &before, participants);
                     self.step_began = self.step_began.filter(|_| !participants.is_empty());
                 }
-                Change::Restore { .. } => {
+                Change::Plan(PlanEvent { kind: PlanEventKind::ResizedTo(groups), .. }) => {
+                    self.sessions.timing.resize(groups)
+                }
+                Change::Restore { .. } | Change::SkippedAbandonedSteps { .. } => {
                     self.sessions.timing.begin_step(now);
                     self.sessions.all.iter_mut().for_each(|session| session.watched_since = now);
                 }
@@ -325,7 +337,10 @@ impl Leader {
                     self.sessions[fault.host].quarantine =
                         (now, quarantine_steps(fault.cause, failures));
                 }
-                Change::Ended(_) => self.inherited_ending = false,
+                Change::Ended(_) => {
+                    self.inherited_ending = false;
+                    self.unlogged_settings.clear();
+                }
                 _ => {}
             }
             is_routine &= matches!(change, Change::Committed { .. } | Change::Replayed { .. });
@@ -403,7 +418,10 @@ impl Leader {
             restore: run_state.restore(),
             position: run_state.position(),
             committed: run_state.committed(),
-            loading: run_state.is_loading().then_some(run_state.position()),
+            loading: run_state.is_loading().then_some(run_state.restored_from()),
+            rewinds: run_state.steps().rewinds(),
+            save_early: run_state.step_to_save_early(),
+            groups_max: run_state.groups_max(),
             paused: view.is_paused(),
             step_time: view.timing().step.get(),
             hosts: &hosts.collect::<Vec<_>>(),

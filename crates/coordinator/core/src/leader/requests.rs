@@ -6,7 +6,7 @@ use spareline_protocol::{
 };
 
 use super::{Action, CommandId, Leader, LinkId};
-use crate::run_state::{Entry, Phase, RunState, Tier};
+use crate::run_state::{Entry, Phase, Role, RunState, Tier};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
 
@@ -31,6 +31,12 @@ impl Leader {
             (Request::Vote(vote), Some(host)) => self.on_vote(run_state, host, vote),
             (Request::Inventory(inventory), Some(host)) => {
                 self.checkpoint_manager.on_inventory(now, host, *inventory);
+            }
+            // A host that has been sent home may have the settings of an earlier version.
+            (Request::Settings(..), Some(host))
+                if run_state.assignments().host(host).role == Role::Dismissed => {}
+            (Request::Settings(rank, settings), Some(host)) => {
+                self.on_settings(run_state, host, rank, *settings)
             }
             (_, None) => {}
         }
@@ -113,6 +119,9 @@ impl Leader {
             }
             Command::Stop => Ok(Entry::Hold { after: soon, then_stop: true }),
             Command::Resume => Ok(Entry::Resume),
+            Command::Plan(change) => {
+                run_state.check_plan_change(change).map(|()| Entry::Plan(change))
+            }
             Command::Save => {
                 self.checkpoint_manager.request_save();
                 return self.actions.push(Action::Answer(id, Ok(())));

@@ -86,6 +86,11 @@ impl TimingStats {
         stats
     }
 
+    /// The run now has this many groups.
+    pub(super) fn resize(&mut self, groups: u32) {
+        self.gaps.resize(groups as usize, Default::default());
+    }
+
     pub fn begin_step(&mut self, now: Now) {
         (self.step_began_at, self.round_began_at, self.redos, self.admissions) = (now, now, 0, 0);
     }

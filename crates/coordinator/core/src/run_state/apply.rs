@@ -5,8 +5,8 @@ use spareline_protocol::{
 };
 
 use super::{
-    CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership, PlacedShard, Role, RunState,
-    VoteResult,
+    CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership, PlacedShard,
+    Role, RunState, VoteResult,
 };
 use crate::placement::Move;
 
@@ -34,11 +34,16 @@ impl RunState {
             Entry::Commit { vote_result, membership } if self.may_commit(&vote_result) => {
                 self.apply_commit(vote_result, out);
                 self.change_membership(membership, out);
+                self.resize_if_wanted(out);
             }
             Entry::LogDigests { step, digests } if step == self.position => {
                 self.steps.note_digests(step, &digests);
             }
-            Entry::Restore { step } if step <= self.committed() => self.restore_from(step, out),
+            Entry::Restore { step }
+                if step <= self.committed() && !self.steps.rewinds().is_abandoned(step) =>
+            {
+                self.restore_from(step, out)
+            }
             Entry::Loaded => {
                 self.loading = false;
                 self.set_participants(self.participants.clone(), true, out);
@@ -49,7 +54,15 @@ impl RunState {
             Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
             Entry::ForgetStore => self.catalog.forget_store(log_id),
             Entry::Catalog(entry) => {
-                out.extend(self.catalog.apply(log_id, entry).map(Change::Catalog))
+                let change = self.catalog.apply(log_id, entry);
+                if let Some(CatalogChange::Complete { step, .. }) = change {
+                    self.catalog.classify(
+                        step,
+                        self.steps.rewinds(),
+                        self.spec.pin_checkpoint_every_steps,
+                    );
+                }
+                out.extend(change.map(Change::Catalog));
             }
             Entry::Drain(host) => self.assignments.drain(host),
             Entry::LastStep(step) => {
@@ -64,7 +77,14 @@ impl RunState {
                 (self.finishing, self.stops_outdated_until) = (true, step);
                 self.set_participants(GroupSet::default(), true, out);
             }
-            Entry::Amend(wanted) => self.spec = self.spec.amended(&wanted),
+            Entry::Amend(wanted) => self.amend(&wanted, out),
+            Entry::Plan(change) => self.change_plan(change, out),
+            Entry::Settings(ranks, settings) => self.note_settings(ranks, settings),
+            Entry::SkipAbandonedSteps(step)
+                if step == self.position && self.is_before_abandoned_steps() =>
+            {
+                self.skip_abandoned_steps(out)
+            }
             Entry::End(ending) => self.end(ending, out),
             Entry::Resume => {
                 if let Some(ending) = self.ending.take() {
@@ -79,6 +99,7 @@ impl RunState {
             | Entry::Commit { .. }
             | Entry::LogDigests { .. }
             | Entry::Finish(_)
+            | Entry::SkipAbandonedSteps(_)
             | Entry::Restore { .. } => {}
         }
         changes
@@ -126,8 +147,8 @@ impl RunState {
             out.push(Change::Committed { step, groups: participants.clone(), loss });
             participants.clone()
         };
-        for absent in self.spec.group_ids().filter(|&group| !groups.contains(group)) {
-            self.absences[absent.index()] += 1;
+        for (group, absences) in (0..).map(GroupId).zip(&mut self.absences) {
+            *absences += u64::from(!groups.contains(group));
         }
         (self.position, self.loading, self.loss, self.step_time) = (step, false, loss, step_time);
 
@@ -219,16 +240,22 @@ impl RunState {
         out.push(Change::Assigned { host, slot: Some(slot) });
     }
 
-    fn release(&mut self, host: HostId, out: &mut Vec<Change>) {
+    pub(super) fn release(&mut self, host: HostId, out: &mut Vec<Change>) {
         self.assignments.set_role(host, Role::Spare, self.log_id.index);
         out.push(Change::Assigned { host, slot: None });
     }
 
     /// Starts a new generation if the participants change or `redo` is set. If they are fewer than
     /// `min_groups`, or the run is held or has ended, there are none and the run pauses.
-    fn set_participants(&mut self, mut participants: GroupSet, redo: bool, out: &mut Vec<Change>) {
+    pub(super) fn set_participants(
+        &mut self,
+        mut participants: GroupSet,
+        redo: bool,
+        out: &mut Vec<Change>,
+    ) {
         if participants.len() < self.spec.min_groups as usize
             || self.is_held()
+            || self.is_before_abandoned_steps()
             || self.ending.is_some()
         {
             participants = GroupSet::default();
@@ -270,22 +297,28 @@ impl RunState {
         }
     }
 
-    fn restore_from(&mut self, step: Step, out: &mut Vec<Change>) {
+    pub(super) fn restore_from(&mut self, step: Step, out: &mut Vec<Change>) {
+        self.move_to(step);
+        self.loading = true;
+        out.push(Change::Restore { id: self.restore, step });
+        self.set_participants(GroupSet::default(), true, out);
+    }
+
+    /// Starts a new restore, in which the hosts' state is that of `step`.
+    pub(super) fn move_to(&mut self, step: Step) {
         self.restore.0 += 1;
         self.restored_from = step;
         self.stops_outdated_until = self.stops_outdated_until.max(self.committed().previous());
-        (self.position, self.loading) = (step, true);
-        self.absences = self.steps.absences(step, self.absences.len());
+        self.position = self.steps.rewinds().resumes_at(step);
+        self.absences = self.steps.absences(self.position, self.absences.len());
         self.recent.clear();
         self.participants_before_pause = GroupSet::default();
         for group in self.spec.group_ids() {
             self.assignments.bump_group_version(group, self.log_id.index);
         }
-        out.push(Change::Restore { id: self.restore, step });
-        self.set_participants(GroupSet::default(), true, out);
     }
 
-    fn end(&mut self, ending: Ending, out: &mut Vec<Change>) {
+    pub(super) fn end(&mut self, ending: Ending, out: &mut Vec<Change>) {
         self.ending = Some(ending.clone());
         self.last_ending = Some(ending.clone());
         self.starting_up = true;

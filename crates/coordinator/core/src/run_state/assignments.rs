@@ -145,7 +145,7 @@ impl Assignments {
 
     /// The host that holds the slot, or `None` if it is vacant.
     pub fn holder(&self, slot: Slot) -> Option<HostId> {
-        self.assigned_slots[slot.group.index()][slot.rank.index()]
+        self.assigned_slots.get(slot.group.index())?[slot.rank.index()]
     }
 
     /// The holders of a group's slots, by rank.
@@ -257,10 +257,14 @@ impl Assignments {
 
     fn bump_versions(&mut self, slot: Slot, index: u64) {
         self.bump_group_version(slot.group, index);
+        self.bump_lane_version(slot.rank, index);
+    }
+
+    fn bump_lane_version(&mut self, rank: Rank, index: u64) {
         // No two lanes ever have the same version, so a host that changes rank is always sent its
         // new lane.
-        self.lane_versions[slot.rank.index()] =
-            index * self.lane_versions.len() as u64 + u64::from(slot.rank.0);
+        self.lane_versions[rank.index()] =
+            index * self.lane_versions.len() as u64 + u64::from(rank.0);
     }
 
     /// Makes a group rendezvous again, because its hosts may have left their last collective at
@@ -281,6 +285,14 @@ impl Assignments {
 
     pub(super) fn clear_blame(&mut self, host: HostId) {
         self.hosts[host.index()].blamed = None;
+    }
+
+    /// Adds vacant groups, or removes the last ones, which must be vacant.
+    pub(super) fn resize(&mut self, groups: u32, index: u64) {
+        let ranks = self.lane_versions.len();
+        self.assigned_slots.resize(groups as usize, vec![None; ranks]);
+        self.group_versions.resize(groups as usize, index);
+        (0..ranks as u32).for_each(|rank| self.bump_lane_version(Rank(rank), index));
     }
 
     pub(super) fn drain(&mut self, host: HostId) {

@@ -6,7 +6,9 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{CheckpointId, DomainId, HostId, LogId, Rank, Shard, ShardId, Step};
+use spareline_protocol::{
+    CheckpointId, Digest, DomainId, HostId, LogId, Rank, Rewinds, Shard, ShardId, Step,
+};
 
 /// How many retired checkpoints are remembered for the sweep that removes them from the store. One
 /// that has not been swept after this many further retirements stays there.
@@ -20,6 +22,10 @@ pub struct Catalog {
     retired: VecDeque<CheckpointId>,
     /// Whether a host must write the run's record to the store.
     record: RecordState,
+    /// How many rewinds the record must have.
+    rewind_count: usize,
+    /// The latest checkpoint that was pinned for its step number.
+    last_auto_pinned: Step,
 }
 
 /// The state of the run's [`RunRecord`](spareline_protocol::RunRecord) in the store.
@@ -30,6 +36,8 @@ pub enum RecordState {
     Written,
     /// An operator has declared the store new, so a host writes the record to whatever is there.
     NewStore,
+    /// It lacks the latest rewind.
+    Outdated,
 }
 
 /// The whole state after one step, in at least one [`Tier`].
@@ -51,6 +59,10 @@ pub struct Checkpoint {
     /// A restore did not find all of it in the store. It stays listed there, because the rest may
     /// turn up, but it does not count as durable.
     pub is_incomplete_in_store: bool,
+    /// Retention keeps it in the store, or on the disks until it is in the store.
+    pub is_pinned: bool,
+    /// A rewind has left its weights behind. No restore uses it, and it replaces no other.
+    pub is_abandoned: bool,
 }
 
 /// A shard, and the hosts that were last recorded as having it on disk.
@@ -109,7 +121,18 @@ pub enum CatalogEntry {
         step: Step,
     },
     /// A host has written the run's record to the store.
-    Recorded,
+    Recorded {
+        /// How many rewinds that record has.
+        rewinds: usize,
+    },
+    /// Like `Retire`, for a checkpoint that newer ones have replaced. It changes nothing if a pin or a
+    /// rewind has come first.
+    Expire {
+        /// The checkpoint's step.
+        step: Step,
+        /// The tier that it leaves.
+        tier: Tier,
+    },
 }
 
 /// A change to the catalog that is reported to operators and written to the history.
@@ -148,6 +171,8 @@ impl Catalog {
                     on_disks: true,
                     in_store: false,
                     is_incomplete_in_store: false,
+                    is_pinned: false,
+                    is_abandoned: false,
                 };
                 self.checkpoints.insert(step, checkpoint);
                 Some(CatalogChange::Complete { step, shards })
@@ -162,8 +187,13 @@ impl Catalog {
                 self.checkpoints.get_mut(&step)?.is_incomplete_in_store = true;
                 None
             }
-            CatalogEntry::Recorded => {
-                self.record = RecordState::Written;
+            CatalogEntry::Expire { step, tier } => self
+                .may_expire(step, tier)
+                .then(|| self.apply(log_id, CatalogEntry::Retire { step, tier }))?,
+            CatalogEntry::Recorded { rewinds } => {
+                if rewinds == self.rewind_count {
+                    self.record = RecordState::Written;
+                }
                 None
             }
             CatalogEntry::Moved { step, holders } => {
@@ -200,6 +230,44 @@ impl Catalog {
         }
     }
 
+    /// Whether a checkpoint is in a tier, and may leave it for a newer one. So the target of a rewind
+    /// stays until a later checkpoint that descends from it is in the same tier.
+    pub fn may_expire(&self, step: Step, tier: Tier) -> bool {
+        let is_free = |it: &Checkpoint| it.is_in(tier) && !it.is_pinned_in(tier);
+        self.get(step).is_some_and(is_free) && self.newest_in(tier) > Some(step)
+    }
+
+    pub(crate) fn set_pinned(&mut self, step: Step, is_pinned: bool) {
+        self.checkpoints.entry(step).and_modify(|checkpoint| checkpoint.is_pinned = is_pinned);
+    }
+
+    /// Marks a new checkpoint as abandoned if a rewind has overtaken its save, or else pins it if it
+    /// is the first at or after a multiple of `pin_every_steps`.
+    pub(crate) fn classify(&mut self, step: Step, rewinds: &Rewinds, pin_every_steps: u64) {
+        let Some(checkpoint) = self.checkpoints.get_mut(&step) else { return };
+        let interval = |step: Step| step.0.checked_div(pin_every_steps);
+        checkpoint.is_abandoned = rewinds.is_abandoned(step);
+        if !checkpoint.is_abandoned && interval(step) > interval(self.last_auto_pinned) {
+            (checkpoint.is_pinned, self.last_auto_pinned) = (true, step);
+        }
+    }
+
+    pub(super) fn note_rewind(&mut self, to: Step, rewinds: &Rewinds) {
+        for checkpoint in self.checkpoints.values_mut() {
+            checkpoint.is_abandoned = rewinds.is_abandoned(checkpoint.step);
+        }
+        (self.rewind_count, self.last_auto_pinned) =
+            (rewinds.0.len(), self.last_auto_pinned.min(to));
+        if self.record == RecordState::Written {
+            self.record = RecordState::Outdated;
+        }
+    }
+
+    /// The checkpoints that a restore may use, oldest first.
+    pub fn restorable(&self) -> impl DoubleEndedIterator<Item = &Checkpoint> {
+        self.iter().filter(|checkpoint| !checkpoint.is_abandoned)
+    }
+
     pub(super) fn forget_store(&mut self, log_id: LogId) {
         self.record = RecordState::NewStore;
         for step in self.steps_in(Tier::Store) {
@@ -232,7 +300,8 @@ impl Catalog {
 
     /// The step of the newest checkpoint in a tier.
     pub fn newest_in(&self, tier: Tier) -> Option<Step> {
-        let is_whole = |it: &&Checkpoint| tier == Tier::Disks || it.is_durable();
+        let is_whole =
+            |it: &&Checkpoint| !it.is_abandoned && (tier == Tier::Disks || it.is_durable());
         self.in_tier(tier).rfind(is_whole).map(|checkpoint| checkpoint.step)
     }
 
@@ -281,6 +350,17 @@ impl Checkpoint {
             Tier::Disks => self.on_disks,
             Tier::Store => self.in_store,
         }
+    }
+
+    /// Whether a pin keeps it in this tier.
+    pub fn is_pinned_in(&self, tier: Tier) -> bool {
+        self.is_pinned && (tier == Tier::Store || !self.is_durable())
+    }
+
+    /// The digest of each rank's state.
+    pub(super) fn digests(&self) -> Vec<Digest> {
+        let lanes = self.shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank);
+        lanes.map(|lane| lane.iter().map(|placed| placed.shard.digest).sum()).collect()
     }
 
     /// Whether the store has all of it, as far as the log knows.

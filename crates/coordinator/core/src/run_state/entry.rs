@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, Model, RestoreId, RunId,
-    RunSpec, Slot, Step,
+    Digest, Ending, Generation, GroupId, GroupSet, HostId, Identity, Model, PlanChange, PlanEvent,
+    Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
 };
 
 use super::{CatalogChange, CatalogEntry, Fault};
@@ -83,6 +83,12 @@ pub enum Entry {
     Amend(RunSpec),
     /// A host's script has declared training finished. The run saves this step and ends.
     Finish(Step),
+    /// An operator changes the plan of the run.
+    Plan(PlanChange),
+    /// The first hosts of these ranks have reported their script's settings.
+    Settings(Vec<Rank>, Settings),
+    /// A replay has arrived at this step, and goes on after the rewind that abandoned the next.
+    SkipAbandonedSteps(Step),
 }
 
 /// The outcome of a round in which every host voted.
@@ -202,4 +208,15 @@ pub enum Change {
     Ended(Ending),
     /// An operator or a new host has resumed the run.
     Resumed,
+    /// A change of plan has taken effect.
+    Plan(PlanEvent),
+    /// An operator's entry no longer fitted, and changed nothing.
+    Refused(Refusal),
+    /// A replay has skipped the steps that a rewind abandoned.
+    SkippedAbandonedSteps {
+        /// The restore that the hosts' state now belongs to.
+        id: RestoreId,
+        /// The step that the state is now at.
+        step: Step,
+    },
 }

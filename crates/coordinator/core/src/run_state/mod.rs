@@ -8,6 +8,8 @@ mod assignments;
 mod catalog;
 mod entry;
 mod evidence;
+mod plan;
+mod resizes;
 mod step_log;
 
 use std::{collections::VecDeque, time::Duration};
@@ -18,7 +20,8 @@ pub use entry::*;
 pub use evidence::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Ending, Generation, GroupSet, LogId, Model, RestoreId, Round, RunId, RunSpec, Step, StepRecord,
+    Ending, Generation, GroupSet, LogId, Model, Part, RestoreId, Round, RunId, RunSpec, Step,
+    StepRecord,
 };
 pub use step_log::*;
 
@@ -34,6 +37,7 @@ pub struct RunState {
     assignments: Assignments,
     catalog: Catalog,
     steps: StepLog,
+    plan: plan::Plan,
 
     generation: Generation,
     participants: GroupSet,
@@ -118,6 +122,7 @@ impl RunState {
             assignments: Assignments::new(&spec),
             catalog: Catalog::default(),
             steps: StepLog::default(),
+            plan: plan::Plan::default(),
             generation: Generation(0),
             participants: GroupSet::default(),
             participants_before_pause: GroupSet::default(),
@@ -227,7 +232,17 @@ impl RunState {
 
     /// The step after which the hosts' training script ends.
     pub fn last_step(&self) -> Option<Step> {
-        self.last_step
+        self.last_step.map(|last| self.step_of_update(last))
+    }
+
+    /// The step that will make this update. A script counts only the updates that the state has.
+    pub fn step_of_update(&self, update: Step) -> Step {
+        Step(update.0.saturating_add(self.steps.rewinds().unused_steps(self.committed())))
+    }
+
+    /// The most groups that the run has ever had.
+    pub fn groups_max(&self) -> u32 {
+        self.absences.len() as u32
     }
 
     /// Whether a script has declared training finished, so that no further step will commit.
@@ -281,7 +296,10 @@ impl RunState {
         let step = self.position.next();
         let logged = self.steps.groups(step).filter(|_| self.phase().is_working());
         let groups = logged.unwrap_or(&self.participants).clone();
-        Round {
+        let rewinds = self.steps.rewinds();
+        let is_at_rewind = self.position != self.restored_from
+            && self.position == rewinds.resumes_at(self.restored_from);
+        let mut round = Round {
             restore: self.restore,
             generation: self.generation,
             step,
@@ -289,7 +307,13 @@ impl RunState {
             absences: groups.iter().map(|group| self.absences[group.index()]).collect(),
             groups,
             loading: self.loading,
-        }
+            unused_steps: rewinds.unused_steps(self.position),
+            rewound_to: is_at_rewind.then_some(self.restored_from),
+            dealt: Vec::new(),
+        };
+        let deal = |(part, _): (Part, _)| self.plan.resizes.deal(step, part.group, part.batch);
+        round.dealt = round.parts().map_while(deal).collect();
+        round
     }
 
     /// What the run as a whole is doing.
@@ -298,13 +322,13 @@ impl RunState {
         if let Some(ending) = &self.ending {
             Phase::Ended(ending.clone())
         } else if self.is_held() {
-            let is_over = self.last_step.is_some_and(|last| self.position >= last);
+            let is_over = self.last_step().is_some_and(|last| self.position >= last);
             let stops = is_over || self.finishing || self.hold.is_some_and(|hold| hold.then_stop);
             if stops { Phase::Stopping } else { Phase::Held }
         } else if self.starting_up && (self.committed() == Step(0) || !self.loading) {
             Phase::Starting
         } else if is_paused && self.loading {
-            Phase::Loading(self.position)
+            Phase::Loading(self.restored_from)
         } else if is_paused {
             Phase::BelowQuorum
         } else if self.position < self.committed() {
@@ -316,7 +340,7 @@ impl RunState {
 
     /// Whether the run has reached a hold or its last step. A replay is never held before its end.
     pub fn is_held(&self) -> bool {
-        let mut limits = self.last_step.into_iter().chain(self.hold.map(|hold| hold.after));
+        let mut limits = self.last_step().into_iter().chain(self.hold.map(|hold| hold.after));
         self.position == self.committed()
             && (self.finishing || limits.any(|limit| self.position >= limit))
     }

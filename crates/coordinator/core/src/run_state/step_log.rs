@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Digest, GroupSet, Step};
+use spareline_protocol::{Digest, GroupSet, Rewind, Rewinds, Step};
 
 /// How many steps' digests are kept. A replay from further back is checked only once it reaches
 /// them. That is enough, because a state that has diverged stays different.
@@ -20,6 +20,7 @@ pub struct StepLog {
     /// By rank, the digests of the state after `first_digested` and the steps that follow it.
     digests: VecDeque<Vec<Digest>>,
     first_digested: Step,
+    rewinds: Rewinds,
 }
 
 impl StepLog {
@@ -46,7 +47,26 @@ impl StepLog {
     /// The digest of each rank's state after `step`, if it is known and still kept.
     pub fn digests(&self, step: Step) -> Option<&[Digest]> {
         let offset = step.0.checked_sub(self.first_digested.0)?;
-        self.digests.get(usize::try_from(offset).ok()?).map(Vec::as_slice)
+        self.digests
+            .get(usize::try_from(offset).ok()?)
+            .map(Vec::as_slice)
+            .filter(|it| !it.is_empty())
+    }
+
+    /// The steps that trained nothing, and went back to an earlier state.
+    pub fn rewinds(&self) -> &Rewinds {
+        &self.rewinds
+    }
+
+    /// Appends a step without groups, whose state has these digests.
+    pub(super) fn rewind(&mut self, rewind: Rewind, digests: &[Digest]) {
+        self.append(rewind.step, &GroupSet::default());
+        self.rewinds.0.push(rewind);
+        // The digests of the last steps before it are not known. An empty list stands for each.
+        if !self.digests.is_empty() {
+            self.digests.resize((rewind.step.0 - self.first_digested.0) as usize, Vec::new());
+        }
+        self.note_digests(rewind.step, digests);
     }
 
     /// For each of `group_count` groups, how many of the steps up to `step` it missed.
@@ -73,13 +93,20 @@ impl StepLog {
         if self.digests.is_empty() {
             self.first_digested = step;
         }
-        if step.0 == self.first_digested.0 + self.digests.len() as u64 {
+        let Some(offset) = step.0.checked_sub(self.first_digested.0) else { return };
+        if offset == self.digests.len() as u64 {
             self.digests.push_back(digests.to_vec());
+        } else if let Some(unknown) =
+            self.digests.get_mut(offset as usize).filter(|it| it.is_empty())
+        {
+            *unknown = digests.to_vec();
         }
     }
 
     pub(super) fn forget_digests_from(&mut self, step: Step) {
-        self.digests.truncate(step.0.saturating_sub(self.first_digested.0) as usize);
+        // The places stay, because a replay that skips abandoned steps leaves a gap.
+        let kept = step.0.saturating_sub(self.first_digested.0) as usize;
+        self.digests.iter_mut().skip(kept).for_each(Vec::clear);
     }
 
     pub(super) fn forget_digests_before(&mut self, step: Step) {

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::Catalog;
-use spareline_protocol::{Command, GroupId, Refusal, RunId, Step};
+use spareline_protocol::{Command, GroupId, PlanEvent, Refusal, RunId, Step};
 
 use crate::status::{Detail, Status};
 
@@ -67,6 +67,8 @@ pub struct Span {
     pub last: Step,
     /// The groups that took part in each of these steps.
     pub groups: Vec<GroupId>,
+    /// The changes of plan that begin with one of these steps.
+    pub events: Vec<PlanEvent>,
 }
 
 impl Span {
@@ -80,8 +82,15 @@ impl Span {
 pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
     for span in log {
         let groups = serde_json::to_string(&span.groups)?;
-        span.steps()
-            .try_for_each(|step| writeln!(out, r#"{{"step":{step},"groups":{groups}}}"#))?;
+        for step in span.steps() {
+            write!(out, r#"{{"step":{step},"groups":{groups}"#)?;
+            for event in span.events.iter().filter(|event| event.step == step) {
+                // It is an object with one field, such as `rewound_to`.
+                let object = serde_json::to_string(&event.kind)?;
+                write!(out, ",{}", &object[1..object.len() - 1])?;
+            }
+            writeln!(out, "}}")?;
+        }
     }
     Ok(())
 }

@@ -163,6 +163,12 @@ fn spans(run_state: &RunState) -> Vec<Span> {
             first: *first,
             last,
             groups: groups.iter().collect(),
+            events: run_state
+                .plan_events()
+                .iter()
+                .filter(|it| (*first..=last).contains(&it.step))
+                .copied()
+                .collect(),
         })
         .collect()
 }

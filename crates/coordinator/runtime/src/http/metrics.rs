@@ -11,6 +11,7 @@ use prometheus_client::{
     },
     registry::Registry,
 };
+use spareline_protocol::PlanEventKind;
 use strum::VariantArray;
 
 use crate::{
@@ -30,6 +31,7 @@ pub fn render(status: &Status, snapshot: &TimelineSnapshot) -> String {
     // once.
     if status.current {
         metrics.of_run(status);
+        metrics.of_plan(status);
         metrics.of_hosts(status);
         metrics.of_totals(&snapshot.settled);
     }
@@ -82,6 +84,33 @@ impl Metrics {
         );
         let every_steps = checkpoints.every_steps as f64;
         self.gauge("checkpoint_interval_steps", "Steps between saves, or 0", every_steps);
+    }
+
+    fn of_plan(&mut self, status: &Status) {
+        let count = |is_meant: fn(&PlanEventKind) -> bool| {
+            status.plan_events.iter().filter(|event| is_meant(&event.kind)).count() as f64
+        };
+        let rewinds = count(|kind| matches!(kind, PlanEventKind::RewoundTo(_)));
+        self.counter("rewinds", "Returns to a checkpoint that an operator asked for", rewinds);
+        let resizes = count(|kind| matches!(kind, PlanEventKind::ResizedTo(_)));
+        self.counter("resizes", "Changes of the number of groups", resizes);
+        let changes = count(|kind| {
+            matches!(kind, PlanEventKind::SettingsVersion(_) | PlanEventKind::MinGroups(..))
+        });
+        self.counter(
+            "settings_changes",
+            "Changes of the script's settings or of min_groups",
+            changes,
+        );
+        self.gauge(
+            "updates",
+            "The updates in the model, which a rewind takes back",
+            status.updates as f64,
+        );
+        let wanted = status.wanted_groups.unwrap_or(status.groups);
+        self.gauge("groups_wanted", "The groups of the run, once a pending resize is done", wanted);
+        let pinned = status.checkpoints.pinned.len() as f64;
+        self.gauge("checkpoints_pinned", "The checkpoints that retention must keep", pinned);
     }
 
     fn of_hosts(&mut self, status: &Status) {

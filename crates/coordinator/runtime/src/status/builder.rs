@@ -219,7 +219,11 @@ impl StatusBuilder<'_> {
         if let Some(step) = run_state.diverged().last() {
             warnings.push(format!("a replay diverged from the logged state at step {step}"));
         }
-        if self.spec != run_state.spec() {
+        if let Some(groups) = run_state.wanted_groups() {
+            let min_groups = run_state.spec().min_groups;
+            warnings.push(format!("the resize to {groups} groups waits for a new step in which {min_groups} of those groups go on training"));
+        }
+        if *self.spec != run_state.spec().unresized() {
             let me = &status.coordinator;
             warnings.push(format!("{me} was started with another [run] table than the log has"));
         }
@@ -228,11 +232,13 @@ impl StatusBuilder<'_> {
 }
 
 pub fn read_run_state(status: &mut Status, run_state: &RunState) {
+    let updates = |step: Step| step.0 - run_state.steps().rewinds().unused_steps(step);
     let tier = |tier| {
         let step = run_state.catalog().newest_in(tier);
         TierStatus {
             step,
-            age_steps: run_state.committed().0.saturating_sub(step.unwrap_or_default().0),
+            age_steps: updates(run_state.committed())
+                .saturating_sub(updates(step.unwrap_or_default())),
         }
     };
     status.run_id = Some(run_state.run().to_string());
@@ -242,9 +248,12 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.restores = run_state.restore().0;
     status.participants = run_state.participants().iter().collect();
     status.last_step = run_state.last_step();
+    status.plan_events = run_state.plan_events().to_vec();
+    (status.updates, status.wanted_groups) = (updates(status.step), run_state.wanted_groups());
     status.loss = run_state.loss().filter(|loss| loss.is_finite());
     status.checkpoints = Checkpoints {
         every_steps: run_state.spec().checkpoint_every_steps,
+        pinned: run_state.catalog().iter().filter(|it| it.is_pinned).map(|it| it.step).collect(),
         disks: tier(run_state::Tier::Disks),
         store: run_state.spec().store.is_some().then(|| tier(run_state::Tier::Store)),
     };

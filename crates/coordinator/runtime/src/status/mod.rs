@@ -4,7 +4,7 @@ pub(crate) mod builder;
 pub(crate) mod hosts;
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Generation, GroupId, Slot, Step};
+use spareline_protocol::{Generation, GroupId, PlanEvent, Slot, Step};
 use strum::{Display, IntoStaticStr, VariantArray};
 
 /// One coordinator's view of the run.
@@ -72,6 +72,12 @@ pub struct Status {
     pub evictions: Vec<Eviction>,
     /// The newest checkpoint of each tier.
     pub checkpoints: Checkpoints,
+    /// The rewinds, resizes and changes of settings so far, oldest first.
+    pub plan_events: Vec<PlanEvent>,
+    /// How many updates the model has had. After a rewind it is less than `step`.
+    pub updates: u64,
+    /// The number of groups of a resize that has not taken effect yet.
+    pub wanted_groups: Option<u32>,
     /// Problems that an operator should know of, each in one sentence.
     pub warnings: Vec<String>,
 }
@@ -307,6 +313,8 @@ pub struct Checkpoints {
     pub disks: TierStatus,
     /// The tier in the store, or `None` if the run has no store.
     pub store: Option<TierStatus>,
+    /// The steps of the checkpoints that are pinned.
+    pub pinned: Vec<Step>,
 }
 
 impl Checkpoints {
@@ -316,6 +324,8 @@ impl Checkpoints {
             self.store.map_or(("the hosts' disks", self.disks), |it| ("the store", it));
         let newest = match tier.step {
             _ if tier.step.unwrap_or_default() >= step => return None,
+            // The run has been rewound to that checkpoint, and has not trained since.
+            Some(_) if tier.age_steps == 0 => return None,
             Some(newest) => format!("the newest checkpoint there is of step {newest}"),
             None => "there is no checkpoint there".into(),
         };

@@ -217,6 +217,16 @@ impl Host {
         Ok(())
     }
 
+    fn report_settings(
+        &self,
+        rank: u32,
+        values: Vec<(String, String)>,
+        fixed_data_source: Option<String>,
+    ) -> PyResult<()> {
+        let settings = spareline_protocol::Settings { values, fixed_data_source };
+        self.running().map(|host| host.report_settings(spareline_protocol::Rank(rank), settings))
+    }
+
     fn leave(&self) -> PyResult<()> {
         self.running().map(|host| host.leave())
     }

@@ -10,6 +10,8 @@ use super::{failure, memory::Bytes, peer::Peer, plan::Plan, tensors::Sum};
 
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
+    /// `groups` is the number that the run began with, which decides the layout of the data.
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new()))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -17,6 +19,7 @@ pub enum Task {
         seed: u64,
         origin: Option<Origin>,
         run: u64,
+        earlier_settings: Vec<(u64, Vec<(String, String)>)>,
     },
     Seed {},
     Install {
@@ -26,15 +29,20 @@ pub enum Task {
     Rendezvous {
         members: GroupMembers,
     },
+    /// After a resize, `dealt` is the batch's position in the data and the present number of groups.
+    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0))]
     Compute {
         step: u64,
         group: u32,
         batch: u64,
         members: GroupMembers,
+        dealt: Option<(u64, u32)>,
+        unused_steps: u64,
     },
     Exchange {
         plan: Plan,
     },
+    #[pyo3(constructor = (step, total, norm_squared, whole, is_participant, is_first_participant, unused_steps = 0))]
     Apply {
         step: u64,
         total: Sum,
@@ -42,6 +50,7 @@ pub enum Task {
         whole: bool,
         is_participant: bool,
         is_first_participant: bool,
+        unused_steps: u64,
     },
     /// The host has no more work: the run stopped after `step`, or goes on without this host.
     End {
@@ -172,13 +181,17 @@ impl Task {
     /// `own` is this host's address.
     pub fn new(task: host::Task, own: protocol::Peer) -> Self {
         match task {
-            host::Task::Prepare { run, slot, spec } => Self::Prepare {
+            host::Task::Prepare { run, slot, spec, earlier_settings } => Self::Prepare {
                 rank: slot.rank.0,
                 ranks: spec.hosts_per_group,
-                groups: spec.groups,
+                groups: spec.initial_groups(),
                 seed: spec.seed,
                 origin: spec.origin.map(Origin),
                 run: run.0,
+                earlier_settings: earlier_settings
+                    .into_iter()
+                    .map(|(last, it)| (last.0, it.values))
+                    .collect(),
             },
             host::Task::Seed => Self::Seed {},
             host::Task::Install(shards) => {
@@ -186,17 +199,20 @@ impl Task {
             }
             host::Task::Digest => Self::Digest {},
             host::Task::Rendezvous(members) => Self::Rendezvous { members: members.into() },
-            host::Task::Compute { step, part, members } => Self::Compute {
+            host::Task::Compute { step, unused_steps, part, members } => Self::Compute {
                 step: step.0,
                 group: part.group.0,
                 batch: part.batch,
+                dealt: part.dealt.map(|it| (it.position, it.groups)),
+                unused_steps,
                 members: members.into(),
             },
             host::Task::Exchange { plan, .. } => Self::Exchange { plan: Plan::new(&plan, own) },
-            host::Task::Apply { step, sum, norm_squared, whole, role } => Self::Apply {
+            host::Task::Apply { step, unused_steps, sum, norm_squared, whole, role } => Self::Apply {
                 step: step.0,
                 total: Sum(sum),
                 norm_squared,
+unused_steps,
                 whole,
                 is_participant: role != host::StepRole::Standby,
                 is_first_participant: role == host::StepRole::FirstParticipant,

@@ -314,7 +314,13 @@ mod tests {
     }
 
     fn welcome(session: u64) -> Notice {
-        Notice::Welcome { session, run: RunId(0), spec: Box::default(), log_id: LogId::default() }
+        Notice::Welcome {
+            session,
+            run: RunId(0),
+            spec: Box::default(),
+            settings: Vec::new(),
+            log_id: LogId::default(),
+        }
     }
 
     #[test]

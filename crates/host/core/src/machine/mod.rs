@@ -122,6 +122,11 @@ impl Host {
         self.view.group()
     }
 
+    /// How many groups' batches the current round adds up.
+    pub fn group_count(&self) -> usize {
+        self.view.round.groups.len()
+    }
+
     /// Whether the run is starting or restoring, and has not taken a step since.
     pub fn is_loading(&self) -> bool {
         self.view.round.loading
@@ -206,20 +211,26 @@ impl Host {
                 self.reporter.inventory = Some(inventory);
             }
             Event::Leave => self.lifecycle.request_leave(),
+            Event::Settings(rank, settings) => {
+                let request = self.reporter.settings.insert(Request::Settings(rank, settings));
+                self.control.send(request.clone(), out);
+            }
         }
     }
 
     fn on_notice(&mut self, now: Now, notice: Notice) {
         match notice {
-            Notice::Welcome { run, spec, log_id, .. } => {
+            Notice::Welcome { run, spec, settings, log_id, .. } => {
                 self.control.set_timeouts(spec.timeouts);
-                self.view.join(run, spec, &mut self.out);
+                self.view.join(run, spec, settings, &mut self.out);
                 // This goes backwards only if an operator has accepted the loss of log entries.
                 self.view.log_id = log_id;
                 // A new leader knows nothing of what the host told the previous one.
                 let inventory =
                     self.reporter.inventory.clone().map(Box::new).map(Request::Inventory);
-                for request in self.step.vote().map(Request::Vote).into_iter().chain(inventory) {
+                let (settings, vote) =
+                    (self.reporter.settings.clone(), self.step.vote().map(Request::Vote));
+                for request in [settings, vote, inventory].into_iter().flatten() {
                     self.control.send(request, &mut self.out);
                 }
                 self.reporter.on_welcome();
@@ -268,7 +279,8 @@ impl Host {
         self.view.log_id = log_id;
         let sync = self.view.slot().is_some_and(|slot| slot.rank.0 == 0);
         self.out.push(Effect::Remember { log_id, sync });
-        if round.restore != self.view.round.restore {
+        let is_renumbered = self.replica.is_renumbered_by(&self.view, &round);
+        if round.restore != self.view.round.restore && !is_renumbered {
             self.discard(Discard::Restored);
         }
         self.replica.shard_locations.on_round(&round);
@@ -279,6 +291,10 @@ impl Host {
 
         // Finish the former round. Either it is among the commits, or it has been aborted.
         let mut committed = former.step.previous();
+        if is_renumbered {
+            self.replica.renumber(&self.view, &mut self.out);
+            committed = self.view.last_committed();
+        }
         for commit in commits {
             if commit.step == committed.next() && commit.restore == former.restore {
                 committed = commit.step;

@@ -40,7 +40,13 @@ impl Fixture {
         it.handle(Event::RouteOpened(LEADER));
         it.handle(Event::Down(LEADER, Down::NewLeader { term: 1, coordinators: Vec::new() }));
         let (run, spec) = (RunId(1), Box::new(spec()));
-        it.tell(Notice::Welcome { session: 1, run, spec, log_id: LogId::default() });
+        it.tell(Notice::Welcome {
+            session: 1,
+            run,
+            spec,
+            settings: Vec::new(),
+            log_id: LogId::default(),
+        });
         it.tell(Notice::Lane(lane(&[0, 1, 2])));
         it.tell(Notice::Assignment(Some(assignment())));
         assert!(matches!(it.answer(Done::Prepared(layout)), Task::Prepare { .. }));

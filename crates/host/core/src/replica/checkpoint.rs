@@ -41,7 +41,7 @@ impl ShardLocations {
     pub fn expected(&self, view: &ClusterView) -> Option<StateId> {
         let (&(state, _), round) = (self.0.as_ref()?, &view.round);
         let is_next = if round.loading {
-            (state.restore, state.step.next()) == (round.restore, round.step)
+            (state.restore, state.step) == (round.restore, view.checkpoint())
         } else {
             state.restore > round.restore && view.is_paused()
         };

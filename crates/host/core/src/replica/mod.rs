@@ -21,7 +21,9 @@ mod sums;
 use std::time::Duration;
 
 use bytes::Bytes;
-use spareline_protocol::{Chunk, Digest, Incarnation, Now, Rank, ShardId, Slot, Step, StepRecord};
+use spareline_protocol::{
+    Chunk, Digest, Incarnation, Now, Rank, Round, ShardId, Slot, Step, StepRecord,
+};
 
 use self::{checkpoint::Load, resync::Resync, sums::Sums};
 pub use self::{checkpoint::ShardLocations, discard::Discard, pieces::ReceivedChunk};
@@ -263,6 +265,28 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether a new round only gives the state another step number. That happens when a replay skips
+    /// the steps that a rewind has abandoned.
+    pub fn is_renumbered_by(&self, view: &ClusterView, round: &Round) -> bool {
+        let step = self.verified().map(|verified| verified.step);
+        step.is_some()
+            && step == round.rewound_to
+            && !round.loading
+            && round.restore.0 == view.round.restore.0 + 1
+    }
+
+    /// Gives the state the number of the step that the current round starts from.
+    pub fn renumber(&mut self, view: &ClusterView, out: &mut Vec<Effect>) {
+        self.sums.clear();
+        if let Some(Memory { slot, state: State::Verified(state), .. }) = &mut self.memory {
+            (state.step, state.has_unrecorded_move) = (view.last_committed(), false);
+            view.record(
+                Record::Restored { step: state.step, slot: *slot, digest: state.digest },
+                out,
+            );
+        }
+    }
+
     /// Checks that the state can still catch up with the run.
     pub fn on_new_round(
         &mut self,
@@ -339,7 +363,9 @@ impl Replica {
                 let resync = Resync::new(now, at.step, &layout, spec, slot.group.index());
                 *state = State::Resyncing(Box::new(resync));
             } else if at.step > Step(0) {
-                *state = State::Loading(self.prefetch.take().unwrap_or_else(|| Load::new(at)));
+                let checkpoint = view.state_id(slot.rank, view.checkpoint());
+                *state =
+                    State::Loading(self.prefetch.take().unwrap_or_else(|| Load::new(checkpoint)));
             }
         }
         if let State::Resyncing(resync) = state {
@@ -444,7 +470,12 @@ impl Replica {
             else {
                 return Ok(None);
             };
-            let task = Task::Prepare { run, slot, spec: Box::new(spec.clone()) };
+            let task = Task::Prepare {
+                run,
+                slot,
+                spec: Box::new(spec.clone()),
+                earlier_settings: view.earlier_settings(slot.rank),
+            };
             return Ok(Some((Job::Prepare(slot.rank), task)));
         };
         let verify = Some((Job::Verify, Task::Digest));
@@ -453,7 +484,17 @@ impl Replica {
             let committed = self.sums.get(step)?;
             let (sum, norm_squared) = (committed.sum()?, committed.record.norm_squared);
             let role = committed.role();
-            Some((Job::Apply(step), Task::Apply { step, sum, norm_squared, whole, role }))
+            Some((
+                Job::Apply(step),
+                Task::Apply {
+                    step,
+                    unused_steps: view.round.unused_steps,
+                    sum,
+                    norm_squared,
+                    whole,
+                    role,
+                },
+            ))
         };
         Ok(match state {
             State::Empty => {

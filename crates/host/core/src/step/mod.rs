@@ -218,7 +218,12 @@ impl CurrentStep {
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Computing)?;
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
         if let Some(part) = gradients.next_batch(view) {
-            let task = Task::Compute { step, part, members: view.group()?.clone() };
+            let task = Task::Compute {
+                step,
+                unused_steps: view.round.unused_steps,
+                part,
+                members: view.group()?.clone(),
+            };
             return Some((Job::Compute(gradients.pass, part.group), task));
         }
         attempt.hand_to_trainer(now).then(|| {

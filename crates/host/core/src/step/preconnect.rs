@@ -23,7 +23,8 @@ impl Preconnect {
         };
         let current = Some((view.round.generation, lane.version, slot));
         if self.done_for != current && lane.rank == slot.rank && !layout.own_exchange {
-            let partners = partners(slot, &view.round.participants, layout, spec).into_iter();
+            let partners = partners(slot, &view.round.participants, lane.peers.len(), layout, spec)
+                .into_iter();
             out.push(Effect::Connect(partners.filter_map(|it| view.lane_peer(it)).collect()));
             self.done_for = current;
         }
@@ -34,11 +35,12 @@ impl Preconnect {
 fn partners(
     slot: Slot,
     participants: &GroupSet,
+    group_count: usize,
     layout: &Layout,
     spec: &RunSpec,
 ) -> BTreeSet<GroupId> {
     let (all, current): (Vec<_>, Vec<_>) =
-        (spec.group_ids().collect(), participants.iter().collect());
+        ((0..group_count as u32).map(GroupId).collect(), participants.iter().collect());
     // Reducers are adjacent participants, so losing the first or the last group moves them furthest.
     let shorter = [current.split_first(), current.split_last()].into_iter().flatten();
     let mut partners = BTreeSet::new();
@@ -64,7 +66,8 @@ mod tests {
         let spec = RunSpec { groups: 48, hosts_per_group: 8, ..RunSpec::default() };
         let layout = Layout { summed_bytes: 500_000, ..Layout::default() };
         for slot in spec.slots() {
-            let connected = partners(slot, &spec.group_ids().collect(), &layout, &spec);
+            let connected =
+                partners(slot, &spec.group_ids().collect(), spec.groups as usize, &layout, &spec);
             let blocks = Blocks::new(&layout, 47, 0).staggered(slot.rank, 8);
             for lost in spec.group_ids().filter(|&lost| lost != slot.group) {
                 let survivors: Vec<_> = spec.group_ids().filter(|&group| group != lost).collect();

@@ -86,6 +86,7 @@ impl Driver {
     fn feed(&mut self, now: Now, event: Event) {
         let effects = self.machine.handle(now, event);
         self.task_queue.show_group(self.machine.group());
+        self.peers.set_groups(self.machine.group_count());
         for effect in effects {
             self.carry_out(effect);
         }
@@ -185,7 +186,7 @@ impl Driver {
         if self.context.run.set(run).is_ok() {
             tracing::info!(name = spec.name, %run, "joined the run");
             self.context.network.set_link_mbit(spec.link_mbit);
-            self.peers.set_groups(spec.groups);
+            self.peers.set_groups(spec.groups as usize);
             self.log_id_file.join(run);
             self.start_shard_store(run, spec);
         }

@@ -63,8 +63,9 @@ impl Peers {
         }
     }
 
-    pub fn set_groups(&mut self, groups: u32) {
-        self.groups = groups as usize;
+    /// Notes the number of groups. The highest counts, because a replay may go back before a resize.
+    pub fn set_groups(&mut self, groups: usize) {
+        self.groups = self.groups.max(groups);
     }
 
     pub fn fit(&mut self, layout: &Layout) {

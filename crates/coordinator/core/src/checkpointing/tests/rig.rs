@@ -110,6 +110,9 @@ impl Rig {
             parameters: self.parameters,
             catalog: &self.catalog,
             restore: self.restore,
+            rewinds: &Default::default(),
+            save_early: self.spec.origin.as_ref().map(|_| Step(1)),
+            groups_max: self.spec.groups,
             position,
             committed: self.committed,
             loading: self.loading,
@@ -254,7 +257,14 @@ impl Rig {
 
     fn commit(&mut self, entry: CatalogEntry) {
         match self.catalog.apply(Default::default(), entry) {
-            Some(CatalogChange::Complete { step, .. }) => self.complete.push(step.0),
+            Some(CatalogChange::Complete { step, .. }) => {
+                self.catalog.classify(
+                    step,
+                    &Default::default(),
+                    self.spec.pin_checkpoint_every_steps,
+                );
+                self.complete.push(step.0);
+            }
             Some(CatalogChange::Durable { step }) => self.durable.push(step.0),
             None => {}
         }

@@ -1,0 +1,101 @@
+//! Which batch of the data each group uses after the number of groups has changed.
+//!
+//! The batches of all groups are numbered by *position*, and dealt to the groups in turn. Groups
+//! that sat steps out are behind, so at a resize the used positions have gaps. The unused positions
+//! are then dealt to the new number of groups, in ascending order. No batch is lost or used twice.
+
+use serde::{Deserialize, Serialize};
+use spareline_protocol::{DealtBatch, GroupId, Step};
+
+/// Every change of the number of groups, oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Resizes(Vec<Resize>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Resize {
+    after: Step,
+    groups: u32,
+    /// The batch number that each group had reached, including groups that have been removed.
+    first_batches: Vec<u64>,
+    /// For each of the groups before this resize, how many batches it used since the last one.
+    used: Vec<u64>,
+    /// The most that any of those groups used, and the total of all.
+    used_max: u64,
+    used_total: u64,
+}
+
+impl Resizes {
+    pub fn push(&mut self, after: Step, (from, to): (u32, u32), first_batches: Vec<u64>) {
+        let earlier = |group: usize| self.0.last().map_or(0, |last| last.first_batches[group]);
+        let used: Vec<_> = (0..from as usize).map(|it| first_batches[it] - earlier(it)).collect();
+        let (used_max, used_total) = (used.iter().copied().max().unwrap_or(0), used.iter().sum());
+        self.0.push(Resize { after, groups: to, first_batches, used, used_max, used_total });
+    }
+
+    /// Which batch of the data this is, or `None` if the step comes before any resize.
+    pub fn deal(&self, step: Step, group: GroupId, batch: u64) -> Option<DealtBatch> {
+        let resizes = &self.0[..self.0.partition_point(|resize| resize.after < step)];
+        let Resize { groups, first_batches, .. } = resizes.last()?;
+        let nth = (batch - first_batches[group.index()]) * u64::from(*groups) + u64::from(group.0);
+        let position = resizes.iter().rev().fold(nth, |nth, resize| resize.nth_unused(nth));
+        Some(DealtBatch { position, groups: *groups })
+    }
+}
+
+impl Resize {
+    /// The `nth` of the positions that were dealt before this resize, and not used.
+    fn nth_unused(&self, nth: u64) -> u64 {
+        let groups = self.used.len() as u64;
+        if nth + self.used_total >= self.used_max * groups {
+            return nth + self.used_total;
+        }
+        // A turn has one position for each group. Find the last that begins at or before `nth`.
+        let unused_before =
+            |turn: u64| self.used.iter().map(|&it| turn.saturating_sub(it)).sum::<u64>();
+        let (mut turn, mut end) = (0, self.used_max);
+        while end - turn > 1 {
+            let middle = turn.midpoint(end);
+            *(if unused_before(middle) <= nth { &mut turn } else { &mut end }) = middle;
+        }
+        let mut behind = (0..).zip(&self.used).filter(|&(_, &used)| used <= turn);
+        let (group, _) = behind.nth((nth - unused_before(turn)) as usize).expect("the turn has it");
+        turn * groups + group
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Each stage has a number of groups, and how many batches each of them uses.
+        #[test]
+        fn no_batch_is_lost_or_used_twice(
+            mut stages in prop::collection::vec(prop::collection::vec(0..9u64, 1..6), 1..5),
+        ) {
+            // With one group at the end, everything that was left out must come up in order.
+            stages.push(vec![300]);
+            let (mut resizes, mut batches) = (Resizes::default(), vec![0; 6]);
+            let mut seen = BTreeSet::new();
+            for (nth, stage) in (0..).zip(&stages) {
+                for (group, &count) in (0..).map(GroupId).zip(stage) {
+                    for batch in batches[group.index()]..batches[group.index()] + count {
+                        let plain = batch * stage.len() as u64 + u64::from(group.0);
+                        let dealt = resizes.deal(Step(nth + 1), group, batch);
+                        prop_assert!(seen.insert(dealt.map_or(plain, |it| it.position)));
+                    }
+                    batches[group.index()] += count;
+                }
+                if let Some(next) = stages.get(nth as usize + 1) {
+                    let sizes = (stage.len() as u32, next.len() as u32);
+                    resizes.push(Step(nth + 1), sizes, batches.clone());
+                }
+            }
+            prop_assert!((0..300).all(|position| seen.contains(&position)));
+        }
+    }
+}

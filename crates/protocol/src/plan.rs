@@ -1,0 +1,175 @@
+//! An operator's changes to a run that is under way: rewinds, resizes and new settings.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Rank, Step};
+
+/// A change that an operator asks for. Asking twice has the same effect as asking once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlanChange {
+    /// Keep the checkpoint of this step until it is unpinned.
+    Pin(Step),
+    /// Let retention remove the checkpoint of this step again.
+    Unpin(Step),
+    /// Go on from the state of a checkpoint, with the batches that no step has used yet.
+    Rewind {
+        /// The checkpoint's step.
+        to: Step,
+        /// How many rewinds the operator knows of. It tells a repeated request from a new one.
+        earlier_rewinds: usize,
+    },
+    /// Train with this many groups, from the next commit on.
+    Resize(u32),
+    /// Let the hosts that start next bring other [`Settings`]. The run must have stopped.
+    NewSettings,
+}
+
+/// A change that has taken effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanEvent {
+    /// The first step that the change applies to.
+    pub step: Step,
+    /// What changed.
+    pub kind: PlanEventKind,
+}
+
+/// What a [`PlanEvent`] changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PlanEventKind {
+    /// The step trained nothing. Its state is that of the checkpoint of this earlier step.
+    RewoundTo(Step),
+    /// The run has this many groups.
+    ResizedTo(u32),
+    /// The run's `min_groups` changed from the first number to the second.
+    MinGroups(u32, u32),
+    /// The script's settings have this version. Those that the run began with are version 0.
+    SettingsVersion(usize),
+}
+
+impl fmt::Display for PlanEvent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let step = self.step;
+        match self.kind {
+            PlanEventKind::RewoundTo(to) => {
+                write!(f, "step {step} rewinds to the state of step {to}")
+            }
+            PlanEventKind::ResizedTo(groups) => write!(f, "from step {step} on, groups = {groups}"),
+            PlanEventKind::MinGroups(_, min) => {
+                write!(f, "from step {step} on, min_groups = {min}")
+            }
+            PlanEventKind::SettingsVersion(_) => {
+                write!(f, "from step {step} on, the script has new settings")
+            }
+        }
+    }
+}
+
+/// A step that trains nothing, and whose state is that of an earlier step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewind {
+    /// The step number that the rewind used up.
+    pub step: Step,
+    /// The step whose state it has.
+    pub to: Step,
+}
+
+/// A run's rewinds, oldest first.
+///
+/// A step is *abandoned* if the run's latest state does not descend from it. A rewind to an
+/// abandoned checkpoint makes that checkpoint's steps count again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewinds(pub Vec<Rewind>);
+
+impl Rewinds {
+    /// The rewinds that the state after `step` descends from, newest first.
+    fn before(&self, mut step: Step) -> impl Iterator<Item = Rewind> {
+        self.0.iter().rev().copied().filter(move |rewind| {
+            let is_ancestor = rewind.step <= step;
+            if is_ancestor {
+                step = rewind.to;
+            }
+            is_ancestor
+        })
+    }
+
+    /// The rewinds that the run's latest state descends from, newest first.
+    fn in_force(&self) -> impl Iterator<Item = Rewind> {
+        self.before(Step(u64::MAX))
+    }
+
+    /// Whether the run's latest state does not descend from this step.
+    pub fn is_abandoned(&self, step: Step) -> bool {
+        self.in_force().any(|rewind| rewind.to < step && step < rewind.step)
+    }
+
+    /// The step that a replay goes on from once it has the state after `step`. It is `step` itself,
+    /// unless the steps that follow it are abandoned.
+    pub fn resumes_at(&self, step: Step) -> Step {
+        match self.in_force().find(|rewind| rewind.to == step) {
+            Some(rewind) => self.resumes_at(rewind.step),
+            None => step,
+        }
+    }
+
+    /// How many of the step numbers up to `step` have left no update in its state.
+    pub fn unused_steps(&self, step: Step) -> u64 {
+        self.before(step).map(|rewind| rewind.step.0 - rewind.to.0).sum()
+    }
+}
+
+/// What a training script may change when a run resumes, as one rank sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Named values, such as the learning rate. Only the trainer knows what they mean.
+    pub values: Vec<(String, String)>,
+    /// The source of data, if what is left of it cannot be dealt to another number of groups.
+    pub fixed_data_source: Option<String>,
+}
+
+/// The settings that apply to the steps after `after`, until the next version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsVersion {
+    /// The last step that was committed before this version.
+    pub after: Step,
+    /// Each distinct set of settings, with the ranks that have it.
+    pub by_rank: Vec<(Vec<Rank>, Settings)>,
+}
+
+impl SettingsVersion {
+    /// The settings of a rank, once one of its hosts has reported them.
+    pub fn of(&self, rank: Rank) -> Option<&Settings> {
+        self.by_rank.iter().find(|(ranks, _)| ranks.contains(&rank)).map(|(_, settings)| settings)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rewinds(pairs: &[(u64, u64)]) -> Rewinds {
+        Rewinds(pairs.iter().map(|&(step, to)| Rewind { step: Step(step), to: Step(to) }).collect())
+    }
+
+    fn kept(rewinds: &Rewinds, last: u64) -> Vec<u64> {
+        (1..=last).filter(|&step| !rewinds.is_abandoned(Step(step))).collect()
+    }
+
+    #[test]
+    fn a_rewind_abandons_the_steps_since_its_checkpoint() {
+        let rewinds = rewinds(&[(5, 2), (8, 5)]);
+        assert_eq!(kept(&rewinds, 9), [1, 2, 5, 8, 9]);
+        assert_eq!([1, 2, 5].map(|step| rewinds.resumes_at(Step(step)).0), [1, 8, 8]);
+        assert_eq!([2, 6, 9].map(|step| step - rewinds.unused_steps(Step(step))), [2, 3, 3]);
+    }
+
+    #[test]
+    fn a_rewind_to_an_abandoned_step_undoes_the_rewind_before() {
+        let rewinds = rewinds(&[(5, 2), (8, 4)]);
+        assert_eq!(kept(&rewinds, 9), [1, 2, 3, 4, 8, 9]);
+        assert_eq!([2, 4].map(|step| rewinds.resumes_at(Step(step)).0), [2, 8]);
+        assert_eq!(rewinds.unused_steps(Step(9)), 4);
+    }
+}

@@ -1,0 +1,58 @@
+"""The script's settings, which can change when a run resumes.
+
+The log has every version of them. The state records the version that it follows, and takes on the
+next one at the first update that it applies to. So a replay across a change repeats that change.
+"""
+
+import json
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+Facts = list[tuple[str, str]]
+
+_INITIAL = "the initial values of the state"
+
+
+@dataclass(frozen=True)
+class Settings:
+    #: Counts the changes since the run began.
+    version: int
+    #: Each setting as text, by the name that a refusal uses.
+    named: dict[str, str]
+    #: The values that the script gave the hyperparameters, the schedulers and the rest of `state`.
+    initial: dict[str, Any]
+
+    @property
+    def clip_norm(self) -> float | None:
+        text = self.named.get("clip_norm", "None")
+        return None if text == "None" else float(text)
+
+    def encode(self) -> Facts:
+        return [*self.named.items(), (_INITIAL, json.dumps(self.initial))]
+
+    @classmethod
+    def decode(cls, version: int, values: Sequence[tuple[str, str]]) -> "Settings":
+        named = dict(values)
+        return cls(version, named, json.loads(named.pop(_INITIAL, "{}")))
+
+
+class SettingsHistory:
+    """The versions that the log has, and after them this script's own."""
+
+    def __init__(self, own: Settings, earlier: Sequence[tuple[int, Facts]] = ()) -> None:
+        self._last_steps = [last_step for last_step, _ in earlier]
+        versions = [*(values for _, values in earlier), own.encode()]
+        self.versions = [Settings.decode(*each) for each in enumerate(versions)]
+
+    def of_step(self, log_step: int) -> Settings:
+        return self.versions[sum(last_step < log_step for last_step in self._last_steps)]
+
+
+def rescale_learning_rates(
+    groups: Sequence[dict[str, Any]], before: Sequence[Mapping[str, Any]]
+) -> None:
+    """Keeps each rate at the same fraction of its `initial_lr`, which a scheduler has set."""
+    for group, old in zip(groups, before, strict=True):
+        if old.get("initial_lr") and "initial_lr" in group:
+            group["lr"] = old["lr"] * (group["initial_lr"] / old["initial_lr"])
