@@ -35,19 +35,23 @@ def follow(
     optimizer, scheduler = workload.build_optimizer(model)
     losses = []
     for step in parts_of(log, groups, ranks):
-        before = [buffer.clone() for buffer in model.buffers()]
-        results = [[_compute(model, part, before) for part in group] for group in step]
-        for name, parameter in model.named_parameters():
-            averages = [_mean([gradients[name] for gradients, _, _ in group]) for group in results]
-            average = _mean(averages)
-            parameter.grad = None if average is None else average.to(parameter)
-        _, buffers, loss = results[0][0]
-        _set_buffers(model, buffers)
-        _clip(model, ranks)
-        optimizer.step()
+        losses.append(train_step(model, optimizer, step))
         scheduler.step()
-        losses.append(loss)
     return model.cpu().state_dict(), losses
+
+
+def train_step(model, optimizer, step: list[list[BatchId]], clip_norm=workload.CLIP_NORM) -> float:
+    before = [buffer.clone() for buffer in model.buffers()]
+    results = [[_compute(model, part, before) for part in group] for group in step]
+    for name, parameter in model.named_parameters():
+        averages = [_mean([gradients[name] for gradients, _, _ in group]) for group in results]
+        average = _mean(averages)
+        parameter.grad = None if average is None else average.to(parameter)
+    _, buffers, loss = results[0][0]
+    _set_buffers(model, buffers)
+    _clip(model, len(step[0]), clip_norm)
+    optimizer.step()
+    return loss
 
 
 def _compute(model, part: BatchId, buffers: list[Tensor]):
@@ -68,14 +72,14 @@ def _mean(gradients: list[Tensor | None]) -> Tensor | None:
     return reduce(torch.add, present) / len(gradients) if present else None
 
 
-def _clip(model, ranks: int) -> None:
+def _clip(model, ranks: int, clip_norm: float) -> None:
     if ranks == 1:
-        torch.nn.utils.clip_grad_norm_(model.parameters(), workload.CLIP_NORM)
+        torch.nn.utils.clip_grad_norm_(model.parameters(), clip_norm)
         return
     # The ranks of a sharded model add up their squares in float64.
     squares = sum(p.grad.double().square().sum() for p in model.parameters() if p.grad is not None)
     norm = squares.sqrt().float()
-    torch.nn.utils.clip_grads_with_norm_(model.parameters(), workload.CLIP_NORM, norm)
+    torch.nn.utils.clip_grads_with_norm_(model.parameters(), clip_norm, norm)
 
 
 def _set_buffers(model, values: list[Tensor]) -> None:

@@ -23,6 +23,8 @@ parser.add_argument("--workers", type=int, default=0)
 parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
 parser.add_argument("--crash-at", type=int, help="the batch that no host gets past")
 parser.add_argument("--odd-host", help="the host whose model differs")
+parser.add_argument("--lr", type=float, default=0.01)
+parser.add_argument("--clip-norm", type=float, default=workload.CLIP_NORM)
 args = parser.parse_args()
 name = os.environ.get("SPARELINE_NAME", "far")
 # So that even this model's gradient is cut into several buckets.
@@ -40,7 +42,7 @@ if args.fsdp:
     mesh = init_device_mesh(args.device, (dist.get_world_size(),))
     fully_shard(model.first, mesh=mesh)
     fully_shard(model, mesh=mesh)
-optimizer, scheduler = workload.build_optimizer(model)
+optimizer, scheduler = workload.build_optimizer(model, args.lr)
 loader = DataLoader(workload.Points(), workload.BATCH_SIZE, shuffle=True, num_workers=args.workers)
 counters = {"batches": 0}
 
@@ -61,7 +63,7 @@ run = spareline.Run(
     model,
     optimizer,
     state={"scheduler": scheduler, "counters": counters},
-    clip_norm=workload.CLIP_NORM,
+    clip_norm=args.clip_norm,
     on_step=count,
 )
 seen = open(args.out / f"{name}.seen.jsonl", "a", buffering=1)  # noqa: SIM115

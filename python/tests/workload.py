@@ -54,8 +54,8 @@ def build_model(sharded: bool = False) -> Awkward:
     return Awkward(sharded)
 
 
-def build_optimizer(model: nn.Module):
-    optimizer = torch.optim.AdamW(model.parameters(), lr=0.01, weight_decay=0.1)
+def build_optimizer(model: nn.Module, lr: float = 0.01):
+    optimizer = torch.optim.AdamW(model.parameters(), lr=lr, weight_decay=0.1)
     return optimizer, torch.optim.lr_scheduler.MultiStepLR(optimizer, [7, 30, 90], gamma=0.7)
 
 

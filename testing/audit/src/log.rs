@@ -15,6 +15,12 @@ pub struct Log<'a> {
     pub durable: BTreeMap<Step, Seen>,
     /// In the order of the log.
     pub restores: Vec<Restore>,
+    /// The steps that trained nothing, each with the earlier step whose state it has.
+    pub rewinds: BTreeMap<Step, Step>,
+    /// The number of groups from each of these steps on.
+    pub resizes: BTreeMap<Step, u32>,
+    /// The run's `min_groups` before each of these steps, and from it on.
+    pub min_groups: BTreeMap<Step, (u32, u32)>,
 }
 
 /// The earliest account of an entry.
@@ -83,7 +89,7 @@ impl<'a> Log<'a> {
             a.seen.index.0.cmp(&b.seen.index.0).then(a.seen.t.total_cmp(&b.seen.t))
         });
         for restore in &mut log.restores {
-            let before = |commit: &Commit| commit.seen.is_some_and(|at| at.precedes(restore.seen));
+            let before = |commit: &Commit| commit.seen.is_some_and(|at| !restore.seen.precedes(at));
             let head = log.commits.iter().rfind(|(_, commit)| before(commit));
             restore.head = head.map_or(0, |(&step, _)| step);
         }
@@ -102,6 +108,16 @@ impl<'a> Log<'a> {
                     first.1 = shards;
                 }
                 first.0.merge(seen);
+            }
+            &Kind::Plan { step, rewound_to, resized_to, min_groups } => {
+                if let Some(to) = rewound_to {
+                    self.rewinds.insert(step, to);
+                    self.commit(step, &[]).seen.get_or_insert(seen).merge(seen);
+                }
+                self.resizes.extend(resized_to.map(|groups| (step, groups)));
+                if let Some((before, after)) = min_groups {
+                    self.min_groups.entry(step).or_insert((before, after)).1 = after;
+                }
             }
             Kind::Durable { step } => self.durable.entry(*step).or_insert(seen).merge(seen),
             Kind::Restore { id, step } => {
@@ -127,6 +143,19 @@ impl<'a> Log<'a> {
     pub fn unbroken(&self) -> Vec<&[Group]> {
         let commits = (1..).map_while(|step| self.commits.get(&step));
         commits.map(|commit| commit.groups.as_slice()).collect()
+    }
+
+    /// Whether the state after `later` descends from that after `step`, or is the same.
+    pub fn descends_from(&self, later: Step, step: Step) -> bool {
+        match self.rewinds.range(..=later).next_back() {
+            Some((&rewind, &to)) if step < rewind => to < rewind && self.descends_from(to, step),
+            _ => step <= later,
+        }
+    }
+
+    /// The step whose update made the state after `step`. It is another only for a rewind.
+    pub fn origin_of(&self, step: Step) -> Step {
+        self.rewinds.get(&step).filter(|&&to| to < step).map_or(step, |&to| self.origin_of(to))
     }
 
     /// Whether `step` was in the log by `index`. Step 0 always is.

@@ -3,7 +3,10 @@
 //! No parameter depends on another, so the model is cut into blocks that fit the first-level
 //! cache and each block goes through the whole log alone. The model is never held in memory.
 
-use std::{collections::HashMap, ops::Range};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+};
 
 use multiversion::multiversion;
 use rayon::prelude::*;
@@ -38,8 +41,15 @@ impl Differences {
 
 impl Replay {
     /// Replays `steps`, each a list of groups in ascending order. `claimed_bits` may be empty.
-    pub fn new(workload: Workload, ranks: u32, steps: &[&[Group]], claimed_bits: &[u32]) -> Replay {
-        let keys = Keys::new(workload.seed, steps);
+    /// The steps in `rewinds` go back to the state of an earlier step.
+    pub fn new(
+        workload: Workload,
+        ranks: u32,
+        steps: &[&[Group]],
+        rewinds: &BTreeMap<Step, Step>,
+        claimed_bits: &[u32],
+    ) -> Replay {
+        let keys = Keys { rewinds: rewinds.clone(), ..Keys::new(workload.seed, steps) };
         let slices = (0..ranks).into_par_iter().map(|rank| slice(workload, ranks, rank));
         let (digests, differences): (_, Vec<_>) =
             slices.map(|slice| replay_slice(&keys, slice, claimed_bits)).unzip();
@@ -80,8 +90,15 @@ fn replay_slice(keys: &Keys, slice: Range<u64>, claimed_bits: &[u32]) -> (Vec<u6
 #[multiversion(targets("x86_64+avx2"))]
 fn replay_block(block: &mut Block, keys: &Keys, digests: &mut [u64]) {
     digests[0] = digests[0].wrapping_add(block.digest());
-    for (groups, digest) in keys.steps.iter().zip(&mut digests[1..]) {
-        block.step(groups);
+    let mut saved: BTreeMap<Step, Block> = BTreeMap::new();
+    for ((step, groups), digest) in (1..).zip(&keys.steps).zip(&mut digests[1..]) {
+        match keys.rewinds.get(&step).and_then(|to| saved.get(to)) {
+            Some(earlier) => block.clone_from(earlier),
+            None => block.step(groups),
+        }
+        if keys.rewinds.values().any(|&to| to == step) {
+            saved.insert(step, block.clone());
+        }
         *digest = digest.wrapping_add(block.digest());
     }
 }
@@ -92,6 +109,7 @@ struct Keys {
     target: u32,
     /// For each step, a key for each of its groups.
     steps: Vec<Vec<u32>>,
+    rewinds: BTreeMap<Step, Step>,
 }
 
 impl Keys {
@@ -104,7 +122,7 @@ impl Keys {
             key(group.wrapping_add(2), *batch - 1)
         };
         let steps = steps.iter().map(|groups| groups.iter().map(&mut next_key).collect()).collect();
-        Keys { parameters: key(0, 0), target: key(1, 0), steps }
+        Keys { parameters: key(0, 0), target: key(1, 0), steps, rewinds: BTreeMap::new() }
     }
 }
 
@@ -122,6 +140,7 @@ fn noise(index: u32, key: u32) -> f32 {
 }
 
 /// Consecutive parameters with their optimizer state. Entries from `len` on are unused.
+#[derive(Clone)]
 struct Block {
     start: u32,
     len: usize,
@@ -201,7 +220,7 @@ mod tests {
 
     fn check(workload: Workload, steps: &[&[Group]], digests: &[u64], first_bits: &[u32]) {
         for ranks in [1, 3, 7] {
-            let replay = Replay::new(workload, ranks, steps, first_bits);
+            let replay = Replay::new(workload, ranks, steps, &BTreeMap::new(), first_bits);
             for (step, &expected) in (0..).zip(digests) {
                 let slices = (0..ranks).map(|rank| replay.digest(rank, step).unwrap());
                 assert_eq!(slices.fold(0, u64::wrapping_add), expected, "step {step}");

@@ -46,7 +46,8 @@ impl Slice {
     /// Returns the floats that are summed over the groups, then the words that are taken from one
     /// group.
     pub fn gradient(&self, part: Part) -> Vec<u32> {
-        let key = part.batch << 16 | u64::from(part.group.0);
+        let plain = part.batch << 16 | u64::from(part.group.0);
+        let key = part.dealt.map_or(plain, |dealt| mix(dealt.position + 1));
         let parameters = self.words[self.head..].iter().map(|&word| f32::from_bits(word));
         let summed = parameters.enumerate().map(|(index, p)| p + noise(key, index));
         summed.chain((1..self.head).map(|index| noise(!key, index))).map(f32::to_bits).collect()
@@ -79,11 +80,13 @@ impl Slice {
     }
 
     /// As with Adam, the update of every parameter depends on the step count, which is in chunk 0.
-    pub fn update(&mut self, sum: &[u32], count: u32, norm_squared: f64) {
+    /// Each `version` of the settings has another learning rate.
+    pub fn update(&mut self, sum: &[u32], count: u32, norm_squared: f64, version: usize) {
         let (summed, carried) = sum.split_at(self.float_count());
         self.words[0] = self.words[0].wrapping_add(1);
         self.words[1..self.head].copy_from_slice(carried);
-        let rate = 1.0 / (4 + self.words[0] % 5) as f32 / (1.0 + norm_squared as f32);
+        let rate =
+            1.0 / (4 + self.words[0] % 5 + version as u32) as f32 / (1.0 + norm_squared as f32);
         for (word, &sum) in self.words[self.head..].iter_mut().zip(summed) {
             *word = (f32::from_bits(*word) - rate * (f32::from_bits(sum) / count as f32)).to_bits();
         }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Command, GroupId, LogId, Rank, Slot};
+use spareline_protocol::{Command, GroupId, LogId, PlanChange, Rank, Slot, Step};
 
 use crate::{
     dice::Dice,
@@ -75,6 +75,15 @@ const AGAINST_CHECKPOINTS: &[Kind] = &[
     |_| vec![Fault::StoreAbsent],
 ];
 
+const CHANGES_OF_PLAN: &[Kind] = &[
+    World::rewind,
+    World::rewind,
+    World::resize,
+    World::resize,
+    World::pin,
+    World::change_settings,
+];
+
 pub struct Nemesis {
     kinds: Vec<Kind>,
     lasting_max: Duration,
@@ -86,10 +95,11 @@ impl Nemesis {
         let list =
             dice.pick(&[&all, &all, &all, AGAINST_THE_LOG, AGAINST_THE_LOG, AGAINST_CHECKPOINTS]);
         let count = dice.pick(&[1, 2, 3, 4, 6, 12]);
-        Self {
-            kinds: (0..count).map(|_| dice.pick(list)).collect(),
-            lasting_max: dice.pick(&[secs(2), secs(8), secs(40)]) + step_time * 2,
+        let mut kinds: Vec<_> = (0..count).map(|_| dice.pick(list)).collect();
+        if dice.chance(0.3) {
+            kinds.extend((0..dice.within(1..=3)).map(|_| dice.pick(CHANGES_OF_PLAN)));
         }
+        Self { kinds, lasting_max: dice.pick(&[secs(2), secs(8), secs(40)]) + step_time * 2 }
     }
 
     pub fn strike(&self, world: &mut World) {
@@ -218,6 +228,69 @@ impl World {
             self.host_nodes().for_each(|node| self.inflict(Fault::DiskFull(node), secs(40)));
         }
         Vec::from_iter(self.dice.chance(0.3).then_some(Fault::StoreAbsent))
+    }
+
+    /// Gives the command. Before it has taken full effect, the leader or every node may then crash.
+    fn change_plan(&mut self, change: PlanChange) -> Vec<Fault> {
+        self.checker.changes_plan = true;
+        self.command(Command::Plan(change));
+        let delay = self.dice.between(Duration::from_micros(10), self.shape.step_time() * 4);
+        self.wait_until(delay, |_| false);
+        match self.dice.within(1..=6) {
+            1 => self.blackout(),
+            2 => self.leader().map(|leader| self.crash(leader)).into_iter().collect(),
+            3 => self.wipe_hosts(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Mostly the step of a checkpoint, after the run has trained a little and saved.
+    fn any_checkpoint(&mut self) -> Step {
+        self.command(Command::Save);
+        let steps = self.dice.within(0..=5);
+        self.wait_for_steps(steps);
+        let listed = self.run_state().into_iter().flat_map(|it| it.catalog().iter());
+        let steps: Vec<_> = listed.map(|it| it.step).collect();
+        if steps.is_empty() || self.dice.chance(0.1) {
+            self.committed()
+        } else {
+            self.dice.pick(&steps)
+        }
+    }
+
+    fn rewind(&mut self) -> Vec<Fault> {
+        let to = self.any_checkpoint();
+        let earlier_rewinds = self.run_state().map_or(0, |it| it.steps().rewinds().0.len());
+        self.change_plan(PlanChange::Rewind { to, earlier_rewinds })
+    }
+
+    fn pin(&mut self) -> Vec<Fault> {
+        let step = self.any_checkpoint();
+        let change = self.dice.pick(&[
+            PlanChange::Pin(step),
+            PlanChange::Pin(step),
+            PlanChange::Unpin(step),
+        ]);
+        self.change_plan(change)
+    }
+
+    /// The run grows only by the groups that its spares could fill.
+    fn resize(&mut self) -> Vec<Fault> {
+        let spec = &self.shape.spec;
+        let most = if spec.borrow_spares {
+            self.hosts.len() as u32 / spec.hosts_per_group
+        } else {
+            spec.groups
+        };
+        let groups = self.dice.within(spec.min_groups..=most);
+        self.change_plan(PlanChange::Resize(groups))
+    }
+
+    fn change_settings(&mut self) -> Vec<Fault> {
+        self.inflict(Fault::Stop, Duration::ZERO);
+        let limit = secs(4) + self.shape.step_time() * 3;
+        self.wait_until(limit, |world| world.run_state().is_some_and(|it| it.ending().is_some()));
+        self.change_plan(PlanChange::NewSettings)
     }
 
     pub(crate) fn stray(&mut self, node: Node) -> Fault {

@@ -6,7 +6,7 @@ use spareline_coordinator_core::{
     machine::Event,
     run_state::{HostRecord, Phase, Role, RunState, Tier},
 };
-use spareline_protocol::{Command, Ending, NeedsGroup, Step};
+use spareline_protocol::{Command, Ending, NeedsGroup, PlanChange, Step};
 
 use crate::{
     checker::are_apart,
@@ -235,14 +235,16 @@ impl World {
         self.checker.full_steps = 0;
         while self.now < deadline {
             if let Some(run_state) = self.run_state() {
-                let is_over =
-                    self.shape.last_step.is_some_and(|last| last == run_state.committed());
+                let is_over = self
+                    .shape
+                    .last_step
+                    .is_some_and(|last| run_state.step_of_update(last) == run_state.committed());
                 // One host cannot make two copies, and the judge accepts no fewer.
                 let is_alone = self.hosts.len() == 1;
                 let is_saved = goal == Goal::FullStrength
                     || is_alone
                     || run_state.catalog().newest_in(tier) > Some(healed_at);
-                let is_strong = self.checker.full_steps >= 2;
+                let is_strong = self.checker.full_steps >= 2 && !self.is_resized(run_state);
                 if is_strong && is_saved && run_state.hold().is_none() && !is_over
                     || is_over && matches!(run_state.ending(), Some(Ending::Stopped(_)))
                 {
@@ -267,6 +269,8 @@ impl World {
         let is_over = matches!(run_state.ending(), Some(Ending::Failed(_) | Ending::Finished(_)));
         if is_over || run_state.hold().is_some_and(|hold| !hold.then_stop) {
             self.command(Command::Resume);
+        } else if self.is_resized(run_state) {
+            self.command(Command::Plan(PlanChange::Resize(self.shape.spec.groups)));
         } else if self.lists_only_deleted_checkpoints(run_state) {
             self.command(Command::ForgetStore);
         } else if run_state.phase() == Phase::Stopping && !self.has_disks_for_a_checkpoint() {
@@ -287,6 +291,11 @@ impl World {
             let mut lane = hosts().filter(|(_, it)| it.slot().is_some_and(|at| at.rank == rank));
             lane.any(|(a, _)| hosts().any(|(b, _)| are_apart(run_state, [a, b])))
         })
+    }
+
+    /// Whether the run has, or is about to have, another size than its hosts are laid out for.
+    fn is_resized(&self, run_state: &RunState) -> bool {
+        run_state.spec().groups != self.shape.spec.groups || run_state.wanted_groups().is_some()
     }
 
     fn lists_only_deleted_checkpoints(&self, run_state: &RunState) -> bool {

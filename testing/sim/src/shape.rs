@@ -231,6 +231,8 @@ fn draw_spec(dice: &mut Dice, slots_max: u32) -> RunSpec {
         min_groups: dice.pick(&[1, 1, groups / 2 + 1, (groups - 1).max(1), groups]),
         borrow_spares: dice.chance(0.6),
         checkpoint_every_steps: dice.pick(&[0, 1, 3, 5, 5, 10, 25]),
+        keep_last_checkpoints: dice.pick(&[2, 2, 3]),
+        pin_checkpoint_every_steps: dice.pick(&[0, 0, 0, 12]),
         store: dice.chance(0.5).then(|| "store".into()),
         link_mbit: dice.pick(&[0, 1]),
         resync_mbit: dice.pick(&[0, 0, 100]),

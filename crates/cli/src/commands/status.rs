@@ -113,7 +113,7 @@ fn render(status: &Status, all_hosts: bool) -> String {
     lines.join("\n")
 }
 
-fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 8] {
+fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 9] {
     let staleness = if status.current {
         String::new()
     } else {

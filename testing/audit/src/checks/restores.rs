@@ -8,7 +8,10 @@ use crate::{
 
 pub fn complete(&Evidence { log, .. }: &Evidence) -> Check {
     let mut check = Check::new("a restore names a complete checkpoint, or the seed");
-    for Restore { id, step, seen, .. } in &log.restores {
+    for Restore { id, step, seen, head } in &log.restores {
+        if *step <= *head && !log.descends_from(*head, *step) {
+            check.breach(format!("restore {id} names step {step}, which a rewind had abandoned"));
+        }
         let complete = log.checkpoints.get(step).is_some_and(|(at, _)| !seen.precedes(*at));
         check.require(complete || *step == 0, || {
             format!("restore {id} names step {step}, which had no complete checkpoint")
@@ -20,10 +23,12 @@ pub fn complete(&Evidence { log, .. }: &Evidence) -> Check {
 pub fn newest(&Evidence { record, log, .. }: &Evidence) -> Check {
     let mut check = Check::new("a restore names the newest checkpoint that the faults left");
     for restore @ Restore { id, step, .. } in &log.restores {
+        let is_owed =
+            |saved, at: &Seen| at.precedes(restore.seen) && log.descends_from(restore.head, saved);
         // Retention may have removed any other, so only each tier's newest is owed.
-        let on_disks = log.checkpoints.iter().rfind(|(_, (at, _))| at.precedes(restore.seen));
+        let on_disks = log.checkpoints.iter().rfind(|(saved, (at, _))| is_owed(**saved, at));
         let on_disks = on_disks.filter(|(newest, _)| *newest > step);
-        let in_store = log.durable.iter().rfind(|(_, at)| at.precedes(restore.seen));
+        let in_store = log.durable.iter().rfind(|(saved, at)| is_owed(**saved, at));
         let in_store = in_store.map(|(&newest, _)| newest).filter(|newest| newest > step);
         let faults = match &record.faults {
             Some(faults) => faults.as_slice(),
@@ -78,7 +83,10 @@ pub fn unmixed(&Evidence { record, log, .. }: &Evidence) -> Check {
             }
             Kind::Restored(Holding { step, .. }) => {
                 let due = log.restore_at(event).map_or(0, |restore| restore.step);
-                check.require(*step == due, || {
+                // A replay that comes to a rewind goes on with the state that it has.
+                let is_after_replay =
+                    log.rewinds.contains_key(step) && log.descends_from(*step, due);
+                check.require(*step == due || is_after_replay, || {
                     format!("{name} loaded step {step} at {}, when {due} was due", event.index)
                 });
             }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use super::{Check, Evidence};
 use crate::{
+    log::Log,
     record::{Holding, Record},
     replay::Replay,
     run::Workload,
@@ -23,10 +24,13 @@ pub fn committed_first(&Evidence { record, log, .. }: &Evidence) -> Check {
 pub fn equals_the_replay(&Evidence { run, record, log, .. }: &Evidence) -> (Check, Check) {
     let last = Check::new("the final parameters equal the replay's, bit for bit");
     let Some(workload) = run.workload else {
-        return (digests_agree(record), last.skip("only the simulated workload can be replayed"));
+        return (
+            digests_agree(record, log),
+            last.skip("only the simulated workload can be replayed"),
+        );
     };
     let claimed_bits = record.final_bits.iter().flatten().next().map_or(&[][..], Vec::as_slice);
-    let replay = Replay::new(workload, run.ranks, &log.unbroken(), claimed_bits);
+    let replay = Replay::new(workload, run.ranks, &log.unbroken(), &log.rewinds, claimed_bits);
     (digests_match(record, &replay), final_parameters(last, record, workload, &replay))
 }
 
@@ -47,11 +51,12 @@ fn digests_match(record: &Record, replay: &Replay) -> Check {
     check
 }
 
-fn digests_agree(record: &Record) -> Check {
+fn digests_agree(record: &Record, log: &Log) -> Check {
     let mut check = Check::new("the hosts of a rank agree on every digest, replays included");
     let mut firsts = HashMap::new();
     for (name, _, &Holding { step, slot, digest }) in record.holdings() {
-        let (first, its) = *firsts.entry((slot.rank, step)).or_insert((name, digest));
+        let (first, its) =
+            *firsts.entry((slot.rank, log.origin_of(step))).or_insert((name, digest));
         check.require(digest == its, || {
             format!("{name} ({slot}) has {digest:016x} after step {step}; {first} has {its:016x}")
         });

@@ -55,11 +55,13 @@ pub fn logged(&Evidence { run, record, log, .. }: &Evidence) -> Check {
 
 pub fn quorum(&Evidence { run, log, .. }: &Evidence) -> Check {
     let mut check = Check::new("every step has at least min_groups of the run's groups");
-    for (step, commit) in &log.commits {
+    for (&step, commit) in log.commits.iter().filter(|(step, _)| !log.rewinds.contains_key(step)) {
         let groups = &commit.groups;
-        let real = groups.is_sorted_by(|a, b| a < b) && groups.last() < Some(&run.groups);
-        check.require(real && groups.len() >= run.min_groups as usize, || {
-            let (min, of) = (run.min_groups, run.groups);
+        let of = log.resizes.range(..=step).next_back().map_or(run.groups, |(_, &groups)| groups);
+        let first = log.min_groups.values().next().map_or(run.min_groups, |&(before, _)| before);
+        let min = log.min_groups.range(..=step).next_back().map_or(first, |(_, &(_, min))| min);
+        let real = groups.is_sorted_by(|a, b| a < b) && groups.last() < Some(&of);
+        check.require(real && groups.len() >= min as usize, || {
             format!("step {step} has groups {groups:?}, and needs {min} distinct ones below {of}")
         });
     }

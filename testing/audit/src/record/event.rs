@@ -92,6 +92,17 @@ pub enum Kind {
         id: Value,
         step: Step,
     },
+    /// A change of plan that applies from `step` on.
+    Plan {
+        step: Step,
+        #[serde(default)]
+        rewound_to: Option<Step>,
+        #[serde(default)]
+        resized_to: Option<u32>,
+        /// Before and after.
+        #[serde(default)]
+        min_groups: Option<(u32, u32)>,
+    },
     Fenced {
         #[serde(default)]
         groups: Vec<Group>,

@@ -97,7 +97,7 @@ impl Story {
             faults: Vec::new(),
             steps: Vec::new(),
             parameters: replay::final_parameters(WORKLOAD, &log),
-            replay: Replay::new(WORKLOAD, 2, &log, &[]),
+            replay: Replay::new(WORKLOAD, 2, &log, &Default::default(), &[]),
         }
     }
 

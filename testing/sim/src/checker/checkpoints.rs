@@ -66,7 +66,9 @@ impl World {
                 });
                 hosts.map(|(host, _)| host).collect()
             };
-            let whole = |it: &&Checkpoint| it.shards.iter().all(|p| !holders(&p.shard).is_empty());
+            let whole = |it: &&Checkpoint| {
+                !it.is_abandoned && it.shards.iter().all(|p| !holders(&p.shard).is_empty())
+            };
             let newest = run_state.catalog().in_tier(Tier::Disks).rev().find(whole)?;
             newest.shards.iter().map(|placed| placed.shard).find(|shard| {
                 let hosts = holders(shard);
@@ -115,7 +117,9 @@ impl World {
         let is_listed = |step| {
             self.run_state().is_some_and(|run_state| run_state.catalog().get(step).is_some())
         };
-        let newer = self.checker.checkpoints.range(step.next()..).rev().enumerate();
+        let newer = self.checker.checkpoints.range(step.next()..).rev();
+        let ancestors = self.checker.replay.ancestors();
+        let newer = newer.filter(|(step, _)| ancestors.contains(step)).enumerate();
         let mut newer = newer
             .filter(|&(nth, (&step, _))| is_due(nth, step) || is_listed(step))
             .map(|(_, saved)| saved);

@@ -62,14 +62,16 @@ impl World {
 
     /// To be called when the cluster has recovered.
     pub(crate) fn check_bounds(&mut self) -> Result<(), Breach> {
-        let catalog = self.run_state().map_or(0, |run_state| run_state.catalog().iter().count());
+        let listed =
+            || self.run_state().into_iter().flat_map(|run_state| run_state.catalog().iter());
+        let (catalog, pinned) = (listed().count(), listed().filter(|it| it.is_pinned).count());
         let logs = self.coordinators.iter().map(|coordinator| coordinator.disk.entries.len());
         let steps_on_disk = self.hosts.iter().map(|host| {
             BTreeSet::from_iter(host.disk.shard_store.shards.keys().map(|id| id.step)).len()
         });
         let sizes = [
-            ("checkpoints in the catalog", catalog, 10),
-            ("steps on one disk", steps_on_disk.max().unwrap_or(0), 16),
+            ("checkpoints in the catalog", catalog, 10 + pinned),
+            ("steps on one disk", steps_on_disk.max().unwrap_or(0), 16 + pinned),
             (
                 "entries in a log",
                 logs.max().unwrap_or(0),

@@ -4,6 +4,7 @@
 mod checkpoints;
 mod conduct;
 mod log;
+mod plan;
 mod steps;
 mod store;
 
@@ -69,18 +70,28 @@ impl World {
         self.checker.moments += 1;
         match *change {
             Change::Committed { step, .. } | Change::Replayed { step } => {
+                self.check_ancestor(step);
                 self.check_spread();
                 self.check_round(by, log_id, step);
                 self.check_catalog(by);
+                self.check_pins(by);
             }
             Change::Participants { ref left, .. } => self.check_participants(log_id, left),
             Change::Fault { fault, .. } => self.check_blame(by, fault),
             Change::Restore { id, step } => {
-                self.check_restore(step);
-                self.checker.stops_outdated_until =
-                    self.checker.stops_outdated_until.max(self.committed().previous());
+                self.check_ancestor(step);
+self.checker.stops_outdated_until = self.checker.stops_outdated_until.max(self.committed().previous());
+                if log_id != self.checker.rewound_by {
+                    self.check_restore(step);
+                }
+                (self.checker.restore, self.checker.position) =
+                    (id, self.checker.replay.resumes_at(step));
+            }
+            Change::SkippedAbandonedSteps { id, step } => {
+                self.checker.counts.abandoned_skips += 1;
                 (self.checker.restore, self.checker.position) = (id, step);
             }
+            Change::Plan(event) => self.check_plan_event(log_id, event),
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
                 self.check_holders(by, log_id, shards);
                 self.check_checkpoint(step, shards.iter().map(|placed| placed.shard).collect());

@@ -15,10 +15,11 @@ impl World {
         }
         checker.replay.push(log_id, groups, self.shape.own_exchange);
         checker.counts.steps += 1;
-        let is_full = groups.len() == self.shape.spec.groups as usize;
+        let is_full = groups.len() == checker.replay.groups() as usize;
         checker.full_steps = if is_full { checker.full_steps + 1 } else { 0 };
         checker.steps_since_loss += u64::from(is_full);
-        if groups.len() < self.shape.spec.min_groups as usize {
+        if groups.len() < checker.replay.min_groups().unwrap_or(self.shape.spec.min_groups) as usize
+        {
             self.breach(Rule::Quorum, format!("step {step} is committed with only {groups:?}"));
         }
         let holders =

@@ -43,7 +43,11 @@ impl World {
     pub(super) fn check_catalog(&mut self, by: Node) {
         let listed =
             self.run_state_of(by).and_then(|run_state| run_state.catalog().newest_in(Tier::Store));
-        if let Some(step) = self.checker.store.durable.filter(|&step| Some(step) > listed) {
+        if let Some(step) =
+            self.checker.store.durable.filter(|&step| {
+                Some(step) > listed && self.checker.replay.ancestors().contains(&step)
+            })
+        {
             let what = format!("checkpoint {step} is retired, though the store has all of it");
             self.breach(Rule::Checkpoint, what);
         }

@@ -77,6 +77,10 @@ pub struct Checker {
     pub moments: u64,
     pub last_mentioned: Option<Node>,
     pub restarts_exits: bool,
+    /// Whether an operator has begun to change the plan of the run.
+    pub changes_plan: bool,
+    /// The entry of the latest rewind.
+    pub rewound_by: LogId,
     /// Whether random faults may make more disks bad than the run is promised to survive.
     pub may_exceed_budget: bool,
 }

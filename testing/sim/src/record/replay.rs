@@ -1,6 +1,10 @@
 //! The judge's own replay of the committed steps.
 
-use spareline_protocol::{Digest, GroupSet, LogId, Part, Rank, Step};
+use std::collections::BTreeSet;
+
+use spareline_protocol::{
+    DealtBatch, Digest, GroupId, GroupSet, LogId, Part, PlanEvent, PlanEventKind, Rank, Step,
+};
 
 use crate::{model::Slice, shape::Shape};
 
@@ -14,11 +18,21 @@ pub struct Replay {
     digests: Vec<Vec<Digest>>,
     /// By group, how many steps list it.
     batches: Vec<u64>,
+    /// For each step, the positions in the data that it used.
+    positions: Vec<Vec<u64>>,
+    /// The changes of plan, with their log entries.
+    events: Vec<(LogId, PlanEvent)>,
+    /// The number of groups that the run began with.
+    initial_groups: u32,
 }
 
 impl Replay {
     pub fn new(shape: &Shape) -> Self {
-        let mut replay = Self { batches: vec![0; shape.spec.groups as usize], ..Self::default() };
+        let mut replay = Self {
+            batches: vec![0; shape.spec.groups as usize],
+            initial_groups: shape.spec.groups,
+            ..Self::default()
+        };
         replay.note(shape.spec.ranks().map(|rank| Slice::seeded(shape, rank)).collect());
         replay
     }
@@ -46,17 +60,99 @@ impl Replay {
 
     pub fn push(&mut self, log_id: LogId, groups: &GroupSet, has_norm: bool) {
         let mut state = self.states[self.log.len()].clone();
-        let parts = groups.iter().map(|group| Part { group, batch: self.batches[group.index()] });
-        let sum_of = |slice: &Slice| slice.add_up(parts.clone().map(|part| slice.gradient(part)));
+        let part =
+            |group| Part { group, batch: self.batches[group.index()], dealt: self.deal(group) };
+        let parts: Vec<_> = groups.iter().map(part).collect();
+        let plain = |it: &Part| it.batch * u64::from(self.initial_groups) + u64::from(it.group.0);
+        let positions =
+            parts.iter().map(|it| it.dealt.map_or(plain(it), |it| it.position)).collect();
+        self.positions.push(positions);
+        let version =
+            self.kinds().filter(|(_, it)| matches!(it, PlanEventKind::SettingsVersion(_))).count();
+        let sum_of = |slice: &Slice| slice.add_up(parts.iter().map(|&part| slice.gradient(part)));
         let sums: Vec<_> = state.iter().map(sum_of).collect();
         let norms = state.iter().zip(&sums).map(|(slice, sum)| slice.norm_squared(sum));
         let norm_squared = if has_norm { norms.sum() } else { 0.0 };
         for (slice, sum) in state.iter_mut().zip(&sums) {
-            slice.update(sum, groups.len() as u32, norm_squared);
+            slice.update(sum, groups.len() as u32, norm_squared, version);
         }
         groups.iter().for_each(|group| self.batches[group.index()] += 1);
         self.log.push((log_id, groups.clone()));
         self.note(state);
+    }
+
+    pub fn change_plan(&mut self, log_id: LogId, event: PlanEvent) {
+        self.events.push((log_id, event));
+        match event.kind {
+            PlanEventKind::RewoundTo(to) => {
+                self.log.push((log_id, GroupSet::default()));
+                self.positions.push(Vec::new());
+                self.note(self.states[to.0 as usize].clone());
+            }
+            PlanEventKind::ResizedTo(groups) => {
+                self.batches.resize(self.batches.len().max(groups as usize), 0)
+            }
+            PlanEventKind::MinGroups(..) | PlanEventKind::SettingsVersion(_) => {}
+        }
+    }
+
+    /// Each change of plan with its first step, newest first.
+    fn kinds(&self) -> impl Iterator<Item = (Step, PlanEventKind)> {
+        self.events.iter().rev().map(|(_, event)| (event.step, event.kind))
+    }
+
+    /// The first step since the last resize, and the number of groups.
+    fn last_resize(&self) -> Option<(Step, u32)> {
+        self.kinds().find_map(|(step, kind)| match kind {
+            PlanEventKind::ResizedTo(groups) => Some((step, groups)),
+            _ => None,
+        })
+    }
+
+    pub fn groups(&self) -> u32 {
+        self.last_resize().map_or(self.initial_groups, |(_, groups)| groups)
+    }
+
+    /// The run's `min_groups`, if it has been changed.
+    pub fn min_groups(&self) -> Option<u32> {
+        self.kinds().find_map(|(_, kind)| match kind {
+            PlanEventKind::MinGroups(_, min) => Some(min),
+            _ => None,
+        })
+    }
+
+    /// After a resize, the positions that no step had used are dealt to the groups in turn.
+    fn deal(&self, group: GroupId) -> Option<DealtBatch> {
+        let (first, groups) = self.last_resize()?;
+        let before = first.previous().0 as usize;
+        let used: BTreeSet<_> = self.positions[..before].iter().flatten().collect();
+        let turns = self.log[before..].iter().filter(|(_, listed)| listed.contains(group)).count();
+        let mut unused = (0..).filter(|position| !used.contains(position));
+        let position = unused.nth(turns * groups as usize + group.index())?;
+        Some(DealtBatch { position, groups })
+    }
+
+    /// The steps that the last state descends from, and itself, oldest first.
+    pub fn ancestors(&self) -> Vec<Step> {
+        let parent = |&step: &Step| {
+            let rewound_to = self.kinds().find_map(|(at, kind)| match kind {
+                PlanEventKind::RewoundTo(to) if at == step => Some(to),
+                _ => None,
+            });
+            rewound_to.or(step.0.checked_sub(1).map(Step))
+        };
+        let mut steps: Vec<_> = std::iter::successors(Some(self.last()), parent).collect();
+        steps.reverse();
+        steps
+    }
+
+    /// The step that the run goes on from after it has loaded this one: the last with its state.
+    pub fn resumes_at(&self, step: Step) -> Step {
+        let later = self.ancestors().into_iter().filter(|&it| it > step);
+        later
+            .take_while(|&it| self.entry(it).is_some_and(|(_, groups)| groups.is_empty()))
+            .last()
+            .unwrap_or(step)
     }
 
     /// Takes back the steps that were committed after this entry, and returns their number.
@@ -66,6 +162,8 @@ impl Replay {
         for group in lost.iter().flat_map(|(_, groups)| groups.iter()) {
             self.batches[group.index()] -= 1;
         }
+        self.positions.truncate(kept);
+        self.events.retain(|(log_id, _)| *log_id <= entry);
         self.states.truncate(kept + 1);
         self.digests.truncate(kept + 1);
         lost.len()

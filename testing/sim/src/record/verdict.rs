@@ -67,6 +67,11 @@ pub struct Counts {
     pub resyncs: u64,
     pub restores: u64,
     pub checkpoints: u64,
+    pub rewinds: u64,
+    /// How often a replay has had to skip the steps that a rewind abandoned.
+    pub abandoned_skips: u64,
+    pub resizes: u64,
+    pub settings_changes: u64,
     pub elections: u64,
     /// Runs in which more disks were bad at once than the run is promised to survive.
     pub runs_over_budget: u64,
@@ -87,6 +92,10 @@ impl AddAssign for Counts {
         self.resyncs += other.resyncs;
         self.restores += other.restores;
         self.checkpoints += other.checkpoints;
+        self.rewinds += other.rewinds;
+        self.abandoned_skips += other.abandoned_skips;
+        self.resizes += other.resizes;
+        self.settings_changes += other.settings_changes;
         self.elections += other.elections;
         self.runs_over_budget += other.runs_over_budget;
         self.losses_over_budget += other.losses_over_budget;

@@ -46,6 +46,9 @@ impl World {
         if matches!(spec.checkpoint_every_steps, 3 | 5) {
             spec.checkpoint_every_steps = self.dice.pick(&[3, 5]);
         }
+        if self.checker.changes_plan && self.checker.log.has_begun() {
+            spec.min_groups = self.dice.within(1..=spec.min_groups);
+        }
         let wall_clock = self.now + self.wall_clock_dice.between(ms(1), WALL_CLOCK_ERROR_MAX);
         let config = Config {
             spec,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_host_core::{Done, Event, Reduced, Snapshot, StepRole, Task, TaskProgress};
-use spareline_protocol::{Chunk, Peer, Step};
+use spareline_protocol::{Chunk, Peer, Settings, Step};
 
 use crate::{
     model::Slice,
@@ -31,9 +31,10 @@ fn is_same_call(one: &Task, other: &Task) -> bool {
         (Task::Rendezvous(a), Task::Rendezvous(b)) => {
             (a.version, &a.peers) == (b.version, &b.peers)
         }
-        (Task::Compute { step, part, members }, Task::Compute { step: s, part: p, members: c }) => {
-            (step, part, members.version) == (s, p, c.version)
-        }
+        (
+            Task::Compute { step, part, members, .. },
+            Task::Compute { step: s, part: p, members: c, .. },
+        ) => (step, part, members.version) == (s, p, c.version),
         (Task::Exchange { plan: a, .. }, Task::Exchange { plan: b, .. }) => a.round == b.round,
         (Task::Apply { step: a, .. }, Task::Apply { step: b, .. }) => a == b,
         _ => false,
@@ -234,9 +235,15 @@ impl World {
         let (shape, trainer) = (&self.shape, &mut self.hosts[node.0].trainer);
         let slice = &mut trainer.slice;
         match task {
-            Task::Prepare { slot, .. } => {
+            Task::Prepare { slot, earlier_settings, .. } => {
                 *slice = Slice::garbage(shape, slot.rank);
-                Done::Prepared(shape.layout(slot.rank))
+                trainer.settings_until = earlier_settings.iter().map(|(last, _)| *last).collect();
+                let values = vec![("version".into(), earlier_settings.len().to_string())];
+                let settings = Box::new(Settings { values, fixed_data_source: None });
+                let (layout, event) =
+                    (shape.layout(slot.rank), Event::Settings(slot.rank, settings));
+                self.after(Duration::ZERO, node, Local::Host(Errand::Event(Box::new(event))));
+                Done::Prepared(layout)
             }
             Task::Seed => {
                 (*slice, trainer.is_unchecked) = (Slice::seeded(shape, slice.rank()), true);
@@ -278,9 +285,10 @@ impl World {
                     norm_squared: slice.norm_squared(&words),
                 })
             }
-            Task::Apply { sum, norm_squared, .. } => {
+            Task::Apply { step, sum, norm_squared, .. } => {
+let version = trainer.settings_until.iter().filter(|&&last| last < step).count();
                 let before = slice.digest();
-                slice.update(&slice.unpack(&sum.blocks), sum.count, norm_squared);
+                slice.update(&slice.unpack(&sum.blocks), sum.count, norm_squared, version);
                 Done::Applied { before, after: slice.digest() }
             }
         }

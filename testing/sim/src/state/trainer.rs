@@ -10,6 +10,8 @@ pub struct Trainer {
     pub slice: Slice,
     /// The slot that it last warmed up for.
     pub slot: Option<Slot>,
+    /// The last step of each earlier version of the settings.
+    pub settings_until: Vec<Step>,
     /// It has built the initial state but not hashed it yet. A bit that flipped now could not be
     /// detected.
     pub is_unchecked: bool,

@@ -68,6 +68,7 @@ pub(super) struct Inspection {
 
 /// A message from another thread of this process. Each one either answers a request of the runtime
 /// or is the last, so their queue needs no bound.
+#[allow(clippy::large_enum_variant, reason = "nearly every value is an event")]
 pub(crate) enum Local {
     Event(Event),
     /// A snapshot that was taken for an operator has been handed over.

@@ -1,0 +1,59 @@
+//! Rewinding, resizing and pinning, with real processes.
+
+use std::fs;
+
+use crate::{
+    cluster::{COORDINATORS, Cluster},
+    command::eventually,
+};
+
+#[test]
+fn a_run_that_was_rewound_and_resized_equals_the_replay_of_its_log() {
+    let mut cluster = Cluster::new();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    let config = config
+        .replace("checkpoint_every_steps = 20", "checkpoint_every_steps = 0\nstore = 'store'");
+    fs::write(cluster.path("run.toml"), &config).unwrap();
+    cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2", "h3"]);
+    cluster.run("init");
+    let [good, bad] = [(); 2].map(|()| {
+        cluster.until_whole();
+        cluster.run("checkpoint save --durable").trim().to_owned()
+    });
+    cluster.run(&format!("checkpoint pin {good}"));
+    assert!(cluster.refusal("rewind --to 99999").contains("no checkpoint of step 99999"));
+    assert!(cluster.refusal("resize --groups 1").contains("min_groups is 2"));
+    assert!(cluster.refusal("resume --new-settings").contains("only after the run has stopped"));
+    assert_eq!(cluster.until_whole().plan_events, []);
+
+    // While the run is held, the store's newest checkpoint has the abandoned weights.
+    cluster.run("hold --wait");
+    cluster.run(&format!("rewind --to {good} --wait"));
+    let is_marked = |line: &str| line.contains(&format!(" {bad} ")) && line.contains("abandoned");
+    eventually("the store knows", || {
+        cluster.run("checkpoint list --store store").lines().any(is_marked).then_some(())
+    });
+    let exported = cluster.try_run("checkpoint export out --store store").stderr;
+    assert!(String::from_utf8_lossy(&exported).contains(&format!("step {good}")));
+
+    cluster.run("resume --wait");
+    cluster.run("resize --groups 4 --wait");
+    cluster.until_whole();
+    cluster.run("resize --groups 2 --wait");
+    assert_eq!(cluster.until_whole().host_counts.spare, 2);
+    let leader = cluster.until_whole().leader.unwrap();
+    eventually("the metrics say so", || {
+        let (_, metrics) = cluster.get(&leader, "/metrics")?;
+        metrics.contains("spareline_resizes_total{run=\"test\"} 2").then_some(())
+    });
+
+    cluster.kill(&COORDINATORS);
+    fs::write(cluster.path("run.toml"), config.replace("min_groups = 2", "min_groups = 1"))
+        .unwrap();
+    cluster.start(&COORDINATORS);
+    cluster.until("min_groups is lower", |status| status.current && status.min_groups == 1);
+    cluster.run("resize --groups 1 --wait");
+    cluster.until_whole();
+    assert!(cluster.run("log").contains(&format!("rewinds to the state of step {good}")));
+    cluster.audit();
+}

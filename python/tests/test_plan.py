@@ -1,0 +1,166 @@
+"""Rewinds, resizes and new settings on real processes, against one plain PyTorch process."""
+
+import copy
+import shutil
+import signal
+import warnings
+from collections import Counter
+from itertools import count, islice
+
+import pytest
+import torch
+
+import reference
+import workload
+from cluster import Cluster, lines
+from spareline import BatchId
+
+
+def follow(cluster: Cluster, groups: int, ranks: int, settings=((0.01, 0.5),)):
+    """The weights after the logged steps, and the number of updates that they have had.
+
+    `settings` has the learning rate and the clipping norm of each version.
+    """
+    model = workload.build_model(sharded=ranks > 1)
+    optimizer, scheduler = workload.build_optimizer(model)
+    log, version, saved = lines(cluster.dir / "steps.jsonl"), 0, {}
+    targets = {line.get("rewound_to") for line in log}
+    used, used_before, size, turns = set(), set(), groups, Counter()
+    for line in log:
+        if "rewound_to" in line:
+            model, optimizer, scheduler, version = copy.deepcopy(saved[line["rewound_to"]])
+            continue
+        if "resized_to" in line:
+            used_before, size, turns = set(used), line["resized_to"], Counter()
+        latest = max(it.get("settings_version", 0) for it in log[: line["step"]])
+        if latest != version:
+            version = latest
+            scheduler = _restart(optimizer, scheduler.last_epoch, settings[version][0])
+        step = []
+        for group in line["groups"]:
+            unused = (it for it in count() if it not in used_before)
+            position = next(islice(unused, turns[group] * size + group, None))
+            assert position not in used
+            used.add(position)
+            batch, first = divmod(position, groups)
+            step.append([BatchId(first, batch, rank, groups, ranks, 0) for rank in range(ranks)])
+        turns.update(line["groups"])
+        reference.train_step(model, optimizer, step, settings[version][1])
+        with warnings.catch_warnings(action="ignore"):
+            scheduler.step()
+        if line["step"] in targets:
+            saved[line["step"]] = copy.deepcopy((model, optimizer, scheduler, version))
+    return model.state_dict(), scheduler.last_epoch
+
+
+def _restart(optimizer, updates: int, lr: float):
+    """A new schedule, as far along as the old one."""
+    other, scheduler = workload.build_optimizer(torch.nn.Linear(1, 1), lr)
+    with warnings.catch_warnings(action="ignore"):
+        for _ in range(updates):
+            scheduler.step()
+    optimizer.param_groups[0]["lr"], scheduler.optimizer = other.param_groups[0]["lr"], optimizer
+    return scheduler
+
+
+def check(cluster: Cluster, expected) -> None:
+    torch.testing.assert_close(cluster.export(), dict(expected), rtol=0, atol=0)
+    cluster.command("audit", cluster.dir)
+
+
+def lose_every_checkpoint(cluster: Cluster) -> None:
+    """The next start then replays the whole log."""
+    for folder in cluster.dir.glob("nodes/h*"):
+        shutil.rmtree(folder)
+    for shard in cluster.dir.glob("store/*/step-*/*.safetensors"):
+        shard.write_bytes(bytes(shard.stat().st_size))
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_rewind_goes_on_with_new_batches_and_the_earlier_schedule(cluster: Cluster, ranks: int):
+    fsdp = " --fsdp" * (ranks > 1)
+    cluster.start(f"--groups 2 --hosts-per-group {ranks} --checkpoint-every 0", fsdp)
+    cluster.train(groups=2, steps=2)
+    target = int(cluster.command("checkpoint", "save"))
+    cluster.train(groups=2, steps=8)
+    cluster.command("checkpoint", "save", "--durable")
+    leader = cluster.leader()
+    cluster.command("rewind", "--to", str(target))
+    cluster.send(signal.SIGKILL, leader)
+    cluster.train(groups=2, steps=3)
+    cluster.stop()
+
+    _, updates = follow(cluster, 2, ranks)
+    assert updates < len(cluster.log()) - 8
+    lose_every_checkpoint(cluster)
+    cluster.start("", f"--steps {updates + 4}{fsdp}")
+    cluster.finish()
+    assert cluster.events("restore", "c*")[-1]["step"] == 0
+    expected, total = follow(cluster, 2, ranks)
+    assert total == updates + 4
+    check(cluster, expected)
+    assert list(cluster.out.glob("*.final.pt"))
+
+
+def test_a_resize_starts_and_stops_hosts_and_loses_no_sample(cluster: Cluster):
+    cluster.start("--groups 2 --checkpoint-every 0", "--workers 1")
+    cluster.train(groups=2)
+    cluster.command("resize", "--groups", "3")
+    cluster.train(groups=3)
+    cluster.command("resize", "--groups", "1", "--wait")
+    cluster.until("a host had left", lambda: cluster.status()["host_counts"]["left"] == 1)
+    cluster.command("resize", "--groups", "2")
+    cluster.train(groups=2)
+    cluster.black_out()
+    cluster.start("", "--workers 1")
+    cluster.train(groups=2)
+    cluster.stop()
+    check(cluster, follow(cluster, 2, 1)[0])
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_new_settings_apply_from_a_logged_step_also_in_a_replay(cluster: Cluster, ranks: int):
+    fsdp = " --fsdp" * (ranks > 1)
+    settings = [(0.01, 0.5), (0.004, 0.5), (0.02, 0.1)]
+    cluster.start(f"--groups 2 --hosts-per-group {ranks} --coordinators 1", "--steps 9" + fsdp)
+    cluster.finish()
+    cluster.start("", "--steps 12 --lr 0.004" + fsdp)
+    cluster.finish(1)
+    assert "param_groups[0].lr` is 0.004" in cluster.output()
+    assert "--new-settings" in cluster.output()
+    cluster.start("--new-settings --min-groups 2", "--steps 12 --lr 0.004" + fsdp)
+    cluster.finish()
+
+    lose_every_checkpoint(cluster)
+    cluster.start("--new-settings", "--steps 15 --lr 0.02 --clip-norm 0.1" + fsdp)
+    cluster.finish()
+    assert cluster.events("restore", "c*")[-1]["step"] == 0
+    log = lines(cluster.dir / "steps.jsonl")
+    assert [line["step"] for line in log if "settings_version" in line] == [10, 13]
+    check(cluster, follow(cluster, 2, ranks, settings)[0])
+
+
+def test_a_run_that_reads_a_stream_is_not_resized(cluster: Cluster):
+    script = cluster.out / "stream.py"
+    script.write_text(
+        "import itertools, time, torch, spareline\n"
+        "torch.manual_seed(0)\n"
+        "model = torch.nn.Linear(1, 1)\n"
+        "run = spareline.Run(model, torch.optim.SGD(model.parameters()))\n"
+        "for n in run.batches(spareline.Stream(lambda it: itertools.count(it.index, it.count))):\n"
+        "    model(torch.ones(1) * (n % 5)).backward()\n"
+        "    time.sleep(0.02)\n"
+        "    run.step()\n"
+    )
+    cluster.launch("--groups 2 --coordinators 1 --checkpoint-every 0", script)
+    cluster.train(groups=2)
+    with pytest.raises(AssertionError, match="the run reads a stream"):
+        cluster.command("resize", "--groups", "3")
+    target = cluster.command("checkpoint", "save").strip()
+    cluster.train(groups=2, steps=40)
+    cluster.command("rewind", "--to", target, "--wait")
+    cluster.send(signal.SIGKILL, cluster.holder(1))
+    cluster.until("it had resynced", lambda: cluster.events("resynced"))
+    cluster.train(groups=2)
+    cluster.stop()
+    cluster.command("audit", cluster.dir)
