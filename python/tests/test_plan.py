@@ -64,6 +64,8 @@ def _restart(optimizer, updates: int, lr: float):
 
 
 def check(cluster: Cluster, expected) -> None:
+    # A tied weight is exported once.
+    del expected["right.weight"]
     torch.testing.assert_close(cluster.export(), dict(expected), rtol=0, atol=0)
     cluster.command("audit", cluster.dir)
 

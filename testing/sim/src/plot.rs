@@ -271,7 +271,7 @@ impl World {
             self.command(Command::Resume);
         } else if self.is_resized(run_state) {
             self.command(Command::Plan(PlanChange::Resize(self.shape.spec.groups)));
-        } else if self.lists_only_deleted_checkpoints(run_state) {
+        } else if self.lists_only_deleted_checkpoints(run_state) || self.waits_for_deleted_shard() {
             self.command(Command::ForgetStore);
         } else if run_state.phase() == Phase::Stopping && !self.has_disks_for_a_checkpoint() {
             self.heal_all_but(|fault| !matches!(fault, Fault::DiskFull(_)));
@@ -296,6 +296,18 @@ impl World {
     /// Whether the run has, or is about to have, another size than its hosts are laid out for.
     fn is_resized(&self, run_state: &RunState) -> bool {
         run_state.spec().groups != self.shape.spec.groups || run_state.wanted_groups().is_some()
+    }
+
+    /// Whether a restore waits for a shard that a fault has deleted for good, with only step 0 left.
+    fn waits_for_deleted_shard(&self) -> bool {
+        let machine = self
+            .leader()
+            .and_then(|it| self.coordinators[it.0 - self.hosts.len()].machine.as_ref());
+        let wait = machine.and_then(|it| it.leader()?.checkpoint_manager().store_wait());
+        let shards = wait
+            .filter(|it| it.fallback == Step(0))
+            .and_then(|it| self.checker.checkpoints.get(&it.step));
+        shards.is_some_and(|shards| shards.iter().any(|it| !self.store.shards.contains(it)))
     }
 
     fn lists_only_deleted_checkpoints(&self, run_state: &RunState) -> bool {

@@ -321,7 +321,9 @@ impl Leader {
                     self.step_began = self.step_began.filter(|_| !participants.is_empty());
                 }
                 Change::Plan(PlanEvent { kind: PlanEventKind::ResizedTo(groups), .. }) => {
-                    self.sessions.timing.resize(groups)
+                    self.sessions.timing.resize(groups);
+                    // These remember groups, which may be gone.
+                    (self.stragglers, self.non_finite, self.unreplaced) = Default::default();
                 }
                 Change::Restore { .. } | Change::SkippedAbandonedSteps { .. } => {
                     self.sessions.timing.begin_step(now);
