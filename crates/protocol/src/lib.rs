@@ -31,7 +31,7 @@ pub use spec::*;
 pub use timeouts::*;
 
 /// The version of the messages. Nodes with different versions refuse to connect to each other.
-pub const PROTOCOL_VERSION: u32 = 16;
+pub const PROTOCOL_VERSION: u32 = 17;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

@@ -80,7 +80,8 @@ impl World {
             Change::Fault { fault, .. } => self.check_blame(by, fault),
             Change::Restore { id, step } => {
                 self.check_ancestor(step);
-self.checker.stops_outdated_until = self.checker.stops_outdated_until.max(self.committed().previous());
+                self.checker.stops_outdated_until =
+                    self.checker.stops_outdated_until.max(self.committed().previous());
                 if log_id != self.checker.rewound_by {
                     self.check_restore(step);
                 }

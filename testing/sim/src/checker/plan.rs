@@ -14,7 +14,7 @@ impl World {
         match event.kind {
             PlanEventKind::RewoundTo(to) => {
                 checker.counts.rewinds += 1;
-checker.stops_outdated_until = event.step;
+                checker.stops_outdated_until = event.step;
                 (checker.rewound_by, checker.steps_since_loss, checker.full_steps) = (log_id, 0, 0);
                 // The checkpoints before the target may have been retired long ago.
                 checker.lost_checkpoints.extend(checker.checkpoints.keys());

@@ -286,7 +286,7 @@ impl World {
                 })
             }
             Task::Apply { step, sum, norm_squared, .. } => {
-let version = trainer.settings_until.iter().filter(|&&last| last < step).count();
+                let version = trainer.settings_until.iter().filter(|&&last| last < step).count();
                 let before = slice.digest();
                 slice.update(&slice.unpack(&sum.blocks), sum.count, norm_squared, version);
                 Done::Applied { before, after: slice.digest() }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use spareline_protocol::{
-    CheckpointCommand, Digest, DomainId, GroupSet, HostId, Peer, Rank, RestoreId, Rewinds, RunId, RunSpec,
-    Slot, Step, Timeouts,
+    CheckpointCommand, Digest, DomainId, GroupSet, HostId, Peer, Rank, RestoreId, Rewinds, RunId,
+    RunSpec, Slot, Step, Timeouts,
 };
 
 use crate::run_state::{Catalog, CatalogEntry};

@@ -208,15 +208,17 @@ impl Task {
                 members: members.into(),
             },
             host::Task::Exchange { plan, .. } => Self::Exchange { plan: Plan::new(&plan, own) },
-            host::Task::Apply { step, unused_steps, sum, norm_squared, whole, role } => Self::Apply {
-                step: step.0,
-                total: Sum(sum),
-                norm_squared,
-unused_steps,
-                whole,
-                is_participant: role != host::StepRole::Standby,
-                is_first_participant: role == host::StepRole::FirstParticipant,
-            },
+            host::Task::Apply { step, unused_steps, sum, norm_squared, whole, role } => {
+                Self::Apply {
+                    step: step.0,
+                    total: Sum(sum),
+                    norm_squared,
+                    unused_steps,
+                    whole,
+                    is_participant: role != host::StepRole::Standby,
+                    is_first_participant: role == host::StepRole::FirstParticipant,
+                }
+            }
         }
     }
 }
