@@ -32,6 +32,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [What a save costs](what-a-save-costs.md) | A noisy benchmark, fresh memory, and why direct writes lost. |
 | [Choosing a restore only when it is sure](choosing-a-restore.md) | Which checkpoint, and how long to wait for it. |
 | [What may give up a checkpoint](absent-is-not-damaged.md) | An absent store, full disks, and a shard on a host that the log does not name. |
+| [Rewinds, resizes and new settings](changing-a-run.md) | Each is a log entry, and a replay crosses it. |
 | [A replayed step is an ordinary round](replay-is-a-round.md) | No second protocol. |
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |

@@ -9,6 +9,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from spareline.errors import refusal
+
 Facts = list[tuple[str, str]]
 
 _INITIAL = "the initial values of the state"
@@ -44,6 +46,18 @@ class SettingsHistory:
         self._last_steps = [last_step for last_step, _ in earlier]
         versions = [*(values for _, values in earlier), own.encode()]
         self.versions = [Settings.decode(*each) for each in enumerate(versions)]
+
+    def check_matches(self, installed: Settings) -> None:
+        """Refuses a state that claims to have this script's settings, and has others."""
+        own = self.versions[-1]
+        for name in [*own.named, *installed.named] if installed.version == own.version else []:
+            if own.named.get(name) != installed.named.get(name):
+                raise refusal(
+                    f"`{name}` is {own.named.get(name, 'missing')} in this script, "
+                    f"but {installed.named.get(name, 'missing')} in the run",
+                    "set it as it was; or, to change it from the next step on, stop the run and "
+                    "resume it with --new-settings",
+                )
 
     def of_step(self, log_step: int) -> Settings:
         return self.versions[sum(last_step < log_step for last_step in self._last_steps)]

@@ -182,6 +182,7 @@ class Trainer:
             case Task.Install(shards):
                 for shard in shards:
                     self.state.install(shard)
+                    self._history.check_matches(self.state.settings)
                 self._forget_step()
                 return Done.Changed()
             case Task.Digest():

@@ -9,6 +9,7 @@ mod catalog;
 mod entry;
 mod evidence;
 mod plan;
+mod plan_changes;
 mod resizes;
 mod step_log;
 

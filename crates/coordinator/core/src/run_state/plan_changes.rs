@@ -1,0 +1,226 @@
+//! An operator's changes of plan: when each is refused, and what it does to the run state.
+
+use spareline_protocol::{
+    Ending, GroupId, GroupSet, PlanChange, PlanEvent, PlanEventKind, Rank, Refusal, Rewind,
+    RunSpec, Settings, SettingsVersion, Step,
+};
+
+use super::{Change, RunState};
+
+impl RunState {
+    /// The changes of plan that have taken effect, oldest first.
+    pub fn plan_events(&self) -> &[PlanEvent] {
+        &self.plan.events
+    }
+
+    /// The number of groups of a resize that has not taken effect yet.
+    pub fn wanted_groups(&self) -> Option<u32> {
+        self.plan.wanted_groups
+    }
+
+    /// Every version of the script's settings, oldest first.
+    pub fn settings_versions(&self) -> &[SettingsVersion] {
+        &self.plan.settings
+    }
+
+    /// The settings that the hosts of a rank must have now, once one of them has reported any.
+    pub fn settings(&self, rank: Rank) -> Option<&Settings> {
+        self.plan.settings.last()?.of(rank)
+    }
+
+    /// Whether a replay has arrived at steps that a rewind has abandoned, and must skip them.
+    pub fn is_before_abandoned_steps(&self) -> bool {
+        self.steps.rewinds().resumes_at(self.position) != self.position
+    }
+
+    /// Says why the change cannot be made now, if it cannot.
+    pub fn check_plan_change(&self, change: PlanChange) -> Result<(), Refusal> {
+        match change {
+            PlanChange::Pin(step) | PlanChange::Unpin(step) => self.check_listed(step),
+            PlanChange::Rewind { to, earlier_rewinds } => {
+                match self.steps.rewinds().0.get(earlier_rewinds) {
+                    Some(rewind) if rewind.to == to => Ok(()),
+                    Some(rewind) => Err(Refusal::new(
+                        format!("the run has just been rewound to step {}", rewind.to),
+                        "look at `spareline status`, and ask again if that is not enough",
+                    )),
+                    None if self.finishing && self.ending.is_none() => Err(Refusal::new(
+                        "the script has declared training finished",
+                        "wait until the run has stopped, and rewind it then",
+                    )),
+                    None => self.check_listed(to),
+                }
+            }
+            PlanChange::Resize(groups) => self.check_resize(groups),
+            PlanChange::NewSettings if self.starting_up => Ok(()),
+            PlanChange::NewSettings => Err(Refusal::new(
+                "the script's settings can change only after the run has stopped",
+                "let it run with the settings that it has, and end it with `spareline stop --wait`",
+            )),
+        }
+    }
+
+    fn check_listed(&self, step: Step) -> Result<(), Refusal> {
+        self.catalog.get(step).map(drop).ok_or_else(|| {
+            Refusal::new(
+                format!("the run has no checkpoint of step {step}"),
+                "`spareline checkpoint list` shows the checkpoints that it has",
+            )
+        })
+    }
+
+    fn check_resize(&self, groups: u32) -> Result<(), Refusal> {
+        let min_groups = self.spec.min_groups;
+        if groups < min_groups {
+            return Err(Refusal::new(
+                format!(
+                    "the run cannot train with {groups} groups, because min_groups is {min_groups}"
+                ),
+                "ask for more groups, or lower min_groups and restart the coordinators first",
+            ));
+        }
+        RunSpec { groups, ..self.spec.unresized() }.validate()?;
+        // By then every rank has said what its data is.
+        if self.committed() == Step(0) {
+            return Err(Refusal::new(
+                "no step has committed yet",
+                "wait until the run is training",
+            ));
+        }
+        let mut settings = self.plan.settings.iter().flat_map(|version| &version.by_rank);
+        match settings.find_map(|(_, settings)| settings.fixed_data_source.as_ref()) {
+            Some(source) if groups != self.spec.groups => Err(Refusal::new(
+                format!(
+                    "the run reads {source}, and what is left of that cannot be dealt to {groups} groups"
+                ),
+                "start a new run of that size with --from-store, and give it the data that is left",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn change_plan(&mut self, change: PlanChange, out: &mut Vec<Change>) {
+        // An entry of the checkpoint manager may have come between the leader's check and this.
+        if let Err(refusal) = self.check_plan_change(change) {
+            return out.push(Change::Refused(refusal));
+        }
+        match change {
+            PlanChange::Pin(step) => self.catalog.set_pinned(step, true),
+            PlanChange::Unpin(step) => self.catalog.set_pinned(step, false),
+            PlanChange::Rewind { to, earlier_rewinds } => {
+                if earlier_rewinds >= self.steps.rewinds().0.len() {
+                    self.rewind(to, out);
+                }
+            }
+            PlanChange::Resize(groups) => {
+                self.plan.wanted_groups = Some(groups).filter(|&it| it != self.spec.groups);
+            }
+            PlanChange::NewSettings => self.begin_settings_version(out),
+        }
+    }
+
+    fn note_event(&mut self, step: Step, kind: PlanEventKind, out: &mut Vec<Change>) {
+        self.plan.events.push(PlanEvent { step, kind });
+        out.push(Change::Plan(PlanEvent { step, kind }));
+    }
+
+    fn rewind(&mut self, to: Step, out: &mut Vec<Change>) {
+        let step = self.committed().next();
+        let digests = self.catalog.get(to).map(|it| it.digests()).unwrap_or_default();
+        self.steps.rewind(Rewind { step, to }, &digests);
+        self.catalog.note_rewind(to, self.steps.rewinds());
+        self.note_event(step, PlanEventKind::RewoundTo(to), out);
+        self.restore_from(to, out);
+        // A request to stop was made by a script that saw the abandoned weights.
+        self.stops_outdated_until = step;
+    }
+
+    /// The hosts keep the state that they have, under the number of the rewind that leads back to it.
+    pub(super) fn skip_abandoned_steps(&mut self, out: &mut Vec<Change>) {
+        self.move_to(self.position);
+        out.push(Change::SkippedAbandonedSteps { id: self.restore, step: self.position });
+        self.set_participants(GroupSet::default(), true, out);
+    }
+
+    /// Brings about the wanted number of groups, if the groups that stay can train on at once.
+    /// It follows a commit, so no group has begun on a batch of the old deal.
+    pub(super) fn resize_if_wanted(&mut self, out: &mut Vec<Change>) {
+        let Some(groups) = self.plan.wanted_groups else { return };
+        let staying: GroupSet = self.participants.iter().filter(|it| it.0 < groups).collect();
+        if self.position < self.committed() || staying.len() < self.spec.min_groups as usize {
+            return;
+        }
+        let removed = self.assignments.hosts().filter(|(_, record)| {
+            record.role.target_slot().is_some_and(|slot| slot.group.0 >= groups)
+        });
+        let removed: Vec<_> = removed.map(|(host, _)| host).collect();
+        self.set_participants(staying, false, out);
+        removed.into_iter().for_each(|host| self.release(host, out));
+        self.participants_before_pause =
+            self.participants_before_pause.iter().filter(|it| it.0 < groups).collect();
+        self.assignments.resize(groups, self.log_id.index);
+
+        self.absences.resize(self.absences.len().max(groups as usize), self.position.0);
+        let batches =
+            (0..self.absences.len() as u32).map(|it| self.next_batch(GroupId(it))).collect();
+        self.plan.resizes.push(self.position, (self.spec.groups, groups), batches);
+        self.spec.resized_from = Some(self.spec.initial_groups());
+        (self.spec.groups, self.plan.wanted_groups) = (groups, None);
+        self.note_event(self.position.next(), PlanEventKind::ResizedTo(groups), out);
+    }
+
+    /// The number of the batch that a group uses in the next step that lists it.
+    fn next_batch(&self, group: GroupId) -> u64 {
+        self.position.0 - self.absences[group.index()]
+    }
+
+    pub(super) fn amend(&mut self, wanted: &RunSpec, out: &mut Vec<Change>) {
+        let before = self.spec.min_groups;
+        self.spec = self.spec.amended(wanted);
+        if self.spec.min_groups != before {
+            self.plan.wanted_groups.take_if(|groups| *groups < self.spec.min_groups);
+            let kind = PlanEventKind::MinGroups(before, self.spec.min_groups);
+            self.note_event(self.committed().next(), kind, out);
+            self.set_participants(self.participants.clone(), false, out);
+        }
+    }
+
+    fn begin_settings_version(&mut self, out: &mut Vec<Change>) {
+        let after = self.committed();
+        // Hosts learn the versions only when they join, so none may stay.
+        if self.ending.is_none() {
+            self.end(Ending::Stopped(after), out);
+        }
+        // A version that no step has used is replaced.
+        let is_replaced = self.plan.settings.pop_if(|last| last.after == after).is_some();
+        self.plan.settings.push(SettingsVersion { after, by_rank: Vec::new() });
+        if !is_replaced {
+            let kind = PlanEventKind::SettingsVersion(self.plan.settings.len() - 1);
+            self.note_event(after.next(), kind, out);
+        }
+    }
+
+    /// The first host of a rank to report its settings decides them.
+    pub(super) fn note_settings(&mut self, ranks: Vec<Rank>, settings: Settings) {
+        let version = self.plan.settings.last_mut().expect("there is always a version");
+        let new: Vec<_> = ranks.into_iter().filter(|&rank| version.of(rank).is_none()).collect();
+        match version.by_rank.iter_mut().find(|(_, known)| *known == settings) {
+            Some((ranks, _)) => ranks.extend(new),
+            None if new.is_empty() => {}
+            None => version.by_rank.push((new, settings)),
+        }
+    }
+
+    /// The first step after the latest change that makes the checkpoints before it a poor fallback.
+    /// That step is saved at once.
+    pub fn step_to_save_early(&self) -> Option<Step> {
+        let changed = self.plan.events.iter().rev().find_map(|event| match event.kind {
+            PlanEventKind::RewoundTo(_) => Some(event.step.next()),
+            // The code may have changed too, and could then not repeat the steps before.
+            PlanEventKind::SettingsVersion(_) => Some(event.step),
+            PlanEventKind::ResizedTo(_) | PlanEventKind::MinGroups(..) => None,
+        });
+        // Another run may remove the checkpoint that this one began from.
+        changed.or(self.spec.origin.as_ref().map(|_| Step(1)))
+    }
+}
