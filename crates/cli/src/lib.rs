@@ -9,6 +9,7 @@ mod error;
 mod exit;
 mod logging;
 mod options;
+mod program;
 mod runtime;
 
 use std::ffi::OsString;
@@ -16,6 +17,7 @@ use std::ffi::OsString;
 use clap::{Args, CommandFactory, FromArgMatches, Parser};
 
 use crate::exit::Exit;
+pub use crate::program::program;
 
 /// Keep a synchronous training run going while its machines fail.
 #[derive(Parser)]
@@ -37,7 +39,7 @@ Examples:
 pub fn main(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
     let exit = match Cli::try_parse_from(args) {
         Ok(Cli { command, logging }) => {
-            let outcome = logging.install().and_then(|()| command.run());
+            let outcome = logging.install().and_then(|()| command.run(Cli::command));
             outcome.unwrap_or_else(|error| error::report(&error))
         }
         Err(usage) => {
@@ -58,14 +60,6 @@ pub fn log_by_environment() -> anyhow::Result<()> {
 /// The grammar of the command line.
 pub fn command() -> clap::Command {
     Cli::command()
-}
-
-/// The executable that runs this command, for starting nodes.
-///
-/// Under the Python package this process is the interpreter, so its launcher names itself.
-pub fn program() -> anyhow::Result<std::path::PathBuf> {
-    let named = std::env::var_os("SPARELINE_PROGRAM").map(Into::into);
-    Ok(named.map_or_else(std::env::current_exe, Ok)?)
 }
 
 #[cfg(test)]

@@ -21,17 +21,6 @@ use walkdir::WalkDir;
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 /// How many re-exports in a row are followed. Globs that import each other would never end.
 const RE_EXPORTS_MAX: usize = 4;
-/// The crates that still have circles. The test fails if one of them has none, so the list shrinks.
-const EXEMPT: &[&str] = &[
-    "crates/cli",
-    "crates/net",
-    "crates/plan",
-    "crates/store",
-    "testing/audit",
-    "testing/bench",
-    "testing/drill",
-    "testing/sim",
-];
 
 /// A path from the root of the crate, such as `["leader", "sessions", "View"]`.
 type ItemPath = Vec<String>;
@@ -178,10 +167,6 @@ fn no_files_import_each_other_in_a_circle() {
     for root in files.filter(|it| it.ends_with("src/lib.rs") || it.ends_with("src/main.rs")) {
         let name = root.strip_prefix(ROOT).unwrap().ancestors().nth(2).unwrap();
         by_crate.entry(name.into()).or_default().extend(circles_in(&root));
-    }
-    for name in EXEMPT {
-        let circles = by_crate.remove(Path::new(name)).unwrap_or_default();
-        assert!(!circles.is_empty(), "{name} has no circles any more; remove it from EXEMPT");
     }
     assert!(!by_crate.is_empty());
     by_crate.retain(|_, circles| !circles.is_empty());

@@ -16,51 +16,19 @@ use rcgen::{
     KeyPair, KeyUsagePurpose,
 };
 use rustls::{
-    ClientConfig, ServerConfig,
+    ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 use spareline_protocol::Refusal;
 
-use crate::tls;
+use crate::{Role, tls};
 
 const AUTHORITY_FILE: &str = "ca.pem";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Coordinator,
-    Host,
-    Operator,
-}
-
-impl Role {
-    pub const ALL: [Self; 3] = [Self::Coordinator, Self::Host, Self::Operator];
-
-    /// Certificates name a role where they would usually name a machine.
-    pub(crate) fn certified_name(self) -> String {
-        format!("{self}.spareline")
-    }
-
-    pub fn file_name(self) -> String {
-        format!("{self}.pem")
-    }
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Coordinator => "coordinator",
-            Self::Host => "host",
-            Self::Operator => "operator",
-        })
-    }
-}
 
 /// One role's credentials, ready for use.
 #[derive(Clone, Debug)]
 pub struct Credentials {
-    pub(crate) client: Arc<ClientConfig>,
-    pub(crate) server: Arc<ServerConfig>,
-    pub(crate) http: Arc<ServerConfig>,
+    pub(crate) tls: tls::Configs,
 }
 
 impl Credentials {
@@ -102,12 +70,13 @@ impl Credentials {
         if tls::role_of(&certificate) != Some(role) {
             return Err(unusable(&path, &format!("it is not for the role of {role}")));
         }
-        tls::configure(ca, certificate, key).map_err(|error| unusable(&path, &error))
+        let tls = tls::configure(ca, certificate, key).map_err(|error| unusable(&path, &error))?;
+        Ok(Self { tls })
     }
 
     /// For a coordinator's status page. It demands an operator's or a coordinator's certificate.
     pub fn http_server_config(&self) -> Arc<ServerConfig> {
-        self.http.clone()
+        self.tls.http.clone()
     }
 }
 

@@ -47,13 +47,23 @@ struct Door {
     vet: Vet,
 }
 
-impl Listener {
-    pub(crate) fn bind(
-        network: Network,
+impl Network {
+    /// Listens as a node of this role. `vet` may refuse a greeting that is otherwise in order.
+    ///
+    /// Must be called inside a Tokio runtime.
+    pub fn listen(
+        &self,
         address: SocketAddr,
         role: Role,
-        vet: Vet,
-    ) -> Result<Self, Refusal> {
+        vet: impl Fn(&Greeting) -> Result<(), Refusal> + Send + Sync + 'static,
+    ) -> Result<Listener, Refusal> {
+        self.security().check_listen(address)?;
+        Listener::bind(self.clone(), address, role, Box::new(vet))
+    }
+}
+
+impl Listener {
+    fn bind(network: Network, address: SocketAddr, role: Role, vet: Vet) -> Result<Self, Refusal> {
         let bind = |address: SocketAddr| {
             let socket = tcp::socket_for(address)?;
             socket.set_reuseaddr(true)?;
@@ -175,7 +185,7 @@ impl Door {
         socket.peek(&mut first).await?;
         match (self.network.security().credentials(), first == [tls::HANDSHAKE_RECORD]) {
             (Some(credentials), true) => {
-                let acceptor = TlsAcceptor::from(credentials.server.clone());
+                let acceptor = TlsAcceptor::from(credentials.tls.server.clone());
                 let stream = Box::pin(acceptor.accept(socket)).await?;
                 let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
                 let role = certificate.and_then(tls::role_of);

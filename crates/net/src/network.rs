@@ -19,7 +19,7 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 
 use crate::{
-    Credentials, Frame, FrameReader, FrameWriter, Greeting, Listener, Purpose, Role,
+    Credentials, Frame, FrameReader, FrameWriter, Greeting, Purpose, Role,
     greeting::{Answer, STRANGER_LIMITS},
     isolation::Line,
     pacer::{Pacer, Priority},
@@ -153,26 +153,16 @@ impl Network {
     pub fn for_many(&self, frame: Frame) -> Frame {
         match self.0.security.credentials() {
             Some(_) => frame,
-            None => Frame { pages: self.0.pages.copy(&frame).map(Arc::new), ..frame },
+            None => Frame {
+                pages: self.0.pages.copy(&frame.head, &frame.payload).map(Arc::new),
+                ..frame
+            },
         }
     }
 
     /// Subjects later connections to a drill's partitions. Only the first call counts.
     pub fn obey(&self, hooks: &Hooks) {
         self.0.hooks.get_or_init(|| hooks.clone());
-    }
-
-    /// Listens as a node of this role. `vet` may refuse a greeting that is otherwise in order.
-    ///
-    /// Must be called inside a Tokio runtime.
-    pub fn listen(
-        &self,
-        address: SocketAddr,
-        role: Role,
-        vet: impl Fn(&Greeting) -> Result<(), Refusal> + Send + Sync + 'static,
-    ) -> Result<Listener, Refusal> {
-        self.0.security.check_listen(address)?;
-        Listener::bind(self.clone(), address, role, Box::new(vet))
     }
 
     /// Connects to `host:port` and greets. Gives up by itself after some seconds.
@@ -211,7 +201,7 @@ impl Network {
         let (mut reader, mut writer) = match self.0.security.credentials() {
             None => self.plain_halves(socket),
             Some(credentials) => {
-                let connector = TlsConnector::from(credentials.client.clone());
+                let connector = TlsConnector::from(credentials.tls.client.clone());
                 let name = tls::server_name(purpose.served_by());
                 self.tls_halves(connector.connect(name, socket).await.map_err(explain)?)
             }

@@ -102,6 +102,15 @@ impl Outbox {
     }
 }
 
+impl FrameWriter {
+    /// Moves the writer to a task of its own, behind a queue of about `bytes_max`.
+    pub fn spawn(self, bytes_max: usize) -> Outbox {
+        let (outbox, backlog) = Outbox::new(bytes_max);
+        tokio::spawn(backlog.write_to(self));
+        outbox
+    }
+}
+
 impl Drop for Outbox {
     fn drop(&mut self) {
         self.0.queue.lock().closed = true;

@@ -17,8 +17,6 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 
-use crate::Frame;
-
 /// A smaller frame is copied sooner than a file is made.
 const FRAME_BYTES_MIN: usize = 32 << 10;
 /// Each takes a descriptor and a second copy of its frame. Further frames are sent the usual way.
@@ -40,13 +38,13 @@ impl Allowance {
     }
 
     /// `None` if it would not pay, or cannot be done now.
-    pub fn copy(&self, frame: &Frame) -> Option<Pages> {
-        if frame.size_bytes() < FRAME_BYTES_MIN {
+    pub fn copy(&self, head: &[u8], payload: &[u8]) -> Option<Pages> {
+        if head.len() + payload.len() < FRAME_BYTES_MIN {
             return None;
         }
         let _permit = self.0.clone().try_acquire_owned().ok()?;
         let mut file = File::from(memfd_create("spareline-frame", MemfdFlags::CLOEXEC).ok()?);
-        file.write_all(&frame.head).and_then(|()| file.write_all(&frame.payload)).ok()?;
+        file.write_all(head).and_then(|()| file.write_all(payload)).ok()?;
         Some(Pages { file, _permit })
     }
 }

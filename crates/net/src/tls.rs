@@ -15,7 +15,7 @@ use rustls::{
     version::TLS13,
 };
 
-use crate::{Credentials, Role};
+use crate::Role;
 
 /// The first byte of every TLS connection, and of no greeting.
 pub(crate) const HANDSHAKE_RECORD: u8 = 0x16;
@@ -34,6 +34,14 @@ impl TimeProvider for StoppedClock {
     }
 }
 
+/// The TLS configurations of one role.
+#[derive(Clone, Debug)]
+pub(crate) struct Configs {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+    pub http: Arc<ServerConfig>,
+}
+
 pub(crate) fn server_name(role: Role) -> ServerName<'static> {
     role.certified_name().try_into().expect("a role's name is a valid DNS name")
 }
@@ -47,7 +55,7 @@ pub(crate) fn configure(
     authority: CertificateDer<'static>,
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
-) -> Result<Credentials, Box<dyn Error>> {
+) -> Result<Configs, Box<dyn Error>> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let mut roots = RootCertStore::empty();
@@ -74,7 +82,7 @@ pub(crate) fn configure(
         .with_root_certificates(roots)
         .with_client_auth_cert(vec![certificate], key)?;
     client.resumption = Resumption::disabled();
-    Ok(Credentials { client: Arc::new(client), server, http })
+    Ok(Configs { client: Arc::new(client), server, http })
 }
 
 /// HTTP has no greeting in which to check a role, so its handshake does.

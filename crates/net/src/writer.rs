@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Frame, Outbox,
+    Frame,
     isolation::Line,
     pacer::{Pacer, Priority},
 };
@@ -157,13 +157,6 @@ impl FrameWriter {
         self.line.can_speak().await;
         // A failure means that the peer has gone already.
         let _ = self.sink.stream().shutdown().await;
-    }
-
-    /// Moves the writer to a task of its own, behind a queue of about `bytes_max`.
-    pub fn spawn(self, bytes_max: usize) -> Outbox {
-        let (outbox, backlog) = Outbox::new(bytes_max);
-        tokio::spawn(backlog.write_to(self));
-        outbox
     }
 }
 

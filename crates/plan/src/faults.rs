@@ -4,7 +4,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use spareline_protocol::{DomainId, GroupId, HostId, Rank, Refusal, Slot};
 
-use crate::{DAY_S, HOUR_S, Plan, Rates};
+use crate::{
+    Plan, Rates,
+    units::{DAY_S, HOUR_S},
+};
 
 /// Bounds the time and the memory that a projection takes.
 const FAULTS_MAX: f64 = 1e6;

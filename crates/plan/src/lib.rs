@@ -8,20 +8,21 @@ mod costs;
 mod faults;
 mod losses;
 mod plan;
+mod policy;
 mod projection;
 mod render;
 mod rollback;
 mod run;
 mod saves;
+mod timing;
 mod trace;
+mod units;
 
 pub use costs::Costs;
 pub use faults::{Fault, Kind, Target};
 pub use losses::Loss;
 pub use plan::{Cluster, Plan, Rates, Rollback};
-pub use projection::{Outcome, Policy, Projection, Tally};
+pub use policy::Policy;
+pub use projection::{Outcome, Projection, Tally};
 pub use saves::{Restore, Restores};
 pub use trace::Trace;
-
-const HOUR_S: f64 = 3600.0;
-const DAY_S: f64 = 24.0 * HOUR_S;

@@ -4,7 +4,7 @@
 //! meet, and it restarts without the groups that lack a host instead of waiting for them.
 
 use crate::losses::Meter;
-use crate::{DAY_S, Loss, Plan, Rollback};
+use crate::{Loss, Plan, Rollback, units::DAY_S};
 
 /// A fault that stops the run, and the groups that are whole once spares are placed.
 #[derive(Clone, Copy, Debug)]

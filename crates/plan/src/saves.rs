@@ -4,7 +4,7 @@
 
 use serde::Serialize;
 
-use crate::{Cluster, DAY_S, Plan};
+use crate::{Cluster, Plan, units::DAY_S};
 
 /// The time from a blackout to the next new step.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use spareline_protocol::{HostId, Refusal};
 
 use crate::faults::check_count;
-use crate::{DAY_S, Fault, Plan, Target};
+use crate::{Fault, Plan, Target, units::DAY_S};
 
 const FORMAT: &str = "a trace is a JSON array of {node_id, event_time (in days), \
                       event_type (fault_start or fault_end)}";

@@ -8,16 +8,15 @@
 //!
 //! `docs/CHECKPOINTS.md` describes the files.
 
+mod blocking;
 mod durable;
 mod export;
 mod origin;
 mod piece;
+mod shard_bytes;
 pub mod shard_store;
 pub mod snapshot;
 mod transfer;
-
-use bytes::Bytes;
-use spareline_protocol::Shard;
 
 pub use crate::{
     durable::{Pace, RunIndex, Store, StoreError, StoredRun},
@@ -27,25 +26,3 @@ pub use crate::{
     shard_store::{ShardStore, ShardStoreEvent},
     transfer::{check_remote, fetch_remote},
 };
-
-/// Whether these are the shard's bytes. Hashes on another thread.
-async fn is_sound(shard: &Shard, bytes: &Bytes) -> bool {
-    let (checksum, bytes) = (shard.checksum, bytes.clone());
-    blocking(move || blake3::hash(&bytes) == checksum).await
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop the caller too.
-        Err(_) => std::future::pending().await,
-    }
-}
-
-/// Room for a shard, without trusting a size that came from outside to fit in memory.
-fn buffer_for(shard: &Shard) -> std::io::Result<Vec<u8>> {
-    let mut buffer = Vec::new();
-    buffer.try_reserve_exact(usize::try_from(shard.size_bytes).unwrap_or(usize::MAX))?;
-    Ok(buffer)
-}

@@ -8,7 +8,7 @@ use spareline_net::{Connection, Network, Purpose};
 use spareline_protocol::Shard;
 use tokio::time::timeout;
 
-use crate::{blocking, buffer_for};
+use crate::{blocking::blocking, shard_bytes::buffer_for};
 
 /// While another holder is left to try, one that is paused must not hold up a restore.
 const SILENCE_BRIEF: Duration = Duration::from_secs(2);

@@ -41,7 +41,7 @@ pub use self::{
     shape::Shape,
     state::{
         fault::{Disk, Fault},
-        process::Node,
+        node::Node,
         trace::{Detail, Line},
     },
     time::Time,

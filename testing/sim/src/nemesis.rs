@@ -11,7 +11,7 @@ use crate::{
     dice::Dice,
     state::{
         fault::{Disk, Fault},
-        process::Node,
+        node::Node,
     },
     time::{ms, secs},
     world::World,

@@ -12,10 +12,10 @@ pub struct Args {
     shell: clap_complete::Shell,
 }
 
-pub fn run(args: Args) -> anyhow::Result<Exit> {
+pub fn run(args: Args, mut grammar: clap::Command) -> anyhow::Result<Exit> {
     // The generator panics if it cannot write, so it gets a buffer.
     let mut script = Vec::new();
-    clap_complete::generate(args.shell, &mut crate::command(), "spareline", &mut script);
+    clap_complete::generate(args.shell, &mut grammar, "spareline", &mut script);
     std::io::stdout().write_all(&script)?;
     Ok(Exit::Success)
 }

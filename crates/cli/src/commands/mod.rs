@@ -39,7 +39,8 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<Exit> {
+    /// Runs the subcommand. `grammar` builds the whole command line, for shell completions.
+    pub fn run(self, grammar: fn() -> clap::Command) -> anyhow::Result<Exit> {
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Coordinator(args) => coordinator::run(args),
@@ -55,7 +56,7 @@ impl Command {
             Self::Run(args) => run::run(args),
             Self::Plan(args) => plan::run(args),
             Self::Audit(args) => audit::run(args),
-            Self::Completions(args) => completions::run(args),
+            Self::Completions(args) => completions::run(args, grammar()),
         }
     }
 }

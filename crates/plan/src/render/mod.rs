@@ -5,7 +5,10 @@ mod terminal;
 
 use std::collections::BTreeSet;
 
-use crate::{DAY_S, HOUR_S, Loss, Outcome, Projection, Tally};
+use crate::{
+    Loss, Outcome, Projection, Tally,
+    units::{DAY_S, HOUR_S},
+};
 
 const CAVEAT: &str = "This is a projection, not a measurement: the placement of spares is the \
                       real one,\nbut each fault's cost comes from a table (see --print-plan).";

@@ -3,7 +3,7 @@ use std::error::Error;
 use plotters::prelude::*;
 
 use super::{CAVEAT, Table, extent};
-use crate::{DAY_S, Outcome, Projection};
+use crate::{Outcome, Projection, units::DAY_S};
 
 /// One for each policy. They stay apart for colour-blind readers.
 const COLOURS: [RGBColor; 3] = [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(90, 90, 90)];

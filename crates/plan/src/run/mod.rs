@@ -14,7 +14,7 @@ use self::{council::Council, fleet::Fleet};
 use crate::losses::{Meter, Series};
 use crate::rollback::Interruption;
 use crate::saves::Saves;
-use crate::{DAY_S, Fault, Kind, Loss, Plan, Policy};
+use crate::{Fault, Kind, Loss, Plan, Policy, units::DAY_S};
 
 pub(crate) struct Record {
     pub meter: Meter,

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::ObjectStoreExt;
 use spareline_protocol::{LogId, RunId, RunRecord, Step};
 
-use super::{Store, StoreError, unavailable};
-use crate::blocking;
+use super::store::{Store, StoreError, record_path, unavailable};
+use crate::blocking::blocking;
 
 /// A run of which the store has a complete checkpoint, or a record that it has begun.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,8 +102,4 @@ impl Store {
         self.reach()?.put(&record_path(record.run), json.into()).await.map_err(unavailable)?;
         Ok(())
     }
-}
-
-pub(super) fn record_path(run: RunId) -> Path {
-    Path::from(format!("{run}/run.json"))
 }

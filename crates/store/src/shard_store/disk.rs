@@ -20,7 +20,7 @@ use super::{
     name,
     partial::Partial,
 };
-use crate::blocking;
+use crate::blocking::blocking;
 
 /// The most that one reader takes before others get a turn. The allocator would map a larger
 /// buffer afresh each time.

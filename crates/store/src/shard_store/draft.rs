@@ -13,7 +13,6 @@ use std::{
     time::Instant,
 };
 
-use parking_lot::{Condvar, Mutex};
 use spareline_host_core::SaveBudget;
 use spareline_protocol::{Shard, ShardId};
 use tokio::{
@@ -21,23 +20,14 @@ use tokio::{
     task::AbortHandle,
 };
 
-use super::{ShardStore, disk::Arrival, partial::Partial};
+use super::{ShardStore, disk::Arrival, handle::Spool, partial::Partial};
 use crate::{
-    blocking,
+    blocking::blocking,
     snapshot::{Label, Sink},
 };
 
 /// Blocks go to the disk's thread this many at a time.
 const BATCH_BLOCKS_MAX: usize = 16;
-
-/// The blocks of all of a host's drafts that wait for its disk.
-#[derive(Default)]
-pub(super) struct Spool {
-    waiting_bytes: Mutex<usize>,
-    shrunk: Condvar,
-    /// The tasks that write the drafts, oldest first.
-    writers: Mutex<Vec<AbortHandle>>,
-}
 
 /// Counts as waiting for as long as it exists.
 struct Block(Vec<u8>, Arc<Spool>);

@@ -10,20 +10,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     ShardStore,
     disk::{Arrival, Urgency},
+    handle::Assigned,
 };
-use crate::{Pace, Store, StoreError, blocking};
-
-pub(super) struct Assigned {
-    job: Job,
-    _task: AbortOnDropHandle<()>,
-    outcome: Option<Outcome>,
-}
-
-impl Assigned {
-    pub fn outcome(&self) -> Option<Outcome> {
-        self.outcome.clone()
-    }
-}
+use crate::{Pace, Store, StoreError, blocking::blocking};
 
 impl From<StoreError> for Outcome {
     fn from(error: StoreError) -> Self {

@@ -14,7 +14,7 @@ use super::{
     direct::{self, Via},
     disk::Urgency,
 };
-use crate::{blocking, fetch_remote};
+use crate::{blocking::blocking, fetch_remote};
 
 /// A thread is given up after this much, since other hosts are loading from this disk too.
 const PART_BYTES: usize = 8 << 20;

@@ -16,7 +16,7 @@ use super::{
     partial::Partial,
 };
 use crate::{
-    blocking,
+    blocking::blocking,
     transfer::{Incoming, from_holders},
 };
 

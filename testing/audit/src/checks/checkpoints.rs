@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use super::{Check, Evidence, NO_FAULTS, PARTIAL};
+use super::check::{Check, Evidence, NO_FAULTS, PARTIAL};
 use crate::{
     log::Seen,
     record::{Index, Kind, Record, Shard, Step},

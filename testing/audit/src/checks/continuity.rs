@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Check, Evidence, NO_FAULTS};
+use super::check::{Check, Evidence, NO_FAULTS};
 use crate::{record::Fault, timeline::SKEW};
 
 const STALL_MAX_S: f64 = 30.0;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::{Check, Evidence, PARTIAL};
+use super::check::{Check, Evidence, PARTIAL};
 use crate::{
     log::Restore,
     record::{Holding, Index, Kind, Record, Slot, Step},

@@ -1,6 +1,6 @@
 //! Checks of the decisions to fall back to a checkpoint.
 
-use super::{Check, Evidence, NO_FAULTS};
+use super::check::{Check, Evidence, NO_FAULTS};
 use crate::{
     log::{Log, Restore, Seen},
     record::{Fault, Holding, Kind, Shard, Step},

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::{Check, Evidence};
+use super::check::{Check, Evidence};
 use crate::{
     log::Log,
     record::{Holding, Record},

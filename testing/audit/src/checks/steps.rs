@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Check, Evidence};
+use super::check::{Check, Evidence};
 use crate::{
     log::sorted,
     record::{Kind, Step},

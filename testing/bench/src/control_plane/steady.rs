@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use spareline_node::unix_seconds;
 
-use super::{Rig, StubPool};
+use super::{rig::Rig, stub_pool::StubPool};
 use crate::{
     figures::{latencies, row},
     history,

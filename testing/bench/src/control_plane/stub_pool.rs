@@ -12,12 +12,15 @@ use std::{
 use anyhow::{Context, Result};
 use spareline_protocol::{GroupId, PlacementHint, Rank, Slot};
 
-use super::{HOSTS_PER_DOMAIN, HOSTS_PER_GROUP, HOSTS_PER_GROUP_WITH_SPARES};
 use crate::{
     cluster::Process,
     stub_host::{self, Casting, SharedTally, Stage, Tally},
 };
 
+pub(super) const HOSTS_PER_GROUP: u32 = 64;
+pub(super) const HOSTS_PER_DOMAIN: u32 = 8;
+pub(super) const HOSTS_PER_GROUP_WITH_SPARES: u32 =
+    HOSTS_PER_GROUP + HOSTS_PER_GROUP / HOSTS_PER_DOMAIN;
 /// Below the ephemeral range. Tens of thousands of listeners inside it would use it up.
 const FIRST_PORT: u16 = 20_000;
 const COURTESY: Duration = Duration::from_millis(100);

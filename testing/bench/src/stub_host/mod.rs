@@ -3,47 +3,30 @@
 //! Its decisions are those of the real [`Host`], and its connections are real ones. Only the
 //! trainer is a stand-in.
 
+mod config;
 mod dial;
 mod tally;
 pub mod trainer;
 mod wires;
 
-use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use spareline_host_core::{Config, Done, Effect, Event, Host};
 use spareline_net::{Listener, Network, Role, Security};
-use spareline_protocol::{Identity, Incarnation, Inventory, Model, Peer, PlacementHint, Refusal};
+use spareline_protocol::{Identity, Incarnation, Inventory, Model, Peer, Refusal};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::tally::{SharedTally, StepTimes, Tally};
+pub use self::{
+    config::{Casting, Stage},
+    tally::{SharedTally, StepTimes, Tally},
+};
 use self::{trainer::Trainer, wires::Wires};
 
 const INBOX_MAX: usize = 64;
-
-/// What tells one stub host from another.
-pub struct Casting {
-    pub name: String,
-    pub domain: String,
-    pub placement_hint: PlacementHint,
-    pub listen: SocketAddr,
-    /// How long until it starts, which also sets the phase of its heartbeats.
-    pub delay: Duration,
-}
-
-/// What the stub hosts of one process share.
-#[derive(Clone)]
-pub struct Stage {
-    pub coordinators: Vec<String>,
-    pub compute: Duration,
-    /// How long a member waits between reading a commit and acting on it. On a shared thread, its
-    /// work would else stand between a thousand others and their sockets.
-    pub courtesy: Duration,
-    pub tally: SharedTally,
-}
 
 struct StubHost {
     host: Host,

@@ -1,6 +1,6 @@
-//! Refuses a scenario that could not do what it says, with the line and a remedy.
+//! Reads a scenario, and refuses one that cannot run as written. An error names the line.
 
-use std::ops::RangeInclusive;
+use std::{fs, ops::RangeInclusive, path::Path};
 
 use spareline_protocol::Refusal;
 use toml::de::DeTable;
@@ -14,13 +14,38 @@ const DRAWS_MAX: f64 = 100_000.0;
 const COORDINATORS_MAX: u32 = 9;
 const HOSTS_MAX: u64 = 16_384;
 
-pub struct Source<'a> {
-    pub text: &'a str,
-    pub file: &'a str,
+struct Source<'a> {
+    text: &'a str,
+    file: &'a str,
+}
+
+impl Scenario {
+    /// Reads and checks a file. Every error wraps a [`Refusal`].
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let text = fs::read_to_string(path).map_err(|error| {
+            Refusal::new(
+                format!("cannot read the scenario {}: {error}", path.display()),
+                "pass a TOML file, such as scenarios/one-group.toml",
+            )
+        })?;
+        Self::parse(&text, &path.file_name().unwrap_or_default().to_string_lossy())
+    }
+
+    /// Checks the text of a scenario. `file` names it in errors.
+    pub fn parse(text: &str, file: &str) -> anyhow::Result<Self> {
+        let source = Source { text, file };
+        let mut scenario: Self = toml::from_str(text).map_err(|error| source.malformed(&error))?;
+        if scenario.name.is_empty() {
+            scenario.name = file.trim_end_matches(".toml").to_owned();
+        }
+        scenario.text = text.to_owned();
+        source.check(&scenario)?;
+        Ok(scenario)
+    }
 }
 
 impl Source<'_> {
-    pub fn malformed(&self, error: &toml::de::Error) -> anyhow::Error {
+    fn malformed(&self, error: &toml::de::Error) -> anyhow::Error {
         let place = self.place(error.span().map(|span| span.start));
         let hint = match nearest_word(error.message()) {
             Some(word) => format!("did you mean `{word}`?"),
@@ -30,7 +55,7 @@ impl Source<'_> {
         anyhow::Error::new(refusal).context(format!("cannot make sense of {place}"))
     }
 
-    pub fn check(&self, scenario: &Scenario) -> anyhow::Result<()> {
+    fn check(&self, scenario: &Scenario) -> anyhow::Result<()> {
         use anyhow::Context;
 
         self.check_cluster(scenario)

@@ -6,12 +6,10 @@ mod check;
 mod fault;
 mod target;
 
-use std::{fs, path::Path};
-
 pub use fault::{Action, Disk, Fault};
 use serde::Deserialize;
 use spareline_audit::Expect;
-use spareline_protocol::{Refusal, RunSpec, is_valid_name};
+use spareline_protocol::{RunSpec, is_valid_name};
 pub use target::Target;
 
 /// A scenario that has been checked: it can start, and each of its faults makes sense.
@@ -120,29 +118,6 @@ impl Cluster {
 }
 
 impl Scenario {
-    /// Reads and checks a file. Every error wraps a [`Refusal`].
-    pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let text = fs::read_to_string(path).map_err(|error| {
-            Refusal::new(
-                format!("cannot read the scenario {}: {error}", path.display()),
-                "pass a TOML file, such as scenarios/one-group.toml",
-            )
-        })?;
-        Self::parse(&text, &path.file_name().unwrap_or_default().to_string_lossy())
-    }
-
-    /// Checks the text of a scenario. `file` names it in errors.
-    pub fn parse(text: &str, file: &str) -> anyhow::Result<Self> {
-        let source = check::Source { text, file };
-        let mut scenario: Self = toml::from_str(text).map_err(|error| source.malformed(&error))?;
-        if scenario.name.is_empty() {
-            scenario.name = file.trim_end_matches(".toml").to_owned();
-        }
-        scenario.text = text.to_owned();
-        source.check(&scenario)?;
-        Ok(scenario)
-    }
-
     /// What the coordinators are told. The store is the scenario's own, if it names one.
     pub(crate) fn spec(&self) -> RunSpec {
         let (cluster, default) = (&self.cluster, RunSpec::default());
@@ -188,7 +163,10 @@ impl Scenario {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use std::path::Path;
+
     use proptest::prelude::*;
+    use spareline_protocol::Refusal;
 
     use super::*;
 

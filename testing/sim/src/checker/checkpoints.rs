@@ -8,7 +8,7 @@ use spareline_protocol::{HostId, LogId, Rank, Shard, Step};
 use crate::{
     model::Slice,
     record::{Expect, verdict::Rule},
-    state::{fault::Fault, process::Node},
+    state::{fault::Fault, node::Node},
     time::secs,
     world::World,
 };

@@ -10,7 +10,7 @@ use crate::{
         Expect,
         verdict::{Breach, Rule},
     },
-    state::process::Node,
+    state::node::Node,
     time::secs,
     world::World,
 };

@@ -14,7 +14,7 @@ use spareline_consensus::Write;
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{LastSeen, LogId, Request, Up};
 
-use crate::{record::verdict::Rule, shape::RUN, state::process::Node, world::World};
+use crate::{record::verdict::Rule, shape::RUN, state::node::Node, world::World};
 
 impl World {
     /// The coordinators whose disks have gone back, or are new, and have not caught up since.

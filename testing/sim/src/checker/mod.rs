@@ -14,7 +14,7 @@ use spareline_protocol::{Ending, LogId, Step};
 pub use self::checkpoints::are_apart;
 use crate::{
     record::verdict::{Breach, Rule},
-    state::{fault::Fault, process::Node},
+    state::{fault::Fault, node::Node},
     world::World,
 };
 

@@ -2,7 +2,7 @@
 
 use spareline_protocol::{LogId, PlanEvent, PlanEventKind, Step};
 
-use crate::{record::verdict::Rule, state::process::Node, world::World};
+use crate::{record::verdict::Rule, state::node::Node, world::World};
 
 impl World {
     pub(super) fn check_plan_event(&mut self, log_id: LogId, event: PlanEvent) {

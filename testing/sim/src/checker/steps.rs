@@ -3,7 +3,7 @@
 use spareline_host_core::{Record, Task};
 use spareline_protocol::{GroupSet, LogId, Step, StepRecord, Vote};
 
-use crate::{record::verdict::Rule, state::process::Node, world::World};
+use crate::{record::verdict::Rule, state::node::Node, world::World};
 
 impl World {
     pub(super) fn check_commit(&mut self, log_id: LogId, step: Step, groups: &GroupSet) {

@@ -3,7 +3,7 @@
 use spareline_coordinator_core::run_state::Tier;
 use spareline_protocol::{Job, Step};
 
-use crate::{record::verdict::Rule, state::process::Node, world::World};
+use crate::{record::verdict::Rule, state::node::Node, world::World};
 
 impl World {
     /// A host's shard store has done a job, which may have published a manifest or swept some.

@@ -19,7 +19,7 @@ use crate::{
         verdict::{Breach, Counts},
     },
     shape::Shape,
-    state::process::Node,
+    state::node::Node,
     time::Time,
 };
 

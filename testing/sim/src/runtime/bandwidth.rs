@@ -10,7 +10,7 @@ use crate::{
     state::{
         event::Local,
         link::{Cargo, Flow},
-        process::Node,
+        node::Node,
     },
     world::World,
 };

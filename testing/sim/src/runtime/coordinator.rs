@@ -15,7 +15,7 @@ use crate::{
         connection::{ConnectionId, Packet},
         coordinator::CoordinatorNode,
         event::Local,
-        process::Node,
+        node::Node,
     },
     time::{ms, secs},
     world::World,

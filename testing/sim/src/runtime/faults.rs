@@ -11,7 +11,7 @@ use crate::{
     state::{
         event::{Errand, Happening, Local, ShardStoreWork},
         fault::Fault,
-        process::Node,
+        node::Node,
         trainer::Stop,
     },
     time::{ms, secs},

@@ -11,7 +11,7 @@ use crate::{
     state::{
         connection::{ConnectionId, Packet, Purpose, Side},
         event::{Errand, Local},
-        process::Node,
+        node::Node,
     },
     time::ms,
     world::World,

@@ -12,7 +12,7 @@ use crate::{
         connection::{Connection, ConnectionId, End, Packet, Purpose, Side},
         event::Local,
         link::{Cargo, Flow},
-        process::Node,
+        node::Node,
     },
     time::{ms, secs},
     world::World,

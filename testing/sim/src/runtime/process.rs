@@ -8,7 +8,8 @@ use crate::{
     record::verdict::Rule,
     state::{
         event::{Happening, Local},
-        process::{Clock, Node, Process},
+        node::Node,
+        process::{Clock, Process},
     },
     time::Time,
     world::World,

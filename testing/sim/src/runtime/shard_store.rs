@@ -9,7 +9,7 @@ use crate::{
     state::{
         event::{Errand, Local, ShardStoreWork},
         link::{Cargo, Flow},
-        process::Node,
+        node::Node,
     },
     time::secs,
     world::World,

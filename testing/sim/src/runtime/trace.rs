@@ -9,7 +9,7 @@ use spareline_protocol::HostId;
 use crate::{
     state::{
         fault::Fault,
-        process::Node,
+        node::Node,
         trace::{Detail, Line},
     },
     world::World,

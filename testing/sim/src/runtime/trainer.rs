@@ -11,7 +11,7 @@ use crate::{
     runtime::buffer::pack,
     state::{
         event::{Errand, Local},
-        process::Node,
+        node::Node,
         trainer::Running,
     },
     time::ms,

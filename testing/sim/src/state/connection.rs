@@ -6,7 +6,7 @@ use bytes::Bytes;
 use spareline_host_core::Route;
 use spareline_protocol::{Down, Peer, PeerMessage, Up};
 
-use crate::{state::process::Node, time::Time};
+use crate::{state::node::Node, time::Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConnectionId(pub usize);

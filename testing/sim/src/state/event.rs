@@ -7,7 +7,7 @@ use spareline_protocol::{Chunk, JobId, Shard, ShardId, Source};
 use crate::{
     state::{
         connection::{ConnectionId, Side},
-        process::Node,
+        node::Node,
     },
     time::Time,
 };

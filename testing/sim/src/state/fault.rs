@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use spareline_protocol::LogId;
 
-use crate::state::process::Node;
+use crate::state::node::Node;
 
 /// What a node finds when it is started again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

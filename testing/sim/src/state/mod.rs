@@ -6,6 +6,7 @@ pub mod event;
 pub mod fault;
 pub mod host;
 pub mod link;
+pub mod node;
 pub mod process;
 pub mod trace;
 pub mod trainer;

@@ -6,10 +6,6 @@ use spareline_protocol::Now;
 
 use crate::{state::event::Local, time::Time};
 
-/// A machine. The hosts come first, then the coordinators.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Node(pub(crate) usize);
-
 /// A monotonic clock that may run at any rate, and jump ahead.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clock {

@@ -5,8 +5,8 @@ use spareline_protocol::Refusal;
 use spareline_store::{Contents, Export};
 
 use super::{
-    bytes_bar,
     locator::{Place, describe},
+    progress_bar::bytes_bar,
 };
 use crate::exit::Exit;
 

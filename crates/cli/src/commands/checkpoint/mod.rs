@@ -4,10 +4,9 @@ mod list;
 mod locator;
 mod origin;
 mod pin;
+mod progress_bar;
 mod save;
 mod verify;
-
-use indicatif::{ProgressBar, ProgressStyle};
 
 pub use self::origin::FromStore;
 use crate::{exit::Exit, runtime};
@@ -55,10 +54,4 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             Action::ForgetStore(args) => forget_store::run(args).await,
         }
     })
-}
-
-/// On standard error, and only if that is a terminal.
-fn bytes_bar(message: String, total_bytes: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes}/{total_bytes} {eta}");
-    ProgressBar::new(total_bytes).with_style(style.expect("a fixed template")).with_message(message)
 }

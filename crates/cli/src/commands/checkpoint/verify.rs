@@ -5,8 +5,8 @@ use spareline_protocol::Shard;
 use spareline_store::{Pace, check_remote};
 
 use super::{
-    bytes_bar,
     locator::{Found, Holder, Locator, Place, describe},
+    progress_bar::bytes_bar,
 };
 use crate::exit::Exit;
 

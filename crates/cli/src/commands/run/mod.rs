@@ -1,131 +1,16 @@
 //! `spareline run`: a training script and its coordinators, as processes of this machine.
 
+mod args;
 mod folder;
 mod process;
 mod progress;
 mod supervisor;
 
-use std::{ffi::OsString, path::PathBuf};
-
-use spareline_protocol::{Refusal, RunSpec};
-
+pub use self::args::Args;
 use self::{folder::RunFolder, supervisor::Supervisor};
-use super::checkpoint::FromStore;
 use crate::{exit::Exit, runtime::block_on};
-
-/// Train a PyTorch script on this machine, and restart whatever dies.
-///
-/// It begins a new run only if the folder does not exist yet, and the store lacks a run of that name.
-/// Running it again on the same folder resumes the run, with the settings that it had. Ctrl-C
-/// finishes the step and saves; a second one stops at once.
-#[derive(clap::Args)]
-#[command(after_help = "\
-Examples:
-  spareline run --groups 3 --spares 1 --dir runs/gpt examples/gpt.py --steps 200
-  spareline run --groups 2 --hosts-per-group 2 --dir runs/fsdp examples/gpt_fsdp.py
-  spareline status --config runs/gpt/run.toml")]
-pub struct Args {
-    /// Where the run keeps its log, its checkpoints and its record
-    #[arg(long, value_name = "DIR")]
-    dir: PathBuf,
-    /// Tells this run from others in the same store [default: run]
-    #[arg(long, value_name = "NAME")]
-    run_name: Option<String>,
-    /// Data-parallel replicas [default: 2]
-    #[arg(long, value_name = "N")]
-    groups: Option<u32>,
-    /// Processes that shard one replica with FSDP2 [default: 1]
-    #[arg(long, value_name = "N")]
-    hosts_per_group: Option<u32>,
-    /// Processes that wait, with the model built, to take a failed one's place
-    /// [default: 0, or 1 beside a lone host]
-    #[arg(long, value_name = "N")]
-    spares: Option<u32>,
-    /// Pause below this many groups [default: 1]
-    #[arg(long, value_name = "N")]
-    min_groups: Option<u32>,
-    /// Coordinator processes, when the run is new
-    #[arg(long, default_value_t = 3, value_name = "1|3|5")]
-    coordinators: u8,
-    /// Decides the order of the data and each batch's random numbers [default: 0]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// Steps between checkpoints; 0 saves only at the end [default: 100]
-    #[arg(long, value_name = "STEPS")]
-    checkpoint_every: Option<u64>,
-    /// How many of the newest checkpoints the store keeps [default: 2]
-    #[arg(long, value_name = "N")]
-    keep_last: Option<u32>,
-    /// Pin the first checkpoint at or after each multiple of this step; 0 pins none [default: 0]
-    #[arg(long, value_name = "STEPS")]
-    pin_every: Option<u64>,
-    /// Resume a run that has stopped with the hyperparameters that the script has now
-    #[arg(long)]
-    new_settings: bool,
-    /// The durable tier: a folder or an s3:// URL [default: DIR/store]
-    #[arg(long, value_name = "URL")]
-    store: Option<String>,
-    /// Let a replay go on from a state that differs from the logged one, and log that it did
-    #[arg(long)]
-    accept_divergence: bool,
-    /// The interpreter for the script
-    #[arg(long, env = "SPARELINE_PYTHON", default_value = "python3", value_name = "PROGRAM")]
-    python: PathBuf,
-    /// The script, and its own arguments
-    #[arg(required = true, trailing_var_arg = true, value_name = "SCRIPT")]
-    script: Vec<OsString>,
-    #[command(flatten)]
-    from_store: FromStore,
-}
-
-/// Far more than one machine can hold, but a typo must not start a million interpreters.
-const HOSTS_MAX: u64 = 1024;
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     args.check()?;
     block_on(async { Supervisor::start(&args, RunFolder::open(&args).await?)?.run().await })
-}
-
-impl Args {
-    fn check(&self) -> Result<(), Refusal> {
-        let script = PathBuf::from(&self.script[0]);
-        if !script.is_file() {
-            let cause = format!("there is no script at {}", script.display());
-            return Err(Refusal::new(cause, "put the script after spareline's own options"));
-        }
-        if ![1, 3, 5].contains(&self.coordinators) {
-            let cause = format!("--coordinators is {}", self.coordinators);
-            return Err(Refusal::new(cause, "choose 1, 3 or 5"));
-        }
-        Ok(())
-    }
-
-    /// A checkpoint is complete only on two hosts' disks.
-    fn spares(&self, spec: &RunSpec) -> u32 {
-        self.spares.unwrap_or(u32::from(spec.slot_count() == 1))
-    }
-
-    /// The flags, laid over the settings that the run had or would have by default.
-    fn spec(&self, before: RunSpec) -> Result<RunSpec, Refusal> {
-        let spec = RunSpec {
-            name: self.run_name.clone().unwrap_or(before.name),
-            groups: self.groups.unwrap_or(before.groups),
-            hosts_per_group: self.hosts_per_group.unwrap_or(before.hosts_per_group),
-            min_groups: self.min_groups.unwrap_or(before.min_groups),
-            seed: self.seed.unwrap_or(before.seed),
-            checkpoint_every_steps: self.checkpoint_every.unwrap_or(before.checkpoint_every_steps),
-            keep_last_checkpoints: self.keep_last.unwrap_or(before.keep_last_checkpoints),
-            pin_checkpoint_every_steps: self.pin_every.unwrap_or(before.pin_checkpoint_every_steps),
-            store: self.store.clone().or(before.store),
-            accept_divergence: self.accept_divergence,
-            ..before
-        };
-        spec.validate()?;
-        let hosts = spec.slot_count() as u64 + u64::from(self.spares(&spec));
-        if hosts > HOSTS_MAX {
-            let cause = format!("that would start {hosts} training processes on this machine");
-            return Err(Refusal::new(cause, "see docs/PYTORCH.md for a run on several machines"));
-        }
-        Ok(spec)
-    }
 }

@@ -16,7 +16,12 @@ use spareline_net::{Network, Role, Security};
 use spareline_node::{StopSignals, local::Port};
 use spareline_protocol::{Command, PlanChange, Refusal, RunSpec};
 
-use super::{Args, HOSTS_MAX, folder::RunFolder, process::Node, progress::Progress};
+use super::{
+    args::{Args, HOSTS_MAX},
+    folder::RunFolder,
+    process::Node,
+    progress::Progress,
+};
 use crate::{commands::init, exit::Exit};
 
 const TICK: Duration = Duration::from_millis(100);

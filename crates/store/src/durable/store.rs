@@ -1,0 +1,355 @@
+//! Uploading, downloading, publishing and removing checkpoints.
+
+use std::{collections::BTreeMap, ops::Range, path::PathBuf, sync::Arc};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
+use spareline_node::Hooks;
+use spareline_protocol::{CheckpointId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
+
+use super::{manifest, pace::Pace};
+use crate::{
+    blocking::blocking,
+    shard_bytes::{buffer_for, is_sound},
+};
+
+const MANIFEST: &str = "manifest.json";
+/// A folder takes parts of any size, and small ones make for an even pace.
+const FOLDER_PART_BYTES: u64 = 1 << 20;
+/// S3's limit.
+const PARTS_MAX: u64 = 10_000;
+const PARTS_IN_FLIGHT: usize = 4;
+/// Uploads run beside training, which leaves little memory.
+const UPLOAD_PARTS_IN_FLIGHT: usize = 2;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The store has the whole object, and its bytes are wrong.
+    #[error("{0}")]
+    Damaged(String),
+    /// The object is absent or too short. That proves no damage, because it may still be on its way.
+    #[error("{0}")]
+    Missing(String),
+    #[error("the store has another checkpoint of step {0}")]
+    Occupied(Step),
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<object_store::Error> for StoreError {
+    fn from(error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { path, .. } => {
+                Self::Missing(format!("the store lacks {path}"))
+            }
+            error => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+/// For requests in which "not found" means the bucket or the folder, and not a checkpoint.
+pub(super) fn unavailable(error: impl ToString) -> StoreError {
+    StoreError::Unavailable(error.to_string())
+}
+
+/// A folder or a bucket that holds the checkpoints of any number of runs.
+#[derive(Clone)]
+pub struct Store {
+    pub(super) objects: Arc<dyn ObjectStore>,
+    pub(super) folder: Option<PathBuf>,
+    pub(super) hooks: Hooks,
+}
+
+impl Store {
+    /// Subjects every request to a drill's faults.
+    #[must_use]
+    pub fn obeying(self, hooks: Hooks) -> Self {
+        Self { hooks, ..self }
+    }
+
+    pub(super) fn reach(&self) -> Result<&dyn ObjectStore, StoreError> {
+        let is_up = self.hooks.switches().can_reach_store();
+        is_up.then_some(&*self.objects).ok_or_else(|| unavailable("it refuses requests"))
+    }
+
+    fn part_bytes(&self) -> u64 {
+        if self.folder.is_some() { FOLDER_PART_BYTES } else { STORE_PART_BYTES }
+    }
+
+    /// Fails unless the store shows one of the checkpoints that the run's log lists in it, or
+    /// a newer one, as it does after that log has lost its end. If the log lists none, the store
+    /// must show the run's record or any of its checkpoints.
+    ///
+    /// A mount point without its file system, an emptied folder and a bucket that answers 404 all
+    /// look like a working store that has nothing. Only what the log knows tells them apart.
+    pub async fn check_present(&self, run: RunId, listed: &[Step]) -> Result<(), StoreError> {
+        for &step in listed.iter().rev() {
+            if self.is_published(run, step).await? {
+                return Ok(());
+            }
+        }
+        if listed.is_empty() && self.size_of(&record_path(run)).await?.is_some() {
+            return Ok(());
+        }
+        for step in self.steps(run).await?.into_iter().filter(|step| Some(step) > listed.last()) {
+            if self.is_published(run, step).await? {
+                return Ok(());
+            }
+        }
+        Err(unavailable(match listed.last() {
+            Some(newest) => format!(
+                "it shows none of this run's checkpoints, though step {newest} was stored there; is \
+                 it mounted?"
+            ),
+            None => {
+                "it lacks the record that `spareline init` leaves of a run; is it mounted?".into()
+            }
+        }))
+    }
+
+    /// Whether the store has a checkpoint of this step other than those that `is_known` accepts.
+    /// A manifest that cannot be read is passed to it as `None`.
+    async fn has_unknown(
+        &self,
+        run: RunId,
+        step: Step,
+        is_known: impl Fn(Option<CheckpointId>) -> bool,
+    ) -> Result<bool, StoreError> {
+        if !self.is_published(run, step).await? {
+            return Ok(false);
+        }
+        match self.manifest(run, step).await {
+            Ok(manifest) => Ok(!is_known(Some(manifest.id()))),
+            Err(StoreError::Damaged(_)) => Ok(!is_known(None)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The runs that have anything here.
+    pub async fn runs(&self) -> Result<Vec<RunId>, StoreError> {
+        self.folders(None, |name| manifest::hex(name).map(RunId)).await
+    }
+
+    /// The steps of a run that have anything here, torn uploads included. Oldest first.
+    pub async fn steps(&self, run: RunId) -> Result<Vec<Step>, StoreError> {
+        let step_of = |name: &str| name.strip_prefix("step-")?.parse().ok().map(Step);
+        self.folders(Some(&Path::from(run.to_string())), step_of).await
+    }
+
+    async fn folders<T: Ord>(
+        &self,
+        parent: Option<&Path>,
+        parse: impl Fn(&str) -> Option<T>,
+    ) -> Result<Vec<T>, StoreError> {
+        let listing = self.reach()?.list_with_delimiter(parent).await.map_err(unavailable)?;
+        let names = listing.common_prefixes.iter().filter_map(Path::filename);
+        let mut parsed: Vec<_> = names.filter_map(parse).collect();
+        parsed.sort();
+        Ok(parsed)
+    }
+
+    pub async fn manifest(&self, run: RunId, step: Step) -> Result<Manifest, StoreError> {
+        let path = folder(run, step).join(MANIFEST);
+        let bytes = self.reach()?.get(&path).await?.bytes().await?;
+        let damaged = |why: String| StoreError::Damaged(format!("cannot read {path}: {why}"));
+        let manifest = manifest::decode(&bytes).map_err(damaged)?;
+        if (manifest.run, manifest.step) != (run, step) {
+            return Err(damaged(format!(
+                "it is of step {} of run {}",
+                manifest.step, manifest.run
+            )));
+        }
+        Ok(manifest)
+    }
+
+    /// Whether the upload of this step was finished, however its manifest may have fared since.
+    pub async fn is_published(&self, run: RunId, step: Step) -> Result<bool, StoreError> {
+        Ok(self.size_of(&folder(run, step).join(MANIFEST)).await?.is_some())
+    }
+
+    pub async fn has(&self, run: RunId, shard: &Shard) -> Result<bool, StoreError> {
+        Ok(self.size_of(&object(run, shard)).await? == Some(shard.size_bytes))
+    }
+
+    async fn size_of(&self, path: &Path) -> Result<Option<u64>, StoreError> {
+        match self.reach()?.head(path).await {
+            Ok(meta) => Ok(Some(meta.size)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+
+    /// Uploads what `read` gives for each range of the shard, in order. If a read fails, the
+    /// store gets nothing.
+    pub async fn upload<E: From<StoreError>, F: Future<Output = Result<Bytes, E>>>(
+        &self,
+        run: RunId,
+        shard: &Shard,
+        mut read: impl FnMut(Range<u64>) -> F,
+        pace: &Pace,
+    ) -> Result<(), E> {
+        let (path, size_bytes) = (object(run, shard), shard.size_bytes);
+        if size_bytes <= self.part_bytes() {
+            pace.admit(&(0..size_bytes)).await;
+            let bytes = read(0..size_bytes).await?;
+            self.reach()?.put(&path, bytes.into()).await.map_err(unavailable)?;
+            pace.pay_for(size_bytes).await;
+            return Ok(());
+        }
+        let upload = self.reach()?.put_multipart(&path).await.map_err(unavailable)?;
+        let mut unfinished = Unfinished(Some(upload));
+        let upload = unfinished.0.as_mut().expect("it was just set");
+        let reads = stream::iter(parts(size_bytes, self.part_bytes()))
+            .then(|range| read(range.clone()).map_ok(|bytes| (range, bytes)));
+        let sends = reads.map_ok(|(range, bytes)| {
+            let send = upload.put_part(bytes.into());
+            async move {
+                pace.admit(&range).await;
+                self.reach()?;
+                Ok(send.await.map_err(unavailable)?)
+            }
+        });
+        sends.try_buffered(UPLOAD_PARTS_IN_FLIGHT).try_collect::<()>().await?;
+        upload.complete().await.map_err(unavailable)?;
+        unfinished.0 = None;
+        pace.pay_for(size_bytes).await;
+        Ok(())
+    }
+
+    /// The verified bytes of a shard.
+    pub async fn download(
+        &self,
+        run: RunId,
+        shard: &Shard,
+        pace: &Pace,
+    ) -> Result<Bytes, StoreError> {
+        let path = &object(run, shard);
+        match self.size_of(path).await? {
+            Some(size) if size == shard.size_bytes => {}
+            Some(size) if size > shard.size_bytes => {
+                return Err(StoreError::Damaged(format!("{path} is too long")));
+            }
+            _ => return Err(StoreError::Missing(format!("{path} is missing or too short"))),
+        }
+        let mut bytes = buffer_for(shard).map_err(unavailable)?;
+        let reads = parts(shard.size_bytes, self.part_bytes()).map(|range| async move {
+            pace.admit(&range).await;
+            Ok::<_, StoreError>(self.reach()?.get_range(path, range).await?)
+        });
+        let mut reads = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
+        while let Some(part) = reads.try_next().await? {
+            bytes.extend_from_slice(&part);
+        }
+        let bytes = Bytes::from(bytes);
+        if !is_sound(shard, &bytes).await {
+            return Err(StoreError::Damaged(format!("{path} has the wrong checksum")));
+        }
+        pace.pay_for(shard.size_bytes).await;
+        Ok(bytes)
+    }
+
+    /// Writes the manifest, after seeing for itself that every shard is there. It replaces the
+    /// manifest of another checkpoint only if that is among the `retired`.
+    pub async fn publish(
+        &self,
+        manifest: &Manifest,
+        retired: &[CheckpointId],
+    ) -> Result<(), StoreError> {
+        let Manifest { run, step, .. } = *manifest;
+        let is_known = |found| found == Some(manifest.id()) || is_retired(step, found, retired);
+        if self.has_unknown(run, step, is_known).await? {
+            return Err(StoreError::Occupied(step));
+        }
+        let folder = folder(run, step);
+        let listing = self.reach()?.list(Some(&folder)).map_ok(|meta| (meta.location, meta.size));
+        let sizes: BTreeMap<_, _> = listing.try_collect().await.map_err(unavailable)?;
+        for shard in &manifest.shards {
+            let path = object(run, shard);
+            if sizes.get(&path) != Some(&shard.size_bytes) {
+                return Err(StoreError::Missing(format!("the store lacks {path}")));
+            }
+        }
+        let document = manifest::encode(manifest).into();
+        self.reach()?.put(&folder.join(MANIFEST), document).await.map_err(unavailable)?;
+        Ok(())
+    }
+
+    /// Removes torn uploads and `retired` checkpoints, among the steps before the last of `keep`.
+    ///
+    /// Later steps are spared, so an order that arrives late cannot take a newer checkpoint.
+    /// Nothing is removed unless the last of `keep` is really here.
+    pub async fn sweep(
+        &self,
+        run: RunId,
+        keep: &[Step],
+        retired: &[CheckpointId],
+    ) -> Result<(), StoreError> {
+        let Some(&newest) = keep.iter().max() else { return Ok(()) };
+        if !self.is_published(run, newest).await? {
+            return Ok(());
+        }
+        for step in self.steps(run).await? {
+            if step >= newest || keep.contains(&step) {
+                continue;
+            }
+            if self.has_unknown(run, step, |found| is_retired(step, found, retired)).await? {
+                tracing::debug!(%step, "a checkpoint that the log has not retired stays in the store");
+            } else {
+                self.remove(&folder(run, step)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn remove(&self, folder: &Path) -> Result<(), StoreError> {
+        let objects = self.reach()?;
+        match objects.delete(&folder.clone().join(MANIFEST)).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(unavailable(error)),
+        }
+        if let Some(root) = &self.folder {
+            // A listing hides the staging files that a killed upload leaves in a folder.
+            let path = root.join(folder.as_ref());
+            return blocking(|| std::fs::remove_dir_all(path)).await.map_err(unavailable);
+        }
+        let paths = objects.list(Some(folder)).map_ok(|meta| meta.location).boxed();
+        objects.delete_stream(paths).map_ok(drop).try_collect().await.map_err(unavailable)
+    }
+}
+
+/// Aborts an upload that failed or was cancelled, whose parts S3 would keep and charge for.
+struct Unfinished(Option<Box<dyn MultipartUpload>>);
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        if let (Some(mut upload), Ok(runtime)) =
+            (self.0.take(), tokio::runtime::Handle::try_current())
+        {
+            runtime.spawn(async move { upload.abort().await });
+        }
+    }
+}
+
+/// If the manifest cannot be read, the step alone decides.
+fn is_retired(step: Step, found: Option<CheckpointId>, retired: &[CheckpointId]) -> bool {
+    retired.iter().any(|&id| found.map_or(id.step == step, |found| found == id))
+}
+
+pub(super) fn record_path(run: RunId) -> Path {
+    Path::from(format!("{run}/run.json"))
+}
+
+fn folder(run: RunId, step: Step) -> Path {
+    Path::from(format!("{run}/step-{:012}", step.0))
+}
+
+fn object(run: RunId, shard: &Shard) -> Path {
+    folder(run, shard.id.step).join(manifest::object_name(shard))
+}
+
+fn parts(size_bytes: u64, part_bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let part_bytes = part_bytes.max(size_bytes.div_ceil(PARTS_MAX));
+    let starts = (0..size_bytes).step_by(part_bytes as usize);
+    starts.map(move |start| start..size_bytes.min(start + part_bytes))
+}

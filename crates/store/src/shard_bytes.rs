@@ -1,0 +1,19 @@
+//! Allocating and verifying the bytes of a whole shard.
+
+use bytes::Bytes;
+use spareline_protocol::Shard;
+
+use crate::blocking::blocking;
+
+/// Whether these are the shard's bytes. Hashes on another thread.
+pub(crate) async fn is_sound(shard: &Shard, bytes: &Bytes) -> bool {
+    let (checksum, bytes) = (shard.checksum, bytes.clone());
+    blocking(move || blake3::hash(&bytes) == checksum).await
+}
+
+/// Room for a shard, without trusting a size that came from outside to fit in memory.
+pub(crate) fn buffer_for(shard: &Shard) -> std::io::Result<Vec<u8>> {
+    let mut buffer = Vec::new();
+    buffer.try_reserve_exact(usize::try_from(shard.size_bytes).unwrap_or(usize::MAX))?;
+    Ok(buffer)
+}

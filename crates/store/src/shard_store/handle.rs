@@ -1,0 +1,181 @@
+//! The shard store's handle, and the state that its tasks share.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use spareline_net::Network;
+use spareline_node::{History, Hooks};
+use spareline_protocol::{
+    Inventory, Job, JobId, LogId, Outcome, RunId, Shard, ShardId, Step, StorageTask,
+};
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    task::AbortHandle,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{RunIndex, Store};
+
+/// Shards that a host has on their way in at once.
+const FETCHES_MAX: usize = 4;
+
+pub struct Config {
+    pub run: RunId,
+    /// The durable tier: a folder or an `s3://` URL.
+    pub store: Option<String>,
+    /// The host's folder. Shards go in `shards/RUN` under it.
+    pub dir: PathBuf,
+    pub network: Network,
+    pub history: History,
+    pub hooks: Hooks,
+}
+
+#[derive(Debug)]
+pub enum ShardStoreEvent {
+    /// The verified bytes, or `None` if no holder gave them.
+    Fetched(ShardId, Option<Bytes>),
+    Inventory(Inventory),
+}
+
+/// A handle on the shard store. Its methods must be called inside the runtime, and never block.
+#[derive(Clone)]
+pub struct ShardStore(pub(super) Arc<Shared>);
+
+pub(super) struct Shared {
+    pub(super) config: Config,
+    pub(super) folder: PathBuf,
+    pub(super) on_event: Box<dyn Fn(ShardStoreEvent) + Send + Sync>,
+    pub(super) state: Mutex<State>,
+    pub(super) log_index: AtomicU64,
+    /// Built on first use: most hosts of a large run never touch the store.
+    pub(super) store: OnceCell<Store>,
+    pub(super) manifests: tokio::sync::Mutex<RunIndex>,
+    /// One thread changes files and one reads them, which bounds the threads that are used.
+    pub(super) writing: Arc<tokio::sync::Mutex<()>>,
+    pub(super) reading: Arc<tokio::sync::Mutex<()>>,
+    /// The turn to load. It holds what has been loaded, and so checked, before the first inventory.
+    pub(super) loaded: tokio::sync::Mutex<BTreeSet<Shard>>,
+    /// Whether the folder has been cleared of what the last life left half written.
+    pub(super) is_swept: Mutex<bool>,
+    pub(super) fetches: Semaphore,
+    pub(super) spool: Arc<Spool>,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    /// Until the files of the last life are verified, an inventory would call them lost.
+    pub(super) has_taken_stock: bool,
+    /// A second reading would itself be stale by the time it took, so for that long the first
+    /// one stands. After a blackout, this spares the restore a pass over every shard.
+    pub(super) trusted_until: Option<tokio::time::Instant>,
+    pub(super) shards: BTreeMap<ShardId, Shard>,
+    /// Downloads that the disk did not take, all of one step. The leader has them freed.
+    pub(super) in_memory: BTreeMap<Shard, Bytes>,
+    pub(super) jobs: BTreeMap<JobId, Assigned>,
+    /// The checkpoints that the log lists in the store.
+    pub(super) in_store: Vec<Step>,
+    pub(super) store_log_ids: Vec<LogId>,
+    pub(super) disk_trouble: Option<String>,
+    pub(super) damaged_count: u64,
+}
+
+pub(super) struct Assigned {
+    pub(super) job: Job,
+    pub(super) _task: AbortOnDropHandle<()>,
+    pub(super) outcome: Option<Outcome>,
+}
+
+impl Assigned {
+    pub fn outcome(&self) -> Option<Outcome> {
+        self.outcome.clone()
+    }
+}
+
+/// The blocks of all of a host's drafts that wait for its disk.
+#[derive(Default)]
+pub(super) struct Spool {
+    pub(super) waiting_bytes: Mutex<usize>,
+    pub(super) shrunk: Condvar,
+    /// The tasks that write the drafts, oldest first.
+    pub(super) writers: Mutex<Vec<AbortHandle>>,
+}
+
+impl ShardStore {
+    /// Verifies what is on the disk, sends a first inventory, and scrubs from then on.
+    ///
+    /// `on_event` is called from any thread. It must not block, or call the shard store.
+    pub fn start(
+        config: Config,
+        on_event: impl Fn(ShardStoreEvent) + Send + Sync + 'static,
+    ) -> Self {
+        let shard_store = Self(Arc::new(Shared {
+            folder: config.dir.join("shards").join(config.run.to_string()),
+            config,
+            on_event: Box::new(on_event),
+            state: Mutex::default(),
+            log_index: AtomicU64::new(0),
+            store: OnceCell::new(),
+            manifests: Default::default(),
+            writing: Arc::default(),
+            reading: Arc::default(),
+            loaded: Default::default(),
+            is_swept: Mutex::new(false),
+            fetches: Semaphore::new(FETCHES_MAX),
+            spool: Arc::default(),
+        }));
+        tokio::spawn(shard_store.clone().watch_disk());
+        shard_store
+    }
+
+    /// Sets the log entry that later lines of the history follow from.
+    pub fn note_log_index(&self, index: u64) {
+        self.0.log_index.fetch_max(index, Relaxed);
+    }
+
+    pub fn storage_task(&self, storage_task: StorageTask) {
+        match storage_task {
+            StorageTask::Jobs { jobs, in_store } => self.replace_jobs(jobs, in_store),
+            StorageTask::Remove(ids) => self.unlist(&ids, Self::unlink),
+            StorageTask::SetAside(ids) => self.unlist(&ids, Self::set_aside),
+            StorageTask::FreeMemory => self.change(|state| state.in_memory.clear()),
+            StorageTask::SendInventory => self.change(|_| {}),
+        }
+    }
+
+    pub(super) fn find(&self, id: ShardId) -> Option<Shard> {
+        self.0.state.lock().shards.get(&id).copied()
+    }
+
+    pub(super) fn in_memory(&self, shard: &Shard) -> Option<Bytes> {
+        self.0.state.lock().in_memory.get(shard).cloned()
+    }
+
+    pub(super) fn has(&self, shard: &Shard) -> bool {
+        self.find(shard.id) == Some(*shard)
+    }
+
+    /// Changes the state and reports it under one lock, so that inventories stay in order.
+    pub(super) fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.0.state.lock();
+        let result = change(&mut state);
+        if state.has_taken_stock {
+            (self.0.on_event)(ShardStoreEvent::Inventory(Inventory {
+                shards: state.shards.values().copied().collect(),
+                in_memory: state.in_memory.keys().copied().collect(),
+                jobs: state.jobs.iter().map(|(&job_id, job)| (job_id, job.outcome())).collect(),
+                disk_trouble: state.disk_trouble.clone(),
+                damaged_count: state.damaged_count,
+                store_log_ids: state.store_log_ids.clone(),
+            }));
+        }
+        result
+    }
+}

@@ -1,0 +1,28 @@
+//! The settings of stub hosts.
+
+use std::{net::SocketAddr, time::Duration};
+
+use spareline_protocol::PlacementHint;
+
+use super::tally::SharedTally;
+
+/// What tells one stub host from another.
+pub struct Casting {
+    pub name: String,
+    pub domain: String,
+    pub placement_hint: PlacementHint,
+    pub listen: SocketAddr,
+    /// How long until it starts, which also sets the phase of its heartbeats.
+    pub delay: Duration,
+}
+
+/// What the stub hosts of one process share.
+#[derive(Clone)]
+pub struct Stage {
+    pub coordinators: Vec<String>,
+    pub compute: Duration,
+    /// How long a member waits between reading a commit and acting on it. On a shared thread, its
+    /// work would else stand between a thousand others and their sockets.
+    pub courtesy: Duration,
+    pub tally: SharedTally,
+}
