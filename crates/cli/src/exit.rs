@@ -16,7 +16,7 @@ pub enum Exit {
 
 impl Exit {
     /// For a command whose exit code is a verdict.
-    pub fn judged(has_passed: bool) -> Self {
+    pub fn from_verdict(has_passed: bool) -> Self {
         if has_passed { Self::Success } else { Self::Failure }
     }
 }

@@ -40,7 +40,7 @@ impl Credentials {
             let cause = format!("{name} is reserved for a role");
             return Err(Refusal::new(cause, "give the coordinators' real host names"));
         }
-        let files = mint(page_names).map_err(|error| {
+        let files = generate_files(page_names).map_err(|error| {
             Refusal::new(format!("cannot make certificates: {error}"), "give plain host names")
         })?;
         if let Some((name, _)) = files.iter().find(|(name, _)| dir.join(name).exists()) {
@@ -81,7 +81,7 @@ impl Credentials {
 }
 
 /// The name and the text of each file.
-fn mint(page_names: &[String]) -> Result<Vec<(String, String)>, rcgen::Error> {
+fn generate_files(page_names: &[String]) -> Result<Vec<(String, String)>, rcgen::Error> {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Spareline run");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));

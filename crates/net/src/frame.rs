@@ -22,7 +22,7 @@ pub struct Frame {
     /// The prefix and the header.
     pub(crate) head: Bytes,
     pub(crate) payload: Bytes,
-    pub(crate) perishable: bool,
+    pub(crate) droppable: bool,
     pub(crate) pages: Option<Arc<Pages>>,
 }
 
@@ -47,20 +47,20 @@ impl Frame {
         hasher.update(&payload);
         prefix.checksum = hasher.finalize();
         head[..PREFIX_BYTES].copy_from_slice(&prefix.encode());
-        Self { head: head.into(), payload, perishable: false, pages: None }
+        Self { head: head.into(), payload, droppable: false, pages: None }
     }
 
     /// Gives a perishable frame its own copy of its payload, which may be a block of a gradient.
     pub(crate) fn detach(&mut self) {
-        if self.perishable {
+        if self.droppable {
             self.payload = Bytes::copy_from_slice(&self.payload);
         }
     }
 
     /// Marks the frame as one that [`Outbox::abandon`](crate::Outbox::abandon) may drop.
     #[must_use]
-    pub fn perishable(self) -> Self {
-        Self { perishable: true, ..self }
+    pub fn droppable(self) -> Self {
+        Self { droppable: true, ..self }
     }
 
     /// The bytes as they go on the wire.

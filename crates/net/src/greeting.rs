@@ -9,7 +9,7 @@ use spareline_protocol::{Incarnation, PROTOCOL_VERSION, Peer, Refusal, RunId, is
 use crate::{Frame, Role, frame::Limits, pacer::Priority};
 
 /// All that a stranger can make a node hold.
-pub(crate) const STRANGER_LIMITS: Limits =
+pub(crate) const HANDSHAKE_LIMITS: Limits =
     Limits { header_bytes_max: 4 << 10, payload_bytes_max: 4 << 10 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

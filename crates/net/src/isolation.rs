@@ -7,18 +7,18 @@ use spareline_node::{Hooks, Switches};
 
 /// One connection, as the drill's switches see it.
 #[derive(Clone, Default)]
-pub(crate) struct Line {
+pub(crate) struct PartitionFilter {
     pub hooks: Hooks,
     /// Empty for a peer whose name is not known yet. Only a cut from everyone covers it.
     pub peer: String,
 }
 
-impl Line {
-    pub async fn can_speak(&self) {
+impl PartitionFilter {
+    pub async fn until_can_send(&self) {
         self.until(Switches::can_send).await;
     }
 
-    pub async fn can_hear(&self) {
+    pub async fn until_can_receive(&self) {
         self.until(Switches::can_receive).await;
     }
 
@@ -30,13 +30,13 @@ impl Line {
     }
 
     /// Closing a socket sends a packet, so that too has to wait for the healing.
-    pub fn drop_when_audible(&self, socket: impl Send + 'static) {
+    pub fn drop_when_healed(&self, socket: impl Send + 'static) {
         if !self.hooks.switches().can_send(&self.peer)
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            let line = self.clone();
+            let filter = self.clone();
             runtime.spawn(async move {
-                line.can_speak().await;
+                filter.until_can_send().await;
                 drop(socket);
             });
         }

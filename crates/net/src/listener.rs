@@ -21,49 +21,54 @@ const BACKLOG: u32 = 1 << 15;
 /// Above the ports that Linux deals out. Outgoing connections can share those, but a listener
 /// cannot, so with thousands of hosts on one machine none is left for a host that restarts.
 const SPARE_PORTS: std::ops::RangeInclusive<u16> = 61_000..=u16::MAX;
-const STRANGERS_MAX: usize = 1024;
+const PENDING_MAX: usize = 1024;
 /// When strangers crowd in, the oldest makes way, but only after this long. Idle connections
 /// thus cannot lock the door, and a rush of honest ones cannot push each other out.
-const STRANGER_GRACE: Duration = Duration::from_millis(500);
+const PENDING_GRACE: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY: Duration = Duration::from_millis(10);
 
-type Vet = Box<dyn Fn(&Greeting) -> Result<(), Refusal> + Send + Sync>;
+type GreetingCheck = Box<dyn Fn(&Greeting) -> Result<(), Refusal> + Send + Sync>;
 
 pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
-    door: Arc<Door>,
+    acceptor: Arc<Acceptor>,
     handshakes: JoinSet<(u64, io::Result<Connection>)>,
     /// By order of arrival.
-    strangers: BTreeMap<u64, (Instant, AbortHandle)>,
+    pending: BTreeMap<u64, (Instant, AbortHandle)>,
     arrivals: u64,
     retry_at: Option<Instant>,
 }
 
 /// What every handshake needs.
-struct Door {
+struct Acceptor {
     network: Network,
     role: Role,
-    vet: Vet,
+    check_greeting: GreetingCheck,
 }
 
 impl Network {
-    /// Listens as a node of this role. `vet` may refuse a greeting that is otherwise in order.
+    /// Listens as a node of this role. `check_greeting` may refuse a greeting that is otherwise in order.
     ///
     /// Must be called inside a Tokio runtime.
     pub fn listen(
         &self,
         address: SocketAddr,
         role: Role,
-        vet: impl Fn(&Greeting) -> Result<(), Refusal> + Send + Sync + 'static,
+        check_greeting: impl Fn(&Greeting) -> Result<(), Refusal> + Send + Sync + 'static,
     ) -> Result<Listener, Refusal> {
         self.security().check_listen(address)?;
-        Listener::bind(self.clone(), address, role, Box::new(vet))
+        Listener::bind(self.clone(), address, role, Box::new(check_greeting))
     }
 }
 
 impl Listener {
-    fn bind(network: Network, address: SocketAddr, role: Role, vet: Vet) -> Result<Self, Refusal> {
+    fn bind(
+        network: Network,
+        address: SocketAddr,
+        role: Role,
+        check_greeting: GreetingCheck,
+    ) -> Result<Self, Refusal> {
         let bind = |address: SocketAddr| {
             let socket = tcp::socket_for(address)?;
             socket.set_reuseaddr(true)?;
@@ -89,9 +94,9 @@ impl Listener {
         Ok(Self {
             socket,
             address,
-            door: Arc::new(Door { network, role, vet }),
+            acceptor: Arc::new(Acceptor { network, role, check_greeting }),
             handshakes: JoinSet::new(),
-            strangers: BTreeMap::new(),
+            pending: BTreeMap::new(),
             arrivals: 0,
             retry_at: None,
         })
@@ -108,7 +113,7 @@ impl Listener {
                 biased;
                 Some(finished) = self.handshakes.join_next() => {
                     let Ok((arrival, result)) = finished else { continue };
-                    self.strangers.remove(&arrival);
+                    self.pending.remove(&arrival);
                     match result {
                         Ok(connection) => return connection,
                         Err(error) => tracing::debug!(%error, "turned a caller away"),
@@ -121,7 +126,7 @@ impl Listener {
                     Err(error) => {
                         // Most likely out of descriptors, which strangers may be holding.
                         tracing::debug!(%error, "cannot accept a connection");
-                        self.make_way();
+                        self.abort_stale_handshakes();
                         self.retry_at = Some(Instant::now() + ACCEPT_RETRY);
                     }
                 },
@@ -131,30 +136,30 @@ impl Listener {
 
     fn start_handshake(&mut self, socket: TcpStream) {
         self.arrivals += 1;
-        let (door, arrival) = (self.door.clone(), self.arrivals);
+        let (acceptor, arrival) = (self.acceptor.clone(), self.arrivals);
         let task = self.handshakes.spawn(async move {
-            let result = timeout(HANDSHAKE_TIMEOUT, door.admit(socket)).await;
+            let result = timeout(HANDSHAKE_TIMEOUT, acceptor.admit(socket)).await;
             (arrival, result.unwrap_or_else(|elapsed| Err(elapsed.into())))
         });
-        self.strangers.insert(arrival, (Instant::now(), task));
-        if self.strangers.len() >= STRANGERS_MAX {
-            self.make_way();
+        self.pending.insert(arrival, (Instant::now(), task));
+        if self.pending.len() >= PENDING_MAX {
+            self.abort_stale_handshakes();
         }
-        if self.strangers.len() >= STRANGERS_MAX {
+        if self.pending.len() >= PENDING_MAX {
             self.retry_at = Some(Instant::now() + ACCEPT_RETRY);
         }
     }
 
-    fn make_way(&mut self) {
-        while let Some(oldest) = self.strangers.first_entry()
-            && oldest.get().0.elapsed() >= STRANGER_GRACE
+    fn abort_stale_handshakes(&mut self) {
+        while let Some(oldest) = self.pending.first_entry()
+            && oldest.get().0.elapsed() >= PENDING_GRACE
         {
             oldest.remove().1.abort();
         }
     }
 }
 
-impl Door {
+impl Acceptor {
     async fn admit(&self, socket: TcpStream) -> io::Result<Connection> {
         tcp::tune(&socket)?;
         let local_address = socket.local_addr()?;
@@ -162,10 +167,10 @@ impl Door {
         let (version, payload) = reader.recv_with_payload().await?;
         let verdict = Greeting::decode(version, &payload)
             .map_err(Answer::Incompatible)
-            .and_then(|greeting| self.judge(&greeting, role).map(|()| greeting));
+            .and_then(|greeting| self.authorize(&greeting, role).map(|()| greeting));
         let Greeting { name: peer_name, purpose } = match verdict {
             Ok(greeting) => greeting,
-            Err(answer) => return Err(turn_away(writer, answer).await),
+            Err(answer) => return Err(reject(writer, answer).await),
         };
         let connection = Connection { peer_name, purpose, local_address, reader, writer };
         let mut connection = connection.establish(self.network.hooks()).await;
@@ -197,7 +202,7 @@ impl Door {
                 // Closing a socket with unread bytes would reset it, and lose the answer.
                 let _ = reader.recv::<()>().await;
                 let refusal = Refusal::new("the node has no credentials", "pass none either");
-                Err(turn_away(writer, Answer::Incompatible(refusal)).await)
+                Err(reject(writer, Answer::Incompatible(refusal)).await)
             }
             (_, false) => {
                 let (reader, writer) = self.network.plain_halves(socket);
@@ -206,7 +211,7 @@ impl Door {
         }
     }
 
-    fn judge(&self, greeting: &Greeting, role: Option<Role>) -> Result<(), Answer> {
+    fn authorize(&self, greeting: &Greeting, role: Option<Role>) -> Result<(), Answer> {
         let purpose = greeting.purpose;
         if self.network.security().credentials().is_some() {
             let hint = "pass --credentials with the run's ca.pem and the file for your role";
@@ -220,11 +225,11 @@ impl Door {
             let cause = format!("the node is a {}, not a {}", self.role, purpose.served_by());
             return Err(Answer::Refused(Refusal::new(cause, "check the address")));
         }
-        (self.vet)(greeting).map_err(Answer::Refused)
+        (self.check_greeting)(greeting).map_err(Answer::Refused)
     }
 }
 
-async fn turn_away(mut writer: FrameWriter, answer: Answer) -> io::Error {
+async fn reject(mut writer: FrameWriter, answer: Answer) -> io::Error {
     match writer.send(&answer).await {
         Ok(()) => io::Error::new(io::ErrorKind::PermissionDenied, format!("{answer:?}")),
         Err(error) => error,

@@ -20,10 +20,10 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     Credentials, Frame, FrameReader, FrameWriter, Greeting, Purpose, Role,
-    greeting::{Answer, STRANGER_LIMITS},
-    isolation::Line,
+    greeting::{Answer, HANDSHAKE_LIMITS},
+    isolation::PartitionFilter,
     pacer::{Pacer, Priority},
-    pages::Allowance,
+    pages::PagesBudget,
     tcp, tls,
     writer::Sink,
 };
@@ -108,7 +108,7 @@ struct Shared {
     security: Security,
     pacer: Arc<Pacer>,
     hooks: OnceLock<Hooks>,
-    pages: Allowance,
+    pages: PagesBudget,
 }
 
 impl Network {
@@ -119,7 +119,7 @@ impl Network {
             security,
             pacer,
             hooks,
-            pages: Allowance::new(),
+            pages: PagesBudget::new(),
         }))
     }
 
@@ -150,7 +150,7 @@ impl Network {
 
     /// Makes a large frame cheaper to send to many. Under TLS each gets other bytes anyway.
     #[must_use]
-    pub fn for_many(&self, frame: Frame) -> Frame {
+    pub fn prepare_broadcast(&self, frame: Frame) -> Frame {
         match self.0.security.credentials() {
             Some(_) => frame,
             None => Frame {
@@ -161,23 +161,23 @@ impl Network {
     }
 
     /// Subjects later connections to a drill's partitions. Only the first call counts.
-    pub fn obey(&self, hooks: &Hooks) {
+    pub fn set_hooks(&self, hooks: &Hooks) {
         self.0.hooks.get_or_init(|| hooks.clone());
     }
 
     /// Connects to `host:port` and greets. Gives up by itself after some seconds.
     pub async fn dial(&self, address: &str, purpose: Purpose) -> Result<Connection, DialError> {
         // Boxed, or every long-lived task that dials would carry the handshake's state for good.
-        let dialling = Box::pin(self.dial_patiently(address, purpose));
+        let dialling = Box::pin(self.dial_without_timeout(address, purpose));
         timeout(HANDSHAKE_TIMEOUT, dialling).await.map_err(io::Error::from)?
     }
 
-    async fn dial_patiently(
+    async fn dial_without_timeout(
         &self,
         address: &str,
         purpose: Purpose,
     ) -> Result<Connection, DialError> {
-        Line { hooks: self.hooks(), peer: String::new() }.can_speak().await;
+        PartitionFilter { hooks: self.hooks(), peer: String::new() }.until_can_send().await;
         let socket =
             timeout(CONNECT_TIMEOUT, tcp::connect(address)).await.map_err(io::Error::from)??;
         self.greet(socket, address, purpose).await
@@ -244,8 +244,8 @@ impl Network {
         sink: Sink,
     ) -> (FrameReader, FrameWriter) {
         (
-            FrameReader::new(source, STRANGER_LIMITS, Line::default()),
-            FrameWriter::new(sink, self.0.pacer.clone(), Line::default()),
+            FrameReader::new(source, HANDSHAKE_LIMITS, PartitionFilter::default()),
+            FrameWriter::new(sink, self.0.pacer.clone(), PartitionFilter::default()),
         )
     }
 }
@@ -255,9 +255,9 @@ impl Connection {
     pub(crate) async fn establish(mut self, hooks: Hooks) -> Self {
         self.reader.limits = self.purpose.limits();
         self.writer.priority = self.purpose.priority();
-        self.reader.line = Line { hooks, peer: self.peer_name.clone() };
-        self.writer.line = self.reader.line.clone();
-        self.writer.line.can_speak().await;
+        self.reader.filter = PartitionFilter { hooks, peer: self.peer_name.clone() };
+        self.writer.filter = self.reader.filter.clone();
+        self.writer.filter.until_can_send().await;
         self
     }
 }

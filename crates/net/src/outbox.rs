@@ -75,7 +75,7 @@ impl Outbox {
     pub fn abandon(&self) {
         let mut queue = self.0.queue.lock();
         let mut head = !queue.writing;
-        queue.frames.retain(|frame| std::mem::take(&mut head) || !frame.perishable);
+        queue.frames.retain(|frame| std::mem::take(&mut head) || !frame.droppable);
         queue.frames.iter_mut().for_each(Frame::detach);
         queue.bytes = queue.frames.iter().map(Frame::size_bytes).sum();
     }
@@ -182,11 +182,11 @@ mod tests {
     }
 
     #[test]
-    fn abandoning_spares_the_head_and_what_is_not_perishable() {
+    fn abandoning_keeps_the_head_and_what_is_not_droppable() {
         let (outbox, backlog) = Outbox::new(1000);
         let frames = [1u8, 2, 3, 4].map(|n| Frame::new(&n));
-        for (frame, perishable) in frames.into_iter().zip([true, true, false, true]) {
-            outbox.send(Frame { perishable, ..frame }).unwrap();
+        for (frame, droppable) in frames.into_iter().zip([true, true, false, true]) {
+            outbox.send(Frame { droppable, ..frame }).unwrap();
         }
         outbox.abandon();
         let mut batch = Vec::new();

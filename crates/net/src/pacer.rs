@@ -54,11 +54,11 @@ struct Link {
     mbit: u64,
     free_at: Instant,
     used_at: Instant,
-    rhythm: Rhythm,
+    duty_cycle: DutyCycle,
 }
 
 /// How the node's time divides between exchanges and the gaps between them.
-struct Rhythm {
+struct DutyCycle {
     is_exchanging: bool,
     since: Instant,
     /// Sums in which each step counts half as much as the next.
@@ -66,7 +66,7 @@ struct Rhythm {
     gaps: Duration,
 }
 
-impl Rhythm {
+impl DutyCycle {
     fn new(now: Instant) -> Self {
         Self { is_exchanging: false, since: now, exchanges: Duration::ZERO, gaps: Duration::ZERO }
     }
@@ -131,7 +131,7 @@ impl Drop for Counted<'_> {
 impl Pacer {
     pub fn new() -> Self {
         let now = Instant::now();
-        let link = Link { mbit: 0, free_at: now, used_at: now, rhythm: Rhythm::new(now) };
+        let link = Link { mbit: 0, free_at: now, used_at: now, duty_cycle: DutyCycle::new(now) };
         Self {
             link: Mutex::new(link),
             lane_turn: Default::default(),
@@ -146,7 +146,7 @@ impl Pacer {
     }
 
     pub fn set_exchanging(&self, is_exchanging: bool) {
-        self.link.lock().rhythm.note(Instant::now(), is_exchanging);
+        self.link.lock().duty_cycle.note(Instant::now(), is_exchanging);
         if !is_exchanging {
             self.bulk_released.notify_waiters();
         }
@@ -161,7 +161,7 @@ impl Pacer {
                 wanted
             }
             Priority::Lane => self.admit_lane(wanted).await,
-            Priority::Resync if self.link.lock().rhythm.is_waiting_futile(Instant::now()) => {
+            Priority::Resync if self.link.lock().duty_cycle.is_waiting_futile(Instant::now()) => {
                 self.admit_lane(wanted).await
             }
             Priority::Resync | Priority::Bulk => self.admit_bulk(wanted).await,
@@ -196,9 +196,9 @@ impl Pacer {
                 if yielded && !contended {
                     link.forget_idle_time(now);
                 }
-                yielded = (contended || link.rhythm.is_exchanging) && now < trickle_at;
+                yielded = (contended || link.duty_cycle.is_exchanging) && now < trickle_at;
                 if yielded {
-                    if link.rhythm.is_exchanging {
+                    if link.duty_cycle.is_exchanging {
                         trickle_at
                     } else {
                         link.free_at.max(now + IDLE)
@@ -291,7 +291,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn sums_for_followers_do_not_starve_a_resync() {
+    async fn sums_for_standbys_do_not_starve_a_resync() {
         let pacer = capped(80);
         let (resync, _) = tokio::join!(
             send(&pacer, Priority::Resync, 1_000_000),

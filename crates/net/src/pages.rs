@@ -30,9 +30,9 @@ pub(crate) struct Pages {
 }
 
 /// Bounds the [`Pages`] of one node.
-pub(crate) struct Allowance(Arc<Semaphore>);
+pub(crate) struct PagesBudget(Arc<Semaphore>);
 
-impl Allowance {
+impl PagesBudget {
     pub fn new() -> Self {
         Self(Arc::new(Semaphore::new(FILES_MAX)))
     }

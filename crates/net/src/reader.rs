@@ -8,7 +8,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::{
     frame::{Limits, PREFIX_BYTES, Prefix, malformed},
-    isolation::Line,
+    isolation::PartitionFilter,
 };
 
 /// Small, since a machine may have tens of thousands of connections. Long bodies bypass it.
@@ -24,7 +24,7 @@ pub struct FrameReader {
     /// Why the source gave out. It is kept here while an isolation hides it.
     ended: Option<io::Error>,
     pub(crate) limits: Limits,
-    pub(crate) line: Line,
+    pub(crate) filter: PartitionFilter,
 }
 
 /// A frame whose prefix has arrived.
@@ -69,10 +69,10 @@ impl FrameReader {
     pub(crate) fn new(
         source: impl AsyncRead + Send + Sync + Unpin + 'static,
         limits: Limits,
-        line: Line,
+        filter: PartitionFilter,
     ) -> Self {
         let source = Box::new(source);
-        Self { source, buffer: BytesMut::new(), partial: None, ended: None, limits, line }
+        Self { source, buffer: BytesMut::new(), partial: None, ended: None, limits, filter }
     }
 
     /// The next frame's header. A closed connection is an error of kind `UnexpectedEof`.
@@ -85,7 +85,7 @@ impl FrameReader {
     /// Like [`Self::recv`], with the frame's payload.
     pub async fn recv_with_payload<T: DeserializeOwned>(&mut self) -> io::Result<(T, Bytes)> {
         loop {
-            self.line.can_hear().await;
+            self.filter.until_can_receive().await;
             if let Some(frame) = self.take_frame()? {
                 return frame.open();
             }
@@ -166,7 +166,7 @@ mod tests {
         tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
             let (mut near, far) = tokio::io::duplex(piece);
             tokio::spawn(async move { near.write_all(&bytes).await });
-            let mut reader = FrameReader::new(far, LIMITS, Line::default());
+            let mut reader = FrameReader::new(far, LIMITS, PartitionFilter::default());
             let mut frames = Vec::new();
             while let Ok(frame) = reader.recv_with_payload().await {
                 frames.push(frame);

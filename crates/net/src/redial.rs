@@ -38,7 +38,7 @@ impl Redial {
     }
 
     /// Whether so many attempts have failed that this is more than a hiccup.
-    pub fn is_lasting(&self) -> bool {
+    pub fn is_persistent(&self) -> bool {
         self.pause >= PAUSE_MAX
     }
 

@@ -17,7 +17,7 @@ use tokio::{
 
 use crate::{
     Frame,
-    isolation::Line,
+    isolation::PartitionFilter,
     pacer::{Pacer, Priority},
 };
 
@@ -42,9 +42,9 @@ impl Sink {
 }
 
 /// A sink that is done with. Tokio would shut the socket down, although its reader may go on.
-struct Spent(Option<Sink>);
+struct DroppedSink(Option<Sink>);
 
-impl Drop for Spent {
+impl Drop for DroppedSink {
     fn drop(&mut self) {
         if let Some(Sink::Plain(half)) = self.0.take() {
             half.forget();
@@ -57,12 +57,12 @@ pub struct FrameWriter {
     sink: Sink,
     pacer: Arc<Pacer>,
     pub(crate) priority: Priority,
-    pub(crate) line: Line,
+    pub(crate) filter: PartitionFilter,
 }
 
 impl FrameWriter {
-    pub(crate) fn new(sink: Sink, pacer: Arc<Pacer>, line: Line) -> Self {
-        Self { sink, pacer, priority: Priority::Control, line }
+    pub(crate) fn new(sink: Sink, pacer: Arc<Pacer>, filter: PartitionFilter) -> Self {
+        Self { sink, pacer, priority: Priority::Control, filter }
     }
 
     pub async fn send(&mut self, header: &(impl Serialize + Sync)) -> io::Result<()> {
@@ -113,7 +113,7 @@ impl FrameWriter {
         count: usize,
         range: Range<usize>,
     ) -> io::Result<usize> {
-        if frames.iter().any(|frame| frame.perishable) {
+        if frames.iter().any(|frame| frame.droppable) {
             match timeout(STALLED_AFTER, self.write(&frames[..count], range.clone())).await {
                 Ok(written) => return written,
                 Err(_) => frames.iter_mut().for_each(Frame::detach),
@@ -124,7 +124,7 @@ impl FrameWriter {
 
     /// Writes some of this range of the frames' bytes. Cancel-safe.
     async fn write(&mut self, frames: &[Frame], range: Range<usize>) -> io::Result<usize> {
-        self.line.can_speak().await;
+        self.filter.until_can_send().await;
         if let (Some(pages), Sink::Plain(half)) = (&frames[0].pages, &self.sink) {
             return pages.send(half.as_ref(), range.start, range.len()).await;
         }
@@ -146,7 +146,7 @@ impl FrameWriter {
             Ok(count) => Ok(count),
             Err(error) => {
                 // An isolated node cannot learn that its peer has gone.
-                self.line.can_hear().await;
+                self.filter.until_can_receive().await;
                 Err(error)
             }
         }
@@ -154,7 +154,7 @@ impl FrameWriter {
 
     /// Tells the peer that nothing more will come. The socket closes once both halves are gone.
     pub async fn close(mut self) {
-        self.line.can_speak().await;
+        self.filter.until_can_send().await;
         // A failure means that the peer has gone already.
         let _ = self.sink.stream().shutdown().await;
     }
@@ -163,6 +163,6 @@ impl FrameWriter {
 impl Drop for FrameWriter {
     fn drop(&mut self) {
         let sink = std::mem::replace(&mut self.sink, Sink::Other(Box::new(tokio::io::sink())));
-        self.line.drop_when_audible(Spent(Some(sink)));
+        self.filter.drop_when_healed(DroppedSink(Some(sink)));
     }
 }

@@ -152,7 +152,7 @@ async fn a_partition_stalls_everything_and_loses_nothing() {
         hooks.watch().wait_for(|switches| switches.version == version).await.unwrap();
     };
     let host = plain("h0");
-    host.obey(&hooks);
+    host.set_hooks(&hooks);
     let (address, mut accepted) = serve(&plain("c0"), Role::Coordinator);
     let Connection { mut reader, writer, .. } =
         host.dial(&address, Purpose::Control).await.unwrap();
@@ -185,7 +185,7 @@ async fn frames_for_many_keep_their_bytes_and_their_order() {
         // More than a socket takes at once, and more than a node may have in the kernel.
         let frames = (0..90).map(|nth| match Frame::with_payload(&nth, payload(nth)) {
             frame if nth % 3 == 0 => frame,
-            frame => network.for_many(frame),
+            frame => network.prepare_broadcast(frame),
         });
         let frames: Vec<_> = frames.collect();
         for _ in 0..2 {
@@ -212,7 +212,7 @@ async fn a_peer_that_does_not_read_keeps_no_gradient_alive() {
         let gradient: bytes::Bytes = (0..400 * BLOCK_BYTES).map(|i| (i % 251) as u8).collect();
         let block = |nth: usize| gradient.slice(nth * BLOCK_BYTES..(nth + 1) * BLOCK_BYTES);
         for nth in 0..400 {
-            outbox.send(Frame::with_payload(&nth, block(nth)).perishable()).unwrap();
+            outbox.send(Frame::with_payload(&nth, block(nth)).droppable()).unwrap();
         }
         tokio::time::sleep(A_WHILE).await;
         outbox.abandon();

@@ -14,7 +14,7 @@ pub struct Costs {
     pub hang_steps: f64,
     /// How long a host waits for a peer before it complains, and a group that has just rejoined
     /// is waited for.
-    pub patience_s: f64,
+    pub link_timeout_s: f64,
     /// A host that is slow by less than a hang is borne with for this many steps.
     pub slow_steps: f64,
     /// From the leader's falling silent until the next one commits.
@@ -24,7 +24,7 @@ pub struct Costs {
     /// The steps that a group misses on top of its resync, the one in flight included.
     pub rejoin_steps: f64,
     /// The share of a link or a disk that a resync or a restore achieves.
-    pub bulk_share: f64,
+    pub bulk_fraction: f64,
     /// The most state that one host takes in, in GB/s, however fast its link.
     pub bulk_gb_s: f64,
     /// What Spareline adds to a step without faults. Unset: from drills of a similar size.
@@ -40,7 +40,7 @@ impl Default for Costs {
             grace_s: 1.4,
             hang_s: 0.15,
             hang_steps: 0.125,
-            patience_s: 0.7,
+            link_timeout_s: 0.7,
             slow_steps: 5.0,
             // Measured: `scenarios/pauses.toml`.
             failover_s: 0.4,
@@ -48,7 +48,7 @@ impl Default for Costs {
             // Measured: in `scenarios/one-group.toml` a killed host's group misses one step.
             rejoin_steps: 1.0,
             // Measured: 65 to 91% for a resync, and 49 to 80% for a restore.
-            bulk_share: 0.7,
+            bulk_fraction: 0.7,
             // Measured: 1.3 to 2.4 GB/s for a slice of 8 GB on loopback, without TLS.
             bulk_gb_s: 1.9,
             step_overhead_s: None,

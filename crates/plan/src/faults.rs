@@ -85,8 +85,8 @@ impl Rates {
     /// For a plan whose faults are listed, not drawn.
     pub const NONE: Self = Self {
         hosts_per_day: 0.0,
-        silent_share: 0.0,
-        hung_share: 0.0,
+        silent_fraction: 0.0,
+        hung_fraction: 0.0,
         domains_per_day: 0.0,
         leaders_per_day: 0.0,
         blackouts_per_day: 0.0,
@@ -96,8 +96,8 @@ impl Rates {
 
     pub(crate) fn draw_kind(&self, rng: &mut StdRng) -> Kind {
         match rng.random::<f64>() {
-            draw if draw < self.silent_share => Kind::Silence,
-            draw if draw < self.silent_share + self.hung_share => Kind::Hang,
+            draw if draw < self.silent_fraction => Kind::Silence,
+            draw if draw < self.silent_fraction + self.hung_fraction => Kind::Hang,
             _ => Kind::Crash,
         }
     }

@@ -23,6 +23,6 @@ pub use faults::{Fault, Kind, Target};
 pub use losses::Loss;
 pub use plan::{Cluster, Plan, Rates, Rollback};
 pub use policy::Policy;
-pub use projection::{Outcome, Projection, Tally};
+pub use projection::{Breakdown, Outcome, Projection};
 pub use saves::{Restore, Restores};
 pub use trace::Trace;

@@ -72,10 +72,10 @@ impl Meter {
     }
 
     /// Books the loss of a share of the throughput between two times.
-    pub fn lose(&mut self, loss: Loss, from_s: f64, to_s: f64, share: f64) {
-        if share > 0.0 && to_s > from_s {
-            *self.losses.entry(loss).or_default() += share * (to_s - from_s) / self.run_s;
-            self.goodput.add(from_s, to_s, -share);
+    pub fn lose(&mut self, loss: Loss, from_s: f64, to_s: f64, fraction: f64) {
+        if fraction > 0.0 && to_s > from_s {
+            *self.losses.entry(loss).or_default() += fraction * (to_s - from_s) / self.run_s;
+            self.goodput.add(from_s, to_s, -fraction);
         }
     }
 }

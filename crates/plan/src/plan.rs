@@ -50,8 +50,8 @@ pub struct Cluster {
 pub struct Rates {
     pub hosts_per_day: f64,
     /// Of the hosts' faults, the shares that are silent and that are hangs. The rest are crashes.
-    pub silent_share: f64,
-    pub hung_share: f64,
+    pub silent_fraction: f64,
+    pub hung_fraction: f64,
     pub domains_per_day: f64,
     pub leaders_per_day: f64,
     /// Faults that lose every live copy of some slice, and so call for a restore.
@@ -115,8 +115,8 @@ impl Default for Rates {
             repair_hours: 24.0,
             // Assumptions: the mix of the main benchmark, a domain and a leader about once a week,
             // and about one blackout in six weeks.
-            silent_share: 0.3,
-            hung_share: 0.15,
+            silent_fraction: 0.3,
+            hung_fraction: 0.15,
             domains_per_day: 0.15,
             leaders_per_day: 0.15,
             blackouts_per_day: 0.025,
@@ -210,15 +210,15 @@ impl Plan {
             ("disk_gb_s", cluster.disk_gb_s),
             ("store_gb_s", cluster.store_gb_s),
             ("bulk_gb_s", costs.bulk_gb_s),
-            ("bulk_share", costs.bulk_share),
+            ("bulk_fraction", costs.bulk_fraction),
             ("save_s", rollback.save_s),
         ];
         let zero_or_positive = [
             ("start_s", cluster.start_s),
             ("spare_warmup_s", cluster.spare_warmup_s),
             ("hosts_per_day", faults.hosts_per_day),
-            ("silent_share", faults.silent_share),
-            ("hung_share", faults.hung_share),
+            ("silent_fraction", faults.silent_fraction),
+            ("hung_fraction", faults.hung_fraction),
             ("domains_per_day", faults.domains_per_day),
             ("leaders_per_day", faults.leaders_per_day),
             ("blackouts_per_day", faults.blackouts_per_day),
@@ -228,7 +228,7 @@ impl Plan {
             ("grace_s", costs.grace_s),
             ("hang_s", costs.hang_s),
             ("hang_steps", costs.hang_steps),
-            ("patience_s", costs.patience_s),
+            ("link_timeout_s", costs.link_timeout_s),
             ("slow_steps", costs.slow_steps),
             ("failover_s", costs.failover_s),
             ("gate_s", costs.gate_s),
@@ -242,8 +242,8 @@ impl Plan {
             let hint = format!("set {key} to a positive number below {:e}", Self::FIGURES.end());
             return Err(Refusal::new(format!("{key} is {value}"), hint));
         }
-        if faults.silent_share + faults.hung_share > 1.0 {
-            let cause = "silent_share and hung_share add up to more than 1";
+        if faults.silent_fraction + faults.hung_fraction > 1.0 {
+            let cause = "silent_fraction and hung_fraction add up to more than 1";
             return Err(Refusal::new(cause, "lower them; the rest of the faults are crashes"));
         }
         Ok(())

@@ -32,8 +32,8 @@ pub struct Projection {
 #[derive(Clone, Debug, Serialize)]
 pub struct Outcome {
     pub policy: Policy,
-    pub spareline: Tally,
-    pub rollback: Tally,
+    pub spareline: Breakdown,
+    pub rollback: Breakdown,
     pub groups_at_end: usize,
     pub spares_min: usize,
     /// The mean number of idle spares, in equal parts of the run.
@@ -42,13 +42,13 @@ pub struct Outcome {
 
 /// Shares of fault-free throughput. The goodput and the losses add up to one.
 #[derive(Clone, Debug, Serialize)]
-pub struct Tally {
+pub struct Breakdown {
     pub goodput: f64,
     pub losses: BTreeMap<Loss, f64>,
     pub goodput_over_time: Vec<f64>,
 }
 
-impl From<Meter> for Tally {
+impl From<Meter> for Breakdown {
     fn from(Meter { losses, goodput, .. }: Meter) -> Self {
         let kept = (1.0 - losses.values().sum::<f64>()).max(0.0);
         Self { goodput: kept, losses, goodput_over_time: goodput.into_means() }
@@ -87,7 +87,7 @@ impl Projection {
 }
 
 fn outcome(plan: &Plan, policy: Policy, faults: &[Fault]) -> Outcome {
-    let record = run::play(plan, policy, faults);
+    let record = run::simulate(plan, policy, faults);
     Outcome {
         policy,
         spareline: record.meter.into(),

@@ -37,18 +37,18 @@ impl Saves {
     pub fn new(plan: &Plan) -> Self {
         let Cluster { groups, disk_gb_s, checkpoint_every_steps, .. } = plan.cluster;
         // A host reads its share once and serves it to the lane. It writes two shares a save.
-        let share_s =
-            plan.cluster.slice_gb() / f64::from(groups) / (plan.costs.bulk_share * disk_gb_s);
+        let chunk_s =
+            plan.cluster.slice_gb() / f64::from(groups) / (plan.costs.bulk_fraction * disk_gb_s);
         let gap_s = match checkpoint_every_steps {
             0 => plan.days * DAY_S,
             steps => steps as f64 * plan.period_s(),
         };
         Self {
-            gap_s: gap_s.max(2.0 * share_s),
-            write_s: 2.0 * share_s,
+            gap_s: gap_s.max(2.0 * chunk_s),
+            write_s: 2.0 * chunk_s,
             transfer_s: plan.cluster.state_gb / plan.cluster.store_gb_s,
             start_s: plan.cluster.start_s + plan.cluster.spare_warmup_s,
-            load_s: share_s + plan.resync_s(),
+            load_s: chunk_s + plan.resync_s(),
         }
     }
 

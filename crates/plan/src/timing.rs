@@ -3,7 +3,7 @@
 use crate::{Costs, Kind, Plan};
 
 /// The leader takes no host for a straggler that stretches the step by less than this share.
-const BEARABLE_STEPS: f64 = 0.25;
+const TOLERATED_STEPS: f64 = 0.25;
 
 /// Slots, and the seconds that a step took beyond the ideal one. Measured with every host on one
 /// 32-core machine: `scenarios/one-group.toml`, `scenarios/steady.toml`, `scenarios/kestrel.toml`.
@@ -43,27 +43,27 @@ impl Plan {
     }
 
     /// Whether a slow host costs the others less than its group is worth, and so stays.
-    pub(crate) fn bears_with(&self, factor: f64) -> bool {
-        let worth = (1.0 / f64::from(self.cluster.groups.max(2) - 1)).max(BEARABLE_STEPS);
+    pub(crate) fn tolerates(&self, factor: f64) -> bool {
+        let worth = (1.0 / f64::from(self.cluster.groups.max(2) - 1)).max(TOLERATED_STEPS);
         self.slow_by_s(factor) <= (worth * self.period_s()).min(self.allowance_s())
     }
 
     /// From a fault, with `left_s` of the step to go, until the leader has fenced the host for good.
     fn detection_s(&self, kind: Kind, left_s: f64) -> f64 {
-        let Costs { silence_s, grace_s, patience_s, slow_steps, .. } = self.costs;
+        let Costs { silence_s, grace_s, link_timeout_s, slow_steps, .. } = self.costs;
         let until_exchange_s = (left_s - self.exchange_s()).max(0.0);
         match kind {
             Kind::Crash => 0.0,
             Kind::Silence => left_s.max(silence_s).min(grace_s),
             Kind::Hang => until_exchange_s + self.allowance_s(),
             // After the first complaint, the leader waits a third as long for the other side's.
-            Kind::BrokenLink => until_exchange_s + patience_s * 4.0 / 3.0,
+            Kind::BrokenLink => until_exchange_s + link_timeout_s * 4.0 / 3.0,
             Kind::Slow { factor } => match self.slow_by_s(factor) {
                 by_s if by_s <= self.allowance_s() => until_exchange_s + slow_steps * by_s,
                 // Unlike a hung host it finishes, and so gets a second chance.
                 by_s => {
-                    let lenience_s = patience_s.max(self.period_s() / 2.0);
-                    until_exchange_s + self.allowance_s() + by_s.min(lenience_s)
+                    let rejoin_grace_s = link_timeout_s.max(self.period_s() / 2.0);
+                    until_exchange_s + self.allowance_s() + by_s.min(rejoin_grace_s)
                 }
             },
         }
@@ -83,7 +83,7 @@ impl Plan {
 
     /// How long a host takes to receive its slice.
     pub(crate) fn resync_s(&self) -> f64 {
-        let link_gb_s = self.costs.bulk_share * self.cluster.link_gbit / 8.0;
+        let link_gb_s = self.costs.bulk_fraction * self.cluster.link_gbit / 8.0;
         self.cluster.slice_gb() / link_gb_s.min(self.costs.bulk_gb_s)
     }
 }

@@ -107,9 +107,9 @@ impl Trace {
         for dealt in (0..roles as usize).step_by(self.servers) {
             let first_day = rng.random_range(0.0..self.days);
             // The last copy is only partly dealt.
-            let share = ((roles - dealt as f64) / self.servers as f64).min(1.0);
+            let fraction = ((roles - dealt as f64) / self.servers as f64).min(1.0);
             for outages in &self.failed {
-                let Some(machine) = rng.random_bool(share).then(|| machines.next()).flatten()
+                let Some(machine) = rng.random_bool(fraction).then(|| machines.next()).flatten()
                 else {
                     continue;
                 };

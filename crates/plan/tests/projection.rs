@@ -171,10 +171,10 @@ proptest! {
         (plan.faults.hosts_per_day, plan.faults.domains_per_day) = (faults_per_day, 300.0);
         plan.faults.repair_hours = 0.01;
         let projection = project(plan);
-        for tally in projection.outcomes.iter().flat_map(|o| [&o.spareline, &o.rollback]) {
-            let over_time = &tally.goodput_over_time;
-            assert_near(over_time.iter().sum::<f64>() / over_time.len() as f64, tally.goodput, 1e-6);
-            prop_assert!(over_time.iter().all(|share| (-1e-6..1.0 + 1e-6).contains(share)));
+        for breakdown in projection.outcomes.iter().flat_map(|o| [&o.spareline, &o.rollback]) {
+            let over_time = &breakdown.goodput_over_time;
+            assert_near(over_time.iter().sum::<f64>() / over_time.len() as f64, breakdown.goodput, 1e-6);
+            prop_assert!(over_time.iter().all(|fraction| (-1e-6..1.0 + 1e-6).contains(fraction)));
         }
         prop_assert!(!projection.to_string().contains("NaN") && !projection.to_html().contains("NaN"));
     }

@@ -19,7 +19,7 @@ pub mod snapshot;
 mod transfer;
 
 pub use crate::{
-    durable::{Pace, RunIndex, Store, StoreError, StoredRun},
+    durable::{RateLimit, RunIndex, Store, StoreError, StoredRun},
     export::{Contents, Export},
     origin::read_origin,
     piece::{PIECES_KEY, Piece, pieces},

@@ -4,7 +4,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use spareline_protocol::{Manifest, Origin, Shard};
 
-use crate::{Pace, Store};
+use crate::{RateLimit, Store};
 
 /// Hands each `wanted` shard of the origin to `each`, verified, in order of rank and share.
 ///
@@ -21,7 +21,7 @@ pub fn read_origin(
         let store = Store::open(store)?;
         let manifest = runtime.block_on(store.manifest(*run, *step))?;
         for shard in manifest.shards.iter().filter(|shard| wanted(shard)) {
-            each(shard, runtime.block_on(store.download(*run, shard, &Pace::unlimited()))?)?;
+            each(shard, runtime.block_on(store.download(*run, shard, &RateLimit::unlimited()))?)?;
         }
         anyhow::Ok(manifest)
     };

@@ -11,8 +11,8 @@ use tokio::time::timeout;
 use crate::{blocking::blocking, shard_bytes::buffer_for};
 
 /// While another holder is left to try, one that is paused must not hold up a restore.
-const SILENCE_BRIEF: Duration = Duration::from_secs(2);
-pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(20);
+const IDLE_TIMEOUT_SHORT: Duration = Duration::from_secs(2);
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Frames are gathered up to this size, so that few of them cost a trip to another thread.
 const BATCH_BYTES: u64 = 2 << 20;
 /// The rate at which a shard store is at least expected to read a shard back.
@@ -40,7 +40,7 @@ pub async fn fetch_remote(
     shard: &Shard,
     holders: &[SocketAddr],
 ) -> io::Result<Bytes> {
-    let attempt = |holder, silence_max| fetch_from(network, *shard, holder, silence_max);
+    let attempt = |holder, idle_timeout| fetch_from(network, *shard, holder, idle_timeout);
     from_holders(holders, attempt).await
 }
 
@@ -51,10 +51,10 @@ pub(crate) async fn from_holders<T, F: Future<Output = io::Result<T>>>(
 ) -> io::Result<T> {
     let mut last_error = io::Error::other("no host has it");
     let mut candidates = holders.to_vec();
-    let passes = [SILENCE_BRIEF, SILENCE_MAX];
-    for silence_max in passes.into_iter().skip(usize::from(holders.len() == 1)) {
+    let passes = [IDLE_TIMEOUT_SHORT, IDLE_TIMEOUT];
+    for idle_timeout in passes.into_iter().skip(usize::from(holders.len() == 1)) {
         for holder in std::mem::take(&mut candidates) {
-            match attempt(holder, silence_max).await {
+            match attempt(holder, idle_timeout).await {
                 Ok(fetched) => return Ok(fetched),
                 Err(error) => {
                     candidates.extend((error.kind() == io::ErrorKind::TimedOut).then_some(holder));
@@ -73,14 +73,14 @@ pub async fn check_remote(
     holder: SocketAddr,
 ) -> io::Result<bool> {
     let mut connection = ask(network, holder, Request::Check(*shard)).await?;
-    let limit = SILENCE_MAX + Duration::from_secs(shard.size_bytes / CHECK_BYTES_PER_S_MIN);
+    let limit = IDLE_TIMEOUT + Duration::from_secs(shard.size_bytes / CHECK_BYTES_PER_S_MIN);
     Ok(timeout(limit, connection.reader.recv::<Answer>()).await?? == Answer::Sound)
 }
 
 async fn ask(network: &Network, holder: SocketAddr, request: Request) -> io::Result<Connection> {
     let dialled = network.dial(&holder.to_string(), Purpose::Shards).await;
     let mut connection = dialled.map_err(io::Error::other)?;
-    timeout(SILENCE_MAX, connection.writer.send(&request)).await??;
+    timeout(IDLE_TIMEOUT, connection.writer.send(&request)).await??;
     Ok(connection)
 }
 
@@ -88,9 +88,9 @@ async fn fetch_from(
     network: &Network,
     shard: Shard,
     holder: SocketAddr,
-    silence_max: Duration,
+    idle_timeout: Duration,
 ) -> io::Result<Bytes> {
-    let mut incoming = Incoming::open(network, shard, holder, silence_max).await?;
+    let mut incoming = Incoming::open(network, shard, holder, idle_timeout).await?;
     let (mut bytes, mut hasher) = (buffer_for(&shard)?, Box::new(blake3::Hasher::new()));
     let mut frames = incoming.frames().await?;
     while !frames.is_empty() {
@@ -105,7 +105,11 @@ async fn fetch_from(
         let (appended, next) = tokio::join!(appending, incoming.frames());
         ((bytes, hasher), frames) = (appended, next?);
     }
-    if hasher.finalize() == shard.checksum { Ok(bytes.into()) } else { Err(incoming.denounce()) }
+    if hasher.finalize() == shard.checksum {
+        Ok(bytes.into())
+    } else {
+        Err(incoming.report_damage())
+    }
 }
 
 /// A shard on its way from one holder, not yet verified.
@@ -113,7 +117,7 @@ pub(crate) struct Incoming {
     network: Network,
     shard: Shard,
     holder: SocketAddr,
-    silence_max: Duration,
+    idle_timeout: Duration,
     connection: Connection,
     received_bytes: u64,
 }
@@ -123,14 +127,15 @@ impl Incoming {
         network: &Network,
         shard: Shard,
         holder: SocketAddr,
-        silence_max: Duration,
+        idle_timeout: Duration,
     ) -> io::Result<Self> {
-        let connection = timeout(silence_max, ask(network, holder, Request::Send(shard))).await??;
+        let connection =
+            timeout(idle_timeout, ask(network, holder, Request::Send(shard))).await??;
         Ok(Self {
             network: network.clone(),
             shard,
             holder,
-            silence_max,
+            idle_timeout,
             connection,
             received_bytes: 0,
         })
@@ -140,7 +145,7 @@ impl Incoming {
         if self.received_bytes >= self.shard.size_bytes {
             return Ok(None);
         }
-        match timeout(self.silence_max, self.connection.reader.recv_with_payload()).await?? {
+        match timeout(self.idle_timeout, self.connection.reader.recv_with_payload()).await?? {
             (Answer::Bytes, payload) if !payload.is_empty() => {
                 self.received_bytes += payload.len() as u64;
                 Ok(Some(payload))
@@ -161,7 +166,7 @@ impl Incoming {
     }
 
     /// The holder does not hash what it sends. Unless it is told, it goes on listing the shard.
-    pub fn denounce(self) -> io::Error {
+    pub fn report_damage(self) -> io::Error {
         let Self { network, shard, holder, .. } = self;
         tokio::spawn(async move { check_remote(&network, &shard, holder).await });
         io::Error::new(io::ErrorKind::InvalidData, "its copy is damaged")

@@ -78,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     report.save(&args.dir).map_err(refusal)?;
     let text = if args.json { report.to_json() } else { report.to_string() };
     io::stdout().write_all(text.as_bytes())?;
-    Ok(Exit::judged(report.passed))
+    Ok(Exit::from_verdict(report.passed))
 }
 
 impl Description {

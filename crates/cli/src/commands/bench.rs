@@ -25,5 +25,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let report = drill::perform(args.scenario.read()?, args.dir.as_deref())?;
     let (goodput, stall_s) =
         (report.figures.goodput.unwrap_or(0.0), report.figures.longest_stall_s);
-    Ok(drill::conclude(&report, &format!("\ngoodput {goodput:.4}\nlongest stall {stall_s:.3} s\n")))
+    Ok(drill::print_report(
+        &report,
+        &format!("\ngoodput {goodput:.4}\nlongest stall {stall_s:.3} s\n"),
+    ))
 }

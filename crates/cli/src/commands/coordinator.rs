@@ -65,7 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let mut config = Config {
         name: node.name,
         dir: node.dir,
-        spec: spec.lay_over(file.run)?,
+        spec: spec.apply_to(file.run)?,
         coordinators: file.coordinators,
         listen,
         http,
@@ -85,7 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
 }
 
 impl SpecFlags {
-    fn lay_over(self, file: Option<RunSpec>) -> Result<RunSpec, Refusal> {
+    fn apply_to(self, file: Option<RunSpec>) -> Result<RunSpec, Refusal> {
         if file.is_none() && self == Self::default() {
             let hint = "pass --config with a [run] table, or --groups";
             return Err(Refusal::new("the run is not described", hint));

@@ -25,5 +25,5 @@ const SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let report = drill::perform(Scenario::parse(SCENARIO, "demo.toml")?, args.dir.as_deref())?;
-    Ok(drill::conclude(&report, ""))
+    Ok(drill::print_report(&report, ""))
 }

@@ -38,7 +38,7 @@ Examples:
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let report = perform(args.scenario.read()?, Some(&args.dir))?;
-    Ok(conclude(&report, ""))
+    Ok(print_report(&report, ""))
 }
 
 impl ScenarioArgs {
@@ -74,7 +74,7 @@ fn point_to(dir: &Path) {
 }
 
 /// Prints the report. The exit code is the verdict, whether or not anyone still reads.
-pub fn conclude(report: &Report, last_lines: &str) -> Exit {
+pub fn print_report(report: &Report, last_lines: &str) -> Exit {
     let _ = write!(stdout(), "\n{report}{last_lines}");
-    Exit::judged(report.passed)
+    Exit::from_verdict(report.passed)
 }

@@ -68,7 +68,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let (mut plan, faults) = args.question()?;
+    let (mut plan, faults) = args.load_plan()?;
     let measured_s = args.step_overhead_ms.map(|ms| ms / 1000.0);
     plan.costs.step_overhead_s = measured_s.or(plan.costs.step_overhead_s);
     let mut out = io::stdout().lock();
@@ -89,7 +89,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
 }
 
 impl Args {
-    fn question(&self) -> anyhow::Result<(Plan, Vec<Fault>)> {
+    fn load_plan(&self) -> anyhow::Result<(Plan, Vec<Fault>)> {
         if let Some(path) = &self.scenario {
             let mut scenario = Scenario::read(path)?;
             scenario.seed = self.seed.unwrap_or(scenario.seed);

@@ -109,13 +109,13 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                             && matches!(host.condition, Condition::Left | Condition::Down)
                     })
                 };
-                let news = format!("{host} leaves as soon as the run can do without it");
-                options.give(Drain { host: host.clone() }, &news, has_left).await
+                let message = format!("{host} leaves as soon as the run can do without it");
+                options.send(Drain { host: host.clone() }, &message, has_left).await
             }
             Command::Hold { after, options } => {
                 let is_held =
                     |status: &Status| matches!(status.state, State::Held | State::Stopped);
-                options.give(Hold { after: after.map(Step) }, "the run will hold", is_held).await
+                options.send(Hold { after: after.map(Step) }, "the run will hold", is_held).await
             }
             Command::Rewind { to, options } => {
                 let status = options.cluster.client()?.status(Detail::Summary).await?;
@@ -127,11 +127,11 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                         State::Training | State::Reduced | State::Held | State::Stopped
                     )
                 };
-                let news = format!("the run goes on from the state of step {to}");
+                let message = format!("the run goes on from the state of step {to}");
                 options
-                    .give(
+                    .send(
                         Plan(PlanChange::Rewind { to: Step(to), earlier_rewinds }),
-                        &news,
+                        &message,
                         is_loaded,
                     )
                     .await
@@ -139,8 +139,8 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
             Command::Resize { groups, options } => {
                 let is_whole =
                     |status: &Status| status.groups == groups && status.state == State::Training;
-                let news = format!("the run will have {groups} groups after its next step");
-                options.give(Plan(PlanChange::Resize(groups)), &news, is_whole).await
+                let message = format!("the run will have {groups} groups after its next step");
+                options.send(Plan(PlanChange::Resize(groups)), &message, is_whole).await
             }
             Command::Resume { new_settings, options } => {
                 if new_settings {
@@ -148,11 +148,11 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 }
                 let trains =
                     |status: &Status| matches!(status.state, State::Training | State::Reduced);
-                options.give(Resume, "the run may go on", trains).await
+                options.send(Resume, "the run may go on", trains).await
             }
             Command::Stop(options) => {
                 let has_stopped = |status: &Status| status.state == State::Stopped;
-                options.give(Stop, "the run will save and stop", has_stopped).await
+                options.send(Stop, "the run will save and stop", has_stopped).await
             }
             Command::AcceptLoss { yes, cluster } => accept_loss(&cluster.client()?, yes).await,
         }
@@ -161,16 +161,16 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
 }
 
 impl Options {
-    async fn give(
+    async fn send(
         &self,
         command: spareline_protocol::Command,
-        news: &str,
+        message: &str,
         has_taken_effect: impl Fn(&Status) -> bool,
     ) -> anyhow::Result<()> {
         let client = self.cluster.client()?;
         let is_stop = command == spareline_protocol::Command::Stop;
         client.command(command).await?;
-        eprintln!("{news}");
+        eprintln!("{message}");
         if !self.wait {
             return Ok(());
         }

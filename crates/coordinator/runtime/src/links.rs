@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
 use spareline_coordinator_core::machine::LinkId;
-use spareline_net::{Connection, Frame, Greeting, Movers, Outbox, Purpose};
+use spareline_net::{Connection, Frame, Greeting, IoThreads, Outbox, Purpose};
 use spareline_protocol::{Refusal, RunSpec, Up};
 use tokio::{sync::oneshot, time::timeout};
 
@@ -37,7 +37,7 @@ impl ConnectionLimit {
         Self { tickets: Arc::default(), links_max: limit - DESCRIPTORS_KEPT.min(limit / 4) }
     }
 
-    pub fn vet(&self, greeting: &Greeting) -> Result<(), Refusal> {
+    pub fn check_greeting(&self, greeting: &Greeting) -> Result<(), Refusal> {
         let links = Arc::strong_count(&self.tickets) as u64;
         if greeting.purpose == Purpose::Control && links >= self.links_max {
             let cause = format!("it has no room for more than {} hosts", self.links_max);
@@ -51,11 +51,11 @@ impl ConnectionLimit {
 }
 
 /// The threads that write to the links. Every step waits for its commit to reach the last of them.
-pub fn start_writers(spec: &RunSpec) -> Movers {
+pub fn start_writers(spec: &RunSpec) -> IoThreads {
     let links = if spec.uses_relays() { spec.groups as usize } else { spec.slot_count() };
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let threads = (links / LINKS_PER_WRITER).min(cores).min(WRITERS_MAX);
-    Movers::start(if threads > 1 { threads } else { 0 })
+    IoThreads::start(if threads > 1 { threads } else { 0 })
 }
 
 /// Forwards a host's messages to the driver until either side closes. The first must be
@@ -64,7 +64,7 @@ pub async fn serve(
     id: LinkId,
     connection: Connection,
     inbox: Inbox,
-    writers: Arc<Movers>,
+    writers: Arc<IoThreads>,
     _ticket: ConnectionLimit,
 ) {
     let Connection { mut reader, writer, .. } = connection;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use spareline_coordinator_core::machine::LinkId;
-use spareline_net::{Listener, Movers, Network, Purpose, Role, Security};
+use spareline_net::{IoThreads, Listener, Network, Purpose, Role, Security};
 use spareline_node::{Folder, History, Hooks};
 use spareline_protocol::{Refusal, RunSpec, is_valid_name};
 use tokio::sync::{mpsc, oneshot};
@@ -127,11 +127,12 @@ async fn serve(
     spareline_node::raise_open_files_limit();
     let limit = ConnectionLimit::new(spareline_node::open_files_limit());
     let listener_limit = limit.clone();
-    let listener = network.listen(listen, Role::Coordinator, move |it| listener_limit.vet(it))?;
+    let listener =
+        network.listen(listen, Role::Coordinator, move |it| listener_limit.check_greeting(it))?;
     let page = config.http.map(|address| Page::bind(address, &network)).transpose()?;
     let history = History::open(config.history.as_deref())?;
     let hooks = Hooks::connect(config.hooks.as_deref(), &config.name, None).await?;
-    network.obey(&hooks);
+    network.set_hooks(&hooks);
     let writers = Arc::new(links::start_writers(&config.spec));
     let (spec, dir) = (config.spec, folder.path().into());
     let driver = Driver::new(spec.clone(), dir, peers.clone(), history, hooks.clone())?;
@@ -152,7 +153,7 @@ async fn serve(
 async fn accept(
     mut listener: Listener,
     limit: ConnectionLimit,
-    writers: Arc<Movers>,
+    writers: Arc<IoThreads>,
     peers: Arc<Peers>,
     inbox: Inbox,
 ) {

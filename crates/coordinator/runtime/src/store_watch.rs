@@ -178,7 +178,7 @@ format!("cannot write the run's record to the store: {error}"),
         let Some(location) = &self.spec.store else { return Ok(None) };
         let store = self.bucket.take().map_or_else(|| open(location), Ok)?;
         self.bucket = location.starts_with("s3://").then(|| store.clone());
-        Ok(Some(store.obeying(self.hooks.clone())))
+        Ok(Some(store.with_hooks(self.hooks.clone())))
     }
 
     fn unreadable(&self, error: &StoreError) -> Refusal {

@@ -16,7 +16,7 @@ use crate::{
     error::{crashed, no_resources},
     options::Options,
     progress::Progress,
-    runtime::{Contact, Local, Runtime, Setup},
+    runtime::{Local, Runtime, RuntimeHandle, Setup},
     snapshotter::Snapshotter,
     task_queue::{Cancel, Next, Plans, TaskQueue},
 };
@@ -29,7 +29,7 @@ pub struct Host {
     task_queue: Arc<TaskQueue>,
     progress: Progress,
     local: UnboundedSender<Local>,
-    contact: Contact,
+    handle: RuntimeHandle,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -60,8 +60,8 @@ impl Host {
             .name("spareline-net".into())
             .spawn(move || network_thread(setup, &started))
             .map_err(no_resources)?;
-        let contact = outcome.recv().map_err(|_| crashed())??;
-        Ok(Self { task_queue, progress, local, contact, thread: Some(thread) })
+        let handle = outcome.recv().map_err(|_| crashed())??;
+        Ok(Self { task_queue, progress, local, handle, thread: Some(thread) })
     }
 
     /// Waits for the next task, for `timeout` at most.
@@ -74,7 +74,7 @@ impl Host {
         // Only an update takes the shortcut. The other answers lead to messages, for which the
         // network thread has to wake anyway.
         let answered = match done {
-            Done::Applied { .. } => self.contact.shortcut.answer(done),
+            Done::Applied { .. } => self.handle.shortcut.answer(done),
             _ => Err(done),
         };
         answered.unwrap_or_else(|done| self.tell(Local::Event(Event::Done(done))));
@@ -116,12 +116,12 @@ impl Host {
 
     /// How others reach this host.
     pub fn peer(&self) -> Peer {
-        self.contact.peer
+        self.handle.peer
     }
 
     /// A drill's hooks, for the faults that only a trainer can inject.
     pub fn hooks(&self) -> &Hooks {
-        &self.contact.hooks
+        &self.handle.hooks
     }
 
     fn tell(&self, local: Local) {
@@ -140,7 +140,7 @@ impl Drop for Host {
     }
 }
 
-fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<Contact, Refusal>>) {
+fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<RuntimeHandle, Refusal>>) {
     /// Ends the host when this thread stops for any reason, so that the trainer does not wait forever.
     struct EndOnDrop(Arc<TaskQueue>);
     impl Drop for EndOnDrop {
@@ -159,7 +159,7 @@ fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<Contact, Refus
     executor.block_on(async {
         match Runtime::start(setup).await {
             Ok(runtime) => {
-                drop(started.send(Ok(runtime.contact())));
+                drop(started.send(Ok(runtime.handle())));
                 runtime.run().await;
             }
             Err(refusal) => drop(started.send(Err(refusal))),

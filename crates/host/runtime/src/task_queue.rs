@@ -19,14 +19,14 @@ pub enum Next {
 
 #[derive(Default)]
 pub(crate) struct TaskQueue {
-    tray: Mutex<Tray>,
+    shared: Mutex<Shared>,
     changed: Condvar,
     /// Another thread waits for plans, and a task should not wake it.
     has_plan: Condvar,
 }
 
 #[derive(Default)]
-struct Tray {
+struct Shared {
     task: Option<Task>,
     /// Of the latest task, whether or not the trainer has taken it.
     cancelled: bool,
@@ -35,7 +35,7 @@ struct Tray {
     plan: Option<ExchangePlan>,
 }
 
-impl Tray {
+impl Shared {
     fn is_cancelled(&self) -> bool {
         self.cancelled || self.ending.is_some()
     }
@@ -43,63 +43,64 @@ impl Tray {
 
 impl TaskQueue {
     pub fn assign(&self, task: Task, cancelled: bool) {
-        self.change(|tray| {
-            assert!(tray.task.is_none(), "a trainer gets one task at a time");
-            tray.task = Some(task);
-            tray.cancelled = cancelled;
+        self.change(|shared| {
+            assert!(shared.task.is_none(), "a trainer gets one task at a time");
+            shared.task = Some(task);
+            shared.cancelled = cancelled;
         });
     }
 
     pub fn cancel(&self) {
-        self.change(|tray| tray.cancelled = true);
+        self.change(|shared| shared.cancelled = true);
     }
 
     /// The first ending stands.
     pub fn end(&self, ending: Ending) {
-        self.change(|tray| tray.ending = tray.ending.take().or(Some(ending)));
+        self.change(|shared| shared.ending = shared.ending.take().or(Some(ending)));
         self.has_plan.notify_all();
     }
 
     pub fn ending(&self) -> Option<Ending> {
-        self.tray.lock().ending.clone()
+        self.shared.lock().ending.clone()
     }
 
     pub fn group(&self) -> Option<GroupMembers> {
-        self.tray.lock().group.clone()
+        self.shared.lock().group.clone()
     }
 
     /// The list of a group's hosts changes only with its version, so it is not compared.
-    pub fn show_group(&self, group: Option<&GroupMembers>) {
+    pub fn set_group(&self, group: Option<&GroupMembers>) {
         let key = |group: &GroupMembers| (group.slot, group.version);
-        let mut tray = self.tray.lock();
-        if tray.group.as_ref().map(key) != group.map(key) {
-            tray.group = group.cloned();
+        let mut shared = self.shared.lock();
+        if shared.group.as_ref().map(key) != group.map(key) {
+            shared.group = group.cloned();
         }
     }
 
     /// Replaces a plan that the trainer has not taken yet.
-    pub fn show_plan(&self, plan: ExchangePlan) {
-        self.tray.lock().plan = Some(plan);
+    pub fn set_plan(&self, plan: ExchangePlan) {
+        self.shared.lock().plan = Some(plan);
         self.has_plan.notify_all();
     }
 
     pub fn next(&self, timeout: Duration) -> Next {
-        let mut tray = self.wait(timeout, |tray| tray.task.is_some() || tray.ending.is_some());
-        match tray.ending.clone() {
+        let mut shared =
+            self.wait(timeout, |shared| shared.task.is_some() || shared.ending.is_some());
+        match shared.ending.clone() {
             Some(ending) => Next::End(ending),
-            None => tray.task.take().map_or(Next::Idle, Next::Task),
+            None => shared.task.take().map_or(Next::Idle, Next::Task),
         }
     }
 
-    fn change(&self, change: impl FnOnce(&mut Tray)) {
-        change(&mut self.tray.lock());
+    fn change(&self, change: impl FnOnce(&mut Shared)) {
+        change(&mut self.shared.lock());
         self.changed.notify_all();
     }
 
-    fn wait(&self, timeout: Duration, done: impl Fn(&Tray) -> bool) -> MutexGuard<'_, Tray> {
-        let mut tray = self.tray.lock();
-        self.changed.wait_while_for(&mut tray, |tray| !done(tray), timeout);
-        tray
+    fn wait(&self, timeout: Duration, done: impl Fn(&Shared) -> bool) -> MutexGuard<'_, Shared> {
+        let mut shared = self.shared.lock();
+        self.changed.wait_while_for(&mut shared, |shared| !done(shared), timeout);
+        shared
     }
 }
 
@@ -110,9 +111,11 @@ pub struct Plans(pub(crate) Arc<TaskQueue>);
 impl Plans {
     /// Waits for a plan that is newer than the last. Returns `None` once the host has ended.
     pub fn next(&self) -> Option<ExchangePlan> {
-        let mut tray = self.0.tray.lock();
-        self.0.has_plan.wait_while(&mut tray, |tray| tray.plan.is_none() && tray.ending.is_none());
-        tray.plan.take().filter(|_| tray.ending.is_none())
+        let mut shared = self.0.shared.lock();
+        self.0
+            .has_plan
+            .wait_while(&mut shared, |shared| shared.plan.is_none() && shared.ending.is_none());
+        shared.plan.take().filter(|_| shared.ending.is_none())
     }
 }
 
@@ -122,17 +125,17 @@ pub struct Cancel(pub(crate) Arc<TaskQueue>);
 
 impl Cancel {
     pub fn is_cancelled(&self) -> bool {
-        self.0.tray.lock().is_cancelled()
+        self.0.shared.lock().is_cancelled()
     }
 
     /// Sleeps for the duration or until the task is cancelled, and returns whether it was.
     pub fn sleep(&self, duration: Duration) -> bool {
-        self.0.wait(duration, Tray::is_cancelled).is_cancelled()
+        self.0.wait(duration, Shared::is_cancelled).is_cancelled()
     }
 
     /// Whether the host has ended, and not just this task.
     pub fn is_final(&self) -> bool {
-        self.0.tray.lock().ending.is_some()
+        self.0.shared.lock().ending.is_some()
     }
 }
 

@@ -60,10 +60,10 @@ impl Hooks {
                 "leave out --hooks: only `spareline drill` passes it",
             )
         })?;
-        let follower = hooks.clone();
+        let listener = hooks.clone();
         tokio::spawn(async move {
             while let Ok(Some(line)) = lines.next_line().await {
-                follower.adopt(&line);
+                listener.adopt(&line);
             }
             tracing::error!("the drill is gone");
             std::process::exit(1);
@@ -139,15 +139,15 @@ impl Hooks {
     ///
     /// The switches that it set are in force when this returns. Unarmed, this costs one lock.
     pub fn reach(&self, moment: Moment) {
-        self.hold_still(moment, None);
+        self.report_and_wait(moment, None);
     }
 
     /// [`Self::reach`] for [`Moment::Resync`], with the recovery source of the chunk that has just come.
     pub fn reach_resync(&self, recovery_source: Incarnation) {
-        self.hold_still(Moment::Resync, Some(recovery_source));
+        self.report_and_wait(Moment::Resync, Some(recovery_source));
     }
 
-    fn hold_still(&self, moment: Moment, recovery_source: Option<Incarnation>) {
+    fn report_and_wait(&self, moment: Moment, recovery_source: Option<Incarnation>) {
         if !self.is_armed(moment) {
             return;
         }

@@ -6,7 +6,7 @@ mod terminal;
 use std::collections::BTreeSet;
 
 use crate::{
-    Loss, Outcome, Projection, Tally,
+    Breakdown, Loss, Outcome, Projection,
     units::{DAY_S, HOUR_S},
 };
 
@@ -57,20 +57,23 @@ impl Projection {
         ]
     }
 
-    fn table(&self, title: &'static str, tally: fn(&Outcome) -> &Tally) -> Table {
-        let tallies = || self.outcomes.iter().map(tally);
-        let losses: BTreeSet<Loss> = tallies().flat_map(|t| t.losses.keys().copied()).collect();
-        let mut rows = vec![("goodput", tallies().map(|tally| percent(tally.goodput)).collect())];
+    fn table(&self, title: &'static str, breakdown: fn(&Outcome) -> &Breakdown) -> Table {
+        let breakdowns = || self.outcomes.iter().map(breakdown);
+        let losses: BTreeSet<Loss> = breakdowns().flat_map(|t| t.losses.keys().copied()).collect();
+        let mut rows =
+            vec![("goodput", breakdowns().map(|breakdown| percent(breakdown.goodput)).collect())];
         for loss in losses {
-            let lost = |tally: &Tally| tally.losses.get(&loss).map_or("-".into(), |&l| percent(l));
-            rows.push((loss.describe(), tallies().map(lost).collect()));
+            let lost = |breakdown: &Breakdown| {
+                breakdown.losses.get(&loss).map_or("-".into(), |&l| percent(l))
+            };
+            rows.push((loss.describe(), breakdowns().map(lost).collect()));
         }
         Table { title, rows }
     }
 }
 
-fn percent(share: f64) -> String {
-    format!("{:.3}%", share * 100.0)
+fn percent(fraction: f64) -> String {
+    format!("{:.3}%", fraction * 100.0)
 }
 
 fn time(seconds: f64) -> String {

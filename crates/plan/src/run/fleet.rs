@@ -47,7 +47,7 @@ impl<'a> Fleet<'a> {
             let active = host.0 % fleet.machines_per_domain < spec.hosts_per_domain;
             match active.then(|| slots.next()).flatten() {
                 Some(slot) => {
-                    fleet.assignment(host, slot);
+                    fleet.assign(host, slot);
                     fleet.machines[host.index()].holds = Some(slot.rank);
                 }
                 None => fleet.pool(host),
@@ -57,7 +57,7 @@ impl<'a> Fleet<'a> {
     }
 
     /// The hosts that a fault strikes. A target that does not exist has none.
-    pub fn resolve(&self, target: Target, dice: &mut StdRng) -> Vec<HostId> {
+    pub fn resolve(&self, target: Target, rng: &mut StdRng) -> Vec<HostId> {
         let spec = self.occupancy.spec;
         let host = |slot| {
             self.occupancy.assigned_slots[spec.slot_index(slot)].map(|assigned| assigned.host)
@@ -75,7 +75,7 @@ impl<'a> Fleet<'a> {
             Target::Domain(domain) => self.hosts().filter(|&h| self.domain(h) == domain).collect(),
             Target::AnySlot => {
                 // As in a drill, only a working host can fail. Give up if there are hardly any.
-                let draws = (0..64).map(|_| dice.random_range(0..spec.slot_count()));
+                let draws = (0..64).map(|_| rng.random_range(0..spec.slot_count()));
                 let drawn =
                     draws.filter_map(|slot| Some(self.occupancy.assigned_slots[slot]?.host));
                 drawn.filter(|host| self.machines[host.index()].faults == 0).take(1).collect()
@@ -86,11 +86,11 @@ impl<'a> Fleet<'a> {
                 last.max_by(|a, b| ready_s(a).total_cmp(&ready_s(b))).into_iter().collect()
             }
             Target::AnySpare if !self.occupancy.spares.is_empty() => {
-                vec![self.occupancy.spares[dice.random_range(0..self.occupancy.spares.len())].host]
+                vec![self.occupancy.spares[rng.random_range(0..self.occupancy.spares.len())].host]
             }
             Target::AnyDomain => {
-                let member = HostId(dice.random_range(0..self.machines.len() as u32));
-                self.resolve(Target::Domain(self.domain(member)), dice)
+                let member = HostId(rng.random_range(0..self.machines.len() as u32));
+                self.resolve(Target::Domain(self.domain(member)), rng)
             }
             Target::AllHosts => self.hosts().collect(),
             _ => Vec::new(),
@@ -98,7 +98,7 @@ impl<'a> Fleet<'a> {
     }
 
     /// Returns the slot that the host had, unless it was down already.
-    pub fn strike(&mut self, host: HostId) -> Option<Slot> {
+    pub fn inject(&mut self, host: HostId) -> Option<Slot> {
         let machine = &mut self.machines[host.index()];
         machine.faults += 1;
         let slot = machine.assignment.filter(|_| machine.faults == 1);
@@ -107,7 +107,7 @@ impl<'a> Fleet<'a> {
     }
 
     /// The leader has noticed the host's fault.
-    pub fn condemn(&mut self, host: HostId) {
+    pub fn mark_failed(&mut self, host: HostId) {
         if self.machines[host.index()].faults > 0 {
             self.set_health(host, Health::Failed);
         }
@@ -140,7 +140,7 @@ impl<'a> Fleet<'a> {
                 self.pool(former.host);
             }
         }
-        self.assignment(host, slot);
+        self.assign(host, slot);
         vacated
     }
 
@@ -181,7 +181,7 @@ impl<'a> Fleet<'a> {
         self.occupancy.assigned_slots[self.occupancy.spec.slot_index(slot)]
     }
 
-    fn assignment(&mut self, host: HostId, slot: Slot) {
+    fn assign(&mut self, host: HostId, slot: Slot) {
         self.machines[host.index()].assignment = Some(slot);
         self.set_health(host, self.working);
     }

@@ -1,8 +1,8 @@
 //! One run under one spare policy, played from event to event.
 
-mod council;
+mod coordinators;
 mod fleet;
-mod strike;
+mod inject;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use spareline_protocol::{GroupId, GroupSet, HostId, RunSpec};
 
-use self::{council::Council, fleet::Fleet};
+use self::{coordinators::Coordinators, fleet::Fleet};
 use crate::losses::{Meter, Series};
 use crate::rollback::Interruption;
 use crate::saves::Saves;
@@ -26,7 +26,7 @@ pub(crate) struct Record {
 
 enum Event<'a> {
     /// With the seed of its draws, so that it strikes alike under every policy.
-    Strike(&'a Fault, u64),
+    Inject(&'a Fault, u64),
     /// The same, once a save is under way.
     AwaitSave(&'a Fault, u64),
     Notice(Vec<HostId>),
@@ -40,7 +40,7 @@ enum Event<'a> {
 struct Run<'a> {
     plan: &'a Plan,
     fleet: Fleet<'a>,
-    council: Council,
+    coordinators: Coordinators,
     saves: Saves,
     now_s: f64,
     /// The committed steps, in seconds at the usual pace.
@@ -50,7 +50,7 @@ struct Run<'a> {
     /// The number of groups in the last committed step.
     logged_groups: usize,
     /// By the bits of the time, which sort as the time does, then in the order of scheduling.
-    agenda: BTreeMap<(u64, u64), Event<'a>>,
+    event_queue: BTreeMap<(u64, u64), Event<'a>>,
     scheduled: u64,
     broken: GroupSet,
     /// The groups that are whole but not yet among the participants, and when they will be.
@@ -58,29 +58,29 @@ struct Run<'a> {
     /// Until when all groups stand still, for each reason.
     stalls: BTreeMap<Loss, f64>,
     /// Until when each slow host that is left among the participants stretches the step, and by how much.
-    drags: Vec<(f64, f64)>,
+    slowdowns: Vec<(f64, f64)>,
     restore_due: bool,
     record: Record,
 }
 
-pub(crate) fn play(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record {
+pub(crate) fn simulate(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record {
     let spec = RunSpec { borrow_spares: policy == Policy::Borrow, ..plan.cluster.spec() };
     let run_s = plan.days * DAY_S;
     let mut run = Run {
         plan,
         fleet: Fleet::new(&spec, &plan.cluster, policy),
-        council: Council::new(plan.cluster.coordinators),
+        coordinators: Coordinators::new(plan.cluster.coordinators),
         saves: Saves::new(plan),
         now_s: 0.0,
         trained_s: 0.0,
         disks_lost_s: 0.0,
         logged_groups: plan.cluster.groups as usize,
-        agenda: BTreeMap::new(),
+        event_queue: BTreeMap::new(),
         scheduled: 0,
         broken: GroupSet::default(),
         rejoining: BTreeMap::new(),
         stalls: BTreeMap::new(),
-        drags: Vec::new(),
+        slowdowns: Vec::new(),
         restore_due: false,
         record: Record {
             meter: Meter::new(run_s),
@@ -92,10 +92,10 @@ pub(crate) fn play(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record {
     };
     let mut seeds = StdRng::seed_from_u64(plan.seed.rotate_left(32) ^ 1);
     for fault in faults {
-        let event = if fault.awaits_save { Event::AwaitSave } else { Event::Strike };
+        let event = if fault.awaits_save { Event::AwaitSave } else { Event::Inject };
         run.schedule(fault.at_s, event(fault, seeds.random()));
     }
-    while let Some(((bits, _), event)) = run.agenda.pop_first()
+    while let Some(((bits, _), event)) = run.event_queue.pop_first()
         && f64::from_bits(bits) < run_s
     {
         run.advance(f64::from_bits(bits));
@@ -108,7 +108,7 @@ pub(crate) fn play(plan: &Plan, policy: Policy, faults: &[Fault]) -> Record {
 impl<'a> Run<'a> {
     fn schedule(&mut self, at_s: f64, event: Event<'a>) {
         self.scheduled += 1;
-        self.agenda.insert((at_s.max(self.now_s).abs().to_bits(), self.scheduled), event);
+        self.event_queue.insert((at_s.max(self.now_s).abs().to_bits(), self.scheduled), event);
     }
 
     /// Books the time up to the next event, during which nothing changes.
@@ -119,15 +119,16 @@ impl<'a> Run<'a> {
         let stall = self.stalls.iter().rev().find(|&(_, &until_s)| until_s > from_s);
         if let Some((&loss, _)) = stall {
             meter.lose(loss, from_s, to_s, 1.0);
-        } else if training < occupancy.spec.min_groups as usize || !self.council.has_majority() {
+        } else if training < occupancy.spec.min_groups as usize || !self.coordinators.has_majority()
+        {
             meter.lose(Loss::Paused, from_s, to_s, 1.0);
         } else {
             let (out, broken) = (groups - training, self.broken.len());
             meter.lose(Loss::NoSpare, from_s, to_s, broken as f64 / groups as f64);
             meter.lose(Loss::Rejoining, from_s, to_s, (out - broken) as f64 / groups as f64);
-            self.drags.retain(|&(until_s, _)| until_s > from_s);
-            let drag_s = self.drags.iter().map(|&(_, by_s)| by_s).fold(0.0, f64::max);
-            let waiting = drag_s / (self.plan.period_s() + drag_s);
+            self.slowdowns.retain(|&(until_s, _)| until_s > from_s);
+            let slowdown_s = self.slowdowns.iter().map(|&(_, by_s)| by_s).fold(0.0, f64::max);
+            let waiting = slowdown_s / (self.plan.period_s() + slowdown_s);
             meter.lose(Loss::Stalls, from_s, to_s, waiting * training as f64 / groups as f64);
             if to_s > from_s {
                 self.trained_s += (to_s - from_s) * (1.0 - waiting);
@@ -141,13 +142,13 @@ impl<'a> Run<'a> {
 
     fn handle(&mut self, event: Event<'a>) {
         match event {
-            Event::Strike(fault, seed) => self.strike(fault, seed),
+            Event::Inject(fault, seed) => self.inject(fault, seed),
             Event::AwaitSave(fault, seed) => {
                 let at_s = self.now_s + self.saves.until_mid_save_s(self.trained_s);
-                self.schedule(at_s, Event::Strike(fault, seed));
+                self.schedule(at_s, Event::Inject(fault, seed));
             }
             Event::Notice(hosts) => {
-                hosts.iter().for_each(|&host| self.fleet.condemn(host));
+                hosts.iter().for_each(|&host| self.fleet.mark_failed(host));
                 let assigned_slots =
                     hosts.iter().filter_map(|host| self.fleet.machines[host.index()].assignment);
                 self.place(assigned_slots.map(|slot| slot.group).collect());

@@ -8,12 +8,12 @@
 
 mod manifest;
 mod open;
-mod pace;
+mod rate_limit;
 mod runs;
 mod store;
 
 pub use self::{
-    pace::Pace,
+    rate_limit::RateLimit,
     runs::{RunIndex, StoredRun},
     store::{Store, StoreError},
 };

@@ -77,7 +77,7 @@ impl Store {
     /// The run's record, if the store has one.
     pub async fn record(&self, run: RunId) -> Result<Option<RunRecord>, StoreError> {
         let path = record_path(run);
-        let bytes = match self.reach()?.get(&path).await {
+        let bytes = match self.client()?.get(&path).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found?.bytes().await?,
         };
@@ -99,7 +99,7 @@ impl Store {
             return Ok(());
         }
         let json = serde_json::to_vec(record).expect("a record has only strings as keys");
-        self.reach()?.put(&record_path(record.run), json.into()).await.map_err(unavailable)?;
+        self.client()?.put(&record_path(record.run), json.into()).await.map_err(unavailable)?;
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 use spareline_node::Hooks;
 use spareline_protocol::{CheckpointId, Manifest, RunId, STORE_PART_BYTES, Shard, Step};
 
-use super::{manifest, pace::Pace};
+use super::{manifest, rate_limit::RateLimit};
 use crate::{
     blocking::blocking,
     shard_bytes::{buffer_for, is_sound},
@@ -64,11 +64,11 @@ pub struct Store {
 impl Store {
     /// Subjects every request to a drill's faults.
     #[must_use]
-    pub fn obeying(self, hooks: Hooks) -> Self {
+    pub fn with_hooks(self, hooks: Hooks) -> Self {
         Self { hooks, ..self }
     }
 
-    pub(super) fn reach(&self) -> Result<&dyn ObjectStore, StoreError> {
+    pub(super) fn client(&self) -> Result<&dyn ObjectStore, StoreError> {
         let is_up = self.hooks.switches().can_reach_store();
         is_up.then_some(&*self.objects).ok_or_else(|| unavailable("it refuses requests"))
     }
@@ -142,7 +142,7 @@ impl Store {
         parent: Option<&Path>,
         parse: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<T>, StoreError> {
-        let listing = self.reach()?.list_with_delimiter(parent).await.map_err(unavailable)?;
+        let listing = self.client()?.list_with_delimiter(parent).await.map_err(unavailable)?;
         let names = listing.common_prefixes.iter().filter_map(Path::filename);
         let mut parsed: Vec<_> = names.filter_map(parse).collect();
         parsed.sort();
@@ -151,7 +151,7 @@ impl Store {
 
     pub async fn manifest(&self, run: RunId, step: Step) -> Result<Manifest, StoreError> {
         let path = folder(run, step).join(MANIFEST);
-        let bytes = self.reach()?.get(&path).await?.bytes().await?;
+        let bytes = self.client()?.get(&path).await?.bytes().await?;
         let damaged = |why: String| StoreError::Damaged(format!("cannot read {path}: {why}"));
         let manifest = manifest::decode(&bytes).map_err(damaged)?;
         if (manifest.run, manifest.step) != (run, step) {
@@ -173,7 +173,7 @@ impl Store {
     }
 
     async fn size_of(&self, path: &Path) -> Result<Option<u64>, StoreError> {
-        match self.reach()?.head(path).await {
+        match self.client()?.head(path).await {
             Ok(meta) => Ok(Some(meta.size)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(unavailable(error)),
@@ -187,33 +187,33 @@ impl Store {
         run: RunId,
         shard: &Shard,
         mut read: impl FnMut(Range<u64>) -> F,
-        pace: &Pace,
+        rate_limit: &RateLimit,
     ) -> Result<(), E> {
         let (path, size_bytes) = (object(run, shard), shard.size_bytes);
         if size_bytes <= self.part_bytes() {
-            pace.admit(&(0..size_bytes)).await;
+            rate_limit.admit(&(0..size_bytes)).await;
             let bytes = read(0..size_bytes).await?;
-            self.reach()?.put(&path, bytes.into()).await.map_err(unavailable)?;
-            pace.pay_for(size_bytes).await;
+            self.client()?.put(&path, bytes.into()).await.map_err(unavailable)?;
+            rate_limit.wait_for_bytes(size_bytes).await;
             return Ok(());
         }
-        let upload = self.reach()?.put_multipart(&path).await.map_err(unavailable)?;
-        let mut unfinished = Unfinished(Some(upload));
+        let upload = self.client()?.put_multipart(&path).await.map_err(unavailable)?;
+        let mut unfinished = AbortOnDrop(Some(upload));
         let upload = unfinished.0.as_mut().expect("it was just set");
         let reads = stream::iter(parts(size_bytes, self.part_bytes()))
             .then(|range| read(range.clone()).map_ok(|bytes| (range, bytes)));
         let sends = reads.map_ok(|(range, bytes)| {
             let send = upload.put_part(bytes.into());
             async move {
-                pace.admit(&range).await;
-                self.reach()?;
+                rate_limit.admit(&range).await;
+                self.client()?;
                 Ok(send.await.map_err(unavailable)?)
             }
         });
         sends.try_buffered(UPLOAD_PARTS_IN_FLIGHT).try_collect::<()>().await?;
         upload.complete().await.map_err(unavailable)?;
         unfinished.0 = None;
-        pace.pay_for(size_bytes).await;
+        rate_limit.wait_for_bytes(size_bytes).await;
         Ok(())
     }
 
@@ -222,7 +222,7 @@ impl Store {
         &self,
         run: RunId,
         shard: &Shard,
-        pace: &Pace,
+        rate_limit: &RateLimit,
     ) -> Result<Bytes, StoreError> {
         let path = &object(run, shard);
         match self.size_of(path).await? {
@@ -234,8 +234,8 @@ impl Store {
         }
         let mut bytes = buffer_for(shard).map_err(unavailable)?;
         let reads = parts(shard.size_bytes, self.part_bytes()).map(|range| async move {
-            pace.admit(&range).await;
-            Ok::<_, StoreError>(self.reach()?.get_range(path, range).await?)
+            rate_limit.admit(&range).await;
+            Ok::<_, StoreError>(self.client()?.get_range(path, range).await?)
         });
         let mut reads = stream::iter(reads).buffered(PARTS_IN_FLIGHT);
         while let Some(part) = reads.try_next().await? {
@@ -245,7 +245,7 @@ impl Store {
         if !is_sound(shard, &bytes).await {
             return Err(StoreError::Damaged(format!("{path} has the wrong checksum")));
         }
-        pace.pay_for(shard.size_bytes).await;
+        rate_limit.wait_for_bytes(shard.size_bytes).await;
         Ok(bytes)
     }
 
@@ -262,7 +262,7 @@ impl Store {
             return Err(StoreError::Occupied(step));
         }
         let folder = folder(run, step);
-        let listing = self.reach()?.list(Some(&folder)).map_ok(|meta| (meta.location, meta.size));
+        let listing = self.client()?.list(Some(&folder)).map_ok(|meta| (meta.location, meta.size));
         let sizes: BTreeMap<_, _> = listing.try_collect().await.map_err(unavailable)?;
         for shard in &manifest.shards {
             let path = object(run, shard);
@@ -271,7 +271,7 @@ impl Store {
             }
         }
         let document = manifest::encode(manifest).into();
-        self.reach()?.put(&folder.join(MANIFEST), document).await.map_err(unavailable)?;
+        self.client()?.put(&folder.join(MANIFEST), document).await.map_err(unavailable)?;
         Ok(())
     }
 
@@ -303,7 +303,7 @@ impl Store {
     }
 
     async fn remove(&self, folder: &Path) -> Result<(), StoreError> {
-        let objects = self.reach()?;
+        let objects = self.client()?;
         match objects.delete(&folder.clone().join(MANIFEST)).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
             Err(error) => return Err(unavailable(error)),
@@ -319,9 +319,9 @@ impl Store {
 }
 
 /// Aborts an upload that failed or was cancelled, whose parts S3 would keep and charge for.
-struct Unfinished(Option<Box<dyn MultipartUpload>>);
+struct AbortOnDrop(Option<Box<dyn MultipartUpload>>);
 
-impl Drop for Unfinished {
+impl Drop for AbortOnDrop {
     fn drop(&mut self) {
         if let (Some(mut upload), Ok(runtime)) =
             (self.0.take(), tokio::runtime::Handle::try_current())

@@ -35,36 +35,36 @@ pub(super) fn read(file: &File, size_bytes: u64, range: Range<u64>, via: Via) ->
     let alignment = if is_direct { ALIGNMENT } else { 1 };
     let first = range.start - range.start % alignment as u64;
     let wanted = (range.start - first) as usize..(range.end - first) as usize;
-    let mut room = aligned(wanted.end, alignment)?;
-    fill(file, &mut room, first, wanted.end)?;
-    Ok(room.freeze().slice(wanted))
+    let mut buffer = aligned(wanted.end, alignment)?;
+    fill(file, &mut buffer, first, wanted.end)?;
+    Ok(buffer.freeze().slice(wanted))
 }
 
 /// Memory that a whole file can be read into by [`fill`], in parts of whole mebibytes.
-pub(super) fn room_for(file: &File, size_bytes: u64, via: Via) -> io::Result<BytesMut> {
+pub(super) fn buffer_for_file(file: &File, size_bytes: u64, via: Via) -> io::Result<BytesMut> {
     let alignment = if via == Via::Disk && bypass_cache(file, size_bytes) { ALIGNMENT } else { 1 };
     aligned(usize::try_from(size_bytes).map_err(io::Error::other)?, alignment)
 }
 
 fn aligned(size_bytes: usize, alignment: usize) -> io::Result<BytesMut> {
     let room_bytes = size_bytes.next_multiple_of(alignment);
-    let room = bytemuck::try_zeroed_vec::<u8>(room_bytes + alignment);
-    let mut room = BytesMut::from(Bytes::from(room.map_err(|()| io::ErrorKind::OutOfMemory)?));
-    room.advance(room.as_ptr().addr().wrapping_neg() % alignment);
-    room.truncate(room_bytes);
-    Ok(room)
+    let buffer = bytemuck::try_zeroed_vec::<u8>(room_bytes + alignment);
+    let mut buffer = BytesMut::from(Bytes::from(buffer.map_err(|()| io::ErrorKind::OutOfMemory)?));
+    buffer.advance(buffer.as_ptr().addr().wrapping_neg() % alignment);
+    buffer.truncate(room_bytes);
+    Ok(buffer)
 }
 
 /// Reads at least `wanted_bytes` from `offset` on. A direct read may need more room than that.
 pub(super) fn fill(
     file: &File,
-    room: &mut [u8],
+    buffer: &mut [u8],
     offset: u64,
     wanted_bytes: usize,
 ) -> io::Result<()> {
     let mut filled = 0;
     while filled < wanted_bytes {
-        let rest = &mut room[filled..];
+        let rest = &mut buffer[filled..];
         match transfer(file, || file.read_at(rest, offset + filled as u64))? {
             0 => return Err(io::ErrorKind::UnexpectedEof.into()),
             count => filled += count,

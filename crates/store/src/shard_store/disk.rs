@@ -26,7 +26,7 @@ use crate::blocking::blocking;
 /// buffer afresh each time.
 const READ_BYTES_MAX: u64 = 1 << 20;
 const SCRUB_BYTES_PER_S: f64 = 32e6;
-const SCRUB_REST: Duration = Duration::from_millis(1500);
+const SCRUB_INTERVAL: Duration = Duration::from_millis(1500);
 /// The folder for shards that the log does not know. The shard store never looks into it.
 const SET_ASIDE: &str = "set-aside";
 const TEST_WRITE_BYTES: usize = 64 << 10;
@@ -38,7 +38,7 @@ pub(super) enum Arrival {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Urgency {
+pub(super) enum CheckMode {
     Now,
     /// As `Now`, unless a load has checked the shard since the shard store started.
     Start,
@@ -51,7 +51,7 @@ impl ShardStore {
     }
 
     /// The work runs to its end, and keeps the turn until then, even if the caller is cancelled.
-    async fn in_turn<T: Send + 'static>(
+    async fn run_locked<T: Send + 'static>(
         &self,
         turn: &Arc<tokio::sync::Mutex<()>>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
@@ -65,13 +65,13 @@ impl ShardStore {
     }
 
     /// Makes a file durable as this shard, and then lists it. An error is this disk's.
-    pub(super) async fn keep(
+    pub(super) async fn persist_shard(
         &self,
         shard: Shard,
         partial: io::Result<Partial>,
         arrival: Arrival,
     ) -> io::Result<()> {
-        self.in_turn(&self.0.writing, move |shard_store| {
+        self.run_locked(&self.0.writing, move |shard_store| {
             let persist = || {
                 let partial = partial?;
                 shard_store.0.config.hooks.check_disk()?;
@@ -110,7 +110,9 @@ impl ShardStore {
         let shard_store = self.clone();
         let dispose_all =
             move |shard_store: &Self| removed.iter().for_each(|shard| dispose(shard_store, shard));
-        tokio::spawn(async move { shard_store.in_turn(&shard_store.0.writing, dispose_all).await });
+        tokio::spawn(
+            async move { shard_store.run_locked(&shard_store.0.writing, dispose_all).await },
+        );
     }
 
     /// Needs the writing turn. It spares a shard that was written again in the meantime.
@@ -158,7 +160,7 @@ impl ShardStore {
         via: Via,
         then: impl FnOnce(Bytes) -> T + Send + 'static,
     ) -> io::Result<T> {
-        self.in_turn(&self.0.reading, move |shard_store| {
+        self.run_locked(&self.0.reading, move |shard_store| {
             direct::read(&shard_store.open(&shard)?, shard.size_bytes, range, via).map(then)
         })
         .await
@@ -172,11 +174,11 @@ impl ShardStore {
         Ok(file)
     }
 
-    async fn read_back(&self, shard: Shard, urgency: Urgency) -> io::Result<()> {
-        let via = if urgency == Urgency::Start { Via::first_reading(&shard) } else { Via::Cache };
+    async fn read_back(&self, shard: Shard, mode: CheckMode) -> io::Result<()> {
+        let via = if mode == CheckMode::Start { Via::first_reading(&shard) } else { Via::Cache };
         let mut hasher = Box::new(blake3::Hasher::new());
         while hasher.count() < shard.size_bytes {
-            if urgency == Urgency::Start && self.0.loaded.lock().await.contains(&shard) {
+            if mode == CheckMode::Start && self.0.loaded.lock().await.contains(&shard) {
                 return Ok(());
             }
             let offset = hasher.count();
@@ -185,7 +187,7 @@ impl ShardStore {
                 hasher
             };
             hasher = self.read_part(shard, offset, via, hash).await?;
-            if urgency == Urgency::Scrub {
+            if mode == CheckMode::Scrub {
                 let read_bytes = (hasher.count() - offset) as f64;
                 sleep(Duration::from_secs_f64(read_bytes / SCRUB_BYTES_PER_S)).await;
             }
@@ -197,18 +199,18 @@ impl ShardStore {
     }
 
     /// Reads a shard back and removes it if it is damaged. Returns whether it is still listed.
-    pub(super) async fn check(&self, shard: Shard, urgency: Urgency) -> bool {
+    pub(super) async fn check(&self, shard: Shard, mode: CheckMode) -> bool {
         if self.has(&shard)
-            && let Err(error) = self.read_back(shard, urgency).await
+            && let Err(error) = self.read_back(shard, mode).await
             && is_damage(&error)
             && self.has(&shard)
         {
-            self.condemn(shard, &error).await;
+            self.remove_damaged(shard, &error).await;
         }
         self.has(&shard)
     }
 
-    async fn condemn(&self, shard: Shard, error: &io::Error) {
+    async fn remove_damaged(&self, shard: Shard, error: &io::Error) {
         tracing::warn!(path = %self.path_of(&shard).display(), %error, "removing a damaged shard");
         let ShardId { step, rank, .. } = shard.id;
         let fields = serde_json::json!({"step": step, "rank": rank, "why": error.to_string()});
@@ -217,19 +219,19 @@ impl ShardStore {
             state.damaged_count += 1;
             state.shards.retain(|_, listed| *listed != shard);
         });
-        self.in_turn(&self.0.writing, move |shard_store| shard_store.unlink(&shard)).await;
+        self.run_locked(&self.0.writing, move |shard_store| shard_store.unlink(&shard)).await;
     }
 
     pub(super) async fn watch_disk(self) {
-        self.take_stock().await;
+        self.verify_existing().await;
         loop {
-            sleep(SCRUB_REST).await;
+            sleep(SCRUB_INTERVAL).await;
             if self.0.state.lock().disk_trouble.is_some() {
-                self.in_turn(&self.0.writing, Self::try_writing).await;
+                self.run_locked(&self.0.writing, Self::try_writing).await;
             }
             let shards: Vec<_> = self.0.state.lock().shards.values().rev().copied().collect();
             for shard in shards {
-                self.check(shard, Urgency::Scrub).await;
+                self.check(shard, CheckMode::Scrub).await;
             }
         }
     }
@@ -244,10 +246,10 @@ impl ShardStore {
         }
     }
 
-    async fn take_stock(&self) {
+    async fn verify_existing(&self) {
         let began = Instant::now();
-        let found = self.in_turn(&self.0.writing, |shard_store| {
-            drop(shard_store.sweep_once());
+        let found = self.run_locked(&self.0.writing, |shard_store| {
+            drop(shard_store.remove_partials_once());
             let found = scan(&shard_store.0.folder).unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot list the checkpoint shards on this disk");
                 Vec::new()
@@ -260,12 +262,14 @@ impl ShardStore {
         });
         for shard in found.await {
             // The last life may have ended between the rename and its line in the history.
-            if self.check(shard, Urgency::Start).await {
+            if self.check(shard, CheckMode::Start).await {
                 self.record_stored(&shard);
             }
         }
         let trusted_until = Some(Instant::now() + began.elapsed());
-        self.change(|state| (state.has_taken_stock, state.trusted_until) = (true, trusted_until));
+        self.change(|state| {
+            (state.has_verified_existing, state.trusted_until) = (true, trusted_until)
+        });
     }
 }
 

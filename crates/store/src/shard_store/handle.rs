@@ -64,22 +64,22 @@ pub(super) struct Shared {
     /// The turn to load. It holds what has been loaded, and so checked, before the first inventory.
     pub(super) loaded: tokio::sync::Mutex<BTreeSet<Shard>>,
     /// Whether the folder has been cleared of what the last life left half written.
-    pub(super) is_swept: Mutex<bool>,
+    pub(super) has_removed_partials: Mutex<bool>,
     pub(super) fetches: Semaphore,
-    pub(super) spool: Arc<Spool>,
+    pub(super) write_buffer: Arc<WriteBuffer>,
 }
 
 #[derive(Default)]
 pub(super) struct State {
     /// Until the files of the last life are verified, an inventory would call them lost.
-    pub(super) has_taken_stock: bool,
+    pub(super) has_verified_existing: bool,
     /// A second reading would itself be stale by the time it took, so for that long the first
     /// one stands. After a blackout, this spares the restore a pass over every shard.
     pub(super) trusted_until: Option<tokio::time::Instant>,
     pub(super) shards: BTreeMap<ShardId, Shard>,
     /// Downloads that the disk did not take, all of one step. The leader has them freed.
     pub(super) in_memory: BTreeMap<Shard, Bytes>,
-    pub(super) jobs: BTreeMap<JobId, Assigned>,
+    pub(super) jobs: BTreeMap<JobId, RunningJob>,
     /// The checkpoints that the log lists in the store.
     pub(super) in_store: Vec<Step>,
     pub(super) store_log_ids: Vec<LogId>,
@@ -87,13 +87,13 @@ pub(super) struct State {
     pub(super) damaged_count: u64,
 }
 
-pub(super) struct Assigned {
+pub(super) struct RunningJob {
     pub(super) job: Job,
     pub(super) _task: AbortOnDropHandle<()>,
     pub(super) outcome: Option<Outcome>,
 }
 
-impl Assigned {
+impl RunningJob {
     pub fn outcome(&self) -> Option<Outcome> {
         self.outcome.clone()
     }
@@ -101,7 +101,7 @@ impl Assigned {
 
 /// The blocks of all of a host's drafts that wait for its disk.
 #[derive(Default)]
-pub(super) struct Spool {
+pub(super) struct WriteBuffer {
     pub(super) waiting_bytes: Mutex<usize>,
     pub(super) shrunk: Condvar,
     /// The tasks that write the drafts, oldest first.
@@ -127,9 +127,9 @@ impl ShardStore {
             writing: Arc::default(),
             reading: Arc::default(),
             loaded: Default::default(),
-            is_swept: Mutex::new(false),
+            has_removed_partials: Mutex::new(false),
             fetches: Semaphore::new(FETCHES_MAX),
-            spool: Arc::default(),
+            write_buffer: Arc::default(),
         }));
         tokio::spawn(shard_store.clone().watch_disk());
         shard_store
@@ -166,7 +166,7 @@ impl ShardStore {
     pub(super) fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.0.state.lock();
         let result = change(&mut state);
-        if state.has_taken_stock {
+        if state.has_verified_existing {
             (self.0.on_event)(ShardStoreEvent::Inventory(Inventory {
                 shards: state.shards.values().copied().collect(),
                 in_memory: state.in_memory.keys().copied().collect(),

@@ -9,10 +9,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     ShardStore,
-    disk::{Arrival, Urgency},
-    handle::Assigned,
+    disk::{Arrival, CheckMode},
+    handle::RunningJob,
 };
-use crate::{Pace, Store, StoreError, blocking::blocking};
+use crate::{RateLimit, Store, StoreError, blocking::blocking};
 
 impl From<StoreError> for Outcome {
     fn from(error: StoreError) -> Self {
@@ -41,7 +41,7 @@ impl ShardStore {
         });
     }
 
-    fn begin(&self, job_id: JobId, job: Job) -> Assigned {
+    fn begin(&self, job_id: JobId, job: Job) -> RunningJob {
         let (shard_store, work) = (self.clone(), job.clone());
         let task = tokio::spawn(async move {
             let outcome = shard_store.run(work).await.err().unwrap_or(Outcome::Done);
@@ -52,7 +52,7 @@ impl ShardStore {
                 state.jobs.entry(job_id).and_modify(|job| job.outcome = Some(outcome));
             });
         });
-        Assigned { job, _task: AbortOnDropHandle::new(task), outcome: None }
+        RunningJob { job, _task: AbortOnDropHandle::new(task), outcome: None }
     }
 
     async fn run(&self, job: Job) -> Result<(), Outcome> {
@@ -96,7 +96,7 @@ impl ShardStore {
         }
         let shards: Vec<_> = self.0.state.lock().shards.values().copied().collect();
         for shard in shards.into_iter().filter(|shard| shard.id.step == step) {
-            self.check(shard, Urgency::Now).await;
+            self.check(shard, CheckMode::Now).await;
         }
         Ok(())
     }
@@ -108,23 +108,23 @@ impl ShardStore {
         if store.has(run, &shard).await? && !store.is_published(run, shard.id.step).await? {
             return Ok(());
         }
-        let pace = Pace::at(bytes_per_s).over(self.0.config.network.clone());
+        let rate_limit = RateLimit::at(bytes_per_s).over(self.0.config.network.clone());
         let hasher = Arc::default();
         let read = |range| self.read_out(shard, range, Arc::clone(&hasher)).map_err(failed);
-        store.upload(run, &shard, read, &pace).await
+        store.upload(run, &shard, read, &rate_limit).await
     }
 
     async fn download(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
-        let (run, pace) = (self.0.config.run, Pace::at(bytes_per_s));
+        let (run, rate_limit) = (self.0.config.run, RateLimit::at(bytes_per_s));
         // A failure says something about the shard only if the store was there before and after.
-        let downloaded = self.present_store().await?.download(run, &shard, &pace).await;
+        let downloaded = self.present_store().await?.download(run, &shard, &rate_limit).await;
         if downloaded.is_err() {
             self.reported_store().await?;
         }
         let bytes = downloaded?;
         let (shard_store, blocks) = (self.clone(), [bytes.clone()]);
         let write = move || shard_store.create_partial()?.append(&blocks);
-        if self.keep(shard, blocking(write).await, Arrival::Copied).await.is_err() {
+        if self.persist_shard(shard, blocking(write).await, Arrival::Copied).await.is_err() {
             self.change(|state| {
                 state.in_memory.retain(|other, _| other.id.step == shard.id.step);
                 state.in_memory.insert(shard, bytes);
@@ -161,7 +161,7 @@ impl ShardStore {
             let location = self.0.config.store.clone().ok_or("the run has no store")?;
             // `spareline init` has made the folder, so one that is missing is absent and not new.
             let store = blocking(move || Store::open(&location)).await;
-            Ok(store.map_err(|refusal| refusal.cause)?.obeying(self.0.config.hooks.clone()))
+            Ok(store.map_err(|refusal| refusal.cause)?.with_hooks(self.0.config.hooks.clone()))
         };
         self.0.store.get_or_try_init(|| open).await.map_err(Outcome::StoreFailed)
     }

@@ -12,7 +12,7 @@ use spareline_protocol::{Shard, Source};
 use super::{
     ShardStore, ShardStoreEvent,
     direct::{self, Via},
-    disk::Urgency,
+    disk::CheckMode,
 };
 use crate::{blocking::blocking, fetch_remote};
 
@@ -47,12 +47,12 @@ impl ShardStore {
         // One shard at a time, so that the trainer can install it while the next is read.
         let mut loaded = self.0.loaded.lock().await;
         let bytes = self.read_whole(shard).await.ok().flatten();
-        if bytes.is_some() && !self.0.state.lock().has_taken_stock {
+        if bytes.is_some() && !self.0.state.lock().has_verified_existing {
             loaded.insert(shard);
         }
         drop(loaded);
         if bytes.is_none() {
-            self.check(shard, Urgency::Now).await;
+            self.check(shard, CheckMode::Now).await;
         }
         bytes
     }
@@ -60,10 +60,11 @@ impl ShardStore {
     async fn read_whole(&self, shard: Shard) -> io::Result<Option<Bytes>> {
         let shard_store = self.clone();
         let file = Arc::new(blocking(move || shard_store.open(&shard)).await?);
-        let mut room = direct::room_for(&file, shard.size_bytes, Via::first_reading(&shard))?;
-        let mut whole = room.split_to(0);
+        let mut buffer =
+            direct::buffer_for_file(&file, shard.size_bytes, Via::first_reading(&shard))?;
+        let mut whole = buffer.split_to(0);
         let reads = (0..shard.size_bytes).step_by(PART_BYTES).map(move |offset| {
-            let (file, mut part) = (file.clone(), room.split_to(room.len().min(PART_BYTES)));
+            let (file, mut part) = (file.clone(), buffer.split_to(buffer.len().min(PART_BYTES)));
             let wanted_bytes = (shard.size_bytes - offset).min(part.len() as u64) as usize;
             blocking(move || {
                 direct::fill(&file, &mut part, offset, wanted_bytes)?;

@@ -8,16 +8,16 @@
 
 mod direct;
 mod disk;
-mod draft;
 mod handle;
 mod jobs;
 mod load;
 mod name;
 mod partial;
 mod serve;
+mod shard_writer;
 mod stream;
 
 pub use self::{
-    draft::Draft,
     handle::{Config, ShardStore, ShardStoreEvent},
+    shard_writer::ShardWriter,
 };

@@ -22,9 +22,9 @@ pub(super) struct Partial {
 
 impl ShardStore {
     /// Removes the half-written files of the last life, before this one has begun any.
-    pub(super) fn sweep_once(&self) -> MutexGuard<'_, bool> {
-        let mut is_swept = self.0.is_swept.lock();
-        if !std::mem::replace(&mut *is_swept, true) {
+    pub(super) fn remove_partials_once(&self) -> MutexGuard<'_, bool> {
+        let mut has_removed_partials = self.0.has_removed_partials.lock();
+        if !std::mem::replace(&mut *has_removed_partials, true) {
             let paths = fs::read_dir(&self.0.folder).into_iter().flatten().flatten();
             for path in paths.map(|entry| entry.path()) {
                 if path.extension().is_some_and(|extension| extension == "partial") {
@@ -32,13 +32,13 @@ impl ShardStore {
                 }
             }
         }
-        is_swept
+        has_removed_partials
     }
 
     pub(super) fn prepare_folder(&self) -> io::Result<()> {
         self.0.config.hooks.check_disk()?;
         // No other thread may find the folder there before it is durable.
-        let _alone = self.sweep_once();
+        let _alone = self.remove_partials_once();
         if !self.0.folder.exists() {
             fs::create_dir_all(&self.0.folder)?;
             // A power cut can take a new folder, and with it every synced file inside.

@@ -7,8 +7,8 @@ use spareline_net::{Connection, FrameWriter};
 use spareline_protocol::Shard;
 use tokio::time::timeout;
 
-use super::{ShardStore, direct::Via, disk::Urgency};
-use crate::transfer::{Answer, Request, SILENCE_MAX};
+use super::{ShardStore, direct::Via, disk::CheckMode};
+use crate::transfer::{Answer, IDLE_TIMEOUT, Request};
 
 /// Small enough that a slow link still shows the reader some progress every moment.
 const FRAME_BYTES: usize = 256 << 10;
@@ -24,12 +24,12 @@ impl ShardStore {
 
     async fn answer(&self, connection: &mut Connection) -> io::Result<()> {
         let writer = &mut connection.writer;
-        match timeout(SILENCE_MAX, connection.reader.recv()).await?? {
+        match timeout(IDLE_TIMEOUT, connection.reader.recv()).await?? {
             Request::Send(shard) if self.has(&shard) => self.send(shard, writer).await,
             Request::Send(shard) if let Some(bytes) = self.in_memory(&shard) => {
                 send_frames(bytes, writer).await
             }
-            Request::Check(shard) if self.check(shard, Urgency::Now).await => {
+            Request::Check(shard) if self.check(shard, CheckMode::Now).await => {
                 writer.send(&Answer::Sound).await
             }
             Request::Send(_) | Request::Check(_) => writer.send(&Answer::Missing).await,
@@ -40,7 +40,7 @@ impl ShardStore {
         let mut offset = 0;
         while offset < shard.size_bytes {
             let Ok(part) = self.read_part(shard, offset, Via::Cache, |part| part).await else {
-                self.check(shard, Urgency::Now).await;
+                self.check(shard, CheckMode::Now).await;
                 return writer.send(&Answer::Missing).await;
             };
             offset += part.len() as u64;
@@ -53,7 +53,7 @@ impl ShardStore {
 async fn send_frames(mut bytes: Bytes, writer: &mut FrameWriter) -> io::Result<()> {
     while !bytes.is_empty() {
         let frame = bytes.split_to(bytes.len().min(FRAME_BYTES));
-        timeout(SILENCE_MAX, writer.send_with_payload(&Answer::Bytes, frame)).await??;
+        timeout(IDLE_TIMEOUT, writer.send_with_payload(&Answer::Bytes, frame)).await??;
     }
     Ok(())
 }

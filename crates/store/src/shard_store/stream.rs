@@ -12,7 +12,7 @@ use spareline_protocol::{Shard, Source};
 use super::{
     ShardStore,
     direct::Via,
-    disk::{Arrival, Urgency},
+    disk::{Arrival, CheckMode},
     partial::Partial,
 };
 use crate::{
@@ -24,10 +24,10 @@ impl ShardStore {
     /// Makes a durable copy of a shard, from the first holder that has a sound one.
     pub(super) async fn copy_in(&self, source: &Source) -> io::Result<()> {
         let holders: Vec<_> = source.holders.iter().map(|peer| peer.address).collect();
-        let attempt = |holder, silence_max| self.receive(source.shard, holder, silence_max);
+        let attempt = |holder, idle_timeout| self.receive(source.shard, holder, idle_timeout);
         // Trouble with this disk is no reason to try the next holder.
         let partial = from_holders(&holders, attempt).await?;
-        self.keep(source.shard, partial, Arrival::Copied).await
+        self.persist_shard(source.shard, partial, Arrival::Copied).await
     }
 
     /// The outer error is the holder's, the inner one this disk's.
@@ -35,17 +35,17 @@ impl ShardStore {
         &self,
         shard: Shard,
         holder: SocketAddr,
-        silence_max: Duration,
+        idle_timeout: Duration,
     ) -> io::Result<io::Result<Partial>> {
         let mut incoming =
-            Incoming::open(&self.0.config.network, shard, holder, silence_max).await?;
+            Incoming::open(&self.0.config.network, shard, holder, idle_timeout).await?;
         let shard_store = self.clone();
         let mut partial = blocking(move || shard_store.create_partial()).await;
         let mut frames = incoming.frames().await?;
         while let Ok(unfinished) = partial {
             if frames.is_empty() {
                 let is_sound = unfinished.checksum() == shard.checksum;
-                return if is_sound { Ok(Ok(unfinished)) } else { Err(incoming.denounce()) };
+                return if is_sound { Ok(Ok(unfinished)) } else { Err(incoming.report_damage()) };
             }
             let writing = blocking(move || unfinished.append(&frames));
             let (written, next) = tokio::join!(writing, incoming.frames());
@@ -72,7 +72,7 @@ impl ShardStore {
         };
         let read = self.read_range(shard, range, Via::Cache, hash).await.flatten();
         if read.is_err() {
-            self.check(shard, Urgency::Now).await;
+            self.check(shard, CheckMode::Now).await;
         }
         read
     }

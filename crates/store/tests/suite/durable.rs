@@ -10,14 +10,14 @@ use std::{
 
 use bytes::Bytes;
 use spareline_protocol::{LogId, Manifest, Origin, Step};
-use spareline_store::{Pace, RunIndex, Store, StoreError, read_origin};
+use spareline_store::{RateLimit, RunIndex, Store, StoreError, read_origin};
 use tempfile::tempdir;
 
 use crate::{RUN, manifest, shard};
 
 /// What the checkpoint manager relies on, of either kind of store.
 async fn exercise(store: &Store) {
-    let pace = Pace::unlimited();
+    let rate_limit = RateLimit::unlimited();
     assert!(matches!(store.check_present(RUN, &[]).await, Err(StoreError::Unavailable(_))));
     store.write_record(&crate::record()).await.unwrap();
     store.check_present(RUN, &[]).await.unwrap();
@@ -25,8 +25,8 @@ async fn exercise(store: &Store) {
     for (step, size_bytes) in [(1, 1000), (2, 1000), (3, 17_000_001), (4, 1000), (5, 1000)] {
         let (shard, snapshot) = shard(step, size_bytes);
         assert!(matches!(store.publish(&manifest(shard), &[]).await, Err(StoreError::Missing(_))));
-        store.upload(RUN, &shard, ranges_of(snapshot.bytes.clone()), &pace).await.unwrap();
-        assert!(store.download(RUN, &shard, &pace).await.unwrap() == snapshot.bytes);
+        store.upload(RUN, &shard, ranges_of(snapshot.bytes.clone()), &rate_limit).await.unwrap();
+        assert!(store.download(RUN, &shard, &rate_limit).await.unwrap() == snapshot.bytes);
         if ![2, 5].contains(&step) {
             store.publish(&manifest(shard), &[]).await.unwrap();
             assert_eq!(store.manifest(RUN, Step(step)).await.unwrap(), manifest(shard));
@@ -46,7 +46,7 @@ async fn exercise(store: &Store) {
     // A log that has lost its end has another step 1, and has never heard of step 3.
     let (other, snapshot) = shard(1, 2000);
     let other_manifest = Manifest { saved_in_term: 2, ..manifest(other) };
-    store.upload(RUN, &other, ranges_of(snapshot.bytes), &pace).await.unwrap();
+    store.upload(RUN, &other, ranges_of(snapshot.bytes), &rate_limit).await.unwrap();
     assert!(matches!(store.publish(&other_manifest, &[]).await, Err(StoreError::Occupied(_))));
     store.sweep(RUN, &[Step(4)], &[other_manifest.id()]).await.unwrap();
     assert_eq!(store.steps(RUN).await.unwrap(), [1, 3, 4, 5].map(Step));
@@ -58,10 +58,10 @@ async fn exercise(store: &Store) {
 
     let (sound, _) = shard(4, 1000);
     let short = spareline_protocol::Shard { size_bytes: 500, ..sound };
-    store.upload(RUN, &short, ranges_of(shard(4, 1000).1.bytes), &pace).await.unwrap();
-    assert!(matches!(store.download(RUN, &sound, &pace).await, Err(StoreError::Missing(_))));
-    store.upload(RUN, &sound, ranges_of(shard(9, 1000).1.bytes), &pace).await.unwrap();
-    assert!(matches!(store.download(RUN, &sound, &pace).await, Err(StoreError::Damaged(_))));
+    store.upload(RUN, &short, ranges_of(shard(4, 1000).1.bytes), &rate_limit).await.unwrap();
+    assert!(matches!(store.download(RUN, &sound, &rate_limit).await, Err(StoreError::Missing(_))));
+    store.upload(RUN, &sound, ranges_of(shard(9, 1000).1.bytes), &rate_limit).await.unwrap();
+    assert!(matches!(store.download(RUN, &sound, &rate_limit).await, Err(StoreError::Damaged(_))));
 }
 
 #[test]
@@ -90,8 +90,8 @@ async fn a_transfer_is_never_faster_than_its_pace() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path().to_str().unwrap()).unwrap();
     let ((shard, snapshot), began) = (shard(1, 20_000_000), Instant::now());
-    store.upload(RUN, &shard, ranges_of(snapshot.bytes), &Pace::at(40_000_000)).await.unwrap();
-    store.download(RUN, &shard, &Pace::at(40_000_000)).await.unwrap();
+    store.upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::at(40_000_000)).await.unwrap();
+    store.download(RUN, &shard, &RateLimit::at(40_000_000)).await.unwrap();
     assert!(began.elapsed() >= Duration::from_secs(1));
 }
 
@@ -177,7 +177,10 @@ async fn a_later_manifest_does_not_hide_the_log_id_of_a_lost_one() {
     let log_ids = [LogId { term: 1, index: 90 }, LogId { term: 2, index: 40 }];
     for (step, log_id) in [50, 20].into_iter().zip(log_ids) {
         let (shard, snapshot) = shard(step, 1000);
-        store.upload(RUN, &shard, ranges_of(snapshot.bytes), &Pace::unlimited()).await.unwrap();
+        store
+            .upload(RUN, &shard, ranges_of(snapshot.bytes), &RateLimit::unlimited())
+            .await
+            .unwrap();
         store.publish(&Manifest { log_id, ..manifest(shard) }, &[]).await.unwrap();
     }
     let run = RunIndex::default().read(&store, RUN).await.unwrap().unwrap();

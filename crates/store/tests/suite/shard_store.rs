@@ -13,7 +13,7 @@ use spareline_protocol::{
 };
 use spareline_store::{
     ShardStore, ShardStoreEvent, Store,
-    shard_store::{Config, Draft},
+    shard_store::{Config, ShardWriter},
     snapshot::{BLOCK_BYTES, Label, Sink},
 };
 use tempfile::tempdir;
@@ -72,10 +72,11 @@ impl Host {
     }
 
     fn store(&self, Shard { id, start, stop, digest, .. }: Shard, bytes: &[u8]) {
-        let mut draft =
-            self.shard_store.draft(id, SaveBudget { room_bytes: usize::MAX, time: Duration::ZERO });
-        fill(&mut draft, bytes);
-        draft.finish(Label { start, stop, digest });
+        let mut shard_writer = self
+            .shard_store
+            .shard_writer(id, SaveBudget { room_bytes: usize::MAX, time: Duration::ZERO });
+        fill(&mut shard_writer, bytes);
+        shard_writer.finish(Label { start, stop, digest });
     }
 
     pub async fn save(&mut self, step: u64, size_bytes: usize) -> (Shard, Bytes) {
@@ -118,8 +119,10 @@ impl Host {
     }
 }
 
-fn fill(draft: &mut Draft, bytes: &[u8]) {
-    bytes.chunks(BLOCK_BYTES).for_each(|block| assert!(draft.append(block).unwrap() == block));
+fn fill(shard_writer: &mut ShardWriter, bytes: &[u8]) {
+    bytes
+        .chunks(BLOCK_BYTES)
+        .for_each(|block| assert!(shard_writer.append(block).unwrap() == block));
 }
 
 /// On this runtime the disk gets nothing until the test awaits, as if it were stuck.
@@ -130,9 +133,9 @@ async fn a_stuck_disk_holds_up_no_snapshot_and_a_newer_one_takes_the_memory_of_t
     let save_budget = SaveBudget { room_bytes: 2 * BLOCK_BYTES, time: Duration::from_millis(10) };
     let [_, newer] = [5, 6].map(|step| {
         let (shard @ Shard { id, start, stop, digest, .. }, snapshot) = shard(step, 9_000_001);
-        let mut draft = host.shard_store.draft(id, save_budget);
-        fill(&mut draft, &snapshot.bytes);
-        draft.finish(Label { start, stop, digest });
+        let mut shard_writer = host.shard_store.shard_writer(id, save_budget);
+        fill(&mut shard_writer, &snapshot.bytes);
+        shard_writer.finish(Label { start, stop, digest });
         shard
     });
     assert_eq!(host.until(|inventory| !inventory.shards.is_empty()).await.shards, [newer]);
@@ -144,16 +147,17 @@ async fn a_snapshot_with_time_to_spare_keeps_pace_with_the_disk() {
     let dirs = [(); 2].map(|()| tempdir().unwrap());
     let [mut a, mut b] = dirs.each_ref().map(|dir| Host::start(dir.path(), None));
     let (shard @ Shard { id, start, stop, digest, .. }, snapshot) = shard(5, 40_000_001);
-    let mut draft =
-        a.shard_store.draft(id, SaveBudget { room_bytes: 1 << 20, time: Duration::from_secs(600) });
+    let mut shard_writer = a
+        .shard_store
+        .shard_writer(id, SaveBudget { room_bytes: 1 << 20, time: Duration::from_secs(600) });
     let bytes = snapshot.bytes.clone();
     let filled = tokio::task::spawn_blocking(move || {
-        fill(&mut draft, &bytes);
-        draft
+        fill(&mut shard_writer, &bytes);
+        shard_writer
     });
-    let draft = filled.await.unwrap();
+    let shard_writer = filled.await.unwrap();
     assert!(fs::metadata(&a.files()[0]).unwrap().len() > 36_000_000);
-    draft.finish(Label { start, stop, digest });
+    shard_writer.finish(Label { start, stop, digest });
     a.until(|inventory| inventory.shards == [shard]).await;
 
     assert_eq!(b.run(Job::Copy(Source { shard, holders: vec![a.peer] })).await, Outcome::Done);
@@ -166,7 +170,7 @@ async fn a_draft_that_is_dropped_is_not_listed() {
     let mut host = Host::start(dir.path(), None);
     let (torn, snapshot) = shard(5, 1000);
     let save_budget = SaveBudget { room_bytes: usize::MAX, time: Duration::ZERO };
-    fill(&mut host.shard_store.draft(torn.id, save_budget), &snapshot.bytes);
+    fill(&mut host.shard_store.shard_writer(torn.id, save_budget), &snapshot.bytes);
     let (whole, _) = host.save(6, 1000).await;
     host.shard_store.storage_task(StorageTask::SendInventory);
     assert_eq!(host.until(|_| true).await.shards, [whole]);

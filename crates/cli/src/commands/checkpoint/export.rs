@@ -5,7 +5,7 @@ use spareline_protocol::Refusal;
 use spareline_store::{Contents, Export};
 
 use super::{
-    locator::{Place, describe},
+    locator::{Location, describe},
     progress_bar::bytes_bar,
 };
 use crate::exit::Exit;
@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(value_name = "FILE")]
     out: PathBuf,
     #[command(flatten)]
-    place: Place,
+    location: Location,
     /// This checkpoint, not the newest
     #[arg(long, value_name = "N")]
     step: Option<u64>,
@@ -37,7 +37,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         let hint = "name a new file in a folder that you may write to";
         Refusal::new(format!("cannot write {out}: {error}"), hint)
     })?;
-    let locator = args.place.search().await?;
+    let locator = args.location.search().await?;
     let found = locator.pick(args.step, "--run")?;
 
     let bar = bytes_bar(format!("exporting step {}", found.step), found.size_bytes());

@@ -3,7 +3,7 @@ use std::io::{self, Write};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
-use super::locator::{Found, Place};
+use super::locator::{Found, Location};
 use crate::exit::Exit;
 
 /// Show the complete checkpoints, oldest first
@@ -14,14 +14,14 @@ Examples:
   spareline checkpoint list --store s3://bucket/runs --json")]
 pub struct Args {
     #[command(flatten)]
-    place: Place,
+    location: Location,
     /// Print a JSON array
     #[arg(long)]
     json: bool,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
-    let locator = args.place.search().await?;
+    let locator = args.location.search().await?;
     locator.unreadable.iter().for_each(|why| eprintln!("warning: {why}"));
     let mut out = io::stdout().lock();
     if args.json {

@@ -7,13 +7,13 @@ use bytes::Bytes;
 use spareline_coordinator::status::{Condition, Detail};
 use spareline_net::Network;
 use spareline_protocol::{HostId, Origin, Refusal, RunId, Shard, Step};
-use spareline_store::{Pace, Store, fetch_remote};
+use spareline_store::{RateLimit, Store, fetch_remote};
 
 use crate::options;
 
 /// Where to look.
 #[derive(clap::Args)]
-pub struct Place {
+pub struct Location {
     #[command(flatten)]
     cluster: options::Cluster,
     /// Read this folder or s3:// URL alone, without asking a run
@@ -63,7 +63,7 @@ impl Found {
     }
 }
 
-impl Place {
+impl Location {
     pub async fn search(&self) -> anyhow::Result<Locator> {
         let mut locator = match &self.store {
             Some(location) => Locator::of_store(location).await?,
@@ -207,7 +207,7 @@ impl Locator {
         };
         match (from_hosts, self.store.as_ref().filter(|_| found.in_store)) {
             (Err(_), Some(store)) => {
-                Ok(store.download(found.run, shard, &Pace::unlimited()).await?)
+                Ok(store.download(found.run, shard, &RateLimit::unlimited()).await?)
             }
             (from_hosts, _) => Ok(from_hosts?),
         }

@@ -2,10 +2,10 @@ use std::io::{self, Write};
 
 use futures_util::{StreamExt, stream};
 use spareline_protocol::Shard;
-use spareline_store::{Pace, check_remote};
+use spareline_store::{RateLimit, check_remote};
 
 use super::{
-    locator::{Found, Holder, Locator, Place, describe},
+    locator::{Found, Holder, Location, Locator, describe},
     progress_bar::bytes_bar,
 };
 use crate::exit::Exit;
@@ -23,14 +23,14 @@ Examples:
   spareline checkpoint verify --store s3://bucket/runs --step 5000")]
 pub struct Args {
     #[command(flatten)]
-    place: Place,
+    location: Location,
     /// Only this checkpoint
     #[arg(long, value_name = "N")]
     step: Option<u64>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
-    let locator = args.place.search().await?;
+    let locator = args.location.search().await?;
     let mut all_sound = locator.unreadable.is_empty();
     for why in &locator.unreadable {
         writeln!(io::stdout(), "{why}")?;
@@ -41,23 +41,23 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         &locator.checkpoints
     };
     for found in chosen {
-        let flaws = verify(&locator, found).await;
+        let problems = verify(&locator, found).await;
         // A live run clears old checkpoints, perhaps while one is being read.
         let is_it = |other: &Found| {
             (other.run, other.step) == (found.run, found.step)
                 && (other.on_disks, other.in_store) >= (found.on_disks, found.in_store)
         };
-        let verdict = if flaws.is_empty() {
+        let verdict = if problems.is_empty() {
             format!("{} shards are sound{}", found.shards.len(), scope(&locator, found))
-        } else if !args.place.search().await?.checkpoints.iter().any(is_it) {
+        } else if !args.location.search().await?.checkpoints.iter().any(is_it) {
             "replaced by a newer one meanwhile".into()
         } else {
             all_sound = false;
-            format!("bad copies: {}\n  {}", flaws.len(), flaws.join("\n  "))
+            format!("bad copies: {}\n  {}", problems.len(), problems.join("\n  "))
         };
         writeln!(io::stdout(), "run {} step {}: {verdict}", found.run, found.step)?;
     }
-    Ok(Exit::judged(all_sound))
+    Ok(Exit::from_verdict(all_sound))
 }
 
 fn scope(locator: &Locator, found: &Found) -> &'static str {
@@ -73,43 +73,46 @@ fn scope(locator: &Locator, found: &Found) -> &'static str {
 async fn verify(locator: &Locator, found: &Found) -> Vec<String> {
     let bar = &bytes_bar(format!("verifying step {}", found.step), found.size_bytes());
     let checks = stream::iter(&found.shards).map(|(shard, holders)| async move {
-        let flaws = flaws_of(locator, found, shard, holders).await;
+        let problems = problems_of(locator, found, shard, holders).await;
         bar.inc(shard.size_bytes);
-        flaws.into_iter().map(|flaw| format!("{}: {flaw}", describe(shard))).collect::<Vec<_>>()
+        problems
+            .into_iter()
+            .map(|problem| format!("{}: {problem}", describe(shard)))
+            .collect::<Vec<_>>()
     });
-    let mut flaws = checks.buffered(SHARDS_AT_ONCE).concat().await;
+    let mut problems = checks.buffered(SHARDS_AT_ONCE).concat().await;
     bar.finish_and_clear();
     // A live run's list comes from its log, but a start from the store needs the manifest.
     if let Some(store) = locator.store.as_ref().filter(|_| found.in_store)
         && let Err(error) = store.manifest(found.run, found.step).await
     {
-        flaws.push(error.to_string());
+        problems.push(error.to_string());
     }
-    flaws
+    problems
 }
 
-async fn flaws_of(
+async fn problems_of(
     locator: &Locator,
     found: &Found,
     shard: &Shard,
     holders: &[Holder],
 ) -> Vec<String> {
-    let mut flaws = Vec::new();
+    let mut problems = Vec::new();
     for Holder { name, address } in holders {
         let Some((network, address)) = locator.network.as_ref().zip(*address) else {
-            flaws.push(format!("{name} is down"));
+            problems.push(format!("{name} is down"));
             continue;
         };
         match check_remote(network, shard, address).await {
             Ok(true) => {}
-            Ok(false) => flaws.push(format!("{name} has no sound copy")),
-            Err(error) => flaws.push(format!("{name} does not answer: {error}")),
+            Ok(false) => problems.push(format!("{name} has no sound copy")),
+            Err(error) => problems.push(format!("{name} does not answer: {error}")),
         }
     }
     if let Some(store) = locator.store.as_ref().filter(|_| found.in_store)
-        && let Err(error) = store.download(found.run, shard, &Pace::unlimited()).await
+        && let Err(error) = store.download(found.run, shard, &RateLimit::unlimited()).await
     {
-        flaws.push(error.to_string());
+        problems.push(error.to_string());
     }
-    flaws
+    problems
 }

@@ -26,7 +26,7 @@ pub struct Node {
     log: PathBuf,
     /// Where in the log the latest process began.
     log_start: u64,
-    life: Life,
+    state: ProcessState,
     /// Where a coordinator serves its status page.
     _page: Option<Port>,
     /// How many processes it has had.
@@ -35,10 +35,10 @@ pub struct Node {
     pub is_surplus: bool,
 }
 
-enum Life {
+enum ProcessState {
     Running(Child),
     Due(Instant),
-    Over,
+    Ended,
 }
 
 impl Node {
@@ -108,7 +108,7 @@ impl Node {
             starts: 0,
             is_surplus: false,
             _page: None,
-            life: Life::Due(Instant::now()),
+            state: ProcessState::Due(Instant::now()),
         }
     }
 
@@ -122,7 +122,7 @@ impl Node {
 
     /// Returns whether it has started a process.
     pub fn start_if_due(&mut self) -> anyhow::Result<bool> {
-        if !matches!(self.life, Life::Due(at) if at <= Instant::now()) {
+        if !matches!(self.state, ProcessState::Due(at) if at <= Instant::now()) {
             return Ok(false);
         }
         let log = File::options().create(true).append(true).open(&self.log)?;
@@ -132,39 +132,39 @@ impl Node {
             Refusal::new(cause, "pass the interpreter that has spareline and torch as --python")
         })?;
         (self.listing.pid, self.listing.alive) = (child.id(), true);
-        self.life = Life::Running(child);
+        self.state = ProcessState::Running(child);
         self.starts += 1;
         Ok(true)
     }
 
     /// How its process has ended, if it just has. The node is then over until it is restarted.
     pub fn reap(&mut self) -> Option<ExitStatus> {
-        let Life::Running(child) = &mut self.life else { return None };
+        let ProcessState::Running(child) = &mut self.state else { return None };
         let status = child.try_wait().ok()??;
-        (self.life, self.listing.alive) = (Life::Over, false);
+        (self.state, self.listing.alive) = (ProcessState::Ended, false);
         Some(status)
     }
 
     pub fn restart_after(&mut self, delay: Duration) {
-        self.life = Life::Due(Instant::now() + delay);
+        self.state = ProcessState::Due(Instant::now() + delay);
     }
 
     /// Asks a host to leave the run, and does not start it again.
     pub fn retire(&mut self) {
         self.is_surplus = true;
-        match &self.life {
+        match &self.state {
             // It fails only for a process that is gone already.
-            Life::Running(child) => _ = kill_process(Pid::from_child(child), Signal::TERM),
-            Life::Due(_) | Life::Over => self.life = Life::Over,
+            ProcessState::Running(child) => _ = kill_process(Pid::from_child(child), Signal::TERM),
+            ProcessState::Due(_) | ProcessState::Ended => self.state = ProcessState::Ended,
         }
     }
 
-    pub fn is_over(&self) -> bool {
-        matches!(self.life, Life::Over)
+    pub fn has_ended(&self) -> bool {
+        matches!(self.state, ProcessState::Ended)
     }
 
     /// The end of what its latest process wrote to stderr.
-    pub fn last_words(&self) -> String {
+    pub fn stderr_tail(&self) -> String {
         tail(&self.log, self.log_start)
     }
 
@@ -176,13 +176,15 @@ impl Node {
             line.contains("spareline.") && final_errors.iter().any(|class| line.contains(class))
         };
         match self.is_host() {
-            true => self.last_words().lines().any(is_final),
+            true => self.stderr_tail().lines().any(is_final),
             false => exit.code() == Some(Exit::BadInput as i32),
         }
     }
 
     pub fn kill(&mut self) {
-        if let Life::Running(mut child) = std::mem::replace(&mut self.life, Life::Over) {
+        if let ProcessState::Running(mut child) =
+            std::mem::replace(&mut self.state, ProcessState::Ended)
+        {
             // Both fail only for a process that is gone already.
             let _ = child.kill();
             let _ = child.wait();

@@ -136,7 +136,7 @@ impl<'a> Supervisor<'a> {
     async fn supervise(&mut self) -> anyhow::Result<Exit> {
         let mut signals = StopSignals::listen()?;
         let mut is_stopping = false;
-        while !self.hosts().all(Node::is_over) {
+        while !self.hosts().all(Node::has_ended) {
             self.start_due(|_| true)?;
             let is_signalled = tokio::select! {
                 () = tokio::time::sleep(TICK) => false,
@@ -145,7 +145,7 @@ impl<'a> Supervisor<'a> {
             if is_signalled && (std::mem::replace(&mut is_stopping, true) || !self.stop().await) {
                 return Ok(Exit::Interrupted);
             }
-            self.tend().await?;
+            self.poll().await?;
         }
         if self.ended_at.is_none() {
             return Err(anyhow!(
@@ -186,7 +186,7 @@ impl<'a> Supervisor<'a> {
         self.folder.write_nodes(self.nodes.iter().map(|node| &node.listing).collect())
     }
 
-    async fn tend(&mut self) -> anyhow::Result<()> {
+    async fn poll(&mut self) -> anyhow::Result<()> {
         // Exits are gathered first, so that the status that explains them is no older than they.
         let exits = self.reap();
         if let Ok(status) =
@@ -209,12 +209,12 @@ impl<'a> Supervisor<'a> {
             self.on_exit(index, exit)?;
         }
         self.follow_resize()?;
-        let has_gone_home = self.hosts().any(|host| host.is_over() && !host.is_surplus);
-        if self.status.state == State::Stopped && has_gone_home {
+        let has_host_exited = self.hosts().any(|host| host.has_ended() && !host.is_surplus);
+        if self.status.state == State::Stopped && has_host_exited {
             self.ended_at.get_or_insert_with(Instant::now);
         }
         if self.ended_at.is_some_and(|at| at.elapsed() > STRAGGLER_GRACE) {
-            let hosts = self.nodes.iter_mut().filter(|node| node.is_host() && !node.is_over());
+            let hosts = self.nodes.iter_mut().filter(|node| node.is_host() && !node.has_ended());
             // The others are in the code after their loop, which may take as long as it likes.
             let stragglers = hosts.filter(|h| !self.folder.has_applied(h.name(), self.status.step));
             stragglers.for_each(Node::kill);
@@ -249,7 +249,7 @@ impl<'a> Supervisor<'a> {
         for _ in count..wanted {
             // A host that was stopped comes back first, because its number decides its GPU.
             match self.nodes.iter_mut().find(|node| node.is_surplus) {
-                Some(node) if node.is_over() => {
+                Some(node) if node.has_ended() => {
                     node.is_surplus = false;
                     node.restart_after(Duration::ZERO);
                 }
@@ -298,11 +298,11 @@ impl<'a> Supervisor<'a> {
         self.crashes += usize::from(has_crashed);
         let is_refused = has_crashed && node.is_refused(exit);
         // Once more than there are hosts: a mishap that strikes them all gets its second chance.
-        let is_hopeless = self.crashes > hosts
+        let is_fatal = self.crashes > hosts
             || matches!(self.status.state, State::Stopped | State::Halted)
             || is_refused && node.starts == 1;
-        if has_crashed && is_hopeless {
-            eprint!("{}", node.last_words());
+        if has_crashed && is_fatal {
+            eprint!("{}", node.stderr_tail());
             let cause =
                 format!("{} has failed ({exit}), and restarting it would not help", node.name());
             let hint = "fix the error above; the same command then resumes the run";
@@ -313,7 +313,7 @@ impl<'a> Supervisor<'a> {
         }
         if is_refused && node.is_host() {
             // The script may have been edited since the start. The run does not depend on this one.
-            eprintln!("{}{} is not restarted", node.last_words(), node.name());
+            eprintln!("{}{} is not restarted", node.stderr_tail(), node.name());
         } else if self.ended_at.is_none() || !node.is_host() {
             let log = self.folder.log(node.name());
             let see = if has_crashed { format!("; see {}", log.display()) } else { String::new() };

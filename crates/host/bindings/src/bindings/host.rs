@@ -85,10 +85,11 @@ struct Snapshots(Mutex<Option<Py<PyAny>>>);
 
 impl Snapshotter for Snapshots {
     fn snapshot(&self, chunk: Chunk, sink: &mut dyn Sink) -> anyhow::Result<Label> {
-        let look = self.0.lock();
-        let look = look.as_ref().context("the trainer has no state")?;
+        let get_view = self.0.lock();
+        let get_view = get_view.as_ref().context("the trainer has no state")?;
         let view: Py<View> = Python::attach(|py| {
-            let view = look.call1(py, (chunk.index, chunk.of)).and_then(|it| Ok(it.extract(py)?));
+            let view =
+                get_view.call1(py, (chunk.index, chunk.of)).and_then(|it| Ok(it.extract(py)?));
             view.inspect_err(|error| error.display(py)).ok().context("the trainer failed")
         })?;
         let label = view.get().write(sink);
@@ -184,9 +185,9 @@ impl Host {
         self.cancel.is_final()
     }
 
-    /// `look` is called on another thread, with a chunk's index and the number of chunks.
-    fn serve_snapshots(&self, py: Python<'_>, look: Py<PyAny>) {
-        py.detach(|| *self.snapshots.0.lock() = Some(look));
+    /// `get_view` is called on another thread, with a chunk's index and the number of chunks.
+    fn serve_snapshots(&self, py: Python<'_>, get_view: Py<PyAny>) {
+        py.detach(|| *self.snapshots.0.lock() = Some(get_view));
     }
 
     /// Call this once for each collective, send or receive, when it is issued.

@@ -35,7 +35,7 @@ pub(super) enum Input {
     Route {
         route: Route,
         serial: u64,
-        news: RouteNews,
+        event: RouteEvent,
     },
     /// `serial` tells the loss of the current link from that of an earlier one to the same peer.
     LinkLost {
@@ -46,7 +46,7 @@ pub(super) enum Input {
 }
 
 /// What has happened to a connection towards the leader.
-pub(super) enum RouteNews {
+pub(super) enum RouteEvent {
     Opened { name: String, outbox: Outbox },
     Down(Down),
     Closed,

@@ -50,8 +50,8 @@ impl Driver {
     pub fn take(&mut self, input: Input) {
         match input {
             Input::Event(event) => self.handle(event),
-            Input::Route { route, serial, news } => {
-                match self.routes.on_news(route, serial, news) {
+            Input::Route { route, serial, event } => {
+                match self.routes.on_event(route, serial, event) {
                     Ok(Some(event)) => self.handle(event),
                     Ok(None) => {}
                     Err(refusal) => self.task_queue.end(Ending::Failed(refusal)),
@@ -85,7 +85,7 @@ impl Driver {
 
     fn feed(&mut self, now: Now, event: Event) {
         let effects = self.machine.handle(now, event);
-        self.task_queue.show_group(self.machine.group());
+        self.task_queue.set_group(self.machine.group());
         self.peers.set_groups(self.machine.group_count());
         for effect in effects {
             self.carry_out(effect);
@@ -93,7 +93,7 @@ impl Driver {
     }
 
     pub fn admit(&mut self, connection: Connection) {
-        self.inbound.admit(connection, self.peers.movers());
+        self.inbound.admit(connection, self.peers.io_threads());
     }
 
     pub fn serve_inspections(&mut self) {
@@ -145,7 +145,7 @@ impl Driver {
             }
             Effect::Abandon => self.peers.abandon(),
             Effect::Exchanging(exchanging) => self.context.network.set_exchanging(exchanging),
-            Effect::Plan(plan) => self.task_queue.show_plan(*plan),
+            Effect::Plan(plan) => self.task_queue.set_plan(*plan),
             Effect::Task(task) => {
                 if matches!(task, Task::Exchange { .. }) {
                     self.context.hooks.reach(Moment::Exchange);
@@ -155,8 +155,8 @@ impl Driver {
             Effect::Cancel => self.trainer.cancel(),
             Effect::Snapshot(id, chunk) => self.trainer.snapshot(id, chunk),
             Effect::Save(id, shard, save_budget) => {
-                let draft = self.shard_store().draft(shard, save_budget);
-                self.trainer.save(id, shard.chunk, draft);
+                let shard_writer = self.shard_store().shard_writer(shard, save_budget);
+                self.trainer.save(id, shard.chunk, shard_writer);
             }
             Effect::Fetch(source) => {
                 if self.machine.is_loading() {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use spareline_host_core::{Event, MemberId};
-use spareline_net::{Connection, Frame, FrameReader, Greeting, Movers, Outbox, Purpose};
+use spareline_net::{Connection, Frame, FrameReader, Greeting, IoThreads, Outbox, Purpose};
 use spareline_protocol::{Chunk, Incarnation, Inspected, Peer, Refusal, RunId};
 use tokio::{sync::oneshot, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -20,7 +20,7 @@ const INSPECTOR_IDLE_MAX: Duration = Duration::from_secs(60);
 /// Beyond this many, the names of peers that are no longer connected are forgotten.
 const NAMES_MAX: usize = 4096;
 /// After a payload of this size a reader yields, so that it does not starve the other readers.
-const TURN_BYTES: usize = 64 << 10;
+const YIELD_BYTES: usize = 64 << 10;
 
 /// Refuses a connection that is meant for an earlier process at this address, or for another run.
 pub(super) fn check_greeting(
@@ -52,12 +52,12 @@ impl Inbound {
         Self { context, members: BTreeMap::new(), member_ids: 0, names: HashMap::new() }
     }
 
-    pub fn admit(&mut self, connection: Connection, movers: &Movers) {
+    pub fn admit(&mut self, connection: Connection, io_threads: &IoThreads) {
         let context = self.context.clone();
         match connection.purpose {
             Purpose::Lane(call) => {
                 let name = self.note_name(call.from.incarnation, &connection.peer_name);
-                movers.spawn(read_peer(context, call.from, name, connection));
+                io_threads.spawn(read_peer(context, call.from, name, connection));
             }
             Purpose::Bulk(call) => {
                 let name = self.note_name(call.from.incarnation, &connection.peer_name);
@@ -123,7 +123,7 @@ async fn read_peer(context: Context, peer: Peer, name: Arc<str>, mut connection:
             Ok(frame) => frame,
             Err(error) => break error,
         };
-        let is_large = payload.len() >= TURN_BYTES;
+        let is_large = payload.len() >= YIELD_BYTES;
         context.send(Input::Event(Event::FromPeer { peer, message, payload })).await;
         if is_large {
             tokio::task::yield_now().await;

@@ -123,7 +123,7 @@ fn decode(record: [u8; RECORD_BYTES]) -> Option<(RunId, LogId)> {
 mod tests {
     use super::*;
 
-    const MARK: LogId = LogId { term: 3, index: 70 };
+    const LOG_ID: LogId = LogId { term: 3, index: 70 };
 
     #[tokio::test]
     async fn the_log_id_outlives_a_restart_and_a_rejoin() {
@@ -132,16 +132,16 @@ mod tests {
         let mut file = open();
         assert_eq!(file.remembered(), None);
         file.join(RunId(9));
-        file.remember(MARK, false);
+        file.remember(LOG_ID, false);
         open().join(RunId(9));
-        assert_eq!(open().remembered(), Some((RunId(9), MARK)));
+        assert_eq!(open().remembered(), Some((RunId(9), LOG_ID)));
     }
 
     #[test]
     fn a_damaged_record_is_not_believed() {
         assert_eq!(decode([0; RECORD_BYTES]), None);
         for bit in 0..RECORD_BYTES * 8 {
-            let mut record = encode(RunId(9), MARK);
+            let mut record = encode(RunId(9), LOG_ID);
             record[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(decode(record), None);
         }

@@ -58,7 +58,7 @@ pub(crate) struct Setup {
 }
 
 /// What the trainer's handle needs of a runtime that has started.
-pub(crate) struct Contact {
+pub(crate) struct RuntimeHandle {
     pub peer: Peer,
     pub hooks: Hooks,
     pub shortcut: Shortcut,
@@ -93,7 +93,7 @@ impl Runtime {
             leave_on_sigterm(local.clone(), task_queue.clone()).map_err(no_resources)?;
         }
         let hooks = Hooks::connect(options.hooks.as_deref(), &options.name, Some(peer)).await?;
-        network.obey(&hooks);
+        network.set_hooks(&hooks);
         let log_id_file = LogIdFile::open(folder.path(), hooks.clone())?;
 
         let Options { name, domain, run_name, placement_hint, last_step, coordinators, .. } =
@@ -120,9 +120,9 @@ impl Runtime {
         Ok(Self { driver: Arc::new(Mutex::new(driver)), inbox, local_inbox, listener })
     }
 
-    pub fn contact(&self) -> Contact {
+    pub fn handle(&self) -> RuntimeHandle {
         let Context { peer, hooks, .. } = lock(&self.driver).context.clone();
-        Contact { peer, hooks, shortcut: Shortcut::new(&self.driver) }
+        RuntimeHandle { peer, hooks, shortcut: Shortcut::new(&self.driver) }
     }
 
     pub async fn run(mut self) {

@@ -7,7 +7,9 @@ use std::{collections::HashMap, time::Duration};
 
 use bytes::Bytes;
 use spareline_host_core::Layout;
-use spareline_net::{Backlog, Connection, DialError, Frame, Introduction, Movers, Outbox, Purpose};
+use spareline_net::{
+    Backlog, Connection, DialError, Frame, Introduction, IoThreads, Outbox, Purpose,
+};
 use spareline_protocol::{Peer, PeerMessage};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -35,7 +37,7 @@ struct Link {
 
 pub(super) struct Peers {
     context: Context,
-    movers: Movers,
+    io_threads: IoThreads,
     lane_threads: usize,
     links: HashMap<LinkKey, Link>,
     lost_at: HashMap<LinkKey, Instant>,
@@ -51,7 +53,7 @@ impl Peers {
     pub fn new(context: Context, lane_threads: usize) -> Self {
         Self {
             context,
-            movers: Movers::default(),
+            io_threads: IoThreads::default(),
             lane_threads,
             links: HashMap::new(),
             lost_at: HashMap::new(),
@@ -70,13 +72,13 @@ impl Peers {
 
     pub fn fit(&mut self, layout: &Layout) {
         self.layout = *layout;
-        if !self.movers.has_threads() && layout.gradient_bytes() >= THREADED_BYTES_MIN {
-            self.movers = Movers::start(self.lane_threads);
+        if !self.io_threads.has_threads() && layout.gradient_bytes() >= THREADED_BYTES_MIN {
+            self.io_threads = IoThreads::start(self.lane_threads);
         }
     }
 
-    pub fn movers(&self) -> &Movers {
-        &self.movers
+    pub fn io_threads(&self) -> &IoThreads {
+        &self.io_threads
     }
 
     /// Opens the link for gradients, unless there is one.
@@ -136,10 +138,11 @@ impl Peers {
             return frame.clone();
         }
         let frame = Frame::with_payload(&message, payload.clone());
-        let frame = if message.is_of_round() { frame.perishable() } else { frame };
-        let is_for_many =
+        let frame = if message.is_of_round() { frame.droppable() } else { frame };
+        let is_broadcast =
             matches!(message, PeerMessage::Summed { .. }) && self.groups >= MANY_GROUPS_MIN;
-        let frame = if is_for_many { self.context.network.for_many(frame) } else { frame };
+        let frame =
+            if is_broadcast { self.context.network.prepare_broadcast(frame) } else { frame };
         self.encoded = Some((message, payload, frame.clone()));
         frame
     }
@@ -168,7 +171,7 @@ impl Peers {
             }
             context.send(Input::LinkLost { key, serial }).await;
         };
-        let task = if key.bulk { tokio::spawn(work) } else { self.movers.spawn(work) };
+        let task = if key.bulk { tokio::spawn(work) } else { self.io_threads.spawn(work) };
         let task = AbortOnDropHandle::new(task);
         self.links.insert(key, Link { serial, used_at: Instant::now(), outbox, _task: task });
     }

@@ -7,7 +7,7 @@ use spareline_net::{Connection, DialError, Frame, Introduction, Outbox, Purpose,
 use spareline_protocol::{Peer, Refusal, Up};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::context::{Context, Input, RouteNews};
+use super::context::{Context, Input, RouteEvent};
 
 const OUTBOX_BYTES_MAX: usize = 4 << 20;
 
@@ -78,33 +78,33 @@ impl Routes {
     }
 
     /// Returns an error if the coordinator is incompatible, so that the host can never join.
-    pub fn on_news(
+    pub fn on_event(
         &mut self,
         route: Route,
         serial: u64,
-        news: RouteNews,
+        event: RouteEvent,
     ) -> Result<Option<Event>, Refusal> {
         let is_alias = matches!(route, Route::Coordinator(_))
-            && matches!(&news, RouteNews::Opened { name, .. } if self.reaches(name));
+            && matches!(&event, RouteEvent::Opened { name, .. } if self.reaches(name));
         let Some(dialler) = self.diallers.get_mut(&route).filter(|d| d.serial == serial) else {
             return Ok(None);
         };
-        Ok(match news {
-            RouteNews::Opened { .. } if is_alias => {
+        Ok(match event {
+            RouteEvent::Opened { .. } if is_alias => {
                 self.aliases.insert(route);
                 self.reconcile();
                 None
             }
-            RouteNews::Opened { name, outbox } => {
+            RouteEvent::Opened { name, outbox } => {
                 tracing::debug!(name, ?route, "connected");
                 dialler.open = Some((name, outbox));
                 self.ever_opened = true;
                 Some(Event::RouteOpened(route))
             }
-            RouteNews::Down(down) => dialler.open.is_some().then_some(Event::Down(route, down)),
-            RouteNews::Closed => dialler.open.take().map(|_| Event::RouteClosed(route)),
-            RouteNews::Incompatible(refusal) if !self.ever_opened => return Err(refusal),
-            RouteNews::Incompatible(_) => None,
+            RouteEvent::Down(down) => dialler.open.is_some().then_some(Event::Down(route, down)),
+            RouteEvent::Closed => dialler.open.take().map(|_| Event::RouteClosed(route)),
+            RouteEvent::Incompatible(refusal) if !self.ever_opened => return Err(refusal),
+            RouteEvent::Incompatible(_) => None,
         })
     }
 
@@ -140,7 +140,7 @@ impl Routes {
         for (route, (address, purpose)) in wanted {
             self.diallers.entry(route).or_insert_with(|| {
                 self.serials += 1;
-                let call = Call { context: self.context.clone(), route, serial: self.serials };
+                let call = DialTask { context: self.context.clone(), route, serial: self.serials };
                 let task = AbortOnDropHandle::new(tokio::spawn(call.keep_open(address, purpose)));
                 Dialler { serial: self.serials, open: None, _task: task }
             });
@@ -150,30 +150,30 @@ impl Routes {
 }
 
 /// The task behind a [`Dialler`].
-struct Call {
+struct DialTask {
     context: Context,
     route: Route,
     serial: u64,
 }
 
-impl Call {
+impl DialTask {
     async fn keep_open(self, address: String, purpose: Purpose) {
         let mut redial = Redial::default();
-        let mut complained = false;
+        let mut has_warned = false;
         loop {
             match self.context.network.dial(&address, purpose).await {
                 Ok(connection) => {
                     let opened = tokio::time::Instant::now();
                     self.carry(connection).await;
-                    complained &= !redial.note_open_for(opened.elapsed());
+                    has_warned &= !redial.note_open_for(opened.elapsed());
                 }
                 Err(error) => {
-                    if redial.is_lasting() && !std::mem::replace(&mut complained, true) {
+                    if redial.is_persistent() && !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!(address, %error, "cannot connect, and will keep trying");
                     }
                     redial.note_failure(&error);
                     if let DialError::Incompatible(refusal) = error {
-                        self.tell(RouteNews::Incompatible(refusal)).await;
+                        self.tell(RouteEvent::Incompatible(refusal)).await;
                     }
                 }
             }
@@ -183,14 +183,14 @@ impl Call {
 
     async fn carry(&self, connection: Connection) {
         let Connection { peer_name: name, mut reader, writer, .. } = connection;
-        self.tell(RouteNews::Opened { name, outbox: writer.spawn(OUTBOX_BYTES_MAX) }).await;
+        self.tell(RouteEvent::Opened { name, outbox: writer.spawn(OUTBOX_BYTES_MAX) }).await;
         while let Ok(down) = reader.recv().await {
-            self.tell(RouteNews::Down(down)).await;
+            self.tell(RouteEvent::Down(down)).await;
         }
-        self.tell(RouteNews::Closed).await;
+        self.tell(RouteEvent::Closed).await;
     }
 
-    async fn tell(&self, news: RouteNews) {
-        self.context.send(Input::Route { route: self.route, serial: self.serial, news }).await;
+    async fn tell(&self, event: RouteEvent) {
+        self.context.send(Input::Route { route: self.route, serial: self.serial, event }).await;
     }
 }

@@ -13,7 +13,7 @@ use anyhow::{bail, ensure};
 use spareline_host_core::{Event, Snapshot, SnapshotId, Task, TaskProgress};
 use spareline_protocol::{Chunk, Ending, Inspected, StateId};
 use spareline_store::{
-    shard_store::Draft,
+    shard_store::ShardWriter,
     snapshot::{Label, Sink, in_memory},
 };
 use tokio::sync::mpsc::UnboundedSender;
@@ -26,7 +26,7 @@ use crate::{
 const INSPECTIONS_MAX: usize = 16;
 
 /// Work for the snapshot thread. It returns the message that says that it is done.
-type Order = Box<dyn FnOnce(&dyn Snapshotter) -> Local + Send>;
+type SnapshotJob = Box<dyn FnOnce(&dyn Snapshotter) -> Local + Send>;
 
 pub(super) struct Trainer {
     task_queue: Arc<TaskQueue>,
@@ -36,7 +36,7 @@ pub(super) struct Trainer {
     local: UnboundedSender<Local>,
     /// Snapshots have a thread of their own, which starts with the first one. The next update waits
     /// for them, so they must never queue behind a slow disk.
-    orders: Option<mpsc::Sender<Order>>,
+    jobs: Option<mpsc::Sender<SnapshotJob>>,
     is_changing: bool,
     inspections: VecDeque<Inspection>,
     is_inspected: bool,
@@ -57,7 +57,7 @@ impl Trainer {
             last_sample: TaskProgress::default(),
             snapshotter,
             local,
-            orders: None,
+            jobs: None,
             is_changing: false,
             inspections: VecDeque::new(),
             is_inspected: false,
@@ -97,12 +97,14 @@ impl Trainer {
     }
 
     pub fn snapshot(&mut self, id: SnapshotId, chunk: Chunk) {
-        self.order(Box::new(move |state| Local::Event(Event::Snapshot(id, whole(state, chunk)))));
+        self.submit(Box::new(move |state| Local::Event(Event::Snapshot(id, whole(state, chunk)))));
     }
 
-    pub fn save(&mut self, id: SnapshotId, chunk: Chunk, mut draft: Draft) {
-        self.order(Box::new(move |state| {
-            let is_copied = copy(state, chunk, &mut draft).map(|label| draft.finish(label)).is_ok();
+    pub fn save(&mut self, id: SnapshotId, chunk: Chunk, mut shard_writer: ShardWriter) {
+        self.submit(Box::new(move |state| {
+            let is_copied = copy(state, chunk, &mut shard_writer)
+                .map(|label| shard_writer.finish(label))
+                .is_ok();
             Local::Event(Event::Saved(id, is_copied))
         }));
     }
@@ -135,26 +137,25 @@ impl Trainer {
                 }
                 Local::Inspected
             };
-            self.order(Box::new(answer));
+            self.submit(Box::new(answer));
         }
     }
 
-    fn order(&mut self, order: Order) {
-        let orders = self.orders.get_or_insert_with(|| {
-            let (orders, queue) = mpsc::channel::<Order>();
+    fn submit(&mut self, job: SnapshotJob) {
+        let jobs = self.jobs.get_or_insert_with(|| {
+            let (jobs, queue) = mpsc::channel::<SnapshotJob>();
             let (snapshotter, local) = (self.snapshotter.clone(), self.local.clone());
-            let work = move || {
-                queue.into_iter().try_for_each(|order| local.send(order(&*snapshotter)).ok())
-            };
+            let work =
+                move || queue.into_iter().try_for_each(|job| local.send(job(&*snapshotter)).ok());
             if let Err(error) =
                 std::thread::Builder::new().name("spareline-copy".into()).spawn(work)
             {
                 self.task_queue.end(Ending::Failed(no_resources(error)));
             }
-            orders
+            jobs
         });
         // This fails only if the thread never started, and the host has then ended.
-        let _ = orders.send(order);
+        let _ = jobs.send(job);
     }
 }
 

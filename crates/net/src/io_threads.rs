@@ -11,9 +11,9 @@ use tokio::{
 
 /// The default has no threads.
 #[derive(Default)]
-pub struct Movers(Option<Runtime>);
+pub struct IoThreads(Option<Runtime>);
 
-impl Movers {
+impl IoThreads {
     pub fn start(threads: usize) -> Self {
         if threads == 0 {
             return Self::default();
@@ -40,7 +40,7 @@ impl Movers {
     }
 }
 
-impl Drop for Movers {
+impl Drop for IoThreads {
     fn drop(&mut self) {
         // The owner's thread may not block, as dropping a runtime would.
         if let Some(pool) = self.0.take() {

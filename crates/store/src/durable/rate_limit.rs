@@ -6,14 +6,14 @@ use spareline_net::Network;
 use tokio::time::{Instant, sleep_until};
 
 /// The rate of one transfer, counted from when this was made.
-pub struct Pace {
+pub struct RateLimit {
     began: Instant,
     /// 0: no limit.
     bytes_per_s: u64,
     link: Option<Network>,
 }
 
-impl Pace {
+impl RateLimit {
     pub fn unlimited() -> Self {
         Self::at(0)
     }
@@ -36,11 +36,11 @@ impl Pace {
         if let Some(link) = &self.link {
             link.admit_bulk((range.end - range.start) as usize).await;
         }
-        self.pay_for(range.start).await;
+        self.wait_for_bytes(range.start).await;
     }
 
     /// A transfer ends with this, since its part of the budget then goes to the next.
-    pub(super) async fn pay_for(&self, bytes: u64) {
+    pub(super) async fn wait_for_bytes(&self, bytes: u64) {
         if self.bytes_per_s > 0 {
             let due_s = (bytes as f64 / self.bytes_per_s as f64).min(u32::MAX.into());
             sleep_until(self.began + Duration::from_secs_f64(due_s)).await;

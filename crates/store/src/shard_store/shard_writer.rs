@@ -20,7 +20,7 @@ use tokio::{
     task::AbortHandle,
 };
 
-use super::{ShardStore, disk::Arrival, handle::Spool, partial::Partial};
+use super::{ShardStore, disk::Arrival, handle::WriteBuffer, partial::Partial};
 use crate::{
     blocking::blocking,
     snapshot::{Label, Sink},
@@ -30,7 +30,7 @@ use crate::{
 const BATCH_BLOCKS_MAX: usize = 16;
 
 /// Counts as waiting for as long as it exists.
-struct Block(Vec<u8>, Arc<Spool>);
+struct Block(Vec<u8>, Arc<WriteBuffer>);
 
 impl AsRef<[u8]> for Block {
     fn as_ref(&self) -> &[u8] {
@@ -52,7 +52,7 @@ enum Item {
 }
 
 /// Takes a snapshot on any thread, and has it stored. If it is dropped unfinished, nothing is.
-pub struct Draft {
+pub struct ShardWriter {
     shard_store: ShardStore,
     id: ShardId,
     /// It holds one snapshot at most.
@@ -61,35 +61,37 @@ pub struct Draft {
     last: Option<Block>,
     writer: AbortHandle,
     room_bytes: usize,
-    patient_until: Instant,
+    wait_deadline: Instant,
 }
 
 impl ShardStore {
     /// Begins a shard of this host's own state. Success and failure both show in the inventory.
-    pub fn draft(&self, id: ShardId, save_budget: SaveBudget) -> Draft {
+    pub fn shard_writer(&self, id: ShardId, save_budget: SaveBudget) -> ShardWriter {
         let (items, queue) = unbounded_channel();
-        let writer = tokio::spawn(self.clone().write_draft(id, queue)).abort_handle();
-        let mut writers = self.0.spool.writers.lock();
+        let writer = tokio::spawn(self.clone().write_own_shard(id, queue)).abort_handle();
+        let mut writers = self.0.write_buffer.writers.lock();
         writers.retain(|writer| !writer.is_finished());
         writers.push(writer.clone());
-        let (room_bytes, patient_until) =
+        let (room_bytes, wait_deadline) =
             (save_budget.room_bytes, Instant::now() + save_budget.time);
-        Draft {
+        ShardWriter {
             shard_store: self.clone(),
             id,
             items,
             last: None,
             writer,
             room_bytes,
-            patient_until,
+            wait_deadline,
         }
     }
 
-    async fn write_draft(self, id: ShardId, queue: UnboundedReceiver<Item>) {
+    async fn write_own_shard(self, id: ShardId, queue: UnboundedReceiver<Item>) {
         match self.write_blocks(id, queue).await {
             // A replay passes a step again whose save was torn. Its copies may be counted on.
             Ok(Some((shard, _))) if self.find(id).is_some_and(|it| it.digest == shard.digest) => {}
-            Ok(Some((shard, partial))) => drop(self.keep(shard, Ok(partial), Arrival::Saved).await),
+            Ok(Some((shard, partial))) => {
+                drop(self.persist_shard(shard, Ok(partial), Arrival::Saved).await)
+            }
             Ok(None) => {}
             Err(error) => self.report_trouble(id, &error),
         }
@@ -125,7 +127,7 @@ impl ShardStore {
     }
 }
 
-impl Draft {
+impl ShardWriter {
     pub fn finish(mut self, label: Label) {
         let ShardStore(shard_store) = &self.shard_store;
         let fields = serde_json::json!({"step": self.id.step});
@@ -146,24 +148,24 @@ impl Draft {
     }
 
     fn make_room(&self, size_bytes: usize) {
-        let spool = &self.shard_store.0.spool;
+        let write_buffer = &self.shard_store.0.write_buffer;
         let is_full = |waiting_bytes: &mut usize| *waiting_bytes + size_bytes > self.room_bytes;
-        if is_full(&mut spool.waiting_bytes.lock()) {
+        if is_full(&mut write_buffer.waiting_bytes.lock()) {
             // The leader asks for a newer save only when the last one is torn or overdue.
-            let writers = spool.writers.lock();
+            let writers = write_buffer.writers.lock();
             let own = writers.iter().position(|writer| writer.id() == self.writer.id());
             writers[..own.unwrap_or(0)].iter().for_each(AbortHandle::abort);
         }
-        let mut waiting_bytes = spool.waiting_bytes.lock();
-        spool.shrunk.wait_while_until(&mut waiting_bytes, is_full, self.patient_until);
+        let mut waiting_bytes = write_buffer.waiting_bytes.lock();
+        write_buffer.shrunk.wait_while_until(&mut waiting_bytes, is_full, self.wait_deadline);
         *waiting_bytes += size_bytes;
     }
 }
 
-impl Sink for Draft {
+impl Sink for ShardWriter {
     fn append(&mut self, block: &[u8]) -> io::Result<&[u8]> {
         self.pass_on_last();
         self.make_room(block.len());
-        Ok(&self.last.insert(Block(block.to_vec(), self.shard_store.0.spool.clone())).0)
+        Ok(&self.last.insert(Block(block.to_vec(), self.shard_store.0.write_buffer.clone())).0)
     }
 }

@@ -10,13 +10,13 @@ use super::{Event, Run};
 use crate::{Fault, Kind, Loss, Target};
 
 impl Run<'_> {
-    pub(super) fn strike(&mut self, fault: &Fault, seed: u64) {
-        let dice = &mut StdRng::seed_from_u64(seed);
-        let left_s = dice.random::<f64>() * self.plan.period_s();
+    pub(super) fn inject(&mut self, fault: &Fault, seed: u64) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let left_s = rng.random::<f64>() * self.plan.period_s();
         let (mut hosts, mut coordinators) = (BTreeSet::new(), Vec::new());
         for &target in &fault.targets {
-            hosts.extend(self.fleet.resolve(target, dice));
-            coordinators.extend(self.council.resolve(target, dice));
+            hosts.extend(self.fleet.resolve(target, rng));
+            coordinators.extend(self.coordinators.resolve(target, rng));
         }
         if fault.targets.contains(&Target::AllDisks) {
             self.disks_lost_s = self.trained_s;
@@ -26,29 +26,29 @@ impl Run<'_> {
             self.interrupt();
         }
         if !coordinators.is_empty() {
-            self.strike_coordinators(fault, coordinators);
+            self.fail_coordinators(fault, coordinators);
         }
         match fault.kind {
             _ if hosts.is_empty() => {}
-            Kind::Slow { factor } if self.plan.bears_with(factor) => {
+            Kind::Slow { factor } if self.plan.tolerates(factor) => {
                 let until_s = self.now_s + fault.for_s;
-                self.drags.push((until_s, self.plan.slow_by_s(factor)));
+                self.slowdowns.push((until_s, self.plan.slow_by_s(factor)));
                 self.schedule(until_s, Event::Resume);
             }
-            _ => self.strike_hosts(fault, Vec::from_iter(hosts), left_s),
+            _ => self.fail_hosts(fault, Vec::from_iter(hosts), left_s),
         }
     }
 
-    fn strike_coordinators(&mut self, fault: &Fault, struck: Vec<usize>) {
+    fn fail_coordinators(&mut self, fault: &Fault, failed: Vec<usize>) {
         // A leader that hangs up is replaced within milliseconds.
-        if self.council.strike(&struck) && fault.kind != Kind::Crash {
+        if self.coordinators.inject(&failed) && fault.kind != Kind::Crash {
             self.stall(Loss::Stalls, self.plan.costs.failover_s);
         }
-        self.schedule(self.now_s + fault.for_s, Event::RepairCoordinators(struck, fault.kind));
+        self.schedule(self.now_s + fault.for_s, Event::RepairCoordinators(failed, fault.kind));
     }
 
     pub(super) fn repair_coordinators(&mut self, repaired: &[usize], kind: Kind) {
-        if self.council.repair(repaired) {
+        if self.coordinators.repair(repaired) {
             let costs = &self.plan.costs;
             self.stall(
                 Loss::Paused,
@@ -57,10 +57,10 @@ impl Run<'_> {
         }
     }
 
-    fn strike_hosts(&mut self, fault: &Fault, hosts: Vec<HostId>, left_s: f64) {
+    fn fail_hosts(&mut self, fault: &Fault, hosts: Vec<HostId>, left_s: f64) {
         let training = self.fleet.occupancy.training.len();
         for &host in &hosts {
-            if let Some(slot) = self.fleet.strike(host) {
+            if let Some(slot) = self.fleet.inject(host) {
                 self.fleet.occupancy.training.remove(slot.group);
                 self.rejoining.remove(&slot.group);
             }

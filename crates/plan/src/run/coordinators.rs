@@ -5,19 +5,19 @@ use rand::rngs::StdRng;
 
 use crate::Target;
 
-pub(super) struct Council {
+pub(super) struct Coordinators {
     /// By coordinator, how many faults it is suffering from.
     faults: Vec<u32>,
     leader: usize,
 }
 
-impl Council {
+impl Coordinators {
     pub fn new(size: u32) -> Self {
         Self { faults: vec![0; size as usize], leader: 0 }
     }
 
     /// The coordinators that a fault strikes.
-    pub fn resolve(&self, target: Target, dice: &mut StdRng) -> Vec<usize> {
+    pub fn resolve(&self, target: Target, rng: &mut StdRng) -> Vec<usize> {
         let mut working: Vec<_> = self.working().collect();
         match target {
             Target::Coordinator(nth) => working.retain(|&it| it == nth as usize),
@@ -27,14 +27,14 @@ impl Council {
             Target::AllCoordinators => return (0..self.faults.len()).collect(),
             _ => working.clear(),
         }
-        let drawn = (!working.is_empty()).then(|| working[dice.random_range(0..working.len())]);
+        let drawn = (!working.is_empty()).then(|| working[rng.random_range(0..working.len())]);
         drawn.into_iter().collect()
     }
 
     /// Returns whether the leader was among them.
-    pub fn strike(&mut self, struck: &[usize]) -> bool {
-        struck.iter().for_each(|&nth| self.faults[nth] += 1);
-        let was_leader = struck.contains(&self.leader);
+    pub fn inject(&mut self, failed: &[usize]) -> bool {
+        failed.iter().for_each(|&nth| self.faults[nth] += 1);
+        let was_leader = failed.contains(&self.leader);
         self.elect();
         was_leader
     }
