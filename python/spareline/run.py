@@ -344,7 +344,7 @@ class Run:
             connection.host.set_script_phase(None)
 
     def _warm_up(self, load: Source) -> Generator[Any, None, list[tuple[str, str]]]:
-        """Runs the first pass, and returns the facts that the hosts must chunk."""
+        """Runs the first pass, and returns the facts that the hosts must share."""
         trainer = self._trainer
         batch, data_facts = load.probe(self._warmup_id)
         shared = trainer.facts() + data_facts

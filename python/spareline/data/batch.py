@@ -23,7 +23,7 @@ class BatchId:
     group: int
     #: How many earlier steps list that group.
     batch: int
-    #: The data-parallel rank in the group. Tensor-parallel ranks and pipeline stages chunk theirs.
+    #: The data-parallel rank in the group. Tensor-parallel ranks and pipeline stages share theirs.
     rank: int
     groups: int
     #: How many data-parallel ranks a group has.

@@ -182,7 +182,7 @@ def _refuse_context_parallel(mesh: DeviceMesh) -> None:
         is_used = is_flattened or name in (mesh.mesh_dim_names or ())
         if size > 1 and is_used and _CONTEXT_PARALLEL.search(name):
             raise refusal(
-                f"FSDP2 may shard over the mesh dimension {name!r}, whose ranks seem to chunk a "
+                f"FSDP2 may shard over the mesh dimension {name!r}, whose ranks seem to share a "
                 "batch for context parallelism",
                 _SAY_WHICH,
             )

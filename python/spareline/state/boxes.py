@@ -52,7 +52,7 @@ def shape_of(ranges: Ranges) -> tuple[int, ...]:
 
 
 def overlaps(a: Ranges, b: Ranges) -> Iterator[tuple[tuple[slice, ...], tuple[slice, ...]]]:
-    """Each box that two parts of one tensor chunk, as an index into either part."""
+    """Each box that two parts of one tensor share, as an index into either part."""
     for box in product(*map(_overlaps, a, b)):
         yield tuple(in_a for in_a, _ in box), tuple(in_b for _, in_b in box)
 

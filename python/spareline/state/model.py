@@ -1,4 +1,4 @@
-"""A model's tensors under the names of its `state_dict`, and the facts that hosts must chunk."""
+"""A model's tensors under the names of its `state_dict`, and the facts that hosts must share."""
 
 from collections.abc import Iterator, Sequence
 

@@ -61,7 +61,7 @@ def owners_of(
         if strays:
             raise refusal(
                 f"`{strays[0]}` in the state of {kind} cannot be saved: it is no parameter's",
-                "keep what all parameters chunk in the optimizer's param_groups",
+                "keep what all parameters share in the optimizer's param_groups",
             )
         for index, group in enumerate(optimizer.param_groups):
             for parameter in group["params"]:
