@@ -30,7 +30,8 @@ the sum. But one divisor cannot correct several objectives with different counts
 | One gradient for each objective | Exact, but it multiplies the backward passes and the traffic. Not built. |
 | Announce the next batch's counts in this step's `stats` | Exact only while no group drops out, and the loader must look ahead. Not built. |
 | Refuse such recipes | That would refuse multi-token prediction, and all fine-tuning of DeepSeek-V3. |
-| **Normalize further objectives in each group, and warn** | Chosen. |
+| Normalize further objectives in each group, and warn | Our first choice. A warning among torchtitan's start-up lines is easily missed, and the run then differs from plain torchtitan with exit status 0. |
+| **Refuse, unless the recipe asks for normalizing in each group** | Chosen. |
 
 With multi-token prediction and three groups, the loss differs by up to 1e-4 in 12 steps. With one group it
 differs by 1e-7, so the normalization is the only cause. Merely computing in bfloat16 gives 5e-5.

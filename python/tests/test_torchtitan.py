@@ -184,7 +184,12 @@ def test_through_a_kill_and_a_blackout_it_trains_as_plain_torchtitan_on_the_logg
 @pytest.mark.skipif(not IS_FULL, reason="`make test-torchtitan-full` runs this")
 @pytest.mark.parametrize(
     "case",
-    ["deepseek fsdp bfloat16", "deepseek fsdp mtp", "deepseek fsdp prompts", "llama fsdp muon"],
+    [
+        "deepseek fsdp bfloat16",
+        "deepseek fsdp mtp per-group",
+        "deepseek fsdp prompts per-group",
+        "llama fsdp muon",
+    ],
 )
 def test_bfloat16_and_further_objectives_keep_the_loss_close(cluster: Cluster, case: str):
     """These are not exact. docs/TORCHTITAN.md says why, and has the differences."""
@@ -192,9 +197,12 @@ def test_bfloat16_and_further_objectives_keep_the_loss_close(cluster: Cluster, c
     cluster.finish()
     worst = differences(cluster, case, [LOSS, "grad_norm", AUX_LOSS])
     assert worst[LOSS] < 1e-2
-    assert ("count other tokens" in cluster.output()) == (
-        "mtp" in case or case == "deepseek fsdp prompts"
-    )
+
+
+def test_losses_with_token_counts_of_their_own_are_refused_unless_allowed(cluster: Cluster):
+    launch(cluster, "deepseek fsdp mtp")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "normalize_losses_per_group=True" in cluster.output()
 
 
 def test_the_example_runs_an_unchanged_recipe(cluster: Cluster):

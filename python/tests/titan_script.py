@@ -153,7 +153,7 @@ def run_plain(config: Trainer.Config, log: list[list[int]]) -> None:
     trainer.close()
 
 
-def run_with_spareline(config: Trainer.Config, out: Path) -> None:
+def run_with_spareline(config: Trainer.Config, out: Path, per_group: bool) -> None:
     from spareline.integrations.torchtitan import SparelineTrainer, with_spareline
 
     class Paced(SparelineTrainer):
@@ -172,7 +172,7 @@ def run_with_spareline(config: Trainer.Config, out: Path) -> None:
             super().on_step(commit)
             self.groups = commit.groups
 
-    Paced(with_spareline(config)).train()
+    Paced(with_spareline(config, normalize_losses_per_group=per_group)).train()
 
 
 if __name__ == "__main__":
@@ -188,4 +188,5 @@ if __name__ == "__main__":
         log = json.loads((out / "log.json").read_text())
         run_plain(recipe(out / "plain", model, layout, features), log)
     else:
-        run_with_spareline(recipe(out / "spareline", model, layout, features), out)
+        config = recipe(out / "spareline", model, layout, features)
+        run_with_spareline(config, out, per_group="per-group" in features)

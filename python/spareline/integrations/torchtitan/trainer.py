@@ -67,6 +67,9 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
     class Config(Trainer.Config):  # type: ignore[misc]
         exchange: Transport = "auto"
         """How gradients travel between groups, as for `spareline.Run`."""
+        normalize_losses_per_group: bool = False
+        """Allows auxiliary and multi-token losses that count other tokens than the main loss. Each
+        is then a mean within its group, which differs slightly from plain torchtitan's result."""
 
     def __init__(self, config: Config) -> None:
         self._recipe = recipe = deepcopy(config)
@@ -166,10 +169,13 @@ class SparelineTrainer(Trainer):  # type: ignore[misc]
         counts = self._reduce(torch.cat([own.flatten(), routed.flatten()]), "dp", dist.ReduceOp.SUM)
         tokens = counts[0]
         # Further objectives have counts of their own, which keep their ratio to the first.
-        if self.run.is_warmup_pass and self._groups > 1 and self._has_further_objectives(counts):
-            _log.warning(
+        is_allowed = self._groups == 1 or self.config.normalize_losses_per_group
+        if not is_allowed and self._has_further_objectives(counts):
+            raise refusal(
                 "the auxiliary or multi-token losses count other tokens than the main loss, so "
-                "each is a mean within its group, and the groups are weighted as in the main loss"
+                "they cannot be normalized over all groups as in plain torchtitan",
+                "to make each a mean within its group, return "
+                "with_spareline(config, normalize_losses_per_group=True) from the recipe",
             )
         scaled = (counts.double() * self._step_tokens / tokens.clamp(min=1)).float()
         scaled[0] = self._step_tokens
