@@ -94,6 +94,20 @@ groups:
           summary: "{{ $labels.run }}'s newest checkpoint in {{ $labels.tier }} is {{ $value }} steps old"
           runbook: docs/RUNBOOK.md#old-checkpoints
 
+      - alert: SparelineSkipBudgetLow
+        expr: max by (run) (spareline_skip_budget_ratio) > 0.5
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.run }} has used {{ $value | humanizePercentage }} of its budget for skipping batches"
+          runbook: docs/RUNBOOK.md#skipped-batches
+
+      - alert: SparelineWrongGradient
+        expr: max by (run) (increase(spareline_wrong_gradients_total[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "a host of {{ $labels.run }} was caught computing wrongly"
+          runbook: docs/RUNBOOK.md#wrong-gradients
+
       - alert: SparelineCoordinatorMissing
         expr: sum by (run) (spareline_coordinators{role=~"gated|unreachable"}) > 0
         for: 10m

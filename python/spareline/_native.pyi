@@ -18,7 +18,7 @@ class InternalError(SparelineError): ...
 
 def main(args: Sequence[str]) -> int: ...
 def digest(runs: Sequence[tuple[int, int, _Memory]]) -> int: ...
-def fingerprints(lists: Sequence[Sequence[_Memory]]) -> tuple[list[int], bool]: ...
+def fingerprints(lists: Sequence[Sequence[_Memory]]) -> tuple[list[int], float, float]: ...
 def read_shard(file: Bytes) -> tuple[list[tuple[str, str, list[int], Bytes]], dict[str, str]]: ...
 
 @final
@@ -109,6 +109,7 @@ class Task:
         seed: int
         origin: Origin | None
         earlier_settings: list[tuple[int, list[tuple[str, str]]]]
+        load_batch_s: float
         run: int
 
     class Seed(Task): ...
@@ -129,6 +130,7 @@ class Task:
         batch: int
         dealt: tuple[int, int] | None
         unused_steps: int
+        is_check: bool
         members: GroupMembers
 
     class Exchange(Task):
@@ -170,11 +172,13 @@ class Done:
     class Computed(Done):
         def __init__(
             self,
-            finite: bool,
+            summary: tuple[float, float],
             digest: int,
             loss: float | None,
             stop_asked_in: int | None,
         ) -> None: ...
+
+    class Raised(Done): ...
 
     class Exchanged(Done):
         def __init__(self, total: Bytes, norm_squared: float) -> None: ...

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, nullcontext
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, get_args
 
@@ -11,13 +11,14 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader, IterableDataset
 
-from spareline._native import Done, Task
+from spareline._native import Done, SparelineError, Task
 from spareline.connection import Connection, host_folder
 from spareline.data.batch import BatchId, seed_everything
 from spareline.data.loader import open_source
 from spareline.data.source import EndOfStream, Source
 from spareline.data.stream import Stream
 from spareline.data.stream_source import StreamSource
+from spareline.data.timeout import LoaderTimeout, time_limit
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
 from spareline.parallel import replica_group
 from spareline.parallel.store import StoreServer
@@ -61,6 +62,8 @@ class Run:
         clip_norm: The largest 2-norm of the gradient, once averaged over the groups.
         on_step: Called after each update, on every host and in replays too. It may change the
             model and `state`, and what it does to them may depend only on them and the `Commit`.
+        health_check: Called whenever this host is given a slot, before it can take part in a step.
+            It raises an exception if the machine is unfit, and another spare then gets the slot.
         exchange: The torch.distributed backend between groups. By default it is NCCL for a model
             on a GPU, and Gloo for a model on the CPU or for hosts that share a GPU.
         wire_dtype: The type in which gradients travel between groups. `torch.bfloat16` halves the
@@ -81,6 +84,7 @@ class Run:
         schedulers: Sequence[object] | None = None,
         clip_norm: float | None = None,
         on_step: Callable[[Commit], object] | None = None,
+        health_check: Callable[[], object] | None = None,
         exchange: Transport = "auto",
         wire_dtype: torch.dtype = torch.float32,
         data_parallel: "DataParallel | None" = None,
@@ -110,7 +114,10 @@ class Run:
                 'exchange is "nccl", but the model is on the CPU',
                 "move the model to a GPU, or leave `exchange` out",
             )
+        self._health_check = health_check
         self._connection: Connection | None = None
+        #: This rank could not load its batch, and runs the pass only for the other ranks' sake.
+        self._has_raised = False
         self._waiting: Task | None = None
         self._batch_id: BatchId | None = None
         self._started = False
@@ -239,6 +246,9 @@ class Run:
         When a collective fails because a rank is lost, it raises an exception inside the body. A
         `for` loop cannot catch that, but this does. So the other ranks of the group keep their
         processes and their state, and go on when the lost one has been replaced.
+
+        If the model is not sharded, it also catches any other exception before `step`. The batch
+        is then tried on another machine, and skipped if it raises there too.
         """
         with closing(self._loop(source, steps)) as batches:
             for batch in batches:
@@ -247,11 +257,22 @@ class Run:
                 except (GroupBroken, Exception) as error:
                     # The first warm-up pass is part of set-up, which only new processes repeat.
                     sharding = self._connection and self._trainer.sharding
-                    if not (sharding and sharding.is_caused_by_a_lost_rank(error)):
+                    if sharding and sharding.is_caused_by_a_lost_rank(error):
+                        answer: Done = Done.Failed()
+                    elif self._can_survive(error):
+                        _log_failure("the step", self.batch_id)
+                        answer = Done.Raised()
+                    else:
                         raise
                 else:
                     continue
-                self._discard_pass()
+                self._discard_pass(answer)
+
+    def _can_survive(self, error: BaseException) -> bool:
+        """Other ranks would be left waiting in a collective, so only a lone rank can go on."""
+        is_in_pass = self._batch_id is not None and not self.is_warmup_pass
+        is_ours = isinstance(error, SparelineError | GroupBroken)
+        return is_in_pass and self._trainer.sharding is None and not is_ours
 
     def step(
         self,
@@ -270,8 +291,8 @@ class Run:
 
         Returns:
             The step that this batch went into, or `None` if it went into none: in the warm-up
-            pass, or when this host's group was left out of the step. A host that recomputes
-            several batches of one step after a restore gets the `Commit` with the last of them.
+            pass, or when this host's group was left out of the step. A host that computes several
+            batches for one step, as in a replay or a check, gets the `Commit` with the last.
         """
         batch_id, self._batch_id = self.batch_id, None
         trainer, metrics = self._trainer, Metrics(loss, divide_by, stats or {})
@@ -288,7 +309,9 @@ class Run:
         for_stream, stream = None, self._stream
         if stream is not None:
             for_stream = stream.floats_to_send(batch_id, self.current_step, trainer.stream_floats)
-        self._finish_task(trainer.finish(metrics, for_stream, self._stop_to_send))
+        done = trainer.finish(metrics, for_stream, self._stop_to_send)
+        is_void = self._has_raised and isinstance(done, Done.Computed)
+        self._finish_task(Done.Raised() if is_void else done)
         task = self._serve(self._connection, until_applied=True)
         if isinstance(task, Task.Compute):
             trainer.gradients.copy_kept(task.step)
@@ -371,14 +394,32 @@ class Run:
             if self._stop_asked_in is not None and self._stop_asked_in < task.step:
                 self._stop_to_send = self._stop_asked_in
             with self._reporting("load_batch"):
-                try:
-                    batch = load(batch_id)
-                except EndOfStream:
-                    # The pass must run for the other ranks' sake. Its step will not commit.
-                    batch, self._stop_to_send = load.warmup_batch(self._warmup_id), task.step
-            yield from self._offer(batch, batch_id, (task.step, task.group))
+                batch = self._load(load, batch_id)
+            if self._has_raised and self._trainer.sharding is None:
+                self._finish_task(Done.Raised())
+            else:
+                yield from self._offer(batch, batch_id, task)
         else:
             self._finish_task(Done.Failed())
+
+    def _load(self, load: Source, batch_id: BatchId) -> Any:
+        """The batch, or else one with which the pass can run for the other ranks' sake."""
+        self._has_raised = False
+        try:
+            limit = time_limit(self._trainer.load_batch_s)
+            with limit if load.has_random_access else nullcontext():
+                return load(batch_id)
+        except EndOfStream:
+            # The step will not commit.
+            self._stop_to_send = self.current_log_step
+        except SparelineError:
+            raise
+        except (LoaderTimeout, Exception):
+            _log_failure("loading", batch_id)
+            self._has_raised = True
+            if self._trainer.sharding is None:
+                return None
+        return load.warmup_batch(self._warmup_id)
 
     def _rendezvous(
         self, load: Source, sharding: "Sharding", task: Task.Rendezvous
@@ -414,19 +455,19 @@ class Run:
             self._trainer.sharding.end_task()
         self._connection.host.answer(done)
 
-    def _discard_pass(self) -> None:
+    def _discard_pass(self, answer: Done) -> None:
         trainer, batch_id, self._batch_id = self._trainer, self._batch_id, None
-        assert trainer.sharding is not None
         trainer.checks.close()
-        trainer.sharding.discard_pass()
+        if trainer.sharding is not None:
+            trainer.sharding.discard_pass()
         trainer.clear()
         if batch_id is not None and batch_id is not self._warmup_id:
-            self._finish_task(Done.Failed())
+            self._finish_task(answer)
 
     def _offer(
-        self, batch: Any, batch_id: BatchId, part: tuple[int, int] | None = None
+        self, batch: Any, batch_id: BatchId, task: Task.Compute | None = None
     ) -> Iterator[Any]:
-        self._trainer.begin_pass(part)
+        self._trainer.begin_pass(task)
         self._trainer.checks.begin_body(is_warmup=self._connection is None)
         seed_everything(batch_id.seed)
         self._batch_id = batch_id
@@ -482,6 +523,9 @@ class Run:
             if self._stream is not None:
                 self._stream.end_step(self._assigned_group)
             return done
+        if isinstance(task, Task.Rendezvous) and not task.members.peers and self._health_check:
+            with self.evaluating():
+                self._health_check()
         if isinstance(task, Task.Rendezvous | Task.Digest):
             self._prepare_stream(task)
         return self._trainer.serve(task)
@@ -506,3 +550,10 @@ class Run:
             self._connection.close()
             self._connection = None
         self._trainer.close()
+
+
+def _log_failure(what: str, batch_id: BatchId) -> None:
+    _log.exception(
+        "%s failed on batch %d of group %d, which is skipped if it fails on another machine too",
+        *(what, batch_id.batch, batch_id.group),
+    )

@@ -1,6 +1,7 @@
 """The trainer's contract with the host, without a cluster."""
 
 import copy
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -50,7 +51,7 @@ class Host:
         loss = workload.backward(self.model, torch.randn(8, 7), torch.randint(3, (8,)))
         done = self.trainer.finish(Metrics(loss))
         total = self.trainer.gradients.sum_alone()
-        return SimpleNamespace(total=total, digest=done.digest, finite=done.finite)
+        return SimpleNamespace(total=total, digest=done.digest, summary=done.summary)
 
     def apply(self, step: int, done, whole: bool = True) -> int:
         return self.trainer.serve(Task.Apply(step, done.total, 0.0, whole, True, True)).after
@@ -106,7 +107,7 @@ def test_damage_shows_in_the_digest_and_a_nan_in_the_gradient(tmp_path, device):
     sound = host.compute(1)
     host.model.frozen.data[0] = float("nan")
     damaged = host.compute(1)
-    assert (sound.finite, damaged.finite) == (True, False)
+    assert [math.isfinite(each.summary[0]) for each in (sound, damaged)] == [True, False]
     assert sound.digest != damaged.digest
 
 

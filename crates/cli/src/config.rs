@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use spareline_protocol::{ConfigFile, Refusal};
+use spareline_protocol::{ConfigFile, Refusal, RunSpec};
 
 pub fn read(path: &Path) -> Result<ConfigFile, Refusal> {
     let text = fs::read_to_string(path).map_err(|error| {
@@ -30,6 +30,24 @@ pub fn check_address(address: &str) -> Result<(), Refusal> {
     }
 }
 
+/// The spec with one key changed, as `--set KEY=VALUE` asks.
+pub fn set(spec: RunSpec, pair: &str) -> Result<RunSpec, Refusal> {
+    let refuse = |why: &dyn ToString| {
+        let cause = format!("cannot --set {pair}: {}", why.to_string().trim_end());
+        Refusal::new(cause, "docs/CONFIGURATION.md lists every key of [run]")
+    };
+    let (key, value) = pair.split_once('=').ok_or_else(|| refuse(&"it is not KEY=VALUE"))?;
+    let mut table = toml::Table::try_from(spec).map_err(|error| refuse(&error))?;
+    let (inner, key) = match key.split_once('.') {
+        None => (Some(&mut table), key),
+        Some((name, key)) => (table.get_mut(name).and_then(toml::Value::as_table_mut), key),
+    };
+    let inner = inner.ok_or_else(|| refuse(&"[run] has no such table"))?;
+    // A shell has usually eaten the quotes around a string.
+    inner.insert(key.into(), value.parse().unwrap_or_else(|_| value.into()));
+    table.try_into().map_err(|error| refuse(&error))
+}
+
 #[cfg(test)]
 mod tests {
     use spareline_protocol::RunSpec;
@@ -38,7 +56,8 @@ mod tests {
 
     #[test]
     fn the_reference_has_every_key() {
-        for key in serde_json::to_value(RunSpec::default()).unwrap().as_object().unwrap().keys() {
+        let spec = serde_json::to_value(RunSpec::default()).unwrap();
+        for key in [&spec, &spec["checks"]].iter().flat_map(|it| it.as_object().unwrap().keys()) {
             assert!(REFERENCE.contains(&format!("| `{key}` |")), "{key} is not described");
         }
         for (key, default) in RunSpec::default().timeouts.entries() {

@@ -37,6 +37,13 @@ pub enum Event<'a> {
         id: RestoreId,
         step: Step,
     },
+    /// The log records that this batch will never be used.
+    Skipped {
+        group: GroupId,
+        batch: u64,
+        step: Step,
+        why: String,
+    },
     Applied {
         step: Step,
         group: GroupId,

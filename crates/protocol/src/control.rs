@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, BuiltModel, CheckpointCommand, Digest, Generation, GroupId, Incarnation, Inventory,
-    LogId, Model, Peer, PlanChange, Rank, Refusal, RestoreId, Round, RunId, RunSpec, Settings,
-    SettingsVersion, Slot, Step, StepRecord,
+    LogId, Model, Passes, Peer, PlanChange, Rank, Refusal, RestoreId, Round, RunId, RunSpec,
+    Settings, SettingsVersion, Slot, Step, StepRecord, Summary,
 };
 
 /// A message from a host or a relay to a coordinator.
@@ -143,6 +143,8 @@ pub struct Report {
     pub ready_for: Option<u64>,
     /// The step for which the host has its gradient.
     pub computed: Option<Step>,
+    /// What has come of its passes in the step in flight, once it has finished one.
+    pub passes: Option<Passes>,
     /// What the host is doing, for the failure detector.
     pub activity: Activity,
     /// How much of its state a host without `holding` has received, in thousandths.
@@ -196,8 +198,6 @@ pub struct Trouble {
 pub enum TroubleKind {
     /// The host's state changed outside of an update. The host has discarded it.
     Corrupt,
-    /// The host's gradient holds a NaN or an infinity.
-    NonFinite,
     /// Finite gradients added up to an infinity.
     Overflow,
     /// The trainer failed its task, for example because a collective inside its group broke.
@@ -222,7 +222,9 @@ pub struct Vote {
     pub digest: Digest,
     /// This rank's part of the squared norm of the reduced gradient.
     pub norm_squared: f64,
-    /// The loss of the host's batch. It is only displayed.
+    /// Of the gradient of its own group's batch. This saves a report in every ordinary step.
+    pub summary: Option<Summary>,
+    /// For display, and for a policy that skips steps by their loss.
     pub loss: Option<f32>,
     /// The time from hearing of the step until having the gradient.
     pub took: Duration,

@@ -6,6 +6,7 @@
 
 mod activity;
 mod checkpointing;
+mod checks;
 mod control;
 mod group_set;
 mod ids;
@@ -19,6 +20,7 @@ mod timeouts;
 
 pub use activity::*;
 pub use checkpointing::*;
+pub use checks::*;
 pub use control::*;
 pub use group_set::*;
 pub use ids::*;
@@ -31,7 +33,7 @@ pub use spec::*;
 pub use timeouts::*;
 
 /// The version of the messages. Nodes with different versions refuse to connect to each other.
-pub const PROTOCOL_VERSION: u32 = 17;
+pub const PROTOCOL_VERSION: u32 = 18;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

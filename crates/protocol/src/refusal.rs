@@ -21,8 +21,8 @@ pub enum RefusalKind {
     BadInput,
     /// The coordinator does not lead. The same request may succeed at another one.
     NotLeader,
-    /// The gradients are not finite, and no host is at fault.
-    NonFinite,
+    /// The run has halted at batches that it can neither use nor skip.
+    BadData,
     /// A host has acted on a log entry that the coordinators no longer have.
     LogBehind,
     /// The host belongs to another run.
@@ -55,7 +55,7 @@ impl RefusalKind {
     pub fn class(self) -> ErrorClass {
         match self {
             Self::BadInput | Self::OtherRun => ErrorClass::BadInput,
-            Self::Halted | Self::NonFinite | Self::LogBehind => ErrorClass::RunHalted,
+            Self::Halted | Self::BadData | Self::LogBehind => ErrorClass::RunHalted,
             Self::Unavailable | Self::NotLeader | Self::Replaced => ErrorClass::Unavailable,
             Self::Internal => ErrorClass::Internal,
         }

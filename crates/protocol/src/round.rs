@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Generation, GroupId, GroupSet, RestoreId, Step};
+use crate::{Check, Digest, Generation, GroupId, GroupSet, RestoreId, Step};
 
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,12 @@ pub struct Round {
     /// For each of `groups`, how many earlier steps it missed. Batch numbers follow from these,
     /// which are smaller on the wire.
     pub absences: Vec<u64>,
+    /// For each of `groups`, how many of its batches have been skipped.
+    pub skips: Vec<u64>,
+    /// Rises whenever all passes of this step must be done again, as after a skip.
+    pub retry: u32,
+    /// If there are any, the round is only for these. Nobody exchanges gradients or votes in it.
+    pub checks: Vec<Check>,
     /// Set until the first step after a start or a restore. Hosts then get their state from the
     /// seed (step 0) or from a checkpoint, and not from peers.
     pub loading: bool,
@@ -39,8 +45,8 @@ pub struct Round {
 pub struct Part {
     /// The group whose batch this is.
     pub group: GroupId,
-    /// Which of the group's batches to use: the number of earlier steps that it took part in. The
-    /// log alone therefore decides the data.
+    /// The number of earlier steps that list the group, plus its batches that were skipped. The log
+    /// alone thus decides the data.
     pub batch: u64,
     /// Set if the run has been resized. Data that has an order must then be chosen by this.
     pub dealt: Option<DealtBatch>,
@@ -68,7 +74,8 @@ impl Round {
             move |(nth, (group, absences))| {
                 let part = Part {
                     group,
-                    batch: self.step.previous().0.saturating_sub(*absences),
+                    batch: self.step.previous().0.saturating_sub(*absences)
+                        + self.skips.get(nth)?,
                     dealt: self.dealt.get(nth).copied(),
                 };
                 let worker =
@@ -111,10 +118,11 @@ mod tests {
             participants: set(&[0, 4]),
             groups: set(&[0, 1, 2, 3]),
             absences: vec![0, 2, 0, 0],
+            skips: vec![0, 0, 0, 1],
             ..Round::default()
         };
         let dealt: Vec<_> =
             round.parts().map(|(part, by)| (part.group.0, part.batch, by.0)).collect();
-        assert_eq!(dealt, [(0, 9, 0), (1, 7, 4), (2, 9, 0), (3, 9, 4)]);
+        assert_eq!(dealt, [(0, 9, 0), (1, 7, 4), (2, 9, 0), (3, 10, 4)]);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Rank, Refusal, RunId, Slot, Step, Timeouts, is_valid_name};
+use crate::{CheckPolicy, GroupId, Rank, Refusal, RunId, Slot, Step, Timeouts, is_valid_name};
 
 /// `run.toml`: what all the nodes and operators of one run have in common.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -70,6 +70,8 @@ pub struct RunSpec {
     pub timeouts: Timeouts,
     /// The number of groups that the run began with, if it has been resized. Only the log sets it.
     pub resized_from: Option<u32>,
+    /// When batches are recomputed to check a machine, and when they are skipped.
+    pub checks: CheckPolicy,
 }
 
 /// A checkpoint in the store that a new run starts from.
@@ -108,6 +110,7 @@ impl Default for RunSpec {
             bad_coordinator_disks: None,
             origin: None,
             timeouts: Timeouts::default(),
+            checks: CheckPolicy::default(),
         }
     }
 }
@@ -156,7 +159,7 @@ impl RunSpec {
                 "remove it, and use `spareline resize`".into(),
             )
         } else {
-            return self.timeouts.validate(self.heartbeat());
+            return self.timeouts.validate(self.heartbeat()).and(self.checks.validate());
         };
         Err(Refusal::new(cause, hint))
     }
@@ -177,6 +180,7 @@ impl RunSpec {
                 self.min_groups
             },
             timeouts: wanted.timeouts,
+            checks: wanted.checks,
             ..self.clone()
         }
     }

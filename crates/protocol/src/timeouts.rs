@@ -59,7 +59,7 @@ timeouts! {
     catch_up, "catch_up_s" = 8_000;
     /// How long a step waits for a host that runs the script's own code, such as an evaluation.
     user_code, "user_code_s" = 1_800_000;
-    /// How long a step waits for a host's data loader.
+    /// How long a step waits for a host's data loader. The batch then counts as one that has raised.
     load_batch, "load_batch_s" = 300_000;
     /// A gradient reduction that makes no progress for this long is started again.
     reduce, "reduce_s" = 4_000;
@@ -75,8 +75,8 @@ timeouts! {
     quarantine_min, "quarantine_min_s" = 1_000;
     /// How long the leader remembers a broken link when it looks for the end that is at fault.
     link_memory, "link_memory_s" = 60_000;
-    /// How long a step with non-finite gradients is tried on other hosts before the run halts.
-    non_finite_retry, "non_finite_retry_s" = 20_000;
+    /// How long a step that fails on every group is retried before its batches are skipped.
+    step_retry, "step_retry_s" = 60_000;
 
     /// How long silent hosts are waited for if most hosts are silent, or if they hold the last
     /// copy of a rank's state.

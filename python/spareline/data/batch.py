@@ -21,7 +21,7 @@ class BatchId:
 
     #: The group whose data this is. In a replay it need not be this host's own.
     group: int
-    #: How many earlier steps list that group.
+    #: How many earlier steps list that group, plus its batches that were skipped.
     batch: int
     #: The data-parallel rank in the group. Tensor-parallel ranks and pipeline stages share theirs.
     rank: int

@@ -13,6 +13,7 @@ from spareline.data.resume_points import ResumePoints
 from spareline.data.source import Source
 from spareline.data.stream import Stream, is_streaming_loader
 from spareline.data.stream_source import StreamSource
+from spareline.data.timeout import LoaderTimeout
 from spareline.data.workers import die_with_parent
 from spareline.errors import refusal
 
@@ -73,6 +74,11 @@ class BatchLoader(Source):
         self._batches = _Batches(loader)
         self._upcoming = _Upcoming()
         self._expected: BatchId | None = None
+        self._users_loader = loader
+        self._start()
+
+    def _start(self) -> None:
+        loader = self._users_loader
         workers = loader.num_workers > 0
         self._loader = data.DataLoader(
             self._batches,
@@ -110,11 +116,19 @@ class BatchLoader(Source):
         ]
 
     def __call__(self, batch_id: BatchId) -> Any:
-        if batch_id != self._expected:
-            self._upcoming.first = batch_id
-            self._iterator = iter(self._loader)
+        expected, self._expected = self._expected, None
+        try:
+            if batch_id != expected:
+                self._upcoming.first = batch_id
+                self._iterator = iter(self._loader)
+            batch = next(self._iterator)
+        except (LoaderTimeout, Exception):
+            # A worker may be stuck in this batch or dead, so the next batch gets new workers.
+            self._upcoming.first = None
+            self._start()
+            raise
         self._expected = batch_id.following()
-        return next(self._iterator)
+        return batch
 
 
 class _Upcoming(data.Sampler[BatchId]):

@@ -17,6 +17,9 @@ class Source(ABC):
     #: Whether the unread data could be dealt to another number of groups in the middle of a run.
     can_be_resharded = True
 
+    #: Whether a batch can be had without loading those before it, so that a slow one can be left.
+    has_random_access = True
+
     @abstractmethod
     def __call__(self, batch_id: BatchId) -> Any: ...
 

@@ -52,6 +52,7 @@ class _OpenShard:
 class StreamSource(Source):
     # Which samples a shard has left is known only to its loader.
     can_be_resharded = False
+    has_random_access = False
 
     def __init__(self, stream: Stream, points: ResumePoints) -> None:
         self._stream = stream
@@ -110,6 +111,17 @@ class StreamSource(Source):
         return copy.deepcopy(self._warmup_batch)
 
     def __call__(self, batch_id: BatchId) -> Any:
+        try:
+            return self._load(batch_id)
+        except EndOfStream:
+            raise
+        except Exception:
+            # A generator that has raised looks like one that has ended, so it is opened anew.
+            if (shard := self._shards.pop(batch_id.group, None)) is not None:
+                shard.reader.close()
+            raise
+
+    def _load(self, batch_id: BatchId) -> Any:
         shard = self._shards.get(batch_id.group)
         if shard is not None and shard.latest is not None and shard.latest[0] == batch_id.batch:
             shard.is_in_use = True
@@ -150,7 +162,7 @@ class StreamSource(Source):
 
     def report_unread(self, next_batch: BatchId) -> None:
         """Logs how much of a stream with an end the group has not trained on."""
-        if self._stream.epochs is None:
+        if self._stream.epochs is None or next_batch.group not in self._shards:
             return
         reader, deadline = self._shards[next_batch.group].reader, time.monotonic() + _COUNT_UNREAD_S
         bound = "at least "

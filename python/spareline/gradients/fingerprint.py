@@ -3,7 +3,6 @@
 They are compared only within one process, so a GPU and a CPU need not give the same hash.
 """
 
-import math
 from collections.abc import Sequence
 
 import torch
@@ -12,6 +11,8 @@ from torch import Tensor
 from spareline import _native
 from spareline.state import device_digest
 from spareline.tensors import memory
+
+_SUMMED_ONE_IN = 8
 
 
 def fingerprint(bucket: Sequence[Tensor], device: torch.device) -> Tensor:
@@ -25,13 +26,19 @@ def fingerprint(bucket: Sequence[Tensor], device: torch.device) -> Tensor:
     return device_digest.prepare(runs, scrambled=True)()
 
 
-def inspect(buckets: Sequence[Sequence[Tensor]], device: torch.device) -> tuple[Tensor, Tensor]:
-    """The `fingerprint` of each bucket, and whether all elements are finite."""
+def inspect(
+    buckets: Sequence[Sequence[Tensor]], device: torch.device, step: int
+) -> tuple[Tensor, Tensor]:
+    """The `fingerprint` of each bucket, and the squared norm and the sum of all elements."""
     tensors = [each for bucket in buckets for each in bucket if each.numel()]
     if device.type != "cpu":
-        largest = torch._foreach_norm(tensors or [torch.zeros(1, device=device)], math.inf)
-        is_finite = torch.stack(largest).float().isfinite().all()
-        return torch.stack([fingerprint(bucket, device) for bucket in buckets]), is_finite
+        tensors = tensors or [torch.zeros(1, device=device)]
+        norms = torch.stack(torch._foreach_norm(tensors, 2, dtype=torch.float64))
+        # No single kernel sums many tensors, so each step takes another few of them.
+        summed = tensors[step % min(len(tensors), _SUMMED_ONE_IN) :: _SUMMED_ONE_IN]
+        sums = torch.stack([each.sum(dtype=torch.float32) for each in summed])
+        moments = torch.stack([norms.square().sum(), sums.double().sum()])
+        return torch.stack([fingerprint(bucket, device) for bucket in buckets]), moments
     # One call can use several threads. But other types are converted first, which takes memory.
     needs_copies = any(each.dtype != torch.float32 for each in tensors)
     calls = [[bucket] for bucket in buckets] if needs_copies else [list(buckets)]
@@ -39,8 +46,9 @@ def inspect(buckets: Sequence[Sequence[Tensor]], device: torch.device) -> tuple[
         _native.fingerprints([list(map(memory, _as_floats(bucket))) for bucket in call])
         for call in calls
     ]
-    hashes = torch.tensor([each for hashes, _ in results for each in hashes], device=device)
-    return hashes, torch.tensor(all(is_finite for _, is_finite in results), device=device)
+    hashes = torch.tensor([each for hashes, *_ in results for each in hashes], device=device)
+    moments = torch.tensor([moments for _, *moments in results], dtype=torch.float64, device=device)
+    return hashes, moments.view(-1, 2).sum(0)
 
 
 def _as_floats(bucket: Sequence[Tensor]) -> list[Tensor]:

@@ -1,5 +1,6 @@
 """The trainer's side of the exchange: from each parameter's `grad` to a sum, and back."""
 
+import math
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
@@ -23,8 +24,14 @@ Loss = Tensor | float | None
 
 
 class Collected(NamedTuple):
-    is_finite: bool
+    #: The leader compares machines by these two. A NaN in a gradient or a note shows in them.
+    norm_squared: float
+    sum: float
     loss: float
+
+    @property
+    def is_finite(self) -> bool:
+        return math.isfinite(self.norm_squared)
 
 
 class Gradients:
@@ -39,6 +46,7 @@ class Gradients:
         self._watcher = BackwardWatcher(self.layout, self._device)
         #: The finished gradients of the current step. They outlive a round that is aborted.
         self._kept: dict[tuple[int, int], Gradient] = {}
+        self._step: int | None = None
         self._exchange: Exchange | None = None
 
     def make_room(self, metrics_floats: int) -> None:
@@ -59,10 +67,14 @@ class Gradients:
         settings = replace(self._settings, measured=indices)
         self._exchange = Exchange(settings, self._watcher, backends, next_plan)
 
-    def begin(self, batch: tuple[int, int] | None = None) -> None:
-        """Backward passes follow, for this step and this group's batch, or else to warm up."""
+    def begin(self, batch: tuple[int, int] | None = None, *, is_check: bool = False) -> None:
+        """Backward passes follow, for this step and this group's batch, or else to warm up.
+
+        The gradient of a check is neither sent nor kept, and replaces none that is.
+        """
         self.clear()
-        step = None if batch is None else batch[0]
+        step = self._step = None if batch is None else batch[0]
+        batch = None if is_check else batch
         self._kept = {key: it for key, it in self._kept.items() if key[0] == step and key != batch}
         self._watcher.begin(batch)
 
@@ -83,13 +95,14 @@ class Gradients:
         carried = notes.new_empty(layout.size_bytes - layout.summed_bytes, dtype=torch.uint8)
         self._buffers.pack(carried)
         reached = [[each for each in offer.tensors if each is not None] for offer in gradient.final]
-        fingerprints, is_finite = inspect(reached, device)
-        verdict = torch.stack([(is_finite & all_finite(notes)).float(), notes[len(flags)]]).tolist()
+        fingerprints, moments = inspect(reached, device, self._step or 0)
+        moments = moments.where(all_finite(notes), math.nan)
+        collected = Collected(*torch.cat([moments, notes[len(flags), None].double()]).tolist())
         gradient.summary = Summary(fingerprints, notes, carried)
         if gradient.batch is not None:
             self._kept[gradient.batch] = gradient
         self._detach()
-        return Collected(bool(verdict[0]), verdict[1])
+        return collected
 
     def copy_kept(self, step: int) -> None:
         """Before the loop runs again for the same step, as it may reuse its gradients' memory."""

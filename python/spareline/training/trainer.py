@@ -209,6 +209,12 @@ class Trainer:
         batch, group = divmod(position, batch_id.groups)
         return replace(batch_id, group=group, batch=batch, resized_groups=groups)
 
+    @property
+    def load_batch_s(self) -> float:
+        """How long the run waits for a batch."""
+        assert self._slot is not None
+        return self._slot.load_batch_s
+
     def batch_id(self, group: int, batch: int) -> BatchId:
         assert self._slot is not None
         slot, sharding = self._slot, self.sharding
@@ -217,10 +223,13 @@ class Trainer:
         (rank, ranks), stream = sharding.data, sharding.topology.rng_stream
         return BatchId(group, batch, rank, slot.groups, ranks, slot.seed, stream)
 
-    def begin_pass(self, batch: tuple[int, int] | None = None) -> None:
-        """For this step and this group's batch, or else for a warm-up pass."""
+    def begin_pass(self, task: Task.Compute | None = None) -> None:
+        """For the task's batch, or else for a warm-up pass."""
         self.clear()
-        self.gradients.begin(batch)
+        if task is None:
+            self.gradients.begin()
+        else:
+            self.gradients.begin((task.step, task.group), is_check=task.is_check)
 
     def clear(self) -> None:
         """Undoes what earlier passes left behind, an evaluation's included."""
@@ -254,7 +263,8 @@ class Trainer:
         self.state.constants.check()
         divisor = 1 if floats is None else float(floats[0]) or 1
         reported = None if loss is None else gradient.loss / divisor
-        return Done.Computed(gradient.is_finite, digest, reported, stop_asked_in)
+        summary = gradient.norm_squared / divisor**2, gradient.sum / divisor
+        return Done.Computed(summary, digest, reported, stop_asked_in)
 
     def finish_warmup_pass(self, metrics: Metrics) -> None:
         """Tries the optimizers too, whose state exists only after a step, and undoes it all.

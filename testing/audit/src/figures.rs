@@ -17,6 +17,8 @@ pub struct Figures {
     /// The longest gap between commits, or from the last to the end, less the median gap.
     pub longest_stall_s: f64,
     pub restores: u64,
+    /// The distinct batches that were skipped.
+    pub skipped: u64,
     pub checkpoint_age: CheckpointAge,
     /// The last step in the log.
     pub steps: u64,
@@ -71,6 +73,7 @@ impl Figures {
                 .map(|gap| timeline.stall_s(gap))
                 .fold(0.0, f64::max),
             restores: log.restores.len() as u64,
+            skipped: log.skipped.len() as u64,
             checkpoint_age: CheckpointAge {
                 disks: commits.iter().map(|commit| commit.disk_age).max().unwrap_or(0),
                 store: store_age.filter(|_| !log.durable.is_empty()),
@@ -104,6 +107,7 @@ impl Figures {
             ("longest_stall_s", AT_MOST, expect.longest_stall_s, self.longest_stall_s),
             ("checkpoint_age", AT_MOST, count(expect.checkpoint_age), age),
             ("restores", EXACTLY, count(expect.restores), self.restores as f64),
+            ("skipped", EXACTLY, count(expect.skipped), self.skipped as f64),
             ("groups_at_end", EXACTLY, groups, f64::from(self.groups_at_end)),
         ];
         let judged = rows.into_iter().filter_map(|(name, (relation, holds), expected, actual)| {

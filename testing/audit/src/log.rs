@@ -21,6 +21,8 @@ pub struct Log<'a> {
     pub resizes: BTreeMap<Step, u32>,
     /// The run's `min_groups` before each of these steps, and from it on.
     pub min_groups: BTreeMap<Step, (u32, u32)>,
+    /// The batches that were skipped, by group and batch number.
+    pub skipped: BTreeMap<(Group, u64), Seen>,
 }
 
 /// The earliest account of an entry.
@@ -119,6 +121,9 @@ impl<'a> Log<'a> {
                     self.min_groups.entry(step).or_insert((before, after)).1 = after;
                 }
             }
+            Kind::Skipped { group, batch } => {
+                self.skipped.entry((*group, *batch)).or_insert(seen).merge(seen)
+            }
             Kind::Durable { step } => self.durable.entry(*step).or_insert(seen).merge(seen),
             Kind::Restore { id, step } => {
                 let id = id.to_string();
@@ -139,10 +144,11 @@ impl<'a> Log<'a> {
         self.commits.keys().next_back().copied().unwrap_or(0)
     }
 
-    /// The groups of steps 1, 2, ... up to the first gap.
-    pub fn unbroken(&self) -> Vec<&[Group]> {
+    /// The batches of steps 1, 2, ... up to the first gap.
+    pub fn unbroken(&self) -> Vec<Batches> {
         let commits = (1..).map_while(|step| self.commits.get(&step));
-        commits.map(|commit| commit.groups.as_slice()).collect()
+        let groups = commits.map(|commit| commit.groups.as_slice());
+        number_batches(groups, |batch| self.skipped.contains_key(&batch))
     }
 
     /// Whether the state after `later` descends from that after `step`, or is the same.
@@ -167,6 +173,26 @@ impl<'a> Log<'a> {
     pub fn restore_at(&self, event: &Event) -> Option<&Restore> {
         self.restores.iter().rfind(|restore| !Seen::of(event).precedes(restore.seen))
     }
+}
+
+/// The groups of one step in ascending order, each with the number of its batch.
+pub type Batches = Vec<(Group, u64)>;
+
+/// Gives each group of each step the next of its batches that was not skipped.
+pub fn number_batches<'a>(
+    steps: impl Iterator<Item = &'a [Group]>,
+    is_skipped: impl Fn((Group, u64)) -> bool,
+) -> Vec<Batches> {
+    let mut next = BTreeMap::<Group, u64>::new();
+    let mut take = |&group: &Group| {
+        let next = next.entry(group).or_default();
+        while is_skipped((group, *next)) {
+            *next += 1;
+        }
+        *next += 1;
+        (group, *next - 1)
+    };
+    steps.map(|groups| groups.iter().map(&mut take).collect()).collect()
 }
 
 pub fn sorted(groups: &[Group]) -> Vec<Group> {

@@ -3,18 +3,12 @@
 //! No parameter depends on another, so the model is cut into blocks that fit the first-level
 //! cache and each block goes through the whole log alone. The model is never held in memory.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 use multiversion::multiversion;
 use rayon::prelude::*;
 
-use crate::{
-    record::{Group, Step},
-    run::Workload,
-};
+use crate::{log::Batches, record::Step, run::Workload};
 
 const BLOCK: usize = 1024;
 
@@ -40,12 +34,12 @@ impl Differences {
 }
 
 impl Replay {
-    /// Replays `steps`, each a list of groups in ascending order. `claimed_bits` may be empty.
+    /// Replays `steps`. `claimed_bits` may be empty.
     /// The steps in `rewinds` go back to the state of an earlier step.
     pub fn new(
         workload: Workload,
         ranks: u32,
-        steps: &[&[Group]],
+        steps: &[Batches],
         rewinds: &BTreeMap<Step, Step>,
         claimed_bits: &[u32],
     ) -> Replay {
@@ -113,15 +107,10 @@ struct Keys {
 }
 
 impl Keys {
-    fn new(seed: u32, steps: &[&[Group]]) -> Keys {
+    fn new(seed: u32, steps: &[Batches]) -> Keys {
         let key = |stream: u32, n: u32| mix(mix(mix(seed).wrapping_add(stream)).wrapping_add(n));
-        let mut batches: HashMap<Group, u32> = HashMap::new();
-        let mut next_key = |&group: &Group| {
-            let batch = batches.entry(group).or_default();
-            *batch += 1;
-            key(group.wrapping_add(2), *batch - 1)
-        };
-        let steps = steps.iter().map(|groups| groups.iter().map(&mut next_key).collect()).collect();
+        let key_of = |&(group, batch): &(u32, u64)| key(group.wrapping_add(2), batch as u32);
+        let steps = steps.iter().map(|batches| batches.iter().map(key_of).collect()).collect();
         Keys { parameters: key(0, 0), target: key(1, 0), steps, rewinds: BTreeMap::new() }
     }
 }
@@ -207,7 +196,7 @@ impl Block {
 
 /// The parameters of a model of one block after `steps`.
 #[cfg(test)]
-pub fn final_parameters(workload: Workload, steps: &[&[Group]]) -> Vec<f32> {
+pub fn final_parameters(workload: Workload, steps: &[Batches]) -> Vec<f32> {
     let keys = Keys::new(workload.seed, steps);
     let mut block = Block::seeded(&keys, 0..workload.parameters);
     replay_block(&mut block, &keys, &mut vec![0; steps.len() + 1]);
@@ -217,10 +206,12 @@ pub fn final_parameters(workload: Workload, steps: &[&[Group]]) -> Vec<f32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{log::number_batches, record::Group};
 
     fn check(workload: Workload, steps: &[&[Group]], digests: &[u64], first_bits: &[u32]) {
         for ranks in [1, 3, 7] {
-            let replay = Replay::new(workload, ranks, steps, &BTreeMap::new(), first_bits);
+            let batches = number_batches(steps.iter().copied(), |_| false);
+            let replay = Replay::new(workload, ranks, &batches, &BTreeMap::new(), first_bits);
             for (step, &expected) in (0..).zip(digests) {
                 let slices = (0..ranks).map(|rank| replay.digest(rank, step).unwrap());
                 assert_eq!(slices.fold(0, u64::wrapping_add), expected, "step {step}");

@@ -67,6 +67,8 @@ pub struct Expect {
     pub restores: Option<u64>,
     /// Exactly.
     pub groups_at_end: Option<u32>,
+    /// Exactly, in batches.
+    pub skipped: Option<u64>,
 }
 
 /// Bounds that keep a mistyped description from exhausting memory.

@@ -53,12 +53,16 @@ fn fault(Blow { fault, due, .. }: &Blow) -> Option<Fault> {
     let is_among_hosts =
         !fault.from.is_empty() && !fault.from.iter().any(|side| side.can_be_coordinator());
     let kind = match fault.action {
-        Action::Kill | Action::Flip | Action::Nan => Kind::Crash,
+        Action::Kill | Action::Flip | Action::Nan | Action::Miscompute => Kind::Crash,
         Action::Isolate if is_among_hosts => Kind::BrokenLink,
         Action::Pause | Action::Isolate => Kind::Silence,
         Action::Hang => Kind::Hang,
         Action::Slow => Kind::Slow { factor: fault.factor? },
-        Action::Corrupt | Action::DiskFull | Action::Drain | Action::StoreDown => return None,
+        Action::BadBatch
+        | Action::Corrupt
+        | Action::DiskFull
+        | Action::Drain
+        | Action::StoreDown => return None,
     };
     // A host with a flipped bit is as good as new once it has resynced.
     let for_s = if fault.action == Action::Flip { Some(0.0) } else { fault.for_s };

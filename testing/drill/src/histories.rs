@@ -20,6 +20,7 @@ pub struct Commit {
 pub enum Entry {
     Committed(Commit),
     Restore { id: u64, step: Step },
+    Skipped { group: GroupId, batch: u64, why: String },
     Rejected { from: String, step: Step },
 }
 
@@ -29,6 +30,7 @@ pub struct Histories {
     pub latest: Option<Commit>,
     /// The id of the latest restore.
     pub restore: Option<u64>,
+    skipped: BTreeSet<(GroupId, u64)>,
     /// The steps that zombies were refused for. The first refusal tells of all.
     haunted: BTreeSet<Step>,
 }
@@ -48,6 +50,7 @@ impl Histories {
             first_t: None,
             latest: None,
             restore: None,
+            skipped: BTreeSet::new(),
             haunted: BTreeSet::new(),
         }
     }
@@ -62,7 +65,7 @@ impl Histories {
         let order = |entry: &Entry| match entry {
             Entry::Committed(commit) => (commit.step, commit.t.to_bits()),
             Entry::Restore { id, .. } => (Step(0), *id),
-            Entry::Rejected { .. } => (Step(0), 0),
+            Entry::Skipped { .. } | Entry::Rejected { .. } => (Step(0), 0),
         };
         entries.sort_by_key(order);
         entries.retain(|entry| match entry {
@@ -77,6 +80,7 @@ impl Histories {
             }
             // Frames of an aborted round are refused after every fence. A zombie's are older.
             Entry::Rejected { step, .. } if step.next() < self.step() => self.haunted.insert(*step),
+            Entry::Skipped { group, batch, .. } => self.skipped.insert((*group, *batch)),
             _ => false,
         });
         entries

@@ -85,6 +85,9 @@ impl Progress {
             Entry::Restore { step, .. } => {
                 self.say(Tone::Setback, format!("the run falls back to step {step}, and replays"));
             }
+            Entry::Skipped { group, batch, why } => {
+                self.say(Tone::Setback, format!("batch {batch} of {group} is skipped: {why}"));
+            }
             Entry::Rejected { from, step } => {
                 self.say(Tone::Recovery, format!("what {from} sent for step {step} is refused"));
             }

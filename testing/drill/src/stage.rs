@@ -10,8 +10,12 @@ use std::{
 };
 
 use anyhow::Context;
-use spareline_node::{Moment, Switches, hooks::Cut, local::Listing};
-use spareline_protocol::{Incarnation, Peer};
+use spareline_node::{
+    Moment, Switches,
+    hooks::{BadBatch, Cut},
+    local::Listing,
+};
+use spareline_protocol::{GroupId, Incarnation, Peer, Step};
 
 use crate::{
     aim::Fitness,
@@ -40,7 +44,10 @@ pub struct Stage {
     pub record: Record,
     pub fleet: Fleet,
     pub hook_server: HookServer,
+    /// The last step that the drill knows to be committed.
+    pub committed: Step,
     nodes: Vec<Node>,
+    bad_batches: Vec<BadBatch>,
     armed: BTreeSet<(NodeId, Moment)>,
     armed_from_t: BTreeMap<Moment, f64>,
     time_up_t: Option<f64>,
@@ -80,9 +87,12 @@ impl Node {
 
     fn switches(&self) -> Switches {
         let all = || self.afflictions.iter();
+        let factor =
+            |action| all().filter(move |it| it.action == action).filter_map(|it| it.factor);
         Switches {
             hang: self.has(Action::Hang),
-            slow: all().filter_map(|it| it.factor).reduce(f64::max),
+            slow: factor(Action::Slow).reduce(f64::max),
+            miscompute: factor(Action::Miscompute).reduce(|a, b| a * b),
             nan: self.has(Action::Nan),
             flips: all().filter(|it| it.action == Action::Flip).map(|it| it.draw).collect(),
             disk_full: self.has(Action::DiskFull),
@@ -102,7 +112,9 @@ impl Stage {
             record,
             fleet,
             hook_server,
+            committed: Step(0),
             nodes,
+            bad_batches: Vec::new(),
             armed,
             armed_from_t: BTreeMap::new(),
             time_up_t,
@@ -153,6 +165,15 @@ impl Stage {
             }
             self.settle(node);
         }
+    }
+
+    /// A bad batch belongs to no machine, so every host is told of it.
+    pub fn spoil_next_batches(&mut self, groups: BTreeSet<GroupId>) {
+        for group in groups {
+            let id = self.bad_batches.len();
+            self.bad_batches.push(BadBatch { id, group, after: self.committed });
+        }
+        self.layout.hosts().for_each(|node| self.settle(node));
     }
 
     /// Lifts a fault. Returns the nodes that are now free of every fault of its kind.
@@ -238,7 +259,11 @@ impl Stage {
         let own = self.armed.range((node, Moment::Exchange)..).take_while(|it| it.0 == node);
         let armed = own.map(|&(_, moment)| moment).collect();
         let (armed_from_t, time_up_t) = (self.armed_from_t.clone(), self.time_up_t);
-        self.hook_server.set(node, Switches { armed, armed_from_t, time_up_t, ..state.switches() });
+        let bad_batches = self.bad_batches.clone();
+        self.hook_server.set(
+            node,
+            Switches { armed, armed_from_t, time_up_t, bad_batches, ..state.switches() },
+        );
         if self.fleet.is_alive(node) {
             self.fleet.set_stopped(node, state.greeted && state.has(Action::Pause));
         } else if state.should_run() && self.fleet.is_vacant(node) && !self.to_start.contains(&node)

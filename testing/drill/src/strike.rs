@@ -67,7 +67,11 @@ impl Strike {
             if action == Action::StoreDown { layout.nodes().collect() } else { order.nodes };
         let affliction = Affliction { id, action, factor: fault.factor, cut, draw: blow.seed };
 
-        stage.afflict(&nodes, &affliction);
+        if action == Action::BadBatch {
+            stage.spoil_next_batches(order.slots.iter().map(|slot| slot.group).collect());
+        } else {
+            stage.afflict(&nodes, &affliction);
+        }
         stage.record.append("faults.jsonl", [&line])?;
         for &node in &nodes {
             harm_disk(node, blow, backups, now, stage)

@@ -40,7 +40,7 @@ pub use self::{
     record::verdict::{Breach, Counts, Rule},
     shape::Shape,
     state::{
-        fault::{Disk, Fault},
+        fault::{Disk, Fault, Flaw},
         node::Node,
         trace::{Detail, Line},
     },

@@ -10,7 +10,7 @@ use spareline_protocol::{Command, GroupId, LogId, PlanChange, Rank, Slot, Step};
 use crate::{
     dice::Dice,
     state::{
-        fault::{Disk, Fault},
+        fault::{Disk, Fault, Flaw},
         node::Node,
     },
     time::{ms, secs},
@@ -40,12 +40,19 @@ const AGAINST_TRAINING: &[Kind] = &[
     |world| vec![Fault::Slow(world.any_node(), world.dice.within(2..=20))],
     |world| vec![Fault::Flaky(world.any_host())],
     |world| vec![Fault::Flip(world.any_host())],
-    |world| vec![Fault::Nan(world.any_host())],
     |world| vec![Fault::Drain(world.any_host())],
     |world| vec![Fault::Terminate(world.any_node())],
     |world| world.any_hosts().into_iter().map(Fault::Terminate).collect(),
     |world| vec![Fault::StopInScript(world.any_host())],
     |world| vec![world.dice.pick(&[Fault::Hold, Fault::Hold, Fault::Stop])],
+];
+
+const AGAINST_GRADIENTS: &[Kind] = &[
+    |world| vec![Fault::Nan(world.any_host())],
+    |world| world.any_hosts().into_iter().map(Fault::Nan).collect(),
+    |world| [world.any_host()].into_iter().filter_map(|node| world.miscompute(node)).collect(),
+    |world| [world.any_slot().group].map(|group| world.bad_batch(group)).into(),
+    |world| [world.any_slot().group].map(|group| world.bad_batch(group)).into(),
 ];
 
 const AGAINST_THE_LOG: &[Kind] = &[
@@ -91,11 +98,16 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn draw(dice: &mut Dice, step_time: Duration) -> Self {
-        let all = [AGAINST_TRAINING, AGAINST_THE_LOG, AGAINST_CHECKPOINTS].concat();
+        let all =
+            [AGAINST_TRAINING, AGAINST_GRADIENTS, AGAINST_THE_LOG, AGAINST_CHECKPOINTS].concat();
         let list =
             dice.pick(&[&all, &all, &all, AGAINST_THE_LOG, AGAINST_THE_LOG, AGAINST_CHECKPOINTS]);
         let count = dice.pick(&[1, 2, 3, 4, 6, 12]);
         let mut kinds: Vec<_> = (0..count).map(|_| dice.pick(list)).collect();
+        // Checks and retries take several rounds, which any other fault may interrupt.
+        if dice.chance(0.15) {
+            kinds.extend([(); 2].map(|()| dice.pick(AGAINST_GRADIENTS)));
+        }
         if dice.chance(0.3) {
             kinds.extend((0..dice.within(1..=3)).map(|_| dice.pick(CHANGES_OF_PLAN)));
         }
@@ -163,6 +175,18 @@ impl World {
     pub(crate) fn crash(&mut self, node: Node) -> Fault {
         let disk = if self.dice.chance(0.5) { Disk::Kept } else { self.any_bad_disk() };
         Fault::Crash { node, disk, loses_power: self.dice.chance(0.3) }
+    }
+
+    /// A wrong gradient can be caught only if the step has a second group, and an earlier step.
+    fn miscompute(&self, node: Node) -> Option<Fault> {
+        let can_be_caught = self.shape.spec.min_groups > 1
+            && self.committed().0 > 0
+            && !self.checker.has_lowered_quorum;
+        (can_be_caught && !self.checker.may_exceed_budget).then_some(Fault::Miscompute(node))
+    }
+
+    fn bad_batch(&mut self, group: GroupId) -> Fault {
+        Fault::BadBatch(group, self.dice.pick(&[Flaw::NotFinite, Flaw::Raises, Flaw::LossSpike]))
     }
 
     fn any_bad_disk(&mut self) -> Disk {
@@ -420,7 +444,7 @@ impl World {
             return Vec::new();
         }
         let node = self.dice.pick(&members);
-        vec![match self.dice.within(1..=14) {
+        vec![match self.dice.within(1..=16) {
             1 => return members.into_iter().map(|node| self.crash(node)).collect(),
             2 => self.crash(node),
             3 => Fault::Pause(node),
@@ -433,6 +457,8 @@ impl World {
             10 => Fault::Reset(node),
             11 => Fault::Flaky(node),
             12 => self.stray(node),
+            13 => self.bad_batch(group),
+            14 => self.miscompute(node).unwrap_or(Fault::Nan(node)),
             _ => self.cut_from_lane(node),
         }]
     }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use spareline_host_core::Layout;
-use spareline_protocol::{BuiltModel, Chunk, NeedsGroup, Rank, RunId, RunSpec, Step};
+use spareline_protocol::{
+    BuiltModel, CheckPolicy, Chunk, NeedsGroup, Rank, RunId, RunSpec, Step, Timeouts,
+};
 
 use crate::{
     dice::Dice,
@@ -238,6 +240,15 @@ fn draw_spec(dice: &mut Dice, slots_max: u32) -> RunSpec {
         resync_mbit: dice.pick(&[0, 0, 100]),
         store_mbit: dice.pick(&[0, 10]),
         relays: Some(dice.chance(0.4)),
+        checks: CheckPolicy {
+            // The norm of a model with a single float varies widely.
+            outlier_factor: dice.pick(&[10.0, 1000.0]),
+            sample_share: dice.pick(&[0.002, 0.002, 0.002, 0.1]),
+            max_loss: Some(10.0),
+            ..CheckPolicy::default()
+        },
+        // Faults last less than a minute, so steps would otherwise never be retried to the end.
+        timeouts: Timeouts { step_retry: secs(5), ..Timeouts::default() },
         ..RunSpec::default()
     }
 }

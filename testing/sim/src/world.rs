@@ -139,7 +139,7 @@ impl World {
         }
     }
 
-    pub(crate) fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
         (0..self.processes.len()).map(Node)
     }
 

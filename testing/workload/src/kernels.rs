@@ -5,7 +5,7 @@
 //! the loops from being vectorised.
 
 use multiversion::multiversion;
-use spareline_protocol::Digest;
+use spareline_protocol::{Digest, Summary};
 
 /// The most parameters that one call takes.
 pub const RUN: usize = 2048;
@@ -79,6 +79,12 @@ pub fn part(p: &[f32], target: Noise, batch: Noise, out: &mut [Word]) -> f32 {
         sums = std::array::from_fn(|lane| sums[lane] + squares[lane]);
     }
     sums.iter().sum()
+}
+
+/// Summarizes a run of a gradient. A NaN or an infinity in it shows in the result.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub fn summarize(run: &[Word]) -> Summary {
+    spareline_host::summarize(run.as_flattened())
 }
 
 /// One step of the optimizer with the sum of `count` parts, on a run that begins at the parameter

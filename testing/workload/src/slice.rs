@@ -3,8 +3,8 @@
 use std::{hint::black_box, ops::Range, thread};
 
 use bytemuck::cast_slice;
-use spareline_host::{Sum, all_finite};
-use spareline_protocol::{Digest, Part, Rank, Refusal};
+use spareline_host::Sum;
+use spareline_protocol::{Digest, Part, Rank, Refusal, Summary};
 
 use crate::kernels::{self, Noise, RUN, Word};
 
@@ -21,9 +21,14 @@ pub struct Slice {
 
 /// What computing a part tells, beside the part itself.
 pub struct Findings {
-    pub finite: bool,
+    pub summary: Summary,
     pub digest: Digest,
     pub loss: Option<f32>,
+}
+
+/// The summary of a whole gradient.
+pub(crate) fn summarize(floats: &[u8]) -> Summary {
+    floats.as_chunks().0.chunks(RUN).map(kernels::summarize).sum()
 }
 
 /// The `index`th of `count` near-equal pieces of `0..size`.
@@ -114,16 +119,16 @@ impl Slice {
         assert_eq!(gradient.len(), self.gradient_bytes());
         let (target, batch) =
             (Noise::target(self.seed), Noise::batch(self.seed, part.group.0, part.batch));
-        let (mut finite, mut digest, mut squares) = (true, 0u64, 0.0);
+        let (mut summary, mut digest, mut squares) = (Summary::default(), 0u64, 0.0);
         for (out, offset) in gradient.as_chunks_mut().0.chunks_mut(RUN).zip((0..).step_by(RUN)) {
             let (run, first) = (offset..offset + out.len(), self.start + offset as u64);
             let p = &self.parameters()[run.clone()];
             squares += f64::from(kernels::part(p, target.skip(first), batch.skip(first), out));
-            finite &= all_finite(out.as_flattened());
+            summary = [summary, kernels::summarize(out)].into_iter().sum();
             digest = digest.wrapping_add(self.digest_in(run).0);
         }
         let loss = (self.len() > 0).then(|| (squares / 2.0 / self.len() as f64) as f32);
-        Findings { finite, digest: Digest(digest), loss }
+        Findings { summary, digest: Digest(digest), loss }
     }
 
     /// Applies a step in one pass over memory. Returns the digests before and after it.

@@ -7,12 +7,12 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::RwLock;
-use spareline_host::{Cancel, Done, Host, Layout, Next, Options, Snapshotter, Task};
+use spareline_host::{Cancel, Done, Host, Layout, Next, Options, Purpose, Snapshotter, Task};
 use spareline_node::Hooks;
 use spareline_protocol::{Chunk, Ending, Model, Part, Refusal, RunSpec, Slot, Step};
 use spareline_store::snapshot::{Label, Sink};
 
-use crate::{Slice, kernels::mix};
+use crate::{Slice, kernels::mix, slice::summarize};
 
 const HANG_POLL: Duration = Duration::from_millis(10);
 const LEAD_IN_MAX: Duration = Duration::from_millis(250);
@@ -96,7 +96,9 @@ impl Trainer {
                 let waited = self.take_assignment(members.slot).elapsed();
                 Done::Rendezvous { after: self.workload.warmup.saturating_sub(waited) }
             }
-            Task::Compute { step, part, members, .. } => self.compute(step, part, members.slot),
+            Task::Compute { step, part, purpose, members, .. } => {
+                self.compute(step, part, purpose, members.slot)
+            }
             Task::Apply { sum, .. } => {
                 let (before, after) = self.state.slice.write().apply(&sum);
                 Done::Applied { before, after }
@@ -150,7 +152,8 @@ impl Trainer {
         }
     }
 
-    fn compute(&mut self, step: Step, part: Part, slot: Slot) -> Done {
+    fn compute(&mut self, step: Step, part: Part, purpose: Purpose, slot: Slot) -> Done {
+        let is_bad = self.hooks.is_bad(part, (purpose == Purpose::Train).then_some(step));
         let started = Instant::now();
         let pace = self.pace(step, slot);
         // Accelerators do not share cores, but simulated hosts do. If all began their arithmetic
@@ -166,11 +169,17 @@ impl Trainer {
             // Damage during the computation reaches the gradient, as it would on an accelerator.
             found = self.state.slice.read().compute(part, &mut gradient);
         }
-        if self.hooks.switches().nan
+        if let Some(factor) = self.hooks.switches().miscompute {
+            for word in gradient.as_chunks_mut().0 {
+                *word = (f32::from_le_bytes(*word) * factor as f32).to_le_bytes();
+            }
+            found.summary = summarize(&gradient);
+        }
+        if (is_bad || self.hooks.switches().nan)
             && let Some(first) = gradient.first_chunk_mut()
         {
             *first = f32::NAN.to_le_bytes();
-            found.finite = spareline_host::all_finite(&gradient);
+            found.summary = summarize(&gradient);
         }
         let gradient = gradient.freeze();
         self.lent.push(gradient.clone());
@@ -179,7 +188,7 @@ impl Trainer {
         }
         Done::Computed {
             gradient,
-            finite: found.finite,
+            summary: found.summary,
             digest: found.digest,
             loss: found.loss,
             stop_asked_in: None,
@@ -253,7 +262,13 @@ mod tests {
             let members = GroupMembers { slot: slot(0), version: 1, peers: Vec::new() };
             let part = Part { group: GroupId(0), batch: 0, dealt: None };
             match trainer
-                .perform(Task::Compute { step: Step(1), unused_steps: 0, part, members })
+                .perform(Task::Compute {
+                    step: Step(1),
+                    unused_steps: 0,
+                    part,
+                    purpose: Purpose::Train,
+                    members,
+                })
                 .unwrap()
             {
                 Done::Computed { gradient, .. } => gradient,

@@ -37,7 +37,7 @@ fn step(slice: &mut Slice, parts: &[Part]) {
     let gradients = parts.iter().map(|&part| {
         let mut gradient = vec![0.0f32; slice.parameters().len()];
         let found = slice.compute(part, bytemuck::cast_slice_mut(&mut gradient));
-        assert!(found.finite && found.digest == before);
+        assert!(found.summary.is_finite() && found.digest == before);
         gradient
     });
     let sum = gradients.reduce(|sum, part| sum.iter().zip(part).map(|(a, b)| a + b).collect());

@@ -6,7 +6,7 @@ use spareline_node::StopSignals;
 use spareline_protocol::{Refusal, RunSpec};
 
 use super::checkpoint::FromStore;
-use crate::{exit::Exit, options, runtime};
+use crate::{config::set, exit::Exit, options, runtime};
 
 /// Run one of a run's coordinators
 ///
@@ -99,23 +99,6 @@ impl SpecFlags {
         spec.store = self.store.or(spec.store);
         Ok(spec)
     }
-}
-
-fn set(spec: RunSpec, pair: &str) -> Result<RunSpec, Refusal> {
-    let refuse = |why: &dyn ToString| {
-        let cause = format!("cannot --set {pair}: {}", why.to_string().trim_end());
-        Refusal::new(cause, "docs/CONFIGURATION.md lists every key of [run]")
-    };
-    let (key, value) = pair.split_once('=').ok_or_else(|| refuse(&"it is not KEY=VALUE"))?;
-    let mut table = toml::Table::try_from(spec).map_err(|error| refuse(&error))?;
-    let (inner, key) = match key.split_once('.') {
-        None => (Some(&mut table), key),
-        Some((name, key)) => (table.get_mut(name).and_then(toml::Value::as_table_mut), key),
-    };
-    let inner = inner.ok_or_else(|| refuse(&"[run] has no such table"))?;
-    // A shell has usually eaten the quotes around a string.
-    inner.insert(key.into(), value.parse().unwrap_or_else(|_| value.into()));
-    table.try_into().map_err(|error| refuse(&error))
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use spareline_protocol::GroupId;
 
 use crate::{exit::Exit, options, runtime};
 
-/// Print which groups took part in each committed step, and why hosts were evicted
+/// Print which groups took part in each committed step, what was skipped, and who was evicted
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -47,7 +47,8 @@ fn write_text(spans: &[Span], evictions: &[Eviction], mut out: impl Write) -> io
         {
             writeln!(out, "  after step {}, evicted {it}", it.after_step)?;
         }
-        if let Some(Span { first, last, groups, events }) = span {
+        if let Some(Span { first, last, groups, events, skipped }) = span {
+            skipped.iter().try_for_each(|it| writeln!(out, "  skipped {it}"))?;
             events.iter().try_for_each(|event| writeln!(out, "  {event}"))?;
             if groups.is_empty() {
                 continue;
@@ -80,6 +81,7 @@ mod tests {
             last: Step(last),
             groups: (0..groups).map(GroupId).collect(),
             events: Vec::new(),
+            skipped: Vec::new(),
         };
         let (slot, reason) = ("g1r0".parse().ok(), "its connection closed".into());
         let eviction = Eviction { number: 1, after_step: Step(7), slot, host: "h1".into(), reason };

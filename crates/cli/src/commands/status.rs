@@ -113,7 +113,7 @@ fn render(status: &Status, all_hosts: bool) -> String {
     lines.join("\n")
 }
 
-fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 9] {
+fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 10] {
     let staleness = if status.current {
         String::new()
     } else {
@@ -178,6 +178,7 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 9
                 .collect(),
         ),
         ("evictions", evictions.collect()),
+        ("data", describe_data(status)),
         ("resyncs", resyncs.collect()),
         (
             "hosts",
@@ -188,6 +189,23 @@ fn sections(status: &Status, all_hosts: bool) -> [(&'static str, Vec<String>); 9
                 .collect(),
         ),
     ]
+}
+
+/// What has been skipped and checked, if anything has.
+fn describe_data(Status { skipped, checks, .. }: &Status) -> Vec<String> {
+    let totals = (skipped.total + checks.recomputed > 0).then(|| {
+        format!(
+            "batches skipped: {} ({} of a budget of {}), recomputed: {}, wrong: {}, inconclusive: {}",
+            skipped.total,
+            skipped.budget_used,
+            skipped.budget,
+            checks.recomputed,
+            checks.caught,
+            checks.inconclusive
+        )
+    });
+    let latest = skipped.latest.iter().rev().take(EVICTIONS_SHOWN);
+    totals.into_iter().chain(latest.map(|it| format!("skipped {it}"))).collect()
 }
 
 fn describe_tier(name: &str, tier: TierStatus) -> String {

@@ -205,21 +205,51 @@ fn a_run_that_ends_paused_still_leaves_its_outcome() {
 fn a_run_that_halts_on_nans_everywhere_says_so_and_keeps_its_promises() {
     let drill = Drill::new(
         "run = { seconds = 2 }
-         fault = [{ at_s = 0.5, do = 'nan', target = 'all-hosts' }]",
+         checks = { skip_budget = 0.001 }
+         timeouts = { step_retry_s = 0.5 }
+         fault = [{ at_s = 0.5, do = 'nan', target = 'all-hosts' }]
+         expect = { skipped = 4 }",
     )
     .passes();
-    assert!(drill.json("report.json")["notes"].to_string().contains("not finite"));
+    assert!(drill.json("report.json")["notes"].to_string().contains("exceed the budget"));
 }
 
 #[test]
-fn nans_that_come_group_by_group_until_no_quorum_is_left_halt_the_run_too() {
-    let drill = Drill::new(
-        "step = { jitter = 2 }
-         run = { seconds = 2 }
-         fault = [{ at_s = 0.5, do = 'nan', target = ['d0', 'd1', 'd2'] }]",
+fn bad_batches_are_skipped_also_in_a_replay_and_a_wrong_gradient_never_commits() {
+    Drill::new(
+        "run = { seconds = 8 }
+         checkpoint = { every_steps = 0 }
+         fault = [
+             { at_s = 0.3, do = 'bad-batch', target = ['g1', 'g2'] },
+             { at_s = 1, do = 'miscompute', target = 'g3r0', factor = 1000, for_s = 1 },
+             { at_s = 2.5, do = 'kill', target = 'r1', for_s = 0.5 },
+         ]
+         expect = { skipped = 2, restores = 1 }",
     )
     .passes();
-    assert!(drill.json("report.json")["notes"].to_string().contains("not finite"));
+}
+
+#[test]
+fn a_limit_on_the_gradient_norm_skips_a_step_whose_outlier_every_machine_confirms() {
+    let drill = Drill::new(
+        "run = { seconds = 2 }
+         checks = { grad_norm_spike_factor = 3, skip_budget = 0.002 }
+         fault = [{ at_s = 0.5, do = 'miscompute', target = 'all-hosts', factor = 100 }]
+         expect = { skipped = 8 }",
+    )
+    .passes();
+    assert!(drill.json("report.json")["notes"].to_string().contains("gradient norm"));
+}
+
+#[test]
+fn nans_that_come_group_by_group_until_no_quorum_is_left_convict_no_batch() {
+    Drill::new(
+        "step = { jitter = 2 }
+         run = { seconds = 2 }
+         fault = [{ at_s = 0.5, do = 'nan', target = ['d0', 'd1', 'd2'], for_s = 3 }]
+         expect = { skipped = 0, restores = 0 }",
+    )
+    .passes();
 }
 
 #[test]
@@ -254,7 +284,8 @@ fn nans_on_two_hosts_of_a_group_in_turn_are_not_taken_for_a_bad_batch() {
          ]",
     )
     .passes();
-    assert!(!drill.json("report.json")["notes"].to_string().contains("not finite"));
+    assert_eq!(drill.json("report.json")["skipped"], 0);
+    assert!(!drill.json("report.json")["notes"].to_string().contains("halt"));
 }
 
 #[test]
@@ -268,7 +299,8 @@ fn a_spare_that_is_known_for_nans_does_not_convict_a_batch() {
          ]",
     )
     .passes();
-    assert!(!drill.json("report.json")["notes"].to_string().contains("not finite"));
+    assert_eq!(drill.json("report.json")["skipped"], 0);
+    assert!(!drill.json("report.json")["notes"].to_string().contains("halt"));
 }
 
 #[test]
@@ -328,7 +360,8 @@ fn nans_everywhere_in_a_replay_are_the_machines_fault() {
          ]",
     )
     .passes();
-    assert!(!drill.json("report.json")["notes"].to_string().contains("not finite"));
+    assert_eq!(drill.json("report.json")["skipped"], 0);
+    assert!(!drill.json("report.json")["notes"].to_string().contains("halt"));
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn a_misspelling() {
     "#);
     assert_snapshot!(refusal_with("pause", "pasue"), @r#"
     error: cannot make sense of test.toml line 18
-      cause: unknown variant `pasue`, expected one of `kill`, `pause`, `hang`, `isolate`, `slow`, `flip`, `nan`, `corrupt`, `disk-full`, `drain`, `store-down`
+      cause: unknown variant `pasue`, expected one of `kill`, `pause`, `hang`, `isolate`, `slow`, `flip`, `nan`, `miscompute`, `bad-batch`, `corrupt`, `disk-full`, `drain`, `store-down`
 
     hint: did you mean `pause`?
     "#);

@@ -55,6 +55,11 @@ function tierTile(label, tier, { checkpoints, step_s }) {
   return tile(label, counted(tier.age_steps, "step"), `step ${count(tier.step)}${replay}`, tone);
 }
 
+function dataTile({ skipped, checks }) {
+  const note = `${count(checks.recomputed)} recomputed · ${count(checks.caught)} found wrong`;
+  return tile("Batches skipped", count(skipped.total), note, 2 * skipped.budget_used > skipped.budget ? "warn" : "");
+}
+
 function drawTiles(status, timeline) {
   const { host_counts, participants, groups, step_s } = status;
   const goodput = timeline.goodput === null ? "–" : `${(100 * timeline.goodput).toFixed(1)}%`;
@@ -66,6 +71,7 @@ function drawTiles(status, timeline) {
     tile("Groups training", `${participants.length} of ${groups}`, `pauses below ${status.min_groups}`, short ? status.state : ""),
     tile("Goodput, at its own pace", goodput, `${duration(timeline.lost_s)} lost in ${duration(timeline.watched_s)}`),
     tile("Spares ready", count(host_counts.spare), `${counted(host_counts.down, "host")} down${vacant}`, vacant && "warn"),
+    dataTile(status),
     tierTile("Checkpoint age, disks", status.checkpoints.disks, status),
     tierTile("Checkpoint age, store", status.checkpoints.store, status),
   );

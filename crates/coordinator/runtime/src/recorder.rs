@@ -2,7 +2,9 @@
 //! timeline.
 
 use serde_json::json;
-use spareline_coordinator_core::run_state::{CatalogChange, Change, PlacedShard, RunState};
+use spareline_coordinator_core::run_state::{
+    CatalogChange, Change, PlacedShard, Review, RunState, SkippedBatch,
+};
 use spareline_node::{Event, History, ShardCopies};
 use spareline_protocol::{Ending, HostId, LogId, PlanEvent, Step};
 use tracing::{debug, error, info, warn};
@@ -71,6 +73,9 @@ fn write_history(history: &History, run_state: &RunState, index: u64, change: &C
         }
         Change::Catalog(CatalogChange::Durable { step }) => Event::Durable { step: *step },
         Change::Restore { id, step } => Event::Restore { id: *id, step: *step },
+        &Change::Skipped(SkippedBatch { step, group, batch, reason }) => {
+            Event::Skipped { group, batch, step, why: reason.to_string() }
+        }
         Change::Fault { fault, fenced: Some(group), .. } => {
             let (host, why) = (name(run_state, fault.host), fault.reason());
             return history.note(
@@ -144,6 +149,14 @@ fn log(run_state: &RunState, change: &Change) {
             error!(cause = why.cause, hint = why.hint, "the run halted")
         }
         Change::Ended(_) => info!(step = run_state.committed().0, "the run stopped"),
+        Change::Reviewed { step, review: Review::Check(checks) } => {
+            info!(step = step.0, ?checks, "other groups are recomputing doubtful batches")
+        }
+        Change::Reviewed { step, review: Review::Retry } => {
+            warn!(step = step.0, "no group has a sound result, so the step is retried")
+        }
+        Change::Reviewed { step, review } => debug!(step = step.0, ?review),
+        Change::Skipped(skipped) => warn!("skipped {skipped}"),
         Change::Resumed => info!("the run resumed"),
         Change::Plan(event) => info!("{event}"),
         Change::Refused(why) => warn!(cause = why.cause, "a command was refused"),

@@ -71,6 +71,7 @@ impl Rig {
                 digests: Vec::new(),
                 norm_squared: 0.0,
                 loss: Some(2.5),
+                batch_norms: None,
                 step_time: Duration::ZERO,
             };
             let membership = Membership {

@@ -3,7 +3,7 @@
 //! Each report replaces the previous one, so none needs an acknowledgement. A report goes out with
 //! every heartbeat, and at once if the leader may be waiting for its news.
 
-use spareline_protocol::{Inventory, Report, Request, Trouble, TroubleKind};
+use spareline_protocol::{Inventory, Passes, Report, Request, Trouble, TroubleKind};
 
 use super::view::{ClusterView, Role};
 
@@ -65,15 +65,23 @@ impl Reporter {
 
     /// Whether it is worth building a report between two heartbeats. A participant's votes show
     /// how far it is. Any other host may have just become ready to rejoin.
-    pub fn may_have_news(&self, view: &ClusterView) -> bool {
-        !view.is_participant() || self.trouble != self.last_sent.trouble
+    pub fn may_have_news(&self, view: &ClusterView, passes: Option<&Passes>) -> bool {
+        // A vote tells only of the group's own batch, and never comes after a failed pass.
+        let is_ordinary = |it: &Passes| {
+            let is_own = |&(of, _): &_| view.slot().is_some_and(|slot| slot.group == of);
+            it.checks.is_empty() && !it.has_failed() && it.own.iter().all(is_own)
+        };
+        let is_awaited = passes.is_some_and(|it| !is_ordinary(it) || !view.round.checks.is_empty());
+        !view.is_participant()
+            || self.trouble != self.last_sent.trouble
+            || is_awaited && passes != self.last_sent.passes.as_ref()
     }
 
     /// Returns the report if it is to be sent now.
     pub fn submit(&mut self, report: Report, is_heartbeat: bool) -> Option<Report> {
         let last = &self.last_sent;
-        let is_news = (report.holding, report.ready_for, &report.trouble)
-            != (last.holding, last.ready_for, &last.trouble);
+        let is_news = (report.holding, report.ready_for, &report.trouble, &report.passes)
+            != (last.holding, last.ready_for, &last.trouble, &last.passes);
         (is_heartbeat || is_news).then(|| {
             self.last_sent = report.clone();
             report

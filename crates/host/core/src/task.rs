@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use spareline_protocol::{
     BuiltModel, Digest, GroupId, NeedsGroup, Part, Peer, Round, RunId, RunSpec, Settings, Slot,
-    Step,
+    Step, Summary,
 };
 
 /// Work for a trainer. Each variant names the [`Done`] that answers it.
@@ -30,10 +30,10 @@ pub enum Task {
     /// that no step has to wait for that. Gives `Rendezvous` or `Failed`.
     Rendezvous(GroupMembers),
     /// Run the forward and backward pass on one batch, without changing the state. Gives
-    /// `Computed` or `Failed`.
+    /// `Computed`, `Raised` or `Failed`.
     ///
     /// After a rewind, the state has fewer updates than steps. `unused_steps` is the difference.
-    Compute { step: Step, unused_steps: u64, part: Part, members: GroupMembers },
+    Compute { step: Step, unused_steps: u64, part: Part, purpose: Purpose, members: GroupMembers },
     /// Only with [`Layout::own_exchange`]: finish the all-reduce of this round, adding in ascending
     /// order of group. Gives `Exchanged`, `Overflowed` or `Failed`.
     ///
@@ -52,6 +52,16 @@ pub enum Task {
         whole: bool,
         role: StepRole,
     },
+}
+
+/// Why a batch is computed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Its gradient goes into the step's sum.
+    Train,
+    /// Only the gradient's summary is wanted, to compare it with another machine's. The gradient
+    /// may be left out of the answer, and those that the trainer has for the sum must stay intact.
+    Check,
 }
 
 /// What a host did in a step that it applies.
@@ -79,7 +89,7 @@ pub enum Done {
         /// Laid out as the [`Layout`] says. With [`Layout::own_exchange`] the host only hands it
         /// back in `Task::Exchange`, so a trainer that keeps its gradients leaves it empty.
         gradient: Bytes,
-        finite: bool,
+        summary: Summary,
         /// The state's checksum, taken *after* the pass. It then shows any corruption that may
         /// have reached the gradient.
         digest: Digest,
@@ -88,6 +98,8 @@ pub enum Done {
         /// without the step of this gradient, unless the request is an outdated one.
         stop_asked_in: Option<Step>,
     },
+    /// Loading or computing the batch raised an exception. The other ranks were not left waiting.
+    Raised,
     Exchanged(Reduced),
     /// The gradients add up to something that is not finite.
     Overflowed,

@@ -60,6 +60,7 @@ pub fn round(participants: &[u32], step: u64) -> Round {
         participants: groups(participants),
         groups: groups(participants),
         absences: vec![0; participants.len()],
+        skips: vec![0; participants.len()],
         ..Round::default()
     }
 }
@@ -83,6 +84,7 @@ pub fn vote(generation: u64, step: u64) -> Vote {
         step: Step(step),
         digest: DIGEST,
         norm_squared: 0.0,
+        summary: Some(Default::default()),
         loss: None,
         took: Duration::ZERO,
         excused: Duration::ZERO,

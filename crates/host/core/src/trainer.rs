@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{Generation, GroupId, Now, Rank, Slot, Step};
+use spareline_protocol::{Generation, GroupId, Now, PassId, Rank, Slot, Step};
 
 use super::{
     io::Effect,
-    task::{Done, Task},
-    view::PassId,
+    task::{Done, Purpose, Task},
 };
 
 /// What the host remembers of a [`Task`], in order to make sense of the answer.
@@ -21,7 +20,7 @@ pub enum Job {
     /// Forming the process group for this version of the group.
     Rendezvous(u64),
     /// Computing the gradient of this group's batch.
-    Compute(PassId, GroupId),
+    Compute(PassId, GroupId, Purpose),
     Exchange(Generation, Step),
     Apply(Step),
 }

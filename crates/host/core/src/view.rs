@@ -3,7 +3,7 @@
 use std::{sync::LazyLock, time::Duration};
 
 use spareline_protocol::{
-    Assignment, Generation, GroupId, GroupSet, Lane, LogId, Peer, Rank, RestoreId, Round, RunId,
+    Assignment, Generation, GroupId, GroupSet, Lane, LogId, PassId, Peer, Rank, Round, RunId,
     RunSpec, Settings, SettingsVersion, Slot, StateId, Step, Timeouts,
 };
 
@@ -39,15 +39,6 @@ pub enum Role {
         group: GroupMembers,
         since: Generation,
     },
-}
-
-/// Identifies a forward and backward pass. It names no generation, because a gradient stays valid
-/// when a round is aborted, as long as the step and the hosts of the group stay the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PassId {
-    pub restore: RestoreId,
-    pub step: Step,
-    pub group_version: u64,
 }
 
 /// The peers to ask for sums and state, in tiers of falling preference.
@@ -210,8 +201,8 @@ impl ClusterView {
 
     /// The pass that the current round needs from the host's group.
     pub fn pass_id(&self) -> Option<PassId> {
-        let Round { restore, step, .. } = self.round;
-        Some(PassId { restore, step, group_version: self.group_version()? })
+        let Round { step, retry, .. } = self.round;
+        Some(PassId { step, retry, group_version: self.group_version()? })
     }
 
     pub fn state_id(&self, rank: Rank, step: Step) -> StateId {

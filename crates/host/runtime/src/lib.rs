@@ -21,20 +21,21 @@
 
 mod allocator;
 mod error;
-mod finite;
 mod handle;
 mod options;
 mod progress;
 mod runtime;
 mod snapshotter;
+mod summary;
 mod task_queue;
 
-pub use finite::all_finite;
 pub use handle::Host;
 pub use options::Options;
 pub use progress::Progress;
 pub use snapshotter::Snapshotter;
 pub use spareline_host_core::{
-    Done, ExchangePlan, GroupMembers, Layout, Reduced, ScriptPhase, Snapshot, StepRole, Sum, Task,
+    Done, ExchangePlan, GroupMembers, Layout, Purpose, Reduced, ScriptPhase, Snapshot, StepRole,
+    Sum, Task,
 };
+pub use summary::summarize;
 pub use task_queue::{Cancel, Next, Plans};

@@ -16,12 +16,12 @@ use std::{
     time::Duration,
 };
 
-use spareline_protocol::{Incarnation, Peer, Refusal};
+use spareline_protocol::{Incarnation, Part, Peer, Refusal, Step};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},
     sync::watch,
 };
-pub use wire::{Call, Cut, Moment, OBSERVER, Switches, encode};
+pub use wire::{BadBatch, Call, Cut, Moment, OBSERVER, Switches, encode};
 
 /// A drill answers within a few milliseconds. This bounds the harm if it is itself stopped.
 const HOLD_MAX: Duration = Duration::from_secs(2);
@@ -122,6 +122,25 @@ impl Hooks {
         let next = |taken| (taken < switches.flips.len()).then_some(taken + 1);
         let taken = self.0.flips_taken.fetch_update(Ordering::Relaxed, Ordering::Relaxed, next);
         taken.ok().map(|nth| switches.flips[nth])
+    }
+
+    /// Whether the drill wants this batch not to be finite. `begins_in` is the step, if the host is
+    /// beginning the batch for training and not as a check.
+    ///
+    /// Only the hosts know which batch comes next. The first to begin one after the fault names it
+    /// in a symbolic link beside the drill's socket, which is made atomically and read by all.
+    pub fn is_bad(&self, part: Part, begins_in: Option<Step>) -> bool {
+        let link = |it: &BadBatch| self.0.socket.with_extension(format!("bad-batch-{}", it.id));
+        let batch = PathBuf::from(part.batch.to_string());
+        let switches = self.switches();
+        let mut faults = switches.bad_batches.iter().filter(|it| it.group == part.group);
+        faults.any(|it| {
+            if begins_in.is_some_and(|step| step > it.after) {
+                // This fails if the fault has its batch already.
+                let _ = std::os::unix::fs::symlink(&batch, link(it));
+            }
+            std::fs::read_link(link(it)).is_ok_and(|named| named == batch)
+        })
     }
 
     /// Fails as a write would while the disk is full. Call it before writing to the data folder.

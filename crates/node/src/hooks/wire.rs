@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Incarnation, Peer};
+use spareline_protocol::{GroupId, Incarnation, Peer, Step};
 
 /// The name under which a drill connects to nodes. No cut applies to it, so that it sees it all.
 pub const OBSERVER: &str = "drill";
@@ -54,6 +54,10 @@ pub struct Switches {
     pub slow: Option<f64>,
     /// Gradients hold a NaN.
     pub nan: bool,
+    /// Gradients are multiplied by this.
+    pub miscompute: Option<f64>,
+    /// The batches that are not finite. Every host gets all of them.
+    pub bad_batches: Vec<BadBatch>,
     /// One random number for each bit that is to flip in this life of the process.
     pub flips: Vec<u64>,
     /// Writes to the data folder fail with ENOSPC.
@@ -68,6 +72,16 @@ pub struct Switches {
     /// The leader holds the run after the first step that commits later than this Unix time. A
     /// command that was sent then could be outrun by short steps.
     pub time_up_t: Option<f64>,
+}
+
+/// The next batch that `group` begins is not finite. See [`Hooks::is_bad`](super::Hooks::is_bad).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BadBatch {
+    /// Tells this fault from the drill's others.
+    pub id: usize,
+    pub group: GroupId,
+    /// Steps up to this one have committed, so their batches stay sound in a replay.
+    pub after: Step,
 }
 
 /// Packets that vanish between this node and others. Only this node knows, so it must hold back

@@ -52,6 +52,7 @@ pub(crate) fn judge(evidence: &Evidence) -> Vec<Promise> {
             vec![
                 steps::once(evidence),
                 steps::logged(evidence),
+                steps::batches(evidence),
                 state::committed_first(evidence),
                 digests,
                 final_parameters,

@@ -53,6 +53,22 @@ pub fn logged(&Evidence { run, record, log, .. }: &Evidence) -> Check {
     check
 }
 
+pub fn batches(&Evidence { record, log, .. }: &Evidence) -> Check {
+    let mut check =
+        Check::new("groups use their batches in order, but for those logged as skipped");
+    let Some(steps) = &record.steps else { return check.skip("the record has no steps.jsonl") };
+    for (logged, batches) in steps.iter().zip(log.unbroken()) {
+        let (step, index) = (logged.step, log.commits[&logged.step].index());
+        let due: Vec<_> = batches.iter().map(|&(_, batch)| batch).collect();
+        let is_after_a_skip = log.skipped.values().any(|seen| seen.index.is_before(index));
+        let is_right = logged.batches.as_ref().map_or(!is_after_a_skip, |listed| *listed == due);
+        check.require(is_right, || {
+            format!("steps.jsonl has batches {:?} for step {step}, not {due:?}", logged.batches)
+        });
+    }
+    check
+}
+
 pub fn quorum(&Evidence { run, log, .. }: &Evidence) -> Check {
     let mut check = Check::new("every step has at least min_groups of the run's groups");
     for (&step, commit) in log.commits.iter().filter(|(step, _)| !log.rewinds.contains_key(step)) {

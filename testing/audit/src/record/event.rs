@@ -103,6 +103,10 @@ pub enum Kind {
         #[serde(default)]
         min_groups: Option<(u32, u32)>,
     },
+    Skipped {
+        group: Group,
+        batch: u64,
+    },
     Fenced {
         #[serde(default)]
         groups: Vec<Group>,

@@ -49,6 +49,8 @@ pub struct Node {
 pub struct LoggedStep {
     pub step: Step,
     pub groups: Vec<Group>,
+    /// The batch number of each of the groups, in a run that has skipped a batch.
+    pub batches: Option<Vec<u64>>,
 }
 
 /// Lines that could not be used.

@@ -81,6 +81,7 @@ impl Report {
                 format!("{} ({:.1} MB)", figures.resyncs, figures.resync_bytes as f64 / 1e6),
             ),
             ("restores", figures.restores.to_string()),
+            ("skipped batches", figures.skipped.to_string()),
             (
                 "worst checkpoint age",
                 format!("{} steps on disks, {in_store} in the store", age.disks),

@@ -56,6 +56,7 @@ fn a_fault_is_not_charged_for_the_stall_of_the_next() {
 fn each_expectation_can_fail_the_run() {
     let mut story = Story::new();
     story.run.expect = Expect {
+        skipped: None,
         longest_stall_s: Some(5.0),
         goodput: Some(0.65),
         checkpoint_age: Some(8),
@@ -64,6 +65,7 @@ fn each_expectation_can_fail_the_run() {
     };
     assert!(story.audit().passed);
     story.run.expect = Expect {
+        skipped: None,
         longest_stall_s: Some(4.9),
         goodput: Some(0.66),
         checkpoint_age: Some(7),

@@ -76,6 +76,7 @@ impl Story {
 
     fn blank() -> Story {
         let log: Vec<_> = (1..=LAST_STEP).map(groups).collect();
+        let log = crate::log::number_batches(log.into_iter(), |_| false);
         let hosts =
             assigned_slots(0).map(|(name, (group, _))| (name, group)).chain([("spare".into(), 3)]);
         let hosts = hosts

@@ -39,7 +39,7 @@ impl Trainer {
             Task::Rendezvous(_) => Done::Rendezvous { after: Duration::ZERO },
             Task::Compute { .. } => Done::Computed {
                 gradient: Bytes::new(),
-                finite: true,
+                summary: Default::default(),
                 digest: self.state,
                 loss: None,
                 stop_asked_in: None,

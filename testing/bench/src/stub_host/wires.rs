@@ -13,6 +13,7 @@ use super::{Stage, dial::dial};
 
 const OUTBOX_BYTES_MAX: usize = 16 << 20;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every value is an event")]
 pub(super) enum Input {
     Opened(Route, Outbox),
     Event(Event),

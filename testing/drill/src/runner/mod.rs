@@ -218,6 +218,7 @@ impl Drill {
 
     fn read_histories(&mut self) {
         let entries = self.histories.read();
+        self.stage.committed = self.histories.step();
         if let (None, Some(first_t)) = (self.began, self.histories.first_t) {
             let ago = Duration::try_from_secs_f64(unix_seconds() - first_t).unwrap_or_default();
             self.began = Instant::now().checked_sub(ago);

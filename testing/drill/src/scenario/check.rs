@@ -199,7 +199,7 @@ fn check_options(fault: &Fault) -> Result<(), Refusal> {
     let action = fault.action;
     let options = [
         ("disk", fault.disk.is_some(), Action::Kill),
-        ("factor", fault.factor.is_some(), Action::Slow),
+        ("factor", fault.factor.is_some() && action != Action::Miscompute, Action::Slow),
         ("from", !fault.from.is_empty(), Action::Isolate),
         ("one_way", fault.one_way.is_some(), Action::Isolate),
     ];
@@ -217,8 +217,11 @@ fn check_options(fault: &Fault) -> Result<(), Refusal> {
     })?;
     if action == Action::Slow {
         needed("factor", fault.factor, "say how many times as long it takes, as in factor = 5")?;
+        within("factor", fault.factor, 0.001..=1e6)?;
+    } else if action == Action::Miscompute {
+        needed("factor", fault.factor, "say by how much it is off, as in factor = 1000")?;
+        within("factor", fault.factor, -1e30..=1e30)?;
     }
-    within("factor", fault.factor, 0.001..=1e6)?;
     within("for_s", fault.for_s, 0.0..=SECONDS_MAX)?;
     within("disk_age_s", fault.disk_age_s, 0.0..=SECONDS_MAX)
 }

@@ -41,6 +41,8 @@ pub enum Action {
     Slow,
     Flip,
     Nan,
+    Miscompute,
+    BadBatch,
     Corrupt,
     DiskFull,
     Drain,
@@ -63,7 +65,7 @@ impl Action {
     }
 
     pub fn can_be_undone(self) -> bool {
-        !matches!(self, Self::Flip | Self::Corrupt)
+        !matches!(self, Self::Flip | Self::BadBatch | Self::Corrupt)
     }
 }
 

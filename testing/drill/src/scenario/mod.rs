@@ -9,7 +9,7 @@ mod target;
 pub use fault::{Action, Disk, Fault};
 use serde::Deserialize;
 use spareline_audit::Expect;
-use spareline_protocol::{RunSpec, is_valid_name};
+use spareline_protocol::{CheckPolicy, RunSpec, Timeouts, is_valid_name};
 pub use target::Target;
 
 /// A scenario that has been checked: it can start, and each of its faults makes sense.
@@ -32,6 +32,10 @@ pub struct Scenario {
     pub(crate) storms: Vec<Fault>,
     #[serde(default)]
     pub(crate) expect: Expect,
+    #[serde(default)]
+    checks: CheckPolicy,
+    #[serde(default)]
+    timeouts: Timeouts,
     /// The file as it was written, for the record.
     #[serde(skip)]
     pub(crate) text: String,
@@ -138,6 +142,8 @@ impl Scenario {
             resync_mbit: cluster.resync_mbit,
             store_mbit: cluster.store_mbit,
             relays: cluster.relays,
+            checks: self.checks,
+            timeouts: self.timeouts,
             ..default
         }
     }

@@ -30,7 +30,9 @@ impl World {
         // A flipped bit in a spare can go unnoticed for any length of time.
         let is_latent = cause == Cause::Corrupt
             && self.named(&name).is_some_and(|node| self.hosts[node.0].trainer.was_flipped);
-        if is_quiet && !is_latent || self.checker.expect == Expect::NoLoss {
+        // A group that trains alone can try a bad batch elsewhere only by handing it to spares.
+        let is_trial = cause == Cause::FailedAlone && !self.checker.flaws.is_empty();
+        if is_quiet && !is_latent && !is_trial || self.checker.expect == Expect::NoLoss {
             self.breach(Rule::NeedlessBlame, format!("{name} is blamed without a fault: {cause}"));
         }
     }
@@ -38,7 +40,8 @@ impl World {
     /// If a generation begins without a commit, the hosts must redo a round.
     pub(super) fn check_participants(&mut self, log_id: LogId, left: &GroupSet) {
         if self.checker.expect == Expect::NoLoss
-            && (log_id != self.checker.settled_by || !left.is_empty())
+            && (![self.checker.settled_by, self.checker.reviewed_by].contains(&log_id)
+                || !left.is_empty())
         {
             self.breach(Rule::Drain, format!("a round is redone or lacks a group: {left:?}"));
         }
@@ -48,8 +51,9 @@ impl World {
         self.trace_story(|world| format!("{} ends: {ending:?}", world.name(node)));
         let Ending::Failed(refusal) = ending else { return };
         let is_excused = match refusal.kind {
-            RefusalKind::NonFinite => {
-                self.checker.has_seen_nans && self.checker.expect == Expect::Anything
+            RefusalKind::BadData => {
+                (self.checker.arithmetic_faults > 0 || !self.checker.flaws.is_empty())
+                    && self.checker.expect == Expect::Anything
             }
             RefusalKind::OtherRun => self.hosts[node.0].is_stray,
             RefusalKind::LogBehind | RefusalKind::Replaced => self.checker.log.was_over_budget(),

@@ -41,7 +41,7 @@ impl World {
                 self.checker.store_troubled_at = Some(self.now)
             }
             Fault::Flip(_) | Fault::Flaky(_) => self.checker.steps_since_loss = 0,
-            Fault::Nan(_) => self.checker.has_seen_nans = true,
+            Fault::Nan(_) | Fault::Miscompute(_) => self.checker.arithmetic_faults += 1,
             _ => {}
         }
     }
@@ -63,6 +63,11 @@ impl World {
         {
             self.check_commit(log_id, *step, groups);
         }
+        if let Change::Skipped(skipped) = *change
+            && self.checker.log.is_current(log_id)
+        {
+            self.check_skip(log_id, skipped);
+        }
         if self.checker.latest != (log_id, self.process(by).life) {
             return;
         }
@@ -77,6 +82,7 @@ impl World {
                 self.check_pins(by);
             }
             Change::Participants { ref left, .. } => self.check_participants(log_id, left),
+            Change::Reviewed { .. } => self.checker.reviewed_by = log_id,
             Change::Fault { fault, .. } => self.check_blame(by, fault),
             Change::Restore { id, step } => {
                 self.check_ancestor(step);

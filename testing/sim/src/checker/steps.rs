@@ -1,9 +1,14 @@
 //! Checks that each step commits once, with a quorum, and with votes from the right state.
 
+use spareline_coordinator_core::run_state::{SkipReason, SkippedBatch};
 use spareline_host_core::{Record, Task};
 use spareline_protocol::{GroupSet, LogId, Step, StepRecord, Vote};
 
-use crate::{record::verdict::Rule, state::node::Node, world::World};
+use crate::{
+    record::verdict::Rule,
+    state::{fault::Flaw, node::Node},
+    world::World,
+};
 
 impl World {
     pub(super) fn check_commit(&mut self, log_id: LogId, step: Step, groups: &GroupSet) {
@@ -26,6 +31,28 @@ impl World {
             self.coordinators.iter().filter(|coordinator| coordinator.persisted >= log_id);
         if holders.count() * 2 <= self.coordinators.len() {
             self.breach(Rule::Quorum, format!("step {step} is committed without a majority"));
+        }
+    }
+
+    /// A sound batch is skipped only along with its step, or if it has failed on several machines.
+    pub(super) fn check_skip(&mut self, log_id: LogId, skipped: SkippedBatch) {
+        let (checker, SkippedBatch { group, batch, reason, .. }) = (&mut self.checker, skipped);
+        let is_next = batch == checker.replay.next_batch(group);
+        if !checker.replay.skip(log_id, group) {
+            return;
+        }
+        let is_flawed = checker.flaws.get(&(group, batch)).is_some_and(|&it| it != Flaw::LossSpike);
+        let is_due = match reason {
+            SkipReason::Loss => checker.flaws.values().any(|&it| it == Flaw::LossSpike),
+            SkipReason::KeptFailing => is_flawed || checker.arithmetic_faults > 0,
+            // One fault counts twice, as it begins and as it ends.
+            SkipReason::NotFinite | SkipReason::Raised => {
+                is_flawed || checker.arithmetic_faults > 2
+            }
+            SkipReason::Overflow | SkipReason::GradNorm => false,
+        };
+        if !is_next || !is_due {
+            self.breach(Rule::Log, format!("the log wrongly skips {skipped}"));
         }
     }
 

@@ -10,7 +10,7 @@ use std::{
     rc::Rc,
 };
 
-use spareline_protocol::{Generation, LogId, RestoreId, Shard, Slot, Step, Vote};
+use spareline_protocol::{Generation, GroupId, LogId, RestoreId, Shard, Slot, Step, Vote};
 
 use crate::{
     record::{
@@ -19,7 +19,7 @@ use crate::{
         verdict::{Breach, Counts},
     },
     shape::Shape,
-    state::node::Node,
+    state::{fault::Flaw, node::Node},
     time::Time,
 };
 
@@ -69,7 +69,14 @@ pub struct Checker {
     pub elected_at: Time,
     /// How many steps have had every group since a host died or lost its state to a fault.
     pub steps_since_loss: u64,
-    pub has_seen_nans: bool,
+    /// How many times a host has begun or ceased to compute wrongly.
+    pub arithmetic_faults: u64,
+    /// Whether a coordinator was ever configured with another `min_groups`.
+    pub has_lowered_quorum: bool,
+    /// The bad batches, by group and batch number.
+    pub flaws: BTreeMap<(GroupId, u64), Flaw>,
+    /// The latest entry with which the leader reviewed the gradients of a step.
+    pub reviewed_by: LogId,
 
     /// How many of the last steps have had every group.
     pub full_steps: u64,

@@ -16,7 +16,7 @@ pub struct Replay {
     /// The state of each rank after each step, beginning with step 0.
     states: Vec<Vec<Slice>>,
     digests: Vec<Vec<Digest>>,
-    /// By group, how many steps list it.
+    /// By group, how many of its batches were used or skipped.
     batches: Vec<u64>,
     /// For each step, the positions in the data that it used.
     positions: Vec<Vec<u64>>,
@@ -24,6 +24,8 @@ pub struct Replay {
     events: Vec<(LogId, PlanEvent)>,
     /// The number of groups that the run began with.
     initial_groups: u32,
+    /// The log entry, the group and the position in the data of each skipped batch.
+    skips: Vec<(LogId, GroupId, u64)>,
 }
 
 impl Replay {
@@ -51,6 +53,22 @@ impl Replay {
 
     pub fn entry(&self, step: Step) -> Option<&(LogId, GroupSet)> {
         self.log.get((step.0 as usize).checked_sub(1)?)
+    }
+
+    pub fn next_batch(&self, group: GroupId) -> u64 {
+        self.batches[group.index()]
+    }
+
+    /// Passes over the group's next batch. Returns false if that entry has been seen to do so.
+    pub fn skip(&mut self, log_id: LogId, group: GroupId) -> bool {
+        let is_news = !self.skips.iter().any(|it| (it.0, it.1) == (log_id, group));
+        if is_news {
+            let plain =
+                self.next_batch(group) * u64::from(self.initial_groups) + u64::from(group.0);
+            self.skips.push((log_id, group, self.deal(group).map_or(plain, |it| it.position)));
+            self.batches[group.index()] += 1;
+        }
+        is_news
     }
 
     fn note(&mut self, state: Vec<Slice>) {
@@ -125,8 +143,13 @@ impl Replay {
     fn deal(&self, group: GroupId) -> Option<DealtBatch> {
         let (first, groups) = self.last_resize()?;
         let before = first.previous().0 as usize;
-        let used: BTreeSet<_> = self.positions[..before].iter().flatten().collect();
+        let resized_by = self.log[before - 1].0;
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            self.skips.iter().partition(|it| it.0 <= resized_by);
+        let skipped = earlier.into_iter().map(|(_, _, position): &(_, _, u64)| position);
+        let used: BTreeSet<_> = self.positions[..before].iter().flatten().chain(skipped).collect();
         let turns = self.log[before..].iter().filter(|(_, listed)| listed.contains(group)).count();
+        let turns = turns + later.iter().filter(|it| it.1 == group).count();
         let mut unused = (0..).filter(|position| !used.contains(position));
         let position = unused.nth(turns * groups as usize + group.index())?;
         Some(DealtBatch { position, groups })
@@ -164,6 +187,9 @@ impl Replay {
         }
         self.positions.truncate(kept);
         self.events.retain(|(log_id, _)| *log_id <= entry);
+        for (_, group, _) in self.skips.extract_if(.., |(log_id, ..)| *log_id > entry) {
+            self.batches[group.index()] -= 1;
+        }
         self.states.truncate(kept + 1);
         self.digests.truncate(kept + 1);
         lost.len()

@@ -47,7 +47,10 @@ impl World {
             spec.checkpoint_every_steps = self.dice.pick(&[3, 5]);
         }
         if self.checker.changes_plan && self.checker.log.has_begun() {
-            spec.min_groups = self.dice.within(1..=spec.min_groups);
+            // A group that trained alone could commit a wrong gradient, which the checker allows nowhere.
+            let least = if self.checker.arithmetic_faults > 0 { spec.min_groups.min(2) } else { 1 };
+            spec.min_groups = self.dice.within(least..=spec.min_groups);
+            self.checker.has_lowered_quorum = true;
         }
         let wall_clock = self.now + self.wall_clock_dice.between(ms(1), WALL_CLOCK_ERROR_MAX);
         let config = Config {

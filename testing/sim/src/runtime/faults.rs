@@ -56,6 +56,11 @@ impl World {
                 trainer.slice.flip(self.dice.any());
                 trainer.was_flipped = true;
             }
+            // After a loss of log entries, the checker may not know which batches have committed.
+            Fault::BadBatch(group, flaw) if !self.checker.log.was_over_budget() => {
+                let batch = self.checker.replay.next_batch(group) + 1;
+                self.checker.flaws.entry((group, batch)).or_insert(flaw);
+            }
             Fault::Rot(node) => self.rot(node),
             Fault::StoreRot if !self.store.shards.is_empty() => {
                 let shard = self.dice.pick(&Vec::from_iter(self.store.shards.iter().copied()));
@@ -214,6 +219,12 @@ impl World {
 
     pub(crate) fn gives_nans(&self, node: Node) -> bool {
         self.has(|fault| *fault == Fault::Nan(node))
+    }
+
+    /// The factor by which the host's gradients are too large. Each fault has another.
+    pub(crate) fn miscomputes(&self, node: Node) -> Option<f32> {
+        let (number, _) = self.faults.iter().find(|(_, it)| *it == Fault::Miscompute(node))?;
+        Some(1e7 * 2.5f32.powi((number % 64) as i32))
     }
 
     pub(crate) fn is_disk_full(&self, node: Node) -> bool {

@@ -105,6 +105,8 @@ impl World {
                 Change::Committed { step, ref groups, .. } => {
                     format!("commit step={step} groups={groups:?}")
                 }
+                Change::Reviewed { step, ref review } => format!("review step={step} {review:?}"),
+                Change::Skipped(skipped) => format!("skip {skipped}"),
                 Change::Replayed { step } => format!("replay step={step}"),
                 Change::Restore { step, .. } => format!("restore step={step}"),
                 Change::Catalog(CatalogChange::Complete { step, .. }) => {

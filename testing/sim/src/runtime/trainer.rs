@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_host_core::{Done, Event, Reduced, Snapshot, StepRole, Task, TaskProgress};
-use spareline_protocol::{Chunk, Peer, Settings, Step};
+use spareline_protocol::{Chunk, Part, Peer, Settings, Step, Summary};
 
 use crate::{
     model::Slice,
@@ -11,6 +11,7 @@ use crate::{
     runtime::buffer::pack,
     state::{
         event::{Errand, Local},
+        fault::{Fault, Flaw},
         node::Node,
         trainer::Running,
     },
@@ -231,7 +232,6 @@ impl World {
     fn perform(&mut self, node: Node, company: &[Node]) -> Done {
         let running = self.hosts[node.0].trainer.running.as_ref();
         let Some(task) = running.map(|running| running.task.clone()) else { return Done::Failed };
-        let finite = !self.gives_nans(node);
         let (shape, trainer) = (&self.shape, &mut self.hosts[node.0].trainer);
         let slice = &mut trainer.slice;
         match task {
@@ -264,18 +264,8 @@ impl World {
                 Done::Rendezvous { after: self.dice.up_to(shape.warm_time * u32::from(is_alone)) }
             }
             Task::Compute { step, part, .. } => {
-                let mut words = slice.gradient(part);
-                if !finite {
-                    words.fill(f32::NAN.to_bits());
-                }
-                let gradient = pack(&words, shape.ballast_bytes);
-                Done::Computed {
-                    gradient,
-                    finite,
-                    digest: slice.digest(),
-                    loss: None,
-                    stop_asked_in: trainer.stop.on_pass(step),
-                }
+                let stop_asked_in = trainer.stop.on_pass(step);
+                self.compute(node, part, stop_asked_in)
             }
             Task::Exchange { .. } => {
                 let words = self.exchanged(node, company);
@@ -291,6 +281,39 @@ impl World {
                 slice.update(&slice.unpack(&sum.blocks), sum.count, norm_squared, version);
                 Done::Applied { before, after: slice.digest() }
             }
+        }
+    }
+
+    fn compute(&self, node: Node, part: Part, stop_asked_in: Option<Step>) -> Done {
+        let slice = &self.hosts[node.0].trainer.slice;
+        let flaw = self.checker.flaws.get(&(part.group, part.batch)).copied();
+        if flaw == Some(Flaw::Raises) && slice.rank().0 == 0 {
+            return Done::Raised;
+        }
+        let is_finite = flaw != Some(Flaw::NotFinite) && !self.gives_nans(node);
+        let (factor, has_wrong_sign) =
+            (self.miscomputes(node), self.has(|it| *it == Fault::WrongSign(node)));
+        let spoil = |float: f32| match factor {
+            _ if !is_finite => f32::NAN,
+            Some(factor) => (float.abs() + 1.0) * factor,
+            None if has_wrong_sign => -float,
+            None => float,
+        };
+        let mut words = slice.gradient(part);
+        let floats = &mut words[..slice.float_count()];
+        floats.iter_mut().for_each(|word| *word = spoil(f32::from_bits(*word)).to_bits());
+        let floats = floats.iter().map(|&word| f64::from(f32::from_bits(word)));
+        let mut summary: Summary = floats.map(|sum| Summary { norm_squared: sum * sum, sum }).sum();
+        if !is_finite {
+            // A slice may have no floats that could show it.
+            summary.sum = f64::NAN;
+        }
+        Done::Computed {
+            gradient: pack(&words, self.shape.ballast_bytes),
+            summary,
+            digest: slice.digest(),
+            loss: Some(if flaw == Some(Flaw::LossSpike) { 1e3 } else { 1.0 }),
+            stop_asked_in,
         }
     }
 

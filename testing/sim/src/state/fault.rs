@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::LogId;
+use spareline_protocol::{GroupId, LogId};
 
 use crate::state::node::Node;
 
@@ -16,6 +16,16 @@ pub enum Disk {
     /// Its last writes are gone, and nothing on it shows that. Damage that a checksum finds makes
     /// a disk as good as [`Self::Empty`].
     Damaged,
+}
+
+/// What is wrong with a batch, on whichever host computes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    NotFinite,
+    /// Its loader raises an exception on rank 0.
+    Raises,
+    /// Its loss is far above the others'.
+    LossSpike,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +71,12 @@ pub enum Fault {
     Flaky(Node),
     Flip(Node),
     Nan(Node),
+    /// The host's gradients are finite, but far too large.
+    Miscompute(Node),
+    /// The host's gradients have the wrong sign. Only a sampled check can catch that.
+    WrongSign(Node),
+    /// The group's next batch has this flaw for good.
+    BadBatch(GroupId, Flaw),
     /// A shard on the node's disk goes bad.
     Rot(Node),
     DiskFull(Node),
@@ -107,12 +123,15 @@ impl Fault {
             | Self::Flaky(node)
             | Self::Flip(node)
             | Self::Nan(node)
+            | Self::Miscompute(node)
+            | Self::WrongSign(node)
             | Self::Rot(node)
             | Self::DiskFull(node)
             | Self::Drain(node)
             | Self::StopInScript(node)
             | Self::Terminate(node) => vec![node],
             Self::RaftNoise
+            | Self::BadBatch(..)
             | Self::StoreRot
             | Self::StoreDown
             | Self::StoreAbsent

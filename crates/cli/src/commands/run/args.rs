@@ -61,6 +61,9 @@ pub struct Args {
     /// Let a replay go on from a state that differs from the logged one, and log that it did
     #[arg(long)]
     accept_divergence: bool,
+    /// Any other key of [run], as in --set checks.max_grad_norm=50
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
     /// The interpreter for the script
     #[arg(long, env = "SPARELINE_PYTHON", default_value = "python3", value_name = "PROGRAM")]
     pub(super) python: PathBuf,
@@ -108,6 +111,7 @@ impl Args {
             accept_divergence: self.accept_divergence,
             ..before
         };
+        let spec = self.set.iter().try_fold(spec, |spec, pair| crate::config::set(spec, pair))?;
         spec.validate()?;
         let hosts = spec.slot_count() as u64 + u64::from(self.spares(&spec));
         if hosts > HOSTS_MAX {

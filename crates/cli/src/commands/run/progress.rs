@@ -17,6 +17,8 @@ pub struct Progress {
     last_eviction: Option<u64>,
     /// The groups that were said to be out, and not yet to be back.
     absent: BTreeSet<GroupId>,
+    /// How many batches had been skipped, or `None` until the leader has been heard.
+    skipped: Option<u64>,
 }
 
 impl Progress {
@@ -32,6 +34,10 @@ impl Progress {
         }
         if status.current {
             self.report_evictions(status, &mut lines);
+            let (total, latest) = (status.skipped.total, &status.skipped.latest);
+            let new = total.saturating_sub(self.skipped.replace(total).unwrap_or(total));
+            let news = &latest[latest.len().saturating_sub(new as usize)..];
+            lines.extend(news.iter().map(|it| format!("skipped {it}")));
         }
         lines
     }

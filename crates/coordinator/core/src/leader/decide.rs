@@ -4,13 +4,19 @@ use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Refusal, Step};
 
 use super::{
     Leader, View,
-    detector::{Severity, Suspicion, detect, is_reduction_stalled},
+    detector::{Suspicion, detect, is_reduction_stalled},
     recovery::{lost_lane, ready_groups, settled_digests},
     response::{evict, evict_above_quorum, ready_replacements, respond},
+    review::{self, Need, StepResults},
     scheduling::Scheduler,
     votes::DigestCheck,
 };
-use crate::run_state::{Cause, Entry, Fault, Membership, Phase, Role, RunState, VoteResult};
+use crate::run_state::{
+    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Phase, Role, RunState, VoteResult,
+};
+
+/// A fault during a sampled step must not put off the next sample without end.
+const SAMPLE_COST_MAX: f64 = 200.0;
 
 impl Leader {
     pub(super) fn decide(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
@@ -24,17 +30,23 @@ impl Leader {
         if let Some(entry) = self.built.entry(run_state).or_else(|| self.log_settings(run_state)) {
             return Some(entry);
         }
-        if self.votes.is_complete() {
-            return Some(self.count(now, run_state));
+        let view = self.sessions.view(now, run_state);
+        if view.is_paused() {
+            if let Some(entry) = review::restart_failed_groups(view) {
+                return Some(entry);
+            }
+        } else if let Some(results) = StepResults::gather(view) {
+            match review::review(view, &results) {
+                Need::Entry(entry) => return Some(*entry),
+                Need::Nothing if self.votes.is_complete() => {
+                    return Some(self.count(now, run_state, &results));
+                }
+                Need::Nothing | Need::Time => {}
+            }
         }
         self.recovery.observe(self.sessions.view(now, run_state));
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
-        match self.non_finite.check(self.sessions.view(now, run_state)) {
-            Err(refusal) => return Some(Entry::End(Ending::Failed(refusal))),
-            Ok(faults) => suspicions.extend(
-                faults.into_iter().map(|fault| Suspicion { fault, severity: Severity::Failed }),
-            ),
-        }
+        suspicions.extend(review::suspect_lone_group(self.sessions.view(now, run_state)));
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.admit(now, run_state))
             .or_else(|| self.finish_hold(now, run_state))
@@ -43,7 +55,7 @@ impl Leader {
             .or_else(|| self.unpause(now, run_state))
     }
 
-    fn count(&mut self, now: Now, run_state: &RunState) -> Entry {
+    fn count(&mut self, now: Now, run_state: &RunState, results: &StepResults) -> Entry {
         let step = run_state.position();
         match self.votes.check_digests(run_state) {
             // The step is dropped only now that every host has finished its pass, so that the end
@@ -53,9 +65,15 @@ impl Leader {
             {
                 Entry::Finish(step)
             }
-            DigestCheck::Agreed(digests) => self.commit(now, run_state, digests),
+            DigestCheck::Agreed(digests) => {
+                let (view, norms) = (self.sessions.view(now, run_state), results.norm_range());
+                let figures = Baseline::of_step(norms, self.votes.loss());
+                review::skip_spike(view, figures)
+                    .or_else(|| review::sample(view, self.sample_cost))
+                    .unwrap_or_else(|| self.commit(now, run_state, digests, norms))
+            }
             DigestCheck::Outvoted(hosts) => {
-                let mut membership = unchanged(run_state);
+                let mut membership = Membership::of(run_state);
                 for (host, digest) in hosts {
                     self.tell(run_state, host, Notice::Discard { step, digest });
                     self.sessions[host].report.holding = None;
@@ -81,9 +99,19 @@ impl Leader {
         }
     }
 
-    fn commit(&mut self, now: Now, run_state: &RunState, digests: Vec<Digest>) -> Entry {
+    fn commit(
+        &mut self,
+        now: Now,
+        run_state: &RunState,
+        digests: Vec<Digest>,
+        batch_norms: Option<(f64, f64)>,
+    ) -> Entry {
         if let Some(began) = self.step_began {
-            self.sessions.timing.step.push(now.saturating_sub(began));
+            let (took, usual) = (now.saturating_sub(began), self.sessions.timing.step.get());
+            if run_state.reviews().sampled_at == run_state.position().next() && !usual.is_zero() {
+                self.sample_cost = (took.div_duration_f64(usual) - 1.0).clamp(1.0, SAMPLE_COST_MAX);
+            }
+            self.sessions.timing.step.push(took);
         }
         self.stragglers.record(run_state, &self.votes, &mut self.sessions.timing);
         let view = self.sessions.view(now, run_state);
@@ -92,9 +120,13 @@ impl Leader {
                 .is_some_and(|held| digests.get(held.rank.index()) == Some(&held.digest))
         };
 
-        let mut membership = unchanged(run_state);
+        let mut membership = Membership::of(run_state);
         membership.participants.extend(view.absent_groups().filter(|&group| {
+            // A deferred skip takes effect at the commit after the one of its own step.
+            let is_due =
+                |it: &DeferredSkip| it.check.of != group || it.step <= run_state.position();
             view.is_group_ready(group)
+                && run_state.reviews().deferred.iter().all(is_due)
                 && view.members(group).all(|host| agrees(host) && !view.is_leaving(host))
         }));
         membership.moves =
@@ -116,6 +148,7 @@ impl Leader {
             digests,
             norm_squared: self.votes.norm_squared(),
             loss: self.votes.loss(),
+            batch_norms,
             step_time: self.sessions.timing.step.get(),
         };
         Entry::Commit { vote_result, membership }
@@ -128,7 +161,8 @@ impl Leader {
         run_state: &RunState,
         suspicions: &mut Vec<Suspicion>,
     ) -> Option<Entry> {
-        let (view, mut membership) = (self.sessions.view(now, run_state), unchanged(run_state));
+        let (view, mut membership) =
+            (self.sessions.view(now, run_state), Membership::of(run_state));
         respond(view, suspicions, &mut membership);
         // If the only participant is overdue, the ready standby groups are admitted, so that the
         // detector has peers to compare it with.
@@ -229,7 +263,7 @@ impl Leader {
             starting_up: self.recovery.is_starting_up(view),
             expects_returns: self.recovery.expects_returns(now),
         };
-        let mut membership = unchanged(run_state);
+        let mut membership = Membership::of(run_state);
         if scheduler.plan(&mut membership) {
             let moves = membership.moves.iter().map(|to| (to.host, to.slot));
             let replacements =
@@ -267,10 +301,6 @@ impl Leader {
         }
         Some(reconfigure(run_state, Membership { participants, ..Membership::default() }))
     }
-}
-
-fn unchanged(run_state: &RunState) -> Membership {
-    Membership { participants: run_state.participants().clone(), ..Membership::default() }
 }
 
 fn reconfigure(run_state: &RunState, membership: Membership) -> Entry {

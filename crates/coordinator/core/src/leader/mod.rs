@@ -10,11 +10,11 @@ mod built;
 mod copies;
 mod decide;
 mod detector;
-mod non_finite;
 mod notify;
 mod recovery;
 mod requests;
 mod response;
+mod review;
 mod scheduling;
 mod sessions;
 mod settings;
@@ -36,7 +36,6 @@ use spareline_protocol::{
 pub use self::sessions::{LinkId, Presence, Session, View};
 use self::{
     detector::Stragglers,
-    non_finite::NonFinite,
     recovery::Recovery,
     response::quarantine_steps,
     sessions::{PendingJoin, Sessions},
@@ -52,6 +51,8 @@ use crate::{
 const WAKE_GAP_MIN: Duration = Duration::from_millis(15);
 const WAKE_GAP_PER_HOST: Duration = Duration::from_micros(2);
 const SCANS_PUT_OFF_MAX: u32 = 8;
+/// A sampled step repeats the pass and the exchange, and other groups' batches are slower to load.
+const SAMPLE_COST_GUESS: f64 = 1.5;
 /// A new leader waits this much longer than its heartbeat timeout, for each host in the run, before
 /// it counts any host as silent.
 const HELLO_TIME_PER_HOST: Duration = Duration::from_micros(50);
@@ -90,7 +91,8 @@ pub struct Leader {
     /// by a pause.
     step_began: Option<Now>,
     stragglers: Stragglers,
-    non_finite: NonFinite,
+    /// How many steps' time the last sampled step cost beyond its own.
+    sample_cost: f64,
     /// The groups with a host that wants to leave and has no replacement.
     unreplaced: GroupSet,
 
@@ -137,7 +139,7 @@ impl Leader {
             votes: Votes::new(run_state),
             step_began: None,
             stragglers: Stragglers::default(),
-            non_finite: NonFinite::default(),
+            sample_cost: SAMPLE_COST_GUESS,
             unreplaced: GroupSet::default(),
             halt: None,
             stopping_since: None,
@@ -323,7 +325,7 @@ impl Leader {
                 Change::Plan(PlanEvent { kind: PlanEventKind::ResizedTo(groups), .. }) => {
                     self.sessions.timing.resize(groups);
                     // These remember groups, which may be gone.
-                    (self.stragglers, self.non_finite, self.unreplaced) = Default::default();
+                    (self.stragglers, self.unreplaced) = Default::default();
                 }
                 Change::Restore { .. } | Change::SkippedAbandonedSteps { .. } => {
                     self.sessions.timing.begin_step(now);
@@ -335,7 +337,12 @@ impl Leader {
                         (now, now);
                 }
                 Change::Fault { fault, .. } => {
-                    let failures = run_state.assignments().host(fault.host).failure_count;
+                    let record = run_state.assignments().host(fault.host);
+                    let failures = if fault.cause.is_wrong_result() {
+                        record.trust.caught
+                    } else {
+                        record.failure_count
+                    };
                     self.sessions[fault.host].quarantine =
                         (now, quarantine_steps(fault.cause, failures));
                 }

@@ -2,7 +2,8 @@
 //! and decides on its next wake.
 
 use spareline_protocol::{
-    Activity, Blocker, Command, HostId, Incarnation, Now, Refusal, Report, Request, Step, Vote,
+    Activity, Blocker, Command, HostId, Incarnation, Now, PassOutcome, Passes, Refusal, Report,
+    Request, Step, Vote,
 };
 
 use super::{Action, CommandId, Leader, LinkId};
@@ -50,7 +51,12 @@ impl Leader {
             let gap = self.sessions[host].silent_for(now);
             self.sessions.timing.record_gap(slot.group, gap);
         }
+        let was_silent =
+            self.sessions[host].silent_for(now) > self.sessions.timing.heartbeat_timeout;
         let session = &mut self.sessions[host];
+        if was_silent {
+            session.returned_at = now;
+        }
         session.heard_at = now;
         if !report.leaving {
             session.staying_at = now;
@@ -59,10 +65,13 @@ impl Leader {
             session.hearing_at = now;
         }
         let Report { computed, ready_for, .. } = session.report;
-        if report.computed > computed || report.ready_for > ready_for {
+        // The review of a failed pass or of a check needs no vote, so it must not wait for one.
+        let awaits_review = report.passes != session.report.passes
+            && report.passes.as_ref().is_some_and(|it| it.has_failed() || !it.checks.is_empty());
+        if report.computed > computed || report.ready_for > ready_for || awaits_review {
             session.finished_at = now;
         }
-        let is_urgent = report.trouble != session.report.trouble;
+        let is_urgent = awaits_review || report.trouble != session.report.trouble;
         session.report = report;
         if is_urgent {
             self.wake_now();
@@ -90,7 +99,14 @@ impl Leader {
         if self.sessions[host].report.computed != Some(vote.step) {
             self.sessions[host].finished_at = self.now();
         }
+        let pass_id = self.sessions.view(self.now(), run_state).pass_id(host);
         let report = &mut self.sessions[host].report;
+        if let (Some(id), Some(summary)) = (pass_id, vote.summary)
+            && report.passes.as_ref().is_none_or(|it| it.id != id)
+        {
+            let own = vec![(slot.group, PassOutcome::Finite(summary))];
+            report.passes = Some(Passes { id, own, checks: Vec::new() });
+        }
         let Activity { collectives, group_version, times, .. } = report.activity;
         let waits_for = Some(Blocker::Leader);
         report.activity =

@@ -120,7 +120,9 @@ pub(super) fn replacement_timeout(view: View) -> Duration {
 /// For how many steps a host is quarantined after its latest failure.
 pub(super) fn quarantine_steps(cause: Cause, failures: u32) -> u32 {
     let free_failures = u32::from(!cause.may_persist_unseen());
-    failures.min(5).checked_sub(1 + free_failures).map_or(0, |doublings| 1 << doublings)
+    // Each return of a host that still computes wrongly costs the whole run a pass.
+    let failures_max = if cause.is_wrong_result() { 13 } else { 5 };
+    failures.min(failures_max).checked_sub(1 + free_failures).map_or(0, |doublings| 1 << doublings)
 }
 
 /// The replacements that are ready to take over a participant's slot.

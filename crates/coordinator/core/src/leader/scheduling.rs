@@ -200,7 +200,8 @@ impl Scheduler<'_> {
             domain: record.domain,
             placement_hint: record.placement_hint,
             holds: view.holding(host).filter(|h| h.step == run_state.position()).map(|h| h.rank),
-            failure_count: record.failure_count,
+            // A machine that was caught computing wrongly is the last choice.
+            failure_count: record.failure_count + record.trust.caught * FAILURES_TOLERATED_MAX,
         });
         let assigned_slots: Vec<_> = spec.slots().map(occupant).collect();
         let mut spares: Vec<_> = spares.collect();
@@ -233,14 +234,20 @@ impl Scheduler<'_> {
         let (session, record) = (view.session(host), view.run_state.assignments().host(host));
         let is_unfit = || match record.blamed {
             Some(
-                Cause::Hung | Cause::Slow | Cause::Unreachable | Cause::Deaf | Cause::NonFinite,
+                Cause::Hung
+                | Cause::Slow
+                | Cause::Unreachable
+                | Cause::Deaf
+                | Cause::NonFinite
+                | Cause::Miscomputed
+                | Cause::FailedAlone,
             ) => true,
             Some(
                 Cause::Late
                 | Cause::Corrupt
                 | Cause::TrainerFailed
                 | Cause::FellBehind
-                | Cause::BadBatch,
+                | Cause::PassFailed,
             ) => record.failure_count > FAILURES_TOLERATED_MAX,
             Some(Cause::Closed | Cause::Silent) | None => false,
         };

@@ -6,8 +6,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, Report,
-    Timeouts, TroubleKind,
+    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, PassId,
+    Passes, Report, Timeouts, TroubleKind,
 };
 
 use super::timing::TimingStats;
@@ -33,6 +33,8 @@ pub struct Session {
     pub(super) relayed: bool,
     pub(super) since: Now,
     pub(super) heard_at: Now,
+    /// When it last spoke again after a silence.
+    pub(super) returned_at: Now,
     /// Whether the host's own connection has closed, which nearly always means that its process
     /// died.
     pub(super) closed: bool,
@@ -207,6 +209,20 @@ impl<'a> View<'a> {
     pub(super) fn has_gradient(&self, host: HostId) -> bool {
         let Report { restore, computed, .. } = self.session(host).report;
         restore == self.run_state.restore() && computed == Some(self.run_state.position().next())
+    }
+
+    /// What the host's passes of the step in flight must be named in order to count.
+    pub(super) fn pass_id(&self, host: HostId) -> Option<PassId> {
+        Some(PassId {
+            step: self.run_state.position().next(),
+            retry: self.run_state.reviews().retry,
+            group_version: self.run_state.assignments().group_version(self.group(host)?),
+        })
+    }
+
+    /// What has come of the host's passes in the step in flight.
+    pub(super) fn passes(&self, host: HostId) -> Option<&'a Passes> {
+        self.session(host).report.passes.as_ref().filter(|it| Some(it.id) == self.pass_id(host))
     }
 
     pub(super) fn has_gradients(&self, group: GroupId) -> bool {

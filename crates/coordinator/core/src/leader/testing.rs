@@ -65,6 +65,7 @@ impl Cluster {
             digests,
             norm_squared: 0.0,
             loss: None,
+            batch_norms: None,
             step_time: ms(1000),
         };
         cluster.append(Entry::Commit { vote_result, membership });

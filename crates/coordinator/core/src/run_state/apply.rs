@@ -1,12 +1,12 @@
 //! How each entry changes the run state.
 
 use spareline_protocol::{
-    Ending, GroupId, GroupSet, HostId, Identity, LogId, Slot, Step, StepRecord,
+    Check, Ending, GroupId, GroupSet, HostId, Identity, LogId, Slot, Step, StepRecord,
 };
 
 use super::{
-    CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership, PlacedShard,
-    Role, RunState, VoteResult,
+    Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership,
+    PlacedShard, Review, Role, RunState, SkipReason, SkippedBatch, VoteResult,
 };
 use crate::placement::Move;
 
@@ -35,6 +35,9 @@ impl RunState {
                 self.apply_commit(vote_result, out);
                 self.change_membership(membership, out);
                 self.resize_if_wanted(out);
+            }
+            Entry::Review { generation, review, membership } if generation == self.generation => {
+                self.apply_review(review, membership, out)
             }
             Entry::LogDigests { step, digests } if step == self.position => {
                 self.steps.note_digests(step, &digests);
@@ -89,6 +92,8 @@ impl RunState {
             Entry::Resume => {
                 if let Some(ending) = self.ending.take() {
                     self.last_step = None;
+                    self.reviews.forgiven_skips = self.steps.skipped().len();
+                    self.reviews.back_offs = 0;
                     self.finishing &= !matches!(ending, Ending::Finished(_));
                 }
                 self.hold = None;
@@ -97,6 +102,7 @@ impl RunState {
             Entry::Begin { .. }
             | Entry::Reconfigure { .. }
             | Entry::Commit { .. }
+            | Entry::Review { .. }
             | Entry::LogDigests { .. }
             | Entry::Finish(_)
             | Entry::SkipAbandonedSteps(_)
@@ -110,6 +116,7 @@ impl RunState {
         vote_result.generation == self.generation
             && vote_result.step == self.position.next()
             && self.phase().is_working()
+            && self.reviews.checks.is_empty()
             && (self.spec.accept_divergence || !self.contradicts(vote_result))
     }
 
@@ -134,7 +141,10 @@ impl RunState {
             self.diverged.push(self.position);
             out.push(Change::Diverged { step: self.position });
         }
-        let VoteResult { generation, step, digests, norm_squared, loss, step_time } = vote_result;
+        let VoteResult { generation, step, digests, norm_squared, loss, batch_norms, step_time } =
+            vote_result;
+        self.reviews.baseline.update(Baseline::of_step(batch_norms, loss));
+        (self.reviews.retry, self.reviews.back_offs) = (0, 0);
         self.steps.note_digests(self.position, &digests);
         self.steps.forget_digests_before(self.catalog.oldest_step().unwrap_or_default());
 
@@ -159,6 +169,56 @@ impl RunState {
         let record =
             StepRecord { restore, step, generation, participants, groups, digests, norm_squared };
         self.recent.push_back(record);
+
+        let proven: Vec<_> = self.reviews.deferred.extract_if(.., |it| it.step < step).collect();
+        proven.into_iter().for_each(|it| self.skip_next_batch(it.check.of, it.reason, out));
+    }
+
+    fn apply_review(&mut self, review: Review, membership: Membership, out: &mut Vec<Change>) {
+        let step = self.position.next();
+        // The leader reviews a round only when all of its passes are over, so none is interrupted.
+        self.reviews.checks.clear();
+        out.push(Change::Reviewed { step, review: review.clone() });
+        match &review {
+            Review::Check(_) => {}
+            Review::Sample(_) => self.reviews.sampled_at = step,
+            Review::Close { confirmed, inconclusive } => {
+                self.reviews.counts.inconclusive += inconclusive.len() as u64;
+                confirmed.iter().for_each(|group| self.assignments.pass_check(group, Some(step)));
+                inconclusive.iter().for_each(|group| self.assignments.pass_check(group, None));
+            }
+            Review::Retry => {
+                self.reviews.retry += 1;
+                if self.reviews.back_offs == 0 {
+                    self.reviews.failing_since = self.generation;
+                }
+                self.reviews.back_offs += 1;
+                self.reviews.deferred.clear();
+                self.reviews.counts.retries += 1;
+            }
+            Review::Skip(skips) => {
+                (self.reviews.retry, self.reviews.back_offs) = (self.reviews.retry + 1, 0);
+                skips.iter().for_each(|&(group, reason)| self.skip_next_batch(group, reason, out));
+            }
+            Review::Defer(skips) => self.reviews.deferred.extend(skips),
+            Review::Restart(groups) => {
+                groups
+                    .iter()
+                    .for_each(|it| self.assignments.bump_group_version(it, self.log_id.index));
+            }
+        }
+        self.change_membership(Membership { redo: true, ..membership }, out);
+        if let Review::Check(checks) | Review::Sample(checks) = review {
+            self.reviews.counts.recomputed += checks.len() as u64;
+            self.reviews.checks = checks;
+        }
+    }
+
+    fn skip_next_batch(&mut self, group: GroupId, reason: SkipReason, out: &mut Vec<Change>) {
+        let (step, batch) = (self.position.next(), self.next_batch(group));
+        let skipped = SkippedBatch { step, group, batch, reason };
+        self.steps.skip(skipped);
+        out.push(Change::Skipped(skipped));
     }
 
     fn join(&mut self, identity: Identity, out: &mut Vec<Change>) {
@@ -182,6 +242,7 @@ impl RunState {
             let group = slot.map(|slot| slot.group);
             self.assignments.blame(fault, self.position);
             self.record_fault(fault);
+            self.reviews.counts.caught += u64::from(fault.cause.is_wrong_result());
             if let Some(group) = group {
                 self.assignments.bump_group_version(group, index);
             }
@@ -237,6 +298,7 @@ impl RunState {
             Role::Assigned { slot, since: self.generation },
             self.log_id.index,
         );
+        self.assignments.note_unchecked(host, self.committed().next());
         out.push(Change::Assigned { host, slot: Some(slot) });
     }
 
@@ -266,6 +328,13 @@ impl RunState {
         let (left, entered) =
             (self.participants.without(&participants), participants.without(&self.participants));
         entered.iter().for_each(|group| self.clear_blame(group));
+        // A group that leaves proves nothing, and one that returns tries its batch again.
+        let is_open = |Check { of, by }| participants.contains(by) && !participants.contains(of);
+        self.reviews.deferred.retain(|it| is_open(it.check));
+        // The checks end with their round. Some ranks of a group may have begun one and others not.
+        for check in std::mem::take(&mut self.reviews.checks) {
+            self.assignments.bump_group_version(check.by, self.log_id.index);
+        }
         // Groups keep their gradients through a pause. Once the run goes on without a group, that
         // group gets a new version, which makes its hosts abort their work.
         if !participants.is_empty() {
@@ -312,6 +381,7 @@ impl RunState {
         self.position = self.steps.rewinds().resumes_at(step);
         self.absences = self.steps.absences(self.position, self.absences.len());
         self.recent.clear();
+        self.reviews.back_offs = 0;
         self.participants_before_pause = GroupSet::default();
         for group in self.spec.group_ids() {
             self.assignments.bump_group_version(group, self.log_id.index);

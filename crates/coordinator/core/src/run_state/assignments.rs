@@ -36,6 +36,18 @@ pub struct HostRecord {
     last_failed_step: Step,
     /// Whether an operator has asked for the host to be drained.
     pub draining: bool,
+    /// What checks of its gradients have shown. A restart of its process does not reset this.
+    pub trust: Trust,
+}
+
+/// How far a machine's arithmetic is trusted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Trust {
+    /// How often it was caught with a wrong gradient, less the checks that it has passed since.
+    /// While this is not 0, each of its gradients is checked before it commits.
+    pub caught: u32,
+    /// The first step that it may have worked on since its last check.
+    pub unchecked_since: Option<Step>,
 }
 
 /// What a host is used for.
@@ -216,11 +228,13 @@ impl Assignments {
             failure_count: 0,
             last_failed_step: Step(0),
             draining: false,
+            trust: Trust::default(),
         };
         if let Some(old) = self.hosts.get_mut(host.index()) {
             self.by_incarnation.remove(&old.peer.incarnation);
             (record.failure_count, record.last_failed_step) =
                 (old.failure_count, old.last_failed_step);
+            record.trust = old.trust;
             if old.role != Role::Dismissed {
                 record.role = old.role;
             }
@@ -279,8 +293,24 @@ impl Assignments {
             record.failure_count = 0;
         }
         record.failure_count += 1;
+        // A run at its quorum tries a caught host again at once, which must not lengthen its quarantine.
+        let is_news = record.trust.caught == 0 || record.last_failed_step != step;
+        record.trust.caught += u32::from(cause.is_wrong_result() && is_news);
         record.last_failed_step = step;
         (record.blamed, record.evidence) = (Some(cause), evidence);
+    }
+
+    pub(super) fn note_unchecked(&mut self, host: HostId, step: Step) {
+        self.hosts[host.index()].trust.unchecked_since.get_or_insert(step);
+    }
+
+    /// A check has found no fault with the group. It may have `confirmed` its gradient of a step.
+    pub(super) fn pass_check(&mut self, group: GroupId, confirmed: Option<Step>) {
+        for host in self.assigned_slots[group.index()].iter().flatten() {
+            let trust = &mut self.hosts[host.index()].trust;
+            trust.caught = trust.caught.saturating_sub(1);
+            trust.unchecked_since = trust.unchecked_since.max(confirmed.map(Step::next));
+        }
     }
 
     pub(super) fn clear_blame(&mut self, host: HostId) {

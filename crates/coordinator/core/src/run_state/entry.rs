@@ -8,7 +8,7 @@ use spareline_protocol::{
     Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
 };
 
-use super::{CatalogChange, CatalogEntry, Fault};
+use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The run state ignores an entry that an earlier one has made
@@ -89,6 +89,15 @@ pub enum Entry {
     Settings(Vec<Rank>, Settings),
     /// A replay has arrived at this step, and goes on after the rewind that abandoned the next.
     SkipAbandonedSteps(Step),
+    /// Acts on doubtful gradients, and starts a new round of the same step.
+    Review {
+        /// The generation whose results were reviewed.
+        generation: Generation,
+        /// What is to be done.
+        review: Review,
+        /// Who takes part in the new round, and who was found at fault.
+        membership: Membership,
+    },
 }
 
 /// The outcome of a round in which every host voted.
@@ -104,6 +113,8 @@ pub struct VoteResult {
     pub norm_squared: f64,
     /// The mean of the losses that the hosts reported.
     pub loss: Option<f32>,
+    /// The smallest and the largest norm of one batch's gradient.
+    pub batch_norms: Option<(f64, f64)>,
     /// How long steps take at present. A new leader starts with this estimate.
     pub step_time: Duration,
 }
@@ -219,4 +230,13 @@ pub enum Change {
         /// The step that the state is now at.
         step: Step,
     },
+    /// The leader has acted on doubtful gradients of this step.
+    Reviewed {
+        /// The step in flight.
+        step: Step,
+        /// What it has decided.
+        review: Review,
+    },
+    /// A batch will never be used.
+    Skipped(SkippedBatch),
 }

@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{HostId, HostPhase, Slot, Step};
+use spareline_protocol::{GroupId, HostId, HostPhase, Slot, Step};
 
 /// The kind of fault that a host is blamed for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +26,12 @@ pub enum Cause {
     Corrupt,
     /// The host's gradient held a NaN or an infinity.
     NonFinite,
-    /// The same batch gave a non-finite gradient on another host before.
-    BadBatch,
+    /// Its gradient was finite, but other machines got another from the same batch.
+    Miscomputed,
+    /// Its pass failed in a way that may be no fault of the machine, and worked elsewhere.
+    PassFailed,
+    /// Its pass failed repeatedly, and there was no other group to compare it with.
+    FailedAlone,
     /// The host's trainer reported that it could not finish its task.
     TrainerFailed,
     /// The host is a participant, but no longer has a state to compute from.
@@ -43,10 +47,12 @@ impl Cause {
     /// Whether the fault could still be there although the host looks healthy, so that only another
     /// step would show it. A crash or an outage, by contrast, is over when the host returns.
     pub fn may_persist_unseen(self) -> bool {
-        matches!(
-            self,
-            Self::Slow | Self::Unreachable | Self::Deaf | Self::NonFinite | Self::BadBatch
-        )
+        matches!(self, Self::Slow | Self::Unreachable | Self::Deaf) || self.is_wrong_result()
+    }
+
+    /// Whether another machine has shown that this one computes wrongly.
+    pub fn is_wrong_result(self) -> bool {
+        matches!(self, Self::NonFinite | Self::Miscomputed)
     }
 }
 
@@ -62,7 +68,9 @@ impl fmt::Display for Cause {
             Self::Deaf => "it did not hear the leader",
             Self::Corrupt => "its state was corrupt",
             Self::NonFinite => "its gradient was not finite",
-            Self::BadBatch => "its batch gives a non-finite gradient on any host",
+            Self::Miscomputed => "its gradient was wrong",
+            Self::PassFailed => "its pass failed",
+            Self::FailedAlone => "its pass kept failing while its group trained alone",
             Self::TrainerFailed => "its trainer gave up",
             Self::FellBehind => "it fell behind",
         })
@@ -172,6 +180,19 @@ pub enum Evidence {
         /// How often the reduction had been started again.
         redos: u32,
     },
+    /// Another group computed the same batch, and got a sound result that differs.
+    Recomputed {
+        /// The group whose batch it was.
+        group: GroupId,
+        /// The number of the batch.
+        batch: u64,
+        /// The group that got the sound result.
+        by: GroupId,
+        /// How far off the host's gradient was, if it had a finite one.
+        error_permille: Option<u64>,
+        /// The first and the last committed step that may hold unchecked gradients of the host.
+        unchecked: Option<(Step, Step)>,
+    },
 }
 
 impl Evidence {
@@ -218,6 +239,16 @@ impl Evidence {
                     0 => format!("its link to {peer} was broken"),
                     more => format!("its links to {peer} and {more} more were broken"),
                 }
+            }
+            Self::Recomputed { group, batch, by, error_permille, unchecked } => {
+                let error = error_permille.map_or(String::new(), |permille| match permille {
+                    0..10_000 => format!(" by {}%", permille as f64 / 10.0),
+                    _ => format!(" by {:.1e} times its size", permille as f64 / 1e3),
+                });
+                let touched = unchecked.map_or(String::new(), |(first, last)| {
+                    format!("; its work in steps {first} to {last} was not checked")
+                });
+                format!("{cause}{error}, as {by} showed on batch {batch} of {group}{touched}")
             }
             Self::GaveUp { redos } => {
                 format!(

@@ -11,6 +11,7 @@ mod evidence;
 mod plan;
 mod plan_changes;
 mod resizes;
+mod review;
 mod step_log;
 
 use std::{collections::VecDeque, time::Duration};
@@ -19,10 +20,11 @@ pub use assignments::*;
 pub use catalog::*;
 pub use entry::*;
 pub use evidence::*;
+pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Ending, Generation, GroupSet, LogId, Model, Part, RestoreId, Round, RunId, RunSpec, Step,
-    StepRecord,
+    Ending, Generation, GroupId, GroupSet, LogId, Model, Part, RestoreId, Round, RunId, RunSpec,
+    Step, StepRecord,
 };
 pub use step_log::*;
 
@@ -55,6 +57,7 @@ pub struct RunState {
     position: Step,
     /// For each group, how many of the steps up to `position` it missed.
     absences: Vec<u64>,
+    reviews: Reviews,
     /// The records of the latest steps, for hosts that reconnect.
     recent: VecDeque<StepRecord>,
     /// The latest faults, oldest first.
@@ -133,6 +136,7 @@ impl RunState {
             loading: true,
             position: Step(0),
             absences: vec![0; spec.groups as usize],
+            reviews: Reviews::default(),
             recent: VecDeque::new(),
             faults: VecDeque::new(),
             diverged: Vec::new(),
@@ -181,6 +185,37 @@ impl RunState {
     /// Which groups took part in each committed step.
     pub fn steps(&self) -> &StepLog {
         &self.steps
+    }
+
+    /// The number of the batch that the group uses in its next step.
+    pub fn next_batch(&self, group: GroupId) -> u64 {
+        let skips = self.steps.skips_until(self.position.next(), group);
+        self.position.0 - self.absences[group.index()] + skips
+    }
+
+    /// How many skipped batches count against the budget at present, and the budget.
+    pub fn skip_budget(&self) -> (u64, u64) {
+        let counted = self.steps.skipped()[self.reviews.forgiven_skips..].iter().rev();
+        let recent = counted.take_while(|it| it.step.0 + SKIP_WINDOW_STEPS > self.committed().0);
+        let batches = SKIP_WINDOW_STEPS * u64::from(self.spec.groups);
+        (recent.count() as u64, (self.spec.checks.skip_budget * batches as f64).round() as u64)
+    }
+
+    /// By how many batches the groups lag behind the one that has sat out least, all together.
+    pub fn unread_batches(&self) -> u64 {
+        let earlier =
+            self.steps.absences(self.plan.resizes.last_dealt_after(), self.absences.len());
+        let missed = self
+            .spec
+            .group_ids()
+            .map(|it| self.absences[it.index()].saturating_sub(earlier[it.index()]));
+        let least = missed.clone().min().unwrap_or_default();
+        missed.map(|missed| missed - least).sum()
+    }
+
+    /// The checks and retries of the step in flight, and what recent steps were like.
+    pub fn reviews(&self) -> &Reviews {
+        &self.reviews
     }
 
     /// The last committed step. It never goes down, not even in a restore.
@@ -306,6 +341,9 @@ impl RunState {
             step,
             participants: self.participants.clone(),
             absences: groups.iter().map(|group| self.absences[group.index()]).collect(),
+            skips: groups.iter().map(|group| self.steps.skips_until(step, group)).collect(),
+            retry: self.reviews.retry,
+            checks: self.reviews.checks.clone(),
             groups,
             loading: self.loading,
             unused_steps: rewinds.unused_steps(self.position),
@@ -344,6 +382,13 @@ impl RunState {
         let mut limits = self.last_step().into_iter().chain(self.hold.map(|hold| hold.after));
         self.position == self.committed()
             && (self.finishing || limits.any(|limit| self.position >= limit))
+    }
+}
+
+impl Membership {
+    /// The membership that changes nothing.
+    pub fn of(run_state: &RunState) -> Self {
+        Self { participants: run_state.participants.clone(), ..Self::default() }
     }
 }
 

@@ -131,6 +131,8 @@ impl RunState {
         self.catalog.note_rewind(to, self.steps.rewinds());
         self.note_event(step, PlanEventKind::RewoundTo(to), out);
         self.restore_from(to, out);
+        // Spikes must not be measured against the steps of the abandoned weights.
+        (self.reviews.baseline.loss, self.reviews.baseline.grad_norm) = (None, None);
         // A request to stop was made by a script that saw the abandoned weights.
         self.stops_outdated_until = step;
     }
@@ -158,6 +160,8 @@ impl RunState {
         removed.into_iter().for_each(|host| self.release(host, out));
         self.participants_before_pause =
             self.participants_before_pause.iter().filter(|it| it.0 < groups).collect();
+        // The batches are dealt anew, so a group's next is no longer the one that failed.
+        self.reviews.deferred.clear();
         self.assignments.resize(groups, self.log_id.index);
 
         self.absences.resize(self.absences.len().max(groups as usize), self.position.0);
@@ -167,11 +171,6 @@ impl RunState {
         self.spec.resized_from = Some(self.spec.initial_groups());
         (self.spec.groups, self.plan.wanted_groups) = (groups, None);
         self.note_event(self.position.next(), PlanEventKind::ResizedTo(groups), out);
-    }
-
-    /// The number of the batch that a group uses in the next step that lists it.
-    fn next_batch(&self, group: GroupId) -> u64 {
-        self.position.0 - self.absences[group.index()]
     }
 
     pub(super) fn amend(&mut self, wanted: &RunSpec, out: &mut Vec<Change>) {

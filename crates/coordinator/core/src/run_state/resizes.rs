@@ -32,6 +32,11 @@ impl Resizes {
         self.0.push(Resize { after, groups: to, first_batches, used, used_max, used_total });
     }
 
+    /// The step after which the unused batches were last dealt anew.
+    pub fn last_dealt_after(&self) -> Step {
+        self.0.last().map_or(Step(0), |resize| resize.after)
+    }
+
     /// Which batch of the data this is, or `None` if the step comes before any resize.
     pub fn deal(&self, step: Step, group: GroupId, batch: u64) -> Option<DealtBatch> {
         let resizes = &self.0[..self.0.partition_point(|resize| resize.after < step)];

@@ -1,9 +1,11 @@
 //! The record of which groups took part in which step.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{Digest, GroupSet, Rewind, Rewinds, Step};
+use spareline_protocol::{Digest, GroupId, GroupSet, Rewind, Rewinds, Step};
+
+use super::review::SkippedBatch;
 
 /// How many steps' digests are kept. A replay from further back is checked only once it reaches
 /// them. That is enough, because a state that has diverged stays different.
@@ -21,6 +23,10 @@ pub struct StepLog {
     digests: VecDeque<Vec<Digest>>,
     first_digested: Step,
     rewinds: Rewinds,
+    /// Every batch that was skipped, oldest first.
+    skipped: Vec<SkippedBatch>,
+    /// The steps of the same, by group.
+    skipped_at: BTreeMap<GroupId, Vec<Step>>,
 }
 
 impl StepLog {
@@ -80,6 +86,23 @@ impl StepLog {
         absences
     }
 
+    /// Every batch that was skipped, oldest first.
+    pub fn skipped(&self) -> &[SkippedBatch] {
+        &self.skipped
+    }
+
+    /// How many of the group's batches were skipped in the steps up to `step`.
+    pub(super) fn skips_until(&self, step: Step, group: GroupId) -> u64 {
+        self.skipped_at.get(&group).map_or(0, |steps| steps.partition_point(|&it| it <= step))
+            as u64
+    }
+
+    pub(super) fn skip(&mut self, batch: SkippedBatch) {
+        assert_eq!(batch.step, self.last.next(), "a committed step keeps its batches");
+        self.skipped_at.entry(batch.group).or_default().push(batch.step);
+        self.skipped.push(batch);
+    }
+
     pub(super) fn append(&mut self, step: Step, groups: &GroupSet) {
         assert_eq!(step, self.last.next(), "steps commit once, in order");
         if self.spans.last().is_none_or(|(_, latest)| latest != groups) {
@@ -121,8 +144,6 @@ impl StepLog {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::GroupId;
-
     use super::*;
 
     fn log(steps: &[&[u32]]) -> StepLog {

@@ -1,9 +1,9 @@
 //! The requests of the admin protocol, and their replies.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use spareline_coordinator_core::run_state::Catalog;
+use spareline_coordinator_core::run_state::{Catalog, SkippedBatch};
 use spareline_protocol::{Command, GroupId, PlanEvent, Refusal, RunId, Step};
 
 use crate::status::{Detail, Status};
@@ -69,6 +69,8 @@ pub struct Span {
     pub groups: Vec<GroupId>,
     /// The changes of plan that begin with one of these steps.
     pub events: Vec<PlanEvent>,
+    /// The batches that were skipped just before `first`. A skip always begins a span.
+    pub skipped: Vec<SkippedBatch>,
 }
 
 impl Span {
@@ -78,12 +80,24 @@ impl Span {
     }
 }
 
-/// Writes a log as `steps.jsonl` has it: a line for each step, with `step` and `groups`.
+/// Writes a log as `steps.jsonl` has it: a line for each step, with `step` and `groups`. If any
+/// batch was skipped, every line also has `batches`, the batch number that each group used.
 pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
+    let has_skips = log.iter().any(|span| !span.skipped.is_empty());
+    let mut used = BTreeMap::<GroupId, u64>::new();
     for span in log {
+        span.skipped.iter().for_each(|it| *used.entry(it.group).or_default() += 1);
         let groups = serde_json::to_string(&span.groups)?;
         for step in span.steps() {
             write!(out, r#"{{"step":{step},"groups":{groups}"#)?;
+            if has_skips {
+                let mut take = |&group| {
+                    let count = used.entry(group).or_default();
+                    std::mem::replace(count, *count + 1)
+                };
+                let batches: Vec<u64> = span.groups.iter().map(&mut take).collect();
+                write!(out, r#","batches":{}"#, serde_json::to_string(&batches)?)?;
+            }
             for event in span.events.iter().filter(|event| event.step == step) {
                 // It is an object with one field, such as `rewound_to`.
                 let object = serde_json::to_string(&event.kind)?;

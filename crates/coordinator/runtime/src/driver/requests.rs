@@ -155,20 +155,25 @@ impl Driver {
 }
 
 fn spans(run_state: &RunState) -> Vec<Span> {
-    let spans = run_state.steps().spans();
-    let lasts =
-        spans.iter().skip(1).map(|(next, _)| next.previous()).chain([run_state.committed()]);
-    (spans.iter().zip(lasts))
-        .map(|((first, groups), last)| Span {
-            first: *first,
+    let (steps, skipped) = (run_state.steps(), run_state.steps().skipped());
+    let changes = steps.spans().iter().map(|&(first, _)| first);
+    let skips = skipped.iter().map(|it| it.step).filter(|&step| step <= steps.last());
+    let firsts: std::collections::BTreeSet<_> = changes.chain(skips).collect();
+    let lasts = firsts.iter().skip(1).map(|next| next.previous()).chain([steps.last()]);
+    let span = |(&first, last)| {
+        let from = &skipped[skipped.partition_point(|it| it.step < first)..];
+        Span {
+            first,
             last,
-            groups: groups.iter().collect(),
+            groups: steps.groups(first).into_iter().flat_map(|groups| groups.iter()).collect(),
             events: run_state
                 .plan_events()
                 .iter()
-                .filter(|it| (*first..=last).contains(&it.step))
+                .filter(|it| (first..=last).contains(&it.step))
                 .copied()
                 .collect(),
-        })
-        .collect()
+            skipped: from.iter().copied().take_while(|it| it.step == first).collect(),
+        }
+    };
+    firsts.iter().zip(lasts).map(span).collect()
 }

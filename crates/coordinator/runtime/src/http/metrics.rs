@@ -33,6 +33,7 @@ pub fn render(status: &Status, snapshot: &TimelineSnapshot) -> String {
         metrics.of_run(status);
         metrics.of_plan(status);
         metrics.of_hosts(status);
+        metrics.of_checks(status);
         metrics.of_totals(&snapshot.settled);
     }
     let mut text = String::new();
@@ -121,6 +122,21 @@ impl Metrics {
         let count = |role| status.coordinators.iter().filter(|c| c.role == role).count();
         let coordinators = CoordinatorRole::VARIANTS.iter().map(|&it| (it, count(it) as f64));
         self.gauges("coordinators", "Coordinators by role", "role", coordinators);
+    }
+
+    fn of_checks(&mut self, Status { skipped, checks, .. }: &Status) {
+        let counters = [
+            ("skipped_batches", "Batches that will never be used", skipped.total),
+            ("recomputed_batches", "Batches computed again to check a machine", checks.recomputed),
+            ("inconclusive_checks", "Checks in which no two machines agreed", checks.inconclusive),
+            ("step_retries", "Retries of a step that no group could compute", checks.retries),
+            ("wrong_gradients", "Times that a host was caught computing wrongly", checks.caught),
+        ];
+        for (name, help, count) in counters {
+            self.counter(name, help, count as f64);
+        }
+        let used = skipped.budget_used as f64 / skipped.budget.max(1) as f64;
+        self.gauge("skip_budget_ratio", "The run halts if this would pass 1", used);
     }
 
     fn of_totals(&mut self, totals: &Totals) {

@@ -11,8 +11,8 @@ use spareline_node::unix_seconds;
 use spareline_protocol::{Ending, Now, Refusal, RunSpec, Step};
 
 use super::{
-    Checkpoints, CoordinatorRole, CoordinatorStatus, Detail, RestoreProgress, State, Status,
-    TierStatus,
+    Checkpoints, CoordinatorRole, CoordinatorStatus, Detail, RestoreProgress, Skipped, State,
+    Status, TierStatus,
     hosts::{count_hosts, overdue_step},
 };
 use crate::{peers::Peers, timeline::Timeline};
@@ -20,6 +20,7 @@ use crate::{peers::Peers, timeline::Timeline};
 /// A follower that the leader has not heard for this long is reported as unreachable.
 const PEER_SILENCE_MS: u64 = 2000;
 const GROUPS_NAMED_MAX: usize = 6;
+const SKIPS_LISTED_MAX: usize = 8;
 
 pub struct StatusBuilder<'a> {
     /// The spec in this coordinator's configuration. Once the log has begun, the log's spec is
@@ -216,6 +217,7 @@ impl StatusBuilder<'_> {
             }
         }
         warnings.extend(self.view(run_state).and_then(|view| overdue_step(status, view)));
+        warnings.extend(data_warnings(status, run_state));
         if let Some(step) = run_state.diverged().last() {
             warnings.push(format!("a replay diverged from the logged state at step {step}"));
         }
@@ -229,6 +231,18 @@ impl StatusBuilder<'_> {
         }
         warnings
     }
+}
+
+fn data_warnings(status: &Status, run_state: &RunState) -> impl Iterator<Item = String> {
+    let Skipped { budget_used, budget, .. } = status.skipped;
+    let (step, retries) = (run_state.position().next(), run_state.reviews().back_offs);
+    let retrying = (retries > 0 && run_state.ending().is_none()).then(|| {
+        format!("no group has a sound gradient for step {step}, which is in retry {retries}")
+    });
+    let skipping = (budget_used * 2 > budget).then(|| {
+        format!("{budget_used} batches were skipped lately, and the run halts beyond {budget}")
+    });
+    retrying.into_iter().chain(skipping)
 }
 
 pub fn read_run_state(status: &mut Status, run_state: &RunState) {
@@ -251,6 +265,16 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.plan_events = run_state.plan_events().to_vec();
     (status.updates, status.wanted_groups) = (updates(status.step), run_state.wanted_groups());
     status.loss = run_state.loss().filter(|loss| loss.is_finite());
+    let (skipped, (budget_used, budget)) = (run_state.steps().skipped(), run_state.skip_budget());
+    let latest = skipped[skipped.len().saturating_sub(SKIPS_LISTED_MAX)..].to_vec();
+    status.skipped = Skipped {
+        total: skipped.len() as u64,
+        budget_used,
+        budget,
+        latest,
+        unread: run_state.unread_batches(),
+    };
+    status.checks = run_state.reviews().counts;
     status.checkpoints = Checkpoints {
         every_steps: run_state.spec().checkpoint_every_steps,
         pinned: run_state.catalog().iter().filter(|it| it.is_pinned).map(|it| it.step).collect(),
@@ -329,11 +353,19 @@ fn of_run(status: &Status, run_state: &RunState) -> Diagnosis {
         Phase::Stopping => (State::Held, format!("saving step {step} in order to stop"), None),
         Phase::Ended(Ending::Failed(why)) => (State::Halted, why.cause, Some(why.hint)),
         Phase::Ended(_) => match status.checkpoints.shortfall(step) {
-            None => (State::Stopped, format!("the run stopped cleanly after step {step}"), None),
+            None => (
+                State::Stopped,
+                format!("the run stopped cleanly after step {step}{}", status.skipped.note()),
+                None,
+            ),
             Some(shortfall) => {
                 let hint = "keep the folders of the coordinators and the hosts; repair the cause, \
                             start the hosts again, and stop the run once more";
-                (State::Stopped, format!("the run stopped, but {shortfall}"), Some(hint.into()))
+                (
+                    State::Stopped,
+                    format!("the run stopped, but {shortfall}{}", status.skipped.note()),
+                    Some(hint.into()),
+                )
             }
         },
     }

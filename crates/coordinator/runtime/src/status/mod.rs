@@ -4,6 +4,7 @@ pub(crate) mod builder;
 pub(crate) mod hosts;
 
 use serde::{Deserialize, Serialize};
+use spareline_coordinator_core::run_state::{CheckCounts, SkippedBatch};
 use spareline_protocol::{Generation, GroupId, PlanEvent, Slot, Step};
 use strum::{Display, IntoStaticStr, VariantArray};
 
@@ -70,6 +71,10 @@ pub struct Status {
     pub resyncs: Vec<Resync>,
     /// The latest evictions, oldest first: 256 of them, or 5 at [`Detail::Summary`].
     pub evictions: Vec<Eviction>,
+    /// The batches that were skipped.
+    pub skipped: Skipped,
+    /// How many batches were recomputed to check a machine, and what came of that.
+    pub checks: CheckCounts,
     /// The newest checkpoint of each tier.
     pub checkpoints: Checkpoints,
     /// The rewinds, resizes and changes of settings so far, oldest first.
@@ -89,6 +94,38 @@ impl Status {
         own.is_some_and(|own| {
             matches!(own.role, CoordinatorRole::Leader | CoordinatorRole::Follower)
         })
+    }
+}
+
+/// The batches that the run has skipped. `spareline log` lists all of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Skipped {
+    /// How many there are in the whole run.
+    pub total: u64,
+    /// How many of them count against the budget at present.
+    pub budget_used: u64,
+    /// The run halts if it would have to skip more than this many in 1,000 steps.
+    pub budget: u64,
+    /// The last few, oldest first.
+    pub latest: Vec<SkippedBatch>,
+    /// A group that sits out keeps its batches for later. This many are unread because of that,
+    /// compared with the group that has sat out least.
+    pub unread: u64,
+}
+
+impl Skipped {
+    /// The end of a sentence about a run that has stopped, if it has left out any data.
+    pub fn note(&self) -> String {
+        let unread = match self.unread {
+            0 => String::new(),
+            unread => format!("; groups that sat out left {unread} of their batches unread"),
+        };
+        let skipped = match self.total {
+            0 => String::new(),
+            1 => "; it skipped 1 batch, which `spareline log` names".into(),
+            total => format!("; it skipped {total} batches, which `spareline log` names"),
+        };
+        skipped + &unread
     }
 }
 

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 pub use incident::{Incident, IncidentPhase, PhaseKind};
 use serde::Serialize;
 pub use series::{Point, Series};
-use spareline_coordinator_core::run_state::{Change, RunState};
+use spareline_coordinator_core::run_state::{Change, Review, RunState};
 use spareline_protocol::{Ending, GroupId, GroupSet, HostId, Slot, Step};
 
 /// How many ended incidents are kept. Each open incident waits for a group, so the number of groups
@@ -129,6 +129,15 @@ impl Timeline {
                 let cause = format!("A slice had no live copy: restored from step {step}");
                 self.amend_incident(|incident| incident.headline(cause));
                 self.enter(PhaseKind::Loading);
+            }
+            Change::Skipped(skipped) => {
+                self.amend_incident(|incident| incident.add_cause(format!("Skipped {skipped}")))
+            }
+            Change::Reviewed { review: Review::Retry, .. }
+                if run_state.reviews().back_offs == 1 =>
+            {
+                let cause = "No group had a sound gradient, so the step was retried";
+                self.amend_incident(|incident| incident.add_cause(cause.into()))
             }
             Change::Replayed { .. } => self.enter(PhaseKind::Replaying),
             Change::Ended(ending) => {

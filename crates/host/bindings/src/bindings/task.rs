@@ -11,7 +11,7 @@ use super::{failure, memory::Bytes, peer::Peer, plan::Plan, tensors::Sum};
 #[pyclass(frozen, module = "spareline._native")]
 pub enum Task {
     /// `groups` is the number that the run began with, which decides the layout of the data.
-    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new()))]
+    #[pyo3(constructor = (rank, ranks, groups, seed, origin, run, earlier_settings = Vec::new(), load_batch_s = 300.0))]
     Prepare {
         rank: u32,
         ranks: u32,
@@ -20,6 +20,7 @@ pub enum Task {
         origin: Option<Origin>,
         run: u64,
         earlier_settings: Vec<(u64, Vec<(String, String)>)>,
+        load_batch_s: f64,
     },
     Seed {},
     Install {
@@ -30,7 +31,7 @@ pub enum Task {
         members: GroupMembers,
     },
     /// After a resize, `dealt` is the batch's position in the data and the present number of groups.
-    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0))]
+    #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false))]
     Compute {
         step: u64,
         group: u32,
@@ -38,6 +39,7 @@ pub enum Task {
         members: GroupMembers,
         dealt: Option<(u64, u32)>,
         unused_steps: u64,
+        is_check: bool,
     },
     Exchange {
         plan: Plan,
@@ -77,11 +79,13 @@ pub enum Done {
     },
     Rendezvous {},
     Computed {
-        finite: bool,
+        /// The squared norm and the sum of the gradient.
+        summary: (f64, f64),
         digest: u64,
         loss: Option<f32>,
         stop_asked_in: Option<u64>,
     },
+    Raised {},
     Exchanged {
         total: Bytes,
         norm_squared: f64,
@@ -186,6 +190,7 @@ impl Task {
                 ranks: spec.hosts_per_group,
                 groups: spec.initial_groups(),
                 seed: spec.seed,
+                load_batch_s: spec.timeouts.load_batch.as_secs_f64(),
                 origin: spec.origin.map(Origin),
                 run: run.0,
                 earlier_settings: earlier_settings
@@ -199,10 +204,11 @@ impl Task {
             }
             host::Task::Digest => Self::Digest {},
             host::Task::Rendezvous(members) => Self::Rendezvous { members: members.into() },
-            host::Task::Compute { step, unused_steps, part, members } => Self::Compute {
+            host::Task::Compute { step, unused_steps, part, purpose, members } => Self::Compute {
                 step: step.0,
                 group: part.group.0,
                 batch: part.batch,
+                is_check: purpose == host::Purpose::Check,
                 dealt: part.dealt.map(|it| (it.position, it.groups)),
                 unused_steps,
                 members: members.into(),
@@ -252,16 +258,17 @@ impl From<Done> for host::Done {
             Done::Changed {} => Self::Changed,
             Done::Digest { digest } => Self::Digest(Digest(digest)),
             Done::Rendezvous {} => Self::Rendezvous { after: Duration::ZERO },
-            Done::Computed { finite, digest, loss, stop_asked_in } => {
+            Done::Computed { summary: (norm_squared, sum), digest, loss, stop_asked_in } => {
                 let stop_asked_in = stop_asked_in.map(protocol::Step);
                 Self::Computed {
                     gradient: bytes::Bytes::new(),
-                    finite,
+                    summary: protocol::Summary { norm_squared, sum },
                     digest: Digest(digest),
                     loss,
                     stop_asked_in,
                 }
             }
+            Done::Raised {} => Self::Raised,
             Done::Exchanged { total, norm_squared } => {
                 Self::Exchanged(host::Reduced { sum: total.0, norm_squared })
             }

@@ -21,13 +21,13 @@ pub fn digest(py: Python<'_>, runs: Vec<(u64, usize, Memory)>) -> u64 {
     py.detach(|| passes::digest_all(&runs))
 }
 
-/// A hash of each list of float32 tensors, and whether all of their elements are finite.
+/// A hash of each list of float32 tensors, then the squared norm and the sum of all elements.
 #[pyfunction]
-pub fn fingerprints(py: Python<'_>, lists: Vec<Vec<Memory>>) -> (Vec<i64>, bool) {
+pub fn fingerprints(py: Python<'_>, lists: Vec<Vec<Memory>>) -> (Vec<i64>, f64, f64) {
     let lists: Vec<Vec<_>> =
         lists.iter().map(|it| it.iter().map(AsRef::as_ref).collect()).collect();
-    let (hashes, is_finite) = py.detach(|| passes::fingerprints(&lists));
-    (hashes.into_iter().map(u64::cast_signed).collect(), is_finite)
+    let (hashes, summary) = py.detach(|| passes::fingerprints(&lists));
+    (hashes.into_iter().map(u64::cast_signed).collect(), summary.norm_squared, summary.sum)
 }
 
 #[pyfunction]

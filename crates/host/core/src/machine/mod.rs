@@ -8,8 +8,8 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use spareline_protocol::{
     Activity, Assignment, Blocker, CheckpointCommand, Digest, Ending, Hello, Holding, HostPhase,
-    Incarnation, LastSeen, LogId, Notice, Now, Peer, PeerMessage, Report, Request, Round, StateId,
-    StepRecord, TroubleKind,
+    Incarnation, LastSeen, LogId, Notice, Now, PassOutcome, Peer, PeerMessage, Report, Request,
+    Round, StateId, StepRecord, TroubleKind,
 };
 
 use super::{
@@ -24,7 +24,7 @@ use super::{
     reporter::Reporter,
     snapshots::Snapshots,
     step::{CurrentStep, Stage},
-    task::{Done, GroupMembers, Layout, Task},
+    task::{Done, GroupMembers, Layout, Purpose, Task},
     trainer::{InFlight, Job, Order, Status, Trainer},
     view::ClusterView,
 };
@@ -394,8 +394,9 @@ impl Host {
     fn on_done(&mut self, now: Now, done: Done) {
         let Some(task) = self.trainer.finish(now, &done) else { return };
         let is_cancelled = matches!(task.status, Status::Cancelled(_));
-        let progress =
-            self.activity.on_task_finished(now, !is_cancelled && !matches!(done, Done::Failed));
+        let progress = self
+            .activity
+            .on_task_finished(now, !is_cancelled && !matches!(done, Done::Failed | Done::Raised));
         self.step.charge(task.job, &progress);
         if let Err(reason) = self.on_answer(now, task, done) {
             self.discard(reason);
@@ -444,18 +445,22 @@ impl Host {
             }
 
             (
-                Job::Compute(_, group),
-                Done::Computed { gradient, finite, digest, loss, stop_asked_in },
+                Job::Compute(_, group, purpose),
+                Done::Computed { gradient, summary, digest, loss, stop_asked_in },
             ) => {
-                let fits = |it: &Layout| it.own_exchange || it.gradient_bytes() == gradient.len();
-                assert!(self.replica.layout().is_some_and(fits), "a gradient fits its layout");
                 if !self.replica.has_digest(digest) {
                     return Err(Discard::CorruptAfterCompute);
-                } else if finite {
-                    self.step.on_computed(group, gradient, loss, stop_asked_in);
-                } else {
-                    self.reporter.raise(view, TroubleKind::NonFinite);
                 }
+                self.step.on_outcome(group, purpose, summary.into());
+                if purpose == Purpose::Train && summary.is_finite() {
+                    let fits =
+                        |it: &Layout| it.own_exchange || it.gradient_bytes() == gradient.len();
+                    assert!(self.replica.layout().is_some_and(fits), "a gradient fits its layout");
+                    self.step.on_computed(group, gradient, loss, stop_asked_in);
+                }
+            }
+            (Job::Compute(_, group, purpose), Done::Raised) => {
+                self.step.on_outcome(group, purpose, PassOutcome::Raised)
             }
             (Job::Exchange(..), Done::Exchanged(reduced)) => self.step.on_exchanged(Some(reduced)),
             (Job::Exchange(..), Done::Overflowed) => {
@@ -593,7 +598,7 @@ impl Host {
 
     fn is_useful(&self, task: InFlight) -> bool {
         match task.job {
-            Job::Compute(pass, _) => {
+            Job::Compute(pass, ..) => {
                 task.status == Status::Wanted && self.step.pass() == Some(pass)
             }
             Job::Exchange(generation, step) => self.step.round() == Some((generation, step)),
@@ -710,7 +715,7 @@ impl Host {
             self.control.send(Request::Hello(hello), &mut self.out);
         }
         if self.control.is_open()
-            && (is_heartbeat || self.reporter.may_have_news(&self.view))
+            && (is_heartbeat || self.reporter.may_have_news(&self.view, self.step.passes()))
             && let Some(report) = self.reporter.submit(self.report(now), is_heartbeat)
         {
             self.control.send(Request::Report(Box::new(report)), &mut self.out);
@@ -747,6 +752,7 @@ impl Host {
             holding,
             ready_for: self.rendezvous.ready_for(now),
             computed: self.step.computed(),
+            passes: self.step.passes().cloned(),
             activity: self.current_activity(now),
             received_permille,
             recovery_source: source,
@@ -775,6 +781,9 @@ impl Host {
             // The vote is delayed for a standby that lags.
             Some(Stage::Reduced) => (HostPhase::Idle, Some(Blocker::Peers)),
             Some(Stage::Voted) => (HostPhase::Idle, Some(Blocker::Leader)),
+            Some(Stage::Computing) if self.step.awaits_review(&self.view) => {
+                (HostPhase::Idle, Some(Blocker::Leader))
+            }
             Some(Stage::Computing) | None => (HostPhase::Idle, None),
         }
     }

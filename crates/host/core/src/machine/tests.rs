@@ -142,7 +142,7 @@ impl Fixture {
     fn compute(&mut self, value: f32) {
         let done = Done::Computed {
             gradient: float(value),
-            finite: true,
+            summary: Default::default(),
             digest: DIGEST,
             loss: None,
             stop_asked_in: None,

@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use spareline_protocol::{GroupId, Now, Part, Step};
+use spareline_protocol::{GroupId, Now, Part, PassId, PassOutcome, Passes, Step};
 
-use crate::view::{ClusterView, PassId};
+use crate::{task::Purpose, view::ClusterView};
 
 #[derive(Debug)]
 pub struct Gradients {
-    pub pass: PassId,
+    /// What has come of each pass so far.
+    pub passes: Passes,
     /// When the host heard that it has to compute this step.
     pub requested_at: Now,
     /// One gradient for each batch, named by the group that the batch belongs to.
@@ -33,7 +34,7 @@ pub struct Gradients {
 impl Gradients {
     pub fn new(now: Now, pass: PassId) -> Self {
         Self {
-            pass,
+            passes: Passes { id: pass, ..Passes::default() },
             requested_at: now,
             computed: Vec::new(),
             loss: None,
@@ -57,9 +58,29 @@ impl Gradients {
         }
     }
 
-    /// The next batch that the round needs from this host, and that it has no gradient for.
-    pub fn next_batch(&self, view: &ClusterView) -> Option<Part> {
-        own_batches(view).find(|batch| self.get(batch.group).is_none())
+    pub fn note_outcome(&mut self, group: GroupId, purpose: Purpose, outcome: PassOutcome) {
+        match purpose {
+            Purpose::Train => self.passes.own.push((group, outcome)),
+            Purpose::Check => self.passes.checks.push((group, outcome)),
+        }
+    }
+
+    /// The next pass that the round needs from this host. The order depends on the round alone,
+    /// and not on any outcome, so that all ranks of a group enter the same collectives.
+    pub fn next_pass(&self, view: &ClusterView) -> Option<(Part, Purpose)> {
+        let own = own_batches(view).find(|batch| self.passes.own_outcome(batch.group).is_none());
+        own.map(|part| (part, Purpose::Train)).or_else(|| {
+            let me = view.active_slot()?.group;
+            let mut checks = view.round.checks.iter().filter(|check| check.by == me);
+            let check = checks.find(|check| self.passes.check_outcome(check.of).is_none())?;
+            let (part, _) = view.round.parts().find(|(part, _)| part.group == check.of)?;
+            Some((part, Purpose::Check))
+        })
+    }
+
+    /// Whether the host has a finite gradient for each of its batches.
+    pub fn is_complete(&self, view: &ClusterView) -> bool {
+        own_batches(view).all(|batch| self.get(batch.group).is_some())
     }
 
     /// The gradients that the round needs from this host. They share their bytes with `self`.

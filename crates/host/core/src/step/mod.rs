@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Digest, Generation, GroupId, Incarnation, Now, Peer, PeerMessage, Slot, Step, StepRecord,
-    TroubleKind, Vote,
+    Digest, Generation, GroupId, Incarnation, Now, PassId, PassOutcome, Passes, Peer, PeerMessage,
+    Slot, Step, StepRecord, TroubleKind, Vote,
 };
 
 pub use self::attempt::Stage;
@@ -31,9 +31,9 @@ use self::{
 };
 use super::{
     io::{Effect, Record},
-    task::{Layout, Reduced, Sum, Task, TaskProgress},
+    task::{Layout, Purpose, Reduced, Sum, Task, TaskProgress},
     trainer::{Job, Order},
-    view::{ClusterView, PassId},
+    view::ClusterView,
 };
 
 #[derive(Debug, Default)]
@@ -62,7 +62,18 @@ impl CurrentStep {
 
     /// The pass whose gradients the host wants or has.
     pub fn pass(&self) -> Option<PassId> {
-        self.gradients.as_ref().map(|gradients| gradients.pass)
+        self.gradients.as_ref().map(|gradients| gradients.passes.id)
+    }
+
+    /// What has come of the host's passes, once it has finished one.
+    pub fn passes(&self) -> Option<&Passes> {
+        let passes = &self.gradients.as_ref()?.passes;
+        (passes.own.len() + passes.checks.len() > 0).then_some(passes)
+    }
+
+    /// Whether the host cannot exchange gradients until the leader has reviewed the round.
+    pub fn awaits_review(&self, view: &ClusterView) -> bool {
+        !view.round.checks.is_empty() || self.passes().is_some_and(Passes::has_failed)
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -72,7 +83,7 @@ impl CurrentStep {
     /// The step for which the host has its whole gradient.
     pub fn computed(&self) -> Option<Step> {
         let gradients = self.gradients.as_ref()?;
-        gradients.took.map(|_| gradients.pass.step)
+        gradients.took.map(|_| gradients.passes.id.step)
     }
 
     /// How long ago the host heard that it has to compute this step.
@@ -120,7 +131,8 @@ impl CurrentStep {
         out: &mut Vec<Effect>,
     ) {
         if layout.is_some_and(|layout| layout.own_exchange) {
-            self.plans.update(view, self.attempt.is_some(), out);
+            // A round of checks exchanges nothing.
+            self.plans.update(view, self.attempt.is_some() && view.round.checks.is_empty(), out);
         }
     }
 
@@ -152,7 +164,7 @@ impl CurrentStep {
     /// keeps the gradients, because the same step resumes after it.
     pub fn update_gradients(&mut self, now: Now, view: &ClusterView) {
         let is_needed = view.is_participant() || view.is_paused();
-        self.gradients.take_if(|it| Some(it.pass) != view.pass_id() || !is_needed);
+        self.gradients.take_if(|it| Some(it.passes.id) != view.pass_id() || !is_needed);
         if self.gradients.is_none() && view.is_participant() {
             self.gradients = view.pass_id().map(|pass| Gradients::new(now, pass));
         }
@@ -169,11 +181,16 @@ impl CurrentStep {
             return;
         };
         gradients.script_time += progress.script_time();
-        if matches!(job, Job::Compute(pass, _) if pass == gradients.pass) {
+        if matches!(job, Job::Compute(pass, ..) if pass == gradients.passes.id) {
             gradients.blocked += progress.blocked;
         }
     }
 
+    pub fn on_outcome(&mut self, group: GroupId, purpose: Purpose, outcome: PassOutcome) {
+        self.gradients.iter_mut().for_each(|it| it.note_outcome(group, purpose, outcome));
+    }
+
+    /// Keeps a finite gradient for the sum.
     pub fn on_computed(
         &mut self,
         group: GroupId,
@@ -197,11 +214,13 @@ impl CurrentStep {
         let (Some(attempt), Some(gradients)) = (&mut self.attempt, &mut self.gradients) else {
             return Ok(());
         };
-        if attempt.stage() != Stage::Computing || gradients.next_batch(view).is_some() {
+        if attempt.stage() != Stage::Computing || !gradients.is_complete(view) {
             return Ok(());
         }
         gradients.took.get_or_insert(now.saturating_sub(gradients.requested_at));
-        attempt.send(now, gradients.for_round(view), out);
+        if view.round.checks.is_empty() {
+            attempt.send(now, gradients.for_round(view), out);
+        }
         if attempt.has_overflowed() { Err(TroubleKind::Overflow) } else { Ok(()) }
     }
 
@@ -215,18 +234,20 @@ impl CurrentStep {
 
     /// The forward and backward pass, or the trainer's own exchange after it.
     pub fn compute_task(&mut self, now: Now, view: &ClusterView) -> Option<Order> {
+        let awaits_review = self.awaits_review(view);
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Computing)?;
         let (gradients, (generation, step)) = (self.gradients.as_ref()?, attempt.round);
-        if let Some(part) = gradients.next_batch(view) {
+        if let Some((part, purpose)) = gradients.next_pass(view) {
             let task = Task::Compute {
                 step,
                 unused_steps: view.round.unused_steps,
                 part,
+                purpose,
                 members: view.group()?.clone(),
             };
-            return Some((Job::Compute(gradients.pass, part.group), task));
+            return Some((Job::Compute(gradients.passes.id, part.group, purpose), task));
         }
-        attempt.hand_to_trainer(now).then(|| {
+        (!awaits_review && attempt.hand_to_trainer(now)).then(|| {
             let task = Task::Exchange {
                 plan: Box::new(plan(view, true)),
                 parts: gradients.for_round(view),
@@ -251,6 +272,7 @@ impl CurrentStep {
             step,
             digest,
             norm_squared: attempt.reduced().map_or(0.0, |it| it.norm_squared),
+            summary: gradients.passes.own_outcome(slot.group).and_then(PassOutcome::summary),
             loss: gradients.loss,
             took,
             excused: took.min(gradients.snapshot_delay + gradients.script_time),
@@ -338,6 +360,7 @@ mod tests {
         step.update_gradients(ms(0), view);
         let computes = step.compute_task(ms(0), view).is_some();
         if computes {
+            step.on_outcome(SLOT.group, Purpose::Train, PassOutcome::Finite(Default::default()));
             step.on_computed(SLOT.group, Bytes::from_static(&[0; 4]), None, None);
         }
         step.send_gradients(ms(0), view, &mut Vec::new()).unwrap();

@@ -6,7 +6,7 @@
 
 use std::{cell::LazyCell, cmp::Reverse, time::Duration};
 
-use spareline_protocol::{Activity, Blocker, GroupId, GroupSet, HostId, HostPhase};
+use spareline_protocol::{Activity, Blocker, GroupId, GroupSet, HostId, HostPhase, Passes};
 
 use super::{Severity, Suspicion};
 use crate::{
@@ -47,7 +47,8 @@ impl Deadline {
         let peer_times = peers.filter_map(|peer| peer.times.get(phase));
         let (peers_took, limit) = match phase {
             HostPhase::UserCode => (None, timeouts.user_code),
-            HostPhase::LoadBatch => (None, timeouts.load_batch),
+            // The trainer gives a batch up after `load_batch`, unless its loader cannot be interrupted.
+            HostPhase::LoadBatch => (None, timeouts.load_batch + timeouts.stall * 2),
             HostPhase::Compute => {
                 // A slow update and a slow pass together must also stay within the longest margin.
                 let updated_in = activity.times.get(HostPhase::Update).unwrap_or_default();
@@ -119,7 +120,8 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
         if is_comparable {
             let margin = margin(view, group, compute, times.len(), working.len());
             let is_pending = |&it: &_| {
-                !view.has_gradient(it)
+                // A host whose pass has failed waits for the leader's review.
+                !(view.has_gradient(it) || view.passes(it).is_some_and(Passes::has_failed))
                     || !matches!(view.activity(it).phase, HostPhase::Idle | HostPhase::Reduce)
             };
             let ranks = view

@@ -71,6 +71,8 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
     for host in view.run_state.spec().group_ids().flat_map(|it| view.members(it)).filter(is_heard) {
         let (activity, unanswered) = (view.activity(host), &view.session(host).report.unanswered);
         for (peer, silence) in unanswered.iter().filter_map(|(it, time)| Some((find(it)?, *time))) {
+            // A peer that the leader did not hear either was away, which says nothing about a link.
+            let silence = silence.min(view.now.saturating_sub(view.session(peer).returned_at));
             let is_needed = activity.waits_for == Some(Blocker::Collective)
                 && view.group(peer) == view.group(host)
                 && silence > view.start_up_allowance().max(view.heartbeat_timeout * 2);
@@ -111,6 +113,7 @@ pub fn is_reduction_stalled(view: View) -> bool {
         view.has_gradient(host) && elapsed > limit && !is_holding_back
     };
     !view.is_paused()
+        && view.run_state.reviews().checks.is_empty()
         && view.now > timing.round_began_at + limit
         && view.workers().all(|(_, host)| is_stalled(host))
 }

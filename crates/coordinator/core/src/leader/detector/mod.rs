@@ -44,17 +44,11 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
         (view.session(host), view.timing(), view.participates(host));
     let is_group_alive =
         || view.group(host).is_some_and(|it| view.members(it).all(|h| view.is_alive(h)));
-    let is_any_finite = || view.run_state.spec().group_ids().any(|group| view.has_gradients(group));
     let fact = match (view.presence(host), view.trouble(host)) {
         (Presence::Closed, _) if participates => Some(Cause::Closed),
         (Presence::Alive, Some(TroubleKind::Corrupt)) => Some(Cause::Corrupt),
         (Presence::Alive, Some(TroubleKind::Failed)) if participates || is_group_alive() => {
             Some(Cause::TrainerFailed)
-        }
-        // `non_finite` judges participants. This host's round was ended by a pause, and the host
-        // must be dealt with now, or the run would resume only to pause again.
-        (Presence::Alive, Some(TroubleKind::NonFinite)) if view.is_paused() && is_any_finite() => {
-            Some(Cause::NonFinite)
         }
         (Presence::Alive, _) if participates && view.holding(host).is_none() => {
             Some(Cause::FellBehind)

@@ -65,6 +65,7 @@ fn vote(cluster: &Cluster, took_ms: u64, excused_ms: u64, blocked_ms: u64) -> Vo
         step: Step(2),
         digest: Digest(0),
         norm_squared: 0.0,
+        summary: None,
         loss: None,
         took: ms(took_ms),
         excused: ms(excused_ms),
@@ -124,9 +125,6 @@ fn connections_heartbeats_and_what_hosts_say() {
         ("deaf", |c| deaf(c, "g1r1", 800), &[("g1r1", Deaf, Blocking)]),
         ("a standby that is briefly deaf", |c| { c.evict(&[1], None); deaf(c, "g1r1", 800) }, &[]),
         ("a standby that stays deaf", |c| { c.evict(&[1], None); deaf(c, "g1r1", 7000) }, &[("g1r1", Deaf, Failed)]),
-        ("not finite in a pause",
-            |c| { c.evict(&[0, 2, 3], None); c.complains("g1r1", TroubleKind::NonFinite) },
-            &[("g1r1", Cause::NonFinite, Failed)]),
     ]);
 }
 

@@ -44,6 +44,7 @@ fn commit(run_state: &RunState, digest: u64) -> Entry {
         digests: vec![Digest(digest)],
         norm_squared: 0.0,
         loss: None,
+        batch_norms: None,
         step_time: Duration::ZERO,
     };
     Entry::Commit {

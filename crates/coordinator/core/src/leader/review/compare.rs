@@ -1,0 +1,174 @@
+//! Tells a bad batch from a bad machine, by what different groups made of the same batch.
+//!
+//! This file knows nothing of the cluster. It is a function from results to a [`Finding`].
+
+use spareline_protocol::{GroupId, PassOutcome, Summary};
+
+use crate::run_state::SkipReason;
+
+/// No batch is computed by more groups than this.
+const RESULTS_MAX: usize = 3;
+/// A result is called wrong only if it is this many times further off than two others are apart.
+/// Otherwise, noise that is close to the tolerance would convict a healthy machine.
+const MARGIN: f64 = 10.0;
+
+/// What one group made of one batch.
+#[derive(Clone, Debug)]
+pub struct GroupResult {
+    pub by: GroupId,
+    pub ranks: Vec<PassOutcome>,
+}
+
+impl GroupResult {
+    /// The norm of the whole gradient, unless a rank has failed.
+    pub fn norm(&self) -> Option<f64> {
+        let squares = self.ranks.iter().map(|rank| Some(rank.summary()?.norm_squared));
+        squares.sum::<Option<f64>>().map(f64::sqrt)
+    }
+
+    pub fn has_raised(&self) -> bool {
+        self.ranks.contains(&PassOutcome::Raised)
+    }
+
+    /// For each rank, how far its gradient is from `right`'s, as a share of the latter's size.
+    pub fn errors<'a>(&'a self, right: &'a Self) -> impl Iterator<Item = f64> + Clone + 'a {
+        self.ranks.iter().zip(&right.ranks).map(|(own, right)| {
+            own.summary().zip(right.summary()).map_or(f64::INFINITY, |(a, b)| error(a, b))
+        })
+    }
+
+    fn error(&self, right: &Self) -> f64 {
+        self.errors(right).fold(0.0, f64::max)
+    }
+}
+
+fn error(own: Summary, right: Summary) -> f64 {
+    let norm = right.norm_squared.sqrt();
+    let share = |difference: f64, of: f64| difference.abs() / of.max(f64::MIN_POSITIVE);
+    share(own.norm_squared.sqrt() - norm, norm)
+        .max(share(own.sum - right.sum, norm.max(right.sum.abs())))
+}
+
+/// What counts as an outlier, and what as the same result.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub norm_min: f64,
+    pub norm_max: f64,
+    pub tolerance: f64,
+}
+
+impl Limits {
+    /// Whether the gradient is finite, and no outlier.
+    pub fn is_plausible(&self, result: &GroupResult) -> bool {
+        result.norm().is_some_and(|norm| (self.norm_min..=self.norm_max).contains(&norm))
+    }
+
+    /// An outlier is confirmed by a norm of about its size, even if the pass is not reproducible.
+    fn agree(&self, a: &GroupResult, b: &GroupResult) -> bool {
+        let is_outlier = !self.is_plausible(a) || !self.is_plausible(b);
+        a.norm().zip(b.norm()).is_some_and(|(x, y)| {
+            a.error(b) <= self.tolerance || is_outlier && x.max(y) < 2.0 * x.min(y)
+        })
+    }
+}
+
+/// What the results for one batch show.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// Nothing is unusual about the batch, and no other group has computed it.
+    Unchecked,
+    /// Another group got the same gradient.
+    Confirmed,
+    /// It takes one more group's result to tell.
+    Doubtful,
+    /// No two groups agree, and a further one would not help.
+    Inconclusive,
+    /// The batch is at fault.
+    BadBatch(SkipReason),
+    /// The machines of the result at index `wrong` are at fault, and those at `right` show it.
+    BadMachine { wrong: usize, right: usize },
+}
+
+/// `results[0]` is the one that would go into the sum. Any other that has failed must be from a
+/// group that has shown since that it can compute.
+pub fn compare(results: &[GroupResult], limits: Limits) -> Finding {
+    let own = &results[0];
+    if own.norm().is_none() {
+        return match results.iter().position(|it| it.norm().is_some()) {
+            Some(right) => Finding::BadMachine { wrong: 0, right },
+            None if results.len() == 1 => Finding::Doubtful,
+            None if own.has_raised() => Finding::BadBatch(SkipReason::Raised),
+            None => Finding::BadBatch(SkipReason::NotFinite),
+        };
+    }
+    if results.len() == 1 {
+        return if limits.is_plausible(own) { Finding::Unchecked } else { Finding::Doubtful };
+    }
+
+    // A group may be unable to read another group's data, which says nothing about either.
+    let usable = || results.iter().enumerate().filter(|(_, it)| !it.has_raised());
+    let pair = usable().find_map(|(index, a)| {
+        let (_, b) = usable().find(|&(other, b)| other > index && limits.agree(a, b))?;
+        Some((index, a.error(b)))
+    });
+    let plausible: Vec<_> = usable().filter(|(_, it)| limits.is_plausible(it)).collect();
+    let (right, noise) = match (pair, &plausible[..]) {
+        (Some(pair), _) => pair,
+        (None, &[(only, _)]) if usable().count() > 1 => (only, 0.0),
+        _ if results.len() < RESULTS_MAX => return Finding::Doubtful,
+        _ => return Finding::Inconclusive,
+    };
+    let is_wrong = |it: &GroupResult| {
+        !limits.agree(&results[right], it)
+            && (it.error(&results[right]) > noise * MARGIN || !limits.is_plausible(it))
+    };
+    match usable().find(|(_, it)| is_wrong(it)) {
+        Some((wrong, _)) => Finding::BadMachine { wrong, right },
+        None if right == 0 => Finding::Confirmed,
+        None => Finding::Inconclusive,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Finding::*, *};
+
+    const NAN: PassOutcome = PassOutcome::NotFinite;
+    const RAISED: PassOutcome = PassOutcome::Raised;
+
+    /// A gradient of one element.
+    const fn of(value: f64) -> PassOutcome {
+        PassOutcome::Finite(Summary { norm_squared: value * value, sum: value })
+    }
+
+    #[test]
+    #[rustfmt::skip]
+    fn the_batch_or_the_machine() {
+        let rows: &[(&str, &[PassOutcome], Finding)] = &[
+            ("an ordinary batch", &[of(1.0)], Unchecked),
+            ("a failure needs a second opinion", &[NAN], Doubtful),
+            ("so does an outlier", &[of(1e3)], Doubtful),
+            ("and a gradient that has vanished", &[of(0.0)], Doubtful),
+            ("not finite twice", &[NAN, NAN], BadBatch(SkipReason::NotFinite)),
+            ("raised twice", &[RAISED, RAISED], BadBatch(SkipReason::Raised)),
+            ("finite elsewhere", &[NAN, of(1.0)], BadMachine { wrong: 0, right: 1 }),
+            ("ordinary elsewhere", &[of(1e3), of(1.0)], BadMachine { wrong: 0, right: 1 }),
+            ("a real outlier", &[of(1e3), of(1.3e3)], Confirmed),
+            ("noise across the outlier limit", &[of(11.0), of(9.0)], Confirmed),
+            ("within the tolerance", &[of(1.0), of(1.005)], Confirmed),
+            ("the checker is at fault", &[of(1.0), NAN], BadMachine { wrong: 1, right: 0 }),
+            ("but not if it lacks the data", &[of(1.0), RAISED, RAISED], Inconclusive),
+            ("one against one", &[of(-1.0), of(1.0)], Doubtful),
+            ("one against two", &[of(-1.0), of(1.0), of(1.0)], BadMachine { wrong: 0, right: 1 }),
+            ("two against one", &[of(1.0), of(1.1), of(1.0)], BadMachine { wrong: 1, right: 0 }),
+            ("all differ", &[of(1.0), of(1.1), of(1.2)], Inconclusive),
+            ("noise near the tolerance convicts nobody", &[of(1.0), of(1.02), of(1.028)], Inconclusive),
+        ];
+        let limits = Limits { norm_min: 0.1, norm_max: 10.0, tolerance: 0.01 };
+        for (name, outcomes, expected) in rows {
+            let result = |(&it, by)| GroupResult { by: GroupId(by), ranks: vec![it] };
+            let results: Vec<_> = outcomes.iter().zip(0..).map(result).collect();
+            assert_eq!(compare(&results, limits), *expected, "{name}");
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Collects what the participants have reported about the batches of the step in flight.
+
+use std::collections::BTreeMap;
+
+use spareline_protocol::{Check, GroupId, Part, PassOutcome, Passes};
+
+use super::compare::{GroupResult, Limits};
+use crate::leader::View;
+
+/// One batch of the step, and what the groups that computed it got.
+pub struct Batch {
+    pub part: Part,
+    /// The first result is the one that would go into the sum.
+    pub results: Vec<GroupResult>,
+}
+
+impl Batch {
+    pub fn own(&self) -> &GroupResult {
+        &self.results[0]
+    }
+}
+
+pub struct StepResults {
+    pub batches: Vec<Batch>,
+    /// For each group that has computed a batch of its own a second time, whether that worked.
+    pub controls: BTreeMap<GroupId, bool>,
+    pub limits: Limits,
+}
+
+impl StepResults {
+    /// Returns `None` until every pass that the round asks for has been reported.
+    pub fn gather(view: View) -> Option<Self> {
+        let result = |by, outcome: &dyn Fn(&Passes) -> Option<PassOutcome>| {
+            let ranks = view.members(by).map(|host| outcome(view.passes(host)?));
+            Some(GroupResult { by, ranks: ranks.collect::<Option<_>>()? })
+        };
+        let checked = |Check { of, by }| result(by, &|passes| passes.check_outcome(of));
+        let round = view.run_state.round();
+        let own = |(part, by): (Part, _)| {
+            Some(Batch { part, results: vec![result(by, &|it| it.own_outcome(part.group))?] })
+        };
+        let mut batches: Vec<_> = round.parts().map(own).collect::<Option<_>>()?;
+        round.checks.iter().try_for_each(|&check| checked(check).map(drop))?;
+
+        // Hosts keep the outcomes of earlier rounds, so a new leader needs no memory of its own.
+        let mut controls = BTreeMap::new();
+        for by in round.participants.iter() {
+            let passes = view.members(by).next().and_then(|host| view.passes(host));
+            for &(of, _) in passes.iter().flat_map(|it| &it.checks) {
+                let index = batches.binary_search_by_key(&of, |batch| batch.part.group);
+                match (index.map(|index| &mut batches[index]), checked(Check { of, by })) {
+                    (Ok(batch), Some(again)) if batch.own().by == by => {
+                        controls.insert(by, again.norm().is_some());
+                    }
+                    (Ok(batch), Some(result)) => batch.results.push(result),
+                    _ => {}
+                }
+            }
+        }
+        Some(Self { limits: limits(view, &batches), batches, controls })
+    }
+
+    /// The smallest and the largest norm among the gradients that go into the sum.
+    pub fn norm_range(&self) -> Option<(f64, f64)> {
+        let norms = self.batches.iter().filter_map(|batch| batch.own().norm());
+        norms.clone().reduce(f64::min).zip(norms.reduce(f64::max))
+    }
+}
+
+/// Outliers are measured against earlier steps, so that they show even if most groups have them.
+/// The first step has only its own median.
+fn limits(view: View, batches: &[Batch]) -> Limits {
+    let policy = view.run_state.spec().checks;
+    let usual = view.run_state.reviews().baseline.batch_norms.or_else(|| {
+        let mut norms: Vec<_> = batches.iter().filter_map(|batch| batch.own().norm()).collect();
+        norms.sort_by(f64::total_cmp);
+        Some((0.0, *norms.get(norms.len().checked_sub(1)? / 2)?))
+    });
+    let (norm_min, norm_max) = match (usual, policy.outlier_factor) {
+        (None, _) | (_, 0.0) => (0.0, f64::INFINITY),
+        (Some((low, high)), factor) => (low / factor, high * factor),
+    };
+    Limits { norm_min, norm_max, tolerance: policy.tolerance }
+}

@@ -1,0 +1,172 @@
+//! How a run tells a bad batch from a bad machine: what hosts report of each pass, and the settings.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, Refusal, Step};
+
+/// The table `[run.checks]`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CheckPolicy {
+    /// The largest share of any 1,000 steps' batches that may be skipped. The run halts beyond it.
+    pub skip_budget: f64,
+    /// A batch is recomputed if its gradient's norm is this many times larger or smaller than any
+    /// recent one. 0 turns that off.
+    pub outlier_factor: f64,
+    /// The share of the run's time that is spent on recomputing sampled steps. 0 turns that off.
+    pub sample_share: f64,
+    /// Two gradients of one batch agree if they differ by at most this share of their norm.
+    pub tolerance: f64,
+    /// A step is skipped if its loss is above this.
+    pub max_loss: Option<f64>,
+    /// A step is skipped if its loss is more than this many times the recent mean.
+    pub loss_spike_factor: Option<f64>,
+    /// A step is skipped if the gradient of one of its batches has a norm above this.
+    pub max_grad_norm: Option<f64>,
+    /// A step is skipped if the largest such norm is more than this many times the recent mean.
+    pub grad_norm_spike_factor: Option<f64>,
+}
+
+impl Default for CheckPolicy {
+    fn default() -> Self {
+        Self {
+            skip_budget: 0.01,
+            outlier_factor: 10.0,
+            sample_share: 0.002,
+            tolerance: 0.01,
+            max_loss: None,
+            loss_spike_factor: None,
+            max_grad_norm: None,
+            grad_norm_spike_factor: None,
+        }
+    }
+}
+
+/// [`CheckPolicy::validate`] refuses NaN, so every policy in use equals itself.
+impl Eq for CheckPolicy {}
+
+impl CheckPolicy {
+    pub(crate) fn validate(&self) -> Result<(), Refusal> {
+        type Range = (fn(f64) -> bool, &'static str);
+        let share: Range = (|it| (0.0..=1.0).contains(&it), "a share from 0 to 1");
+        let factor: Range = (|it| it > 1.0, "a factor above 1");
+        let outlier: Range = (|it| it == 0.0 || it >= 2.0, "a factor of 2 or more, or 0 for off");
+        let keys: [(_, _, Range); _] = [
+            ("skip_budget", Some(self.skip_budget), share),
+            ("outlier_factor", Some(self.outlier_factor), outlier),
+            ("sample_share", Some(self.sample_share), share),
+            ("tolerance", Some(self.tolerance), share),
+            ("max_loss", self.max_loss, (|_| true, "a finite number")),
+            ("loss_spike_factor", self.loss_spike_factor, factor),
+            ("max_grad_norm", self.max_grad_norm, (|it| it > 0.0, "a number above 0")),
+            ("grad_norm_spike_factor", self.grad_norm_spike_factor, factor),
+        ];
+        for (key, value, (is_valid, wanted)) in keys {
+            if let Some(value) = value.filter(|&it| !(it.is_finite() && is_valid(it))) {
+                return Err(Refusal::new(
+                    format!("checks.{key} is {value}"),
+                    format!("choose {wanted}"),
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An order to compute a batch of the current step once more, only to compare the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    /// The group whose batch it is.
+    pub of: GroupId,
+    /// The group that computes it.
+    pub by: GroupId,
+}
+
+/// Two numbers by which one rank's gradient is compared with another machine's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The sum of the squares of all elements.
+    pub norm_squared: f64,
+    /// The sum of all elements. It shows errors that hardly change the norm, such as wrong signs.
+    pub sum: f64,
+}
+
+impl Summary {
+    /// False if the gradient holds a NaN or an infinity, or is so large that its norm overflows.
+    pub fn is_finite(&self) -> bool {
+        self.norm_squared.is_finite() && self.sum.is_finite()
+    }
+}
+
+impl std::iter::Sum for Summary {
+    fn sum<I: Iterator<Item = Self>>(pieces: I) -> Self {
+        pieces.fold(Self::default(), |all, piece| Self {
+            norm_squared: all.norm_squared + piece.norm_squared,
+            sum: all.sum + piece.sum,
+        })
+    }
+}
+
+/// What came of one rank's forward and backward pass on one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PassOutcome {
+    /// The gradient is finite.
+    Finite(Summary),
+    /// The gradient holds a NaN or an infinity.
+    NotFinite,
+    /// The data loader or the step raised an exception, or the loader timed out.
+    Raised,
+}
+
+impl PassOutcome {
+    /// The gradient's summary, unless the pass has failed.
+    pub fn summary(self) -> Option<Summary> {
+        if let Self::Finite(summary) = self { Some(summary) } else { None }
+    }
+}
+
+impl From<Summary> for PassOutcome {
+    fn from(summary: Summary) -> Self {
+        if summary.is_finite() { Self::Finite(summary) } else { Self::NotFinite }
+    }
+}
+
+/// Identifies a host's passes in one step. It names no generation, because a gradient stays valid
+/// when a round is aborted, as long as the step and the hosts of the group stay the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassId {
+    /// The step that is being computed.
+    pub step: Step,
+    /// See [`Round::retry`](crate::Round::retry).
+    pub retry: u32,
+    /// The version of the host's group. A restore changes it too.
+    pub group_version: u64,
+}
+
+/// The outcomes of a host's passes in one step, each named by the group whose batch it was.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Passes {
+    /// The step, and the try at it, that the outcomes belong to.
+    pub id: PassId,
+    /// The passes whose gradients go into the sum.
+    pub own: Vec<(GroupId, PassOutcome)>,
+    /// The passes that a [`Check`] asked for.
+    pub checks: Vec<(GroupId, PassOutcome)>,
+}
+
+impl Passes {
+    /// The outcome of the pass on this group's batch that goes into the sum.
+    pub fn own_outcome(&self, of: GroupId) -> Option<PassOutcome> {
+        self.own.iter().find(|(group, _)| *group == of).map(|&(_, outcome)| outcome)
+    }
+
+    /// The outcome of the check of this group's batch.
+    pub fn check_outcome(&self, of: GroupId) -> Option<PassOutcome> {
+        self.checks.iter().find(|(group, _)| *group == of).map(|&(_, outcome)| outcome)
+    }
+
+    /// Whether a gradient that the sum needs from this host is missing for good.
+    pub fn has_failed(&self) -> bool {
+        self.own.iter().any(|(_, outcome)| outcome.summary().is_none())
+    }
+}

@@ -1,0 +1,188 @@
+//! Bad batches, machines that compute wrongly, and loss spikes. Each case is also interrupted at
+//! every stage, by a change of leader and by a blackout.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::{Cause, Change, Evidence, SkipReason};
+use spareline_protocol::{Ending, GroupId, RefusalKind, Step};
+use spareline_sim::{Detail, Disk, Fault, Flaw, Node, Shape, World};
+
+const LIMIT: Duration = Duration::from_secs(120);
+const FOR_GOOD: Duration = Duration::from_secs(3600);
+
+/// Four groups of two ranks that compute in collectives, with steps of 1 s.
+fn shape() -> Shape {
+    let mut shape = Shape::plain(4, 2);
+    (shape.has_collectives, shape.spec.min_groups, shape.spec.checkpoint_every_steps) =
+        (true, 2, 2);
+    shape.spec.checks.max_loss = Some(10.0);
+    shape
+}
+
+fn start(shape: Shape) -> World {
+    let mut world = World::new(shape, 0, Detail::Story);
+    commit(&mut world, 3);
+    world
+}
+
+/// Runs until this many more steps have committed, and returns what happened on the way.
+#[track_caller]
+fn commit(world: &mut World, steps: u64) -> Vec<Change> {
+    let goal = Step(world.committed().0 + steps);
+    let verdict = world.run_until(LIMIT, |world| world.committed() >= goal);
+    let story: Vec<_> = world.take_trace().iter().map(ToString::to_string).collect();
+    assert_eq!(verdict, Ok(true), "{story:#?}");
+    world.take_changes()
+}
+
+fn holder(world: &World, slot: &str) -> Node {
+    world.holder(slot.parse().unwrap()).unwrap()
+}
+
+fn skips(changes: &[Change]) -> Vec<(u32, SkipReason)> {
+    let skip = |change: &Change| match change {
+        Change::Skipped(it) => Some((it.group.0, it.reason)),
+        _ => None,
+    };
+    changes.iter().filter_map(skip).collect()
+}
+
+fn blamed(changes: &[Change]) -> Vec<(String, Cause)> {
+    let fault = |change: &Change| match change {
+        Change::Fault { fault, slot, .. } => Some(((*slot)?.to_string(), fault.cause)),
+        _ => None,
+    };
+    changes.iter().filter_map(fault).collect()
+}
+
+fn short_steps(changes: &[Change]) -> usize {
+    let is_short = |it: &&_| matches!(it, Change::Committed { groups, .. } if groups.len() < 4);
+    changes.iter().filter(is_short).count()
+}
+
+#[test]
+fn a_bad_batch_is_skipped_and_costs_no_host() {
+    let whole_step = Vec::from_iter((0..4).map(|group| (group, SkipReason::Loss)));
+    for (flaw, expected) in [
+        (Flaw::NotFinite, vec![(1, SkipReason::NotFinite)]),
+        (Flaw::Raises, vec![(1, SkipReason::Raised)]),
+        (Flaw::LossSpike, whole_step),
+    ] {
+        for (own_exchange, min_groups) in [(false, 2), (true, 2), (false, 4), (true, 4)] {
+            let mut shape = Shape { own_exchange, ..shape() };
+            shape.spec.min_groups = min_groups;
+            let mut world = start(shape);
+            world.inflict(Fault::BadBatch(GroupId(1), flaw), Duration::ZERO);
+            let changes = commit(&mut world, 5);
+            assert_eq!((skips(&changes), blamed(&changes)), (expected.clone(), vec![]));
+            assert!(short_steps(&changes) <= 2, "{changes:#?}");
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_computes_wrongly_is_replaced_and_its_batch_is_kept() {
+    type Inflict = fn(Node) -> Fault;
+    let faults: [(Inflict, _, _); _] = [
+        (Fault::Nan, Cause::NonFinite, 0.0),
+        (Fault::Miscompute, Cause::Miscomputed, 0.0),
+        // A wrong sign is no outlier. The checker allows no wrong step, so every one is sampled.
+        (Fault::WrongSign, Cause::Miscomputed, 1.0),
+    ];
+    for (fault, cause, sample_share) in faults {
+        let mut shape = shape();
+        shape.spec.checks.sample_share = sample_share;
+        let mut world = start(shape);
+        let node = holder(&world, "g2r1");
+        world.inflict(fault(node), FOR_GOOD);
+        let changes = commit(&mut world, 8);
+        assert_eq!((skips(&changes), blamed(&changes)), (vec![], vec![("g2r1".into(), cause)]));
+        assert_ne!(holder(&world, "g2r1"), node);
+    }
+}
+
+#[test]
+fn the_log_names_the_steps_that_a_caught_machine_has_worked_on() {
+    let mut world = start(shape());
+    world.inflict(Fault::Miscompute(holder(&world, "g0r0")), FOR_GOOD);
+    let evidence = commit(&mut world, 2).into_iter().find_map(|change| match change {
+        Change::Fault { fault, .. } => Some(fault.evidence),
+        _ => None,
+    });
+    let Some(Evidence::Recomputed { unchecked, .. }) = evidence else { panic!("{evidence:?}") };
+    assert_eq!(unchecked, Some((Step(1), Step(3))));
+}
+
+#[test]
+fn a_caught_machine_that_no_spare_replaces_is_checked_when_it_returns() {
+    let mut world = start(Shape { spares_per_domain: 0, ..shape() });
+    let node = holder(&world, "g2r1");
+    world.inflict(Fault::Miscompute(node), Duration::from_secs(3));
+    world.inflict(Fault::WrongSign(node), FOR_GOOD);
+    let changes = commit(&mut world, 60);
+    let returns = blamed(&changes).len();
+    assert!((3..8).contains(&returns), "each quarantine is twice as long: {changes:#?}");
+}
+
+#[test]
+fn trouble_everywhere_that_passes_within_a_minute_costs_no_batch_and_no_host() {
+    for (seconds, delay_ms) in [(1, 0), (3, 990), (20, 500), (55, 0)] {
+        let mut world = start(Shape { jitter: 0.1, ..shape() });
+        assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+        for node in world.host_nodes() {
+            world.inflict(Fault::Nan(node), Duration::from_secs(seconds));
+        }
+        let changes = commit(&mut world, 6);
+        assert_eq!(skips(&changes), []);
+        assert!(!changes.iter().any(|it| matches!(it, Change::Assigned { .. })), "{changes:#?}");
+    }
+}
+
+#[test]
+fn trouble_that_lasts_is_skipped_until_the_budget_is_spent() {
+    let mut shape = shape();
+    shape.spec.checks.skip_budget = 0.002;
+    let mut world = start(shape);
+    world.host_nodes().for_each(|node| world.inflict(Fault::Nan(node), FOR_GOOD));
+    let has_halted = |world: &World| world.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(FOR_GOOD, has_halted), Ok(true));
+    let changes = world.take_changes();
+    assert_eq!((skips(&changes).len(), blamed(&changes), world.committed()), (8, vec![], Step(3)));
+    let ending = world.run_state().unwrap().ending();
+    assert!(matches!(ending, Some(Ending::Failed(why)) if why.kind == RefusalKind::BadData));
+}
+
+#[test]
+fn a_run_of_one_group_tries_a_failing_batch_on_a_spare() {
+    let mut world = start(Shape::plain(1, 2));
+    world.inflict(Fault::Nan(holder(&world, "g0r1")), FOR_GOOD);
+    assert_eq!(skips(&commit(&mut world, 3)), []);
+    world.inflict(Fault::BadBatch(GroupId(0), Flaw::NotFinite), Duration::ZERO);
+    assert_eq!(skips(&commit(&mut world, 3)), [(0, SkipReason::KeptFailing)]);
+}
+
+#[test]
+fn a_change_of_leader_or_a_blackout_at_any_stage_changes_no_verdict() {
+    type Case = (fn(&mut World), usize);
+    let cases: [Case; _] = [
+        (|it| it.inflict(Fault::BadBatch(GroupId(1), Flaw::NotFinite), Duration::ZERO), 1),
+        (|it| it.inflict(Fault::BadBatch(GroupId(1), Flaw::LossSpike), Duration::ZERO), 4),
+        (|it| it.inflict(Fault::Miscompute(holder(it, "g1r0")), FOR_GOOD), 0),
+        (|it| it.host_nodes().for_each(|n| it.inflict(Fault::Nan(n), Duration::from_secs(9))), 0),
+    ];
+    for (inflict, skipped) in cases {
+        for (delay_ms, is_blackout) in (0..14).flat_map(|n| [(n * 400, false), (n * 400, true)]) {
+            let mut world = start(shape());
+            inflict(&mut world);
+            assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+            let leader = world.leader();
+            for node in world.nodes().filter(|&node| is_blackout || Some(node) == leader) {
+                let crash = Fault::Crash { node, disk: Disk::Kept, loses_power: true };
+                world.inflict(crash, Duration::from_secs(2));
+            }
+            commit(&mut world, 8);
+            let log = world.run_state().unwrap().steps().skipped();
+            assert_eq!(log.len(), skipped, "after {delay_ms} ms: {log:?}");
+        }
+    }
+}
