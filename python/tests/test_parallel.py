@@ -84,6 +84,12 @@ def test_ranks_apply_a_step_only_if_all_three_wait_at_it(steps, expected):
     assert set(verdicts) == {expected}
 
 
+def test_no_rank_waits_for_a_step_that_another_has_given_up():
+    store = dist.HashStore()
+    assert not lockstep.all_wait_at(store, 7, 2, patience_s=0)
+    assert not lockstep.all_wait_at(store, 7, 2, patience_s=3600)
+
+
 @pytest.mark.parametrize(
     "placements",
     [

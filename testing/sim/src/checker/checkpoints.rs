@@ -147,7 +147,7 @@ impl World {
         self.hosts.iter().any(|host| {
             let held = host.machine.as_ref().and_then(|machine| machine.holds());
             held.is_some_and(|(at, _)| at.rank == rank && at.step.next() >= self.checker.position)
-                || host.trainer.is_applying()
+                || host.trainer.applying().is_some()
         })
     }
 

@@ -12,8 +12,9 @@ use crate::{
     state::{
         event::{Errand, Local},
         fault::{Fault, Flaw},
+        host::HostNode,
         node::Node,
-        trainer::Running,
+        trainer::{Running, Trainer},
     },
     time::ms,
     world::World,
@@ -21,6 +22,8 @@ use crate::{
 
 /// A task that is blocked checks this often whether it can finish.
 const POLL: Duration = ms(100);
+/// A trainer aborts the collectives of a group that has changed once they stand still for this long.
+const STANDSTILL: Duration = ms(500);
 
 fn changes_state(task: &Task) -> bool {
     matches!(task, Task::Prepare { .. } | Task::Seed | Task::Install(_) | Task::Apply { .. })
@@ -157,45 +160,46 @@ impl World {
     /// An update that is a collective, as in the Python package. A participant waits for its group
     /// until that breaks up, and a standby for about one pass. Each gives up its state otherwise.
     fn go_on_with_group_update(&mut self, node: Node) {
-        let host = &self.hosts[node.0];
+        let HostNode { trainer, machine, .. } = &self.hosts[node.0];
         let Some(Running { task: Task::Apply { step, whole, role, .. }, done_at, .. }) =
-            host.trainer.running
+            trainer.running
         else {
             return;
         };
-        let group = host.machine.as_ref().and_then(|machine| machine.group());
-        let version = group.map(|group| group.version);
-        let has_met = |&peer: &Peer| {
-            let members = self.hosts[Self::node_of(peer).0].trainer.members.as_ref();
-            self.is_running(peer) && members.is_some_and(|it| Some(it.version) == version)
-        };
-        let company = group.map_or(Vec::new(), |group| group.peers.clone());
-        let patience = self.shape.compute_time.max(ms(300));
+        let version_of = |trainer: &Trainer| trainer.members.as_ref().map(|it| it.version);
+        let company = trainer.members.as_ref().map_or(Vec::new(), |it| it.peers.clone());
+        let trainers = || company.iter().map(|&peer| &self.hosts[Self::node_of(peer).0].trainer);
+        let is_broken = company.is_empty()
+            || company.iter().any(|&peer| !self.is_running(peer))
+            || trainers().any(|other| version_of(other) != version_of(trainer));
+        let is_outdated =
+            machine.as_ref().and_then(|it| Some(it.group()?.version)) != version_of(trainer);
         let is_linked =
             |a: &Peer| company.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)));
-        if !whole || company.is_empty() || !company.iter().all(has_met) {
-            // An update that was broken off may have changed some of the state.
-            self.checker.steps_since_loss = 0;
-            self.answer(node, Done::OutOfStep);
-        } else if company.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer)) {
-            self.finish_together(company);
-        } else if let Some(other) =
-            company.iter().find_map(|&peer| self.applies_other_step(peer, step))
+        let is_standby = role == StepRole::Standby;
+        let is_apart = trainers()
+            .any(|other| other.given_up == step || other.applying().is_some_and(|it| it != step));
+
+        if !whole
+            || is_standby
+                && (is_outdated
+                    || is_apart
+                    || self.now > done_at + self.shape.compute_time.max(ms(300)))
         {
-            [node, other].into_iter().for_each(|node| self.answer(node, Done::OutOfStep));
-        } else if role == StepRole::Standby && self.now > done_at + patience {
+            self.hosts[node.0].trainer.given_up = step;
+            self.answer(node, Done::OutOfStep);
+        } else if !is_broken
+            && company.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer))
+        {
+            self.finish_together(company);
+        } else if is_broken || is_outdated && self.now > done_at + STANDSTILL {
+            // An update that is broken off may have changed some of the state, which is then lost.
+            (self.hosts[node.0].trainer.members, self.checker.steps_since_loss) = (None, 0);
             self.answer(node, Done::OutOfStep);
         } else {
             self.report_collective(node, true);
-            self.look_again(POLL, node);
+            self.look_again(POLL / 10, node);
         }
-    }
-
-    fn applies_other_step(&self, peer: Peer, own: Step) -> Option<Node> {
-        let node = Self::node_of(peer);
-        let task = &self.hosts[node.0].trainer.running.as_ref()?.task;
-        let is_responsive = !self.is_hung(node, false) && !self.process(node).is_paused;
-        (matches!(*task, Task::Apply { step, .. } if step != own) && is_responsive).then_some(node)
     }
 
     /// Tells the host about the one collective with which the simulated trainer ends a task.
@@ -260,7 +264,8 @@ impl World {
             Task::Rendezvous(members) => {
                 trainer.slot = Some(members.slot);
                 let is_alone = members.peers.is_empty();
-                trainer.members = Some(members).filter(|_| !is_alone);
+                (trainer.members, trainer.given_up) =
+                    (Some(members).filter(|_| !is_alone), Step(0));
                 Done::Rendezvous { after: self.dice.up_to(shape.warm_time * u32::from(is_alone)) }
             }
             Task::Compute { step, part, .. } => {

@@ -19,6 +19,8 @@ pub struct Trainer {
     pub was_flipped: bool,
     /// The group that it last met with.
     pub members: Option<GroupMembers>,
+    /// The last step that it could not apply with that group.
+    pub given_up: Step,
     pub stop: Stop,
     pub running: Option<Running>,
     pub tasks_begun: u64,
@@ -56,7 +58,7 @@ pub struct Running {
 }
 
 impl Trainer {
-    pub fn is_applying(&self) -> bool {
-        matches!(self.running, Some(Running { task: Task::Apply { .. }, .. }))
+    pub fn applying(&self) -> Option<Step> {
+        if let Task::Apply { step, .. } = self.running.as_ref()?.task { Some(step) } else { None }
     }
 }

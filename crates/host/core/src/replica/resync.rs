@@ -123,7 +123,9 @@ impl Resync {
     /// Hosts of one lane pass different values as `turn`, so that they start at different sources.
     pub fn new(now: Now, step: Step, layout: &Layout, spec: &RunSpec, turn: usize) -> Self {
         let (plan, mut requests) = (Plan::new(layout, spec), Fetcher::new());
-        requests.wait_until(now + plan.pace);
+        // Ranks that update together must fetch the same step, so they must all ask at once. Their
+        // state comes as one chunk, which a delay would not make any slower.
+        requests.wait_until(if layout.update_needs_group() { now } else { now + plan.pace });
         Self {
             step,
             wanted: (0..plan.chunks).collect(),
