@@ -187,6 +187,12 @@ impl<'a> View<'a> {
         if activity.group_version == version { activity } else { Activity::default() }
     }
 
+    /// Whether the host has formed a process group with the present hosts of its group.
+    pub(super) fn has_met(&self, host: HostId) -> bool {
+        let version = |group| self.run_state.assignments().group_version(group);
+        self.session(host).report.ready_for == self.group(host).map(version)
+    }
+
     pub(super) fn is_in_rendezvous(&self, host: HostId) -> bool {
         let Activity { phase, cancelled_for, .. } = self.activity(host);
         phase == HostPhase::Rendezvous && cancelled_for.is_none()

@@ -6,7 +6,9 @@
 
 use std::{cell::LazyCell, cmp::Reverse, time::Duration};
 
-use spareline_protocol::{Activity, Blocker, GroupId, GroupSet, HostId, HostPhase, Passes};
+use spareline_protocol::{
+    Activity, Blocker, GroupId, GroupSet, HostId, HostPhase, NeedsGroup, Passes,
+};
 
 use super::{Severity, Suspicion};
 use crate::{
@@ -212,6 +214,9 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
                 ));
             }
             HostPhase::Idle | HostPhase::Compute | HostPhase::Reduce if view.is_current(host) => {}
+            // This rank cannot begin its resync until the rest of its group is there to meet.
+            HostPhase::Resync
+                if view.needs_group(host) == NeedsGroup::ToUpdate && !view.has_met(host) => {}
             phase
                 if phase != HostPhase::Rendezvous && activity.elapsed > view.heartbeat_timeout =>
             {
@@ -233,9 +238,7 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     }
     for group in absent.filter(|&group| view.members(group).any(|host| view.is_in_rendezvous(host)))
     {
-        let version = Some(assignments.group_version(group));
-        let ranks =
-            view.members(group).filter(|&host| view.session(host).report.ready_for != version);
+        let ranks = view.members(group).filter(|&host| !view.has_met(host));
         stalled.extend(check_group(view, ranks.map(deadline), Severity::Failed, Cause::Hung));
     }
     // Replacing a host achieves nothing unless its successor can get the state from another.
@@ -275,16 +278,17 @@ fn check_group(
     if waiting > 0 || ranks.iter().any(has_collectives) {
         ranks = Vec::from_iter(ranks.iter().copied().max_by_key(|rank| blame_order(view, rank)));
     }
-    // The first lateness may be a hiccup. A host that is late alone, and again, is replaced.
-    let is_repeated = matches!(ranks[..], [only] if view.failures(only.host) > 0);
-    let cause = if is_repeated { Cause::Hung } else { cause };
+    // The first lateness may be a hiccup. Of the hosts that are late again, one is replaced.
+    let repeated = ranks.iter().filter(|rank| view.failures(rank.host) > 0);
+    let repeated = repeated.max_by_key(|rank| blame_order(view, rank)).map(|rank| rank.host);
+    let cause = |rank: &Deadline| if Some(rank.host) == repeated { Cause::Hung } else { cause };
     // A deadlock never ends by itself, so the group must start over even if the run has to pause.
     let is_deadlocked = matches!(ranks[..], [only] if only.is_blocked()
         && only.activity.blocked > only.limit + backed_off(view, only.host, view.timeouts().stall));
     let severity = if is_deadlocked { Severity::Failed } else { severity };
     ranks
         .iter()
-        .map(|it| it.suspicion(severity, cause, waiting - u32::from(it.is_blocked())))
+        .map(|it| it.suspicion(severity, cause(it), waiting - u32::from(it.is_blocked())))
         .collect()
 }
 

@@ -1,9 +1,9 @@
 //! One table for each rule. Each row stages a cluster, and lists the suspicions that it must raise.
 
 use spareline_protocol::{
-    Blocker, Digest, GroupId,
+    Blocker, BuiltModel, Digest, GroupId,
     HostPhase::{self, *},
-    Request, Step, Vote,
+    NeedsGroup, Request, Step, Vote,
 };
 
 use super::{
@@ -201,6 +201,9 @@ fn the_rank_that_the_others_wait_for_is_named() {
         ("without collectives, each late rank",
             |c| ["g1r0", "g1r2"].iter().for_each(|it| _ = c.doing(it, Compute, 2000)),
             &[("g1r0", Late, Blocking), ("g1r2", Late, Blocking)]),
+        ("and one that was late before is replaced",
+            |c| { c.evict(&[], Some(("g1r2", Late))); ["g1r0", "g1r2"].iter().for_each(|it| _ = c.doing(it, Compute, 2000)) },
+            &[("g1r0", Late, Blocking), ("g1r2", Hung, Blocking)]),
         ("in a standby's rendezvous",
             |c| { c.evict(&[1], None); in_collectives(c, Rendezvous, 12_100, [(false, 0), (true, 1), (true, 1)]) },
             &[("g1r0", Hung, Failed)]),
@@ -223,6 +226,13 @@ fn a_standby_has_a_longer_deadline() {
             |c| { standby(c, None, Resync, 60_000).waits_for = Some(Blocker::Peers); c.session("g1r1").watched_since = NOW }, &[]),
         ("no source to resync from",
             |c| { standby(c, None, Resync, 60_000); (0..8).for_each(|group| c.session(&format!("g{group}r1")).report.holding = None); c.evict(&[0, 2], None) }, &[]),
+        ("a rank that must meet its group before it can resync",
+            |c| {
+                standby(c, None, Resync, 60_000);
+                let (report, needs_group) = (&mut c.session("g1r1").report, NeedsGroup::ToUpdate);
+                (report.ready_for, report.built) = (None, Some(BuiltModel { needs_group, ..Default::default() }));
+            },
+            &[]),
         ("a slow start is raced", |c| _ = standby(c, None, Init, 7000), &[("g1r1", Cause::Slow, Slow)]),
         ("an endless start", |c| _ = standby(c, None, Init, 201_000), &[("g1r1", Cause::Slow, Slow), ("g1r1", Hung, Failed)]),
         ("slow to leave a broken collective", |c| standby(c, None, Compute, 5000).cancelled_for = Some(ms(4000)), &[]),
