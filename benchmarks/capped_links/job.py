@@ -1,0 +1,211 @@
+"""One training job under one system: its processes, its record, and the check of its result."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import asdict, dataclass
+from itertools import count
+from pathlib import Path
+
+import torch
+import torch.distributed as dist
+
+from network import HUB, address, inside
+from workload import Shape, expected_sample
+
+WORKER = Path(__file__).with_name("worker.py")
+SPARELINE = Path(sys.executable).with_name("spareline")
+#: These steps are not timed. DDP rebuilds its buckets in them, and TCP finds its windows.
+WARMUP_STEPS = 3
+_PATIENCE_S = 180
+_PORTS = count(20000, 10)
+
+
+@dataclass(frozen=True)
+class Settings:
+    #: One of plain, stock-hsdp, spareline, torchft and torchrun.
+    system: str
+    shape: Shape
+    steps: int
+    save_every: int = 10
+    #: Hosts that wait with the model built. They have the addresses of further groups.
+    spares: int = 0
+    #: For Spareline's `[run]` table, each as KEY=VALUE.
+    run_keys: tuple[str, ...] = ()
+    #: For torchft. Most survivors of a kill wait this long, so it should be as short as can be.
+    gloo_timeout_s: float = 1
+
+
+class Job:
+    def __init__(self, scratch: Path, settings: Settings) -> None:
+        self.settings, self.shape = settings, settings.shape
+        self.folder = Path(tempfile.mkdtemp(dir=scratch))
+        self._port = next(_PORTS)
+        self._processes: dict[str, subprocess.Popen] = {}
+        self._store: dist.TCPStore | None = None
+        self._read: dict[Path, int] = defaultdict(int)
+        self._events: list[dict] = []
+        self._environment = os.environ | {
+            "OMP_NUM_THREADS": "1",
+            "GLOO_SOCKET_IFNAME": "eth0",
+            "MASTER_PORT": str(self._port),
+            "SPARELINE_COORDINATORS": ",".join(f"{HUB}:{self._port + i}" for i in range(3)),
+            "SPARELINE_CREDENTIALS": str(self.folder / "keys"),
+        }
+        (self.folder / "job.json").write_text(json.dumps(asdict(settings)))
+
+    def __enter__(self) -> "Job":
+        self.start()
+        return self
+
+    def __exit__(self, failure: type | None, *_: object) -> None:
+        self.kill_all()
+        if failure is not None and issubclass(failure, Exception):
+            logs = sorted(self.folder.glob("*.log"), key=lambda log: log.stat().st_size)
+            for log in logs[-2:]:
+                print(f"--- {log.name}\n{log.read_text()[-2000:]}", file=sys.stderr)
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def start(self) -> None:
+        match self.settings.system:
+            case "torchrun":
+                return self._start_torchrun()
+            case "spareline":
+                self._start_coordinators()
+            case "torchft":
+                self._start_lighthouse()
+            case _:
+                self._store = dist.TCPStore(HUB, self._port, is_master=True, wait_for_workers=False)
+        for group in range(self.shape.groups + self.settings.spares):
+            for rank in range(self.shape.ranks):
+                self._start_host(group, rank)
+
+    def kill(self, host: str) -> None:
+        self._processes.pop(host, None)
+        os.kill([e["pid"] for e in self.events("started") if e["host"] == host][-1], signal.SIGKILL)
+
+    def kill_all(self) -> None:
+        for process in self._processes.values():
+            process.kill()
+        for event in self.events("started") if self.settings.system == "torchrun" else []:
+            with suppress(ProcessLookupError):
+                os.kill(event["pid"], signal.SIGKILL)
+        while self._processes:
+            self._processes.popitem()[1].wait()
+
+    def events(self, kind: str) -> list[dict]:
+        """What the hosts have recorded so far, from the oldest."""
+        for file in self.folder.glob("*.jsonl"):
+            with file.open("rb") as lines:
+                lines.seek(self._read[file])
+                for line in lines:
+                    if line.endswith(b"\n"):
+                        self._read[file] += len(line)
+                        self._events.append(json.loads(line))
+        return sorted((e for e in self._events if e["event"] == kind), key=lambda e: e["t"])
+
+    def history(self, kind: str) -> list[dict]:
+        """What Spareline's nodes have recorded."""
+        lines = (x for file in self.folder.glob("*.history") for x in file.read_text().split("\n"))
+        events = (json.loads(line) for line in lines if line.endswith("}"))
+        return sorted((e for e in events if e["event"] == kind), key=lambda e: e["t"])
+
+    def wait_for_step(self, step: int) -> None:
+        self._wait(lambda: any(event["step"] >= step for event in self.events("step")))
+
+    def finish(self) -> None:
+        """Waits for the end. All replicas must be identical, and agree with plain PyTorch."""
+        shape = self.shape
+        self._wait(lambda: len(self.events("result")) >= shape.groups * shape.ranks)
+        results = self.events("result")
+        if len({(result["rank"], result["digest"]) for result in results}) != shape.ranks:
+            raise AssertionError("the replicas' weights differ")
+        if not shape.is_noisy:
+            samples = {result["rank"]: torch.tensor(result["sample"]) for result in results}
+            weights = torch.cat([samples[rank] for rank in range(shape.ranks)], dim=1)
+            torch.testing.assert_close(weights, expected_sample(shape, self.groups_by_step()))
+
+    def groups_by_step(self) -> dict[int, set[int]]:
+        groups = defaultdict(set)
+        for event in self.events("step"):
+            groups[event["step"]].add(event["group"])
+        return groups
+
+    def seconds_per_step(self) -> float:
+        """The time for one step's worth of all groups' batches, stalls included."""
+        ends = {event["step"]: event["t"] for event in self.events("step")}
+        batches = sum(len(g) for step, g in self.groups_by_step().items() if step > WARMUP_STEPS)
+        return (ends[max(ends)] - ends[WARMUP_STEPS]) / batches * self.shape.groups
+
+    def _wait(self, condition: Callable[[], bool]) -> None:
+        began = time.monotonic()
+        while not condition():
+            for name, process in self._processes.items():
+                if process.poll():
+                    log = (self.folder / f"{name}.log").read_text()
+                    raise RuntimeError(f"{name} exited with {process.returncode}:\n{log[-2000:]}")
+            if time.monotonic() > max([began, *(e["t"] for e in self._events)]) + _PATIENCE_S:
+                raise TimeoutError(f"no host has finished a step for {_PATIENCE_S} s")
+            time.sleep(0.02)
+
+    def _start_host(self, group: int, rank: int) -> None:
+        host = f"g{group}r{rank}"
+        self._spawn(
+            host,
+            [*inside(host), sys.executable, WORKER, self.folder],
+            BENCHMARK_HOST=host,
+            SPARELINE_DOMAIN=f"d{group}",
+            SPARELINE_ADVERTISE=address(group, rank),
+            SPARELINE_SLOT=host if group < self.shape.groups else "spare",
+        )
+
+    def _start_coordinators(self) -> None:
+        shape, keys, is_new = self.shape, self.folder / "keys", not (self.folder / "c0").exists()
+        if is_new:
+            subprocess.run([SPARELINE, "credentials", keys], check=True, capture_output=True)
+        table = [f"groups={shape.groups}", f"min_groups={shape.groups - 1}"]
+        table += [f"hosts_per_group={shape.ranks}", f"hosts_per_domain={shape.ranks}"]
+        table += [f"checkpoint_every_steps={self.settings.save_every}", *self.settings.run_keys]
+        for name in ("c0", "c1", "c2"):
+            self._spawn(name, [SPARELINE, "coordinator", *(f"--set={key}" for key in table)])
+        if is_new:
+            init = [SPARELINE, "init"]
+            subprocess.run(init, env=self._environment, check=True, capture_output=True)
+
+    def _start_lighthouse(self) -> None:
+        # With a join timeout below Gloo's, the survivors of a kill split into rival quorums.
+        join_s = 2 * (self.settings.gloo_timeout_s + self.shape.compute_s)
+        command = [shutil.which("torchft_lighthouse") or SPARELINE.with_name("torchft_lighthouse")]
+        command += [f"--bind={HUB}:{self._port}", f"--min_replicas={self.shape.groups}"]
+        command += [f"--join_timeout_ms={join_s * 1000:.0f}", "--quorum_tick_ms=10"]
+        self._spawn("lighthouse", [*command, "--heartbeat_timeout_ms=300"])
+
+    def _start_torchrun(self) -> None:
+        """One agent restarts all ranks, so that no rendezvous between agents adds to a restart."""
+        command = [sys.executable, "-m", "torch.distributed.run", "--max-restarts=1000"]
+        command += [f"--nproc-per-node={self.shape.groups}", "--monitor-interval=0.05"]
+        command += [f"--master-addr={HUB}", f"--master-port={self._port}", "--no-python"]
+        script = (
+            f'export BENCHMARK_HOST=g${{RANK}}r0; exec {" ".join(inside("$BENCHMARK_HOST"))} "$@"'
+        )
+        self._spawn(
+            "agent", [*command, "sh", "-c", script, "-", sys.executable, WORKER, self.folder]
+        )
+
+    def _spawn(self, name: str, command: list, **variables: str) -> None:
+        environment = self._environment | variables
+        environment["SPARELINE_NAME"] = name
+        environment["SPARELINE_DIR"] = str(self.folder / name)
+        environment["SPARELINE_HISTORY"] = str(self.folder / f"{name}.history")
+        with (self.folder / f"{name}.log").open("a") as log:
+            self._processes[name] = subprocess.Popen(
+                command, env=environment, stdout=log, stderr=log
+            )

@@ -1,0 +1,102 @@
+"""Times a step under Spareline and under plain PyTorch, in turns, on capped links."""
+
+import argparse
+from dataclasses import dataclass, replace
+from pathlib import Path
+from statistics import mean, median
+
+from job import WARMUP_STEPS, Job, Settings
+from network import isolate, network
+from workload import Shape
+
+SHAPES = {
+    "ddp4": Shape(groups=4, gradient_mib=64, compute_s=1.5, gbit=2),
+    "ddp8": Shape(groups=8, gradient_mib=128, compute_s=3, gbit=1.5),
+    "hsdp4": Shape(groups=4, ranks=4, gradient_mib=64, compute_s=1.5, gbit=2),
+    "hsdp8": Shape(groups=8, ranks=4, gradient_mib=128, compute_s=3, gbit=1.5),
+    # Spareline is expected to lose these.
+    "short": Shape(groups=4, gradient_mib=8, compute_s=0.1, gbit=10),
+    "link-bound": Shape(groups=4, gradient_mib=64, compute_s=0.3, gbit=1),
+    "large-state": Shape(groups=4, gradient_mib=64, compute_s=1.5, gbit=2, frozen_mib=1024),
+}
+PHASES = ("passes", "exchange", "checksums", "commit", "update", "other")
+
+
+@dataclass(frozen=True)
+class Timing:
+    step_s: float
+    #: The mean seconds of each phase, over all hosts and steps.
+    phases: dict[str, float]
+    #: For each step, the peak resident memory of the host that had the most.
+    peaks_mib: list[float]
+    #: Anything that should not happen in a run without faults.
+    remarks: str
+
+    def __str__(self) -> str:
+        phases = ", ".join(f"{name} {s * 1000:.1f}" for name, s in self.phases.items() if s)
+        return f"{self.step_s * 1000:.1f} ms ({phases}){self.remarks}"
+
+
+def measure(scratch: Path, settings: Settings) -> Timing:
+    with Job(scratch, settings) as job:
+        job.finish()
+        events = [event for event in job.events("step") if event["step"] > WARMUP_STEPS]
+        phases = {name: mean(event["phases"].get(name, 0) for event in events) for name in PHASES}
+        steps = {event["step"] for event in events}
+        peaks = [max(e["peak_kib"] for e in events if e["step"] == step) / 1024 for step in steps]
+        missing = len(steps) * settings.shape.groups * settings.shape.ranks - len(events)
+        remarks = f", {missing} batches left out" if missing else ""
+        return Timing(job.seconds_per_step(), phases, peaks, remarks)
+
+
+def sweep(scratch: Path, shape: Shape) -> Settings:
+    """Finds the fastest form of plain PyTorch for this shape."""
+    plain = Settings("plain", shape, WARMUP_STEPS + 4)
+    if shape.ranks > 1:
+        forms = {"overlapped HSDP": plain, "stock HSDP": replace(plain, system="stock-hsdp")}
+    else:
+        shapes = (replace(shape, bucket_mib=mib) for mib in (1, 4, 8, 25))
+        forms = {f"{each.bucket_mib} MiB buckets": replace(plain, shape=each) for each in shapes}
+    times = {name: measure(scratch, settings).step_s for name, settings in forms.items()}
+    print("  sweep:", ", ".join(f"{name} {s * 1000:.1f} ms" for name, s in times.items()))
+    return forms[min(times, key=times.get)]
+
+
+def compare(scratch: Path, shape: Shape, args: argparse.Namespace) -> None:
+    steps = WARMUP_STEPS + args.steps
+    plain = replace(sweep(scratch, shape), steps=steps) if args.sweep else None
+    plain = plain or Settings("plain", shape, steps)
+    ours = Settings("spareline", shape, steps, args.save_every, run_keys=tuple(args.set))
+    turns = []
+    for _ in range(args.turns):
+        print("  plain    ", theirs := measure(scratch, plain))
+        print("  Spareline", mine := measure(scratch, ours))
+        turns.append((theirs, mine))
+    ratios = ", ".join(f"{mine.step_s / theirs.step_s:.3f}" for theirs, mine in turns)
+    usual, most = (
+        max(pick(mine.peaks_mib) - pick(theirs.peaks_mib) for theirs, mine in turns)
+        / shape.gradient_mib
+        for pick in (median, max)
+    )
+    print(f"  ratio {ratios}; extra memory in gradients: median step {usual:.1f}, worst {most:.1f}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
+    parser.add_argument("--steps", type=int, default=20, help="timed steps in each run")
+    parser.add_argument("--turns", type=int, default=2, help="runs of each system")
+    parser.add_argument("--save-every", type=int, default=10, help="steps between checkpoints")
+    parser.add_argument("--sweep", action="store_true", help="find plain PyTorch's best first")
+    parser.add_argument("--set", action="append", default=[], help="KEY=VALUE for the [run] table")
+    args = parser.parse_args()
+    scratch = isolate()
+    for name in args.shapes:
+        shape = SHAPES[name]
+        print(f"{name}: {shape}")
+        with network(shape.groups, shape.ranks, shape.gbit):
+            compare(scratch, shape, args)
+
+
+if __name__ == "__main__":
+    main()

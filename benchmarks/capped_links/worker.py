@@ -1,0 +1,271 @@
+"""One host's training loop, under each system. `job.py` starts it as `worker.py FOLDER`."""
+
+import hashlib
+import json
+import os
+import re
+import shutil
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable
+from datetime import timedelta
+from pathlib import Path
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import DTensor
+from torch.nn.parallel import DistributedDataParallel
+from torch.nn.utils import clip_grad_norm_
+
+from network import HUB, address
+from workload import CLIP_NORM, Model, Shape, optimizer_for, sample
+
+FOLDER = Path(sys.argv[1])
+JOB = json.loads((FOLDER / "job.json").read_text())
+SHAPE, STEPS = Shape(**JOB["shape"]), JOB["steps"]
+HOST = os.environ["BENCHMARK_HOST"]
+GROUP, RANK = map(int, HOST[1:].split("r"))
+
+
+class Recorder:
+    """Writes a line for each step that this host's batch went into, and one for the result."""
+
+    def __init__(self) -> None:
+        self._file = (FOLDER / f"{HOST}.jsonl").open("a", buffering=1)
+        self._phases: Counter[str] = Counter()
+        self._since = time.monotonic()
+        self.write("started", pid=os.getpid())
+
+    def write(self, event: str, **fields: object) -> None:
+        line = {"event": event, "host": HOST, "t": time.monotonic(), **fields}
+        self._file.write(json.dumps(line) + "\n")
+
+    def end_phase(self, name: str) -> None:
+        now = time.monotonic()
+        self._phases[name] += now - self._since
+        self._since = now
+
+    def end_step(self, step: int, group: int) -> None:
+        peak_kib = re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1]
+        Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
+        self.write("step", step=step, group=group, peak_kib=int(peak_kib), phases=self._phases)
+        self._phases.clear()
+
+    def finish(self, model: Model, rank: int = RANK) -> None:
+        weights, digest = [local(layer.weight.detach()) for layer in model.layers], hashlib.sha256()
+        for weight in weights:
+            digest.update(weight.numpy())
+        self.write("result", rank=rank, digest=digest.hexdigest(), sample=sample(weights).tolist())
+
+
+record = Recorder()
+
+
+def local(tensor: Tensor) -> Tensor:
+    return tensor.to_local() if isinstance(tensor, DTensor) else tensor
+
+
+def compute(model: nn.Module, step: int, group: int = GROUP, rank: int = RANK) -> None:
+    record.end_phase("other")
+    batch = torch.tensor([step, group, rank], dtype=torch.float32, requires_grad=True)
+    batch.register_hook(lambda _: record.end_phase("passes"))
+    model(batch).backward()
+
+
+def update(model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
+    clip_grad_norm_(model.parameters(), CLIP_NORM)
+    optimizer.step()
+    record.end_phase("update")
+
+
+def shard(model: Model, mesh: DeviceMesh) -> None:
+    for module in (*model.layers, model):
+        fully_shard(module, mesh=mesh, reshard_after_forward=False)
+
+
+def overlap(model: Model, all_reduce: Callable[[Tensor], dist.Work]) -> Callable[[], None]:
+    """Starts each layer's all-reduce as soon as it has a gradient. The result waits for them."""
+    works = []
+    for layer in model.layers:
+        layer.weight.register_post_accumulate_grad_hook(
+            lambda weight: works.append(all_reduce(local(weight.grad)))
+        )
+
+    def wait() -> None:
+        while works:
+            works.pop(0).wait()
+
+    return wait
+
+
+def init_process_group() -> None:
+    store = dist.TCPStore(HUB, int(os.environ["MASTER_PORT"]))
+    store = dist.PrefixStore(os.environ.get("TORCHELASTIC_RESTART_COUNT", "0"), store)
+    rank, size = GROUP * SHAPE.ranks + RANK, SHAPE.groups * SHAPE.ranks
+    dist.init_process_group("gloo", store=store, rank=rank, world_size=size)
+
+
+def with_ddp(model: Model) -> nn.Module:
+    return DistributedDataParallel(
+        model, bucket_cap_mb=SHAPE.bucket_mib, gradient_as_bucket_view=True, init_sync=False
+    )
+
+
+def plain(model: Model) -> None:
+    init_process_group()
+    trained, wait = model, None
+    if SHAPE.ranks == 1:
+        trained = with_ddp(model)
+    else:
+        mesh = init_device_mesh("cpu", (SHAPE.groups, SHAPE.ranks), mesh_dim_names=("dp", "fsdp"))
+        if JOB["system"] == "stock-hsdp":
+            shard(model, mesh)
+        else:
+            # On a GPU, HSDP's all-reduce overlaps the backward pass. On a CPU it needs this help.
+            shard(model, mesh["fsdp"])
+            replicas = mesh.get_group("dp")
+            wait = overlap(
+                model,
+                lambda g: dist.all_reduce(g.div_(SHAPE.groups), group=replicas, async_op=True),
+            )
+    optimizer = optimizer_for(model.parameters())
+    for step in range(1, STEPS + 1):
+        optimizer.zero_grad()
+        compute(trained, step)
+        if wait is not None:
+            wait()
+        record.end_phase("exchange")
+        update(model, optimizer)
+        record.end_step(step, GROUP)
+    record.finish(model)
+    dist.barrier()
+
+
+def under_spareline(model: Model) -> None:
+    import spareline
+
+    time_spareline()
+    rank = 0
+    if SHAPE.ranks > 1:
+        spareline.init_process_group("gloo")
+        rank = dist.get_rank()
+        shard(model, init_device_mesh("cpu", (SHAPE.ranks,)))
+    run = spareline.Run(model, optimizer_for(model.parameters()), clip_norm=CLIP_NORM)
+    for group in run.batches(lambda batch_id: batch_id.group, steps=STEPS):
+        compute(model, run.current_step, group, rank)
+        if commit := run.step():
+            record.end_step(commit.step, group)
+    record.finish(model, rank)
+
+
+def time_spareline() -> None:
+    """Splits the time inside `run.step` into phases."""
+    from spareline.gradients.packing import Gradients
+    from spareline.training.trainer import Trainer
+    from spareline.training.update import Update
+
+    def wrap(owner: type, name: str, before: str, during: str) -> None:
+        method = getattr(owner, name)
+
+        def timed(*args: object, **kwargs: object) -> object:
+            record.end_phase(before)
+            result = method(*args, **kwargs)
+            record.end_phase(during)
+            return result
+
+        setattr(owner, name, timed)
+
+    wrap(Trainer, "finish", before="other", during="checksums")
+    wrap(Gradients, "exchange", before="other", during="exchange")
+    wrap(Trainer, "_apply", before="commit", during="checksums")
+    wrap(Update, "apply", before="checksums", during="update")
+
+
+def under_torchft(model: Model) -> None:
+    from torchft import Manager, ProcessGroupGloo
+    from torchft.checkpointing.http_transport import HTTPTransport
+
+    optimizer = optimizer_for(model.parameters())
+    if SHAPE.groups <= GROUP:
+        # A hot spare, as Spareline has. It joins when the job tells it of a kill.
+        while not (FOLDER / f"{HOST}.join").exists():
+            time.sleep(0.005)
+
+    def load(state: dict) -> None:
+        model.load_state_dict(state["model"])
+        optimizer.load_state_dict(state["optimizer"])
+
+    store = dist.TCPStore(address(GROUP, 0), 0, is_master=True, wait_for_workers=False)
+    manager = Manager(
+        pg=ProcessGroupGloo(timeout=timedelta(seconds=JOB["gloo_timeout_s"])),
+        state_dict=lambda: {"model": model.state_dict(), "optimizer": optimizer.state_dict()},
+        load_state_dict=load,
+        checkpoint_transport=HTTPTransport(timedelta(seconds=60), num_chunks=8),
+        min_replica_size=SHAPE.groups - 1,
+        init_sync=False,
+        heartbeat_interval=timedelta(milliseconds=25),
+        quorum_retries=600,
+        replica_id=HOST,
+        rank=0,
+        world_size=1,
+        hostname=address(GROUP, 0),
+        store_addr=address(GROUP, 0),
+        store_port=store.port,
+        lighthouse_addr=f"http://{HUB}:{os.environ['MASTER_PORT']}",
+    )
+    # On Gloo, torchft's own DDP wrapper waits for each bucket inside the backward pass.
+    wait = overlap(model, manager.allreduce)
+    while manager.current_step() < STEPS:
+        manager.start_quorum()
+        optimizer.zero_grad()
+        compute(model, manager.current_step() + 1)
+        wait()
+        if manager.should_commit():
+            update(model, optimizer)
+            if manager.is_participating():
+                record.end_step(manager.current_step(), GROUP)
+    record.finish(model)
+
+
+def under_torchrun(model: Model) -> None:
+    """Plain DDP that saves in the background, and resumes from the newest whole checkpoint."""
+    import torch.distributed.checkpoint as dcp
+    from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+
+    init_process_group()
+    savers, optimizer = dist.new_group(), optimizer_for(model.parameters())
+
+    def state() -> dict:
+        return dict(zip(("model", "optimizer"), get_state_dict(model, optimizer), strict=True))
+
+    def saved_steps() -> list[int]:
+        return sorted(int(file.parent.name) for file in FOLDER.glob("saves/*/.metadata"))
+
+    if resumed := max(saved_steps(), default=0):
+        dcp.load(loaded := state(), checkpoint_id=FOLDER / f"saves/{resumed}")
+        parts = {"model_state_dict": loaded["model"], "optim_state_dict": loaded["optimizer"]}
+        set_state_dict(model, optimizer, **parts)
+    trained, saving = with_ddp(model), None
+    for step in range(resumed + 1, STEPS + 1):
+        optimizer.zero_grad()
+        compute(trained, step)
+        update(model, optimizer)
+        record.end_step(step, GROUP)
+        if step % JOB["save_every"] == 0:
+            if saving is not None:
+                saving.result()
+            for old in saved_steps()[:-1] if GROUP == 0 else []:
+                shutil.rmtree(FOLDER / f"saves/{old}")
+            path = FOLDER / f"saves/{step}"
+            saving = dcp.async_save(state(), checkpoint_id=path, process_group=savers)
+    record.finish(model)
+    if saving is not None:
+        saving.result()
+
+
+LOOPS = {"spareline": under_spareline, "torchft": under_torchft, "torchrun": under_torchrun}
+LOOPS.get(JOB["system"], plain)(Model(SHAPE))

@@ -1,0 +1,124 @@
+"""A model whose layers sleep while an accelerator would compute, and the weights it should reach.
+
+Each layer's gradient depends on its weights, the step, the group and the rank. So a gradient that
+is lost, stale or counted twice changes the final weights.
+"""
+
+import math
+import random
+import time
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from statistics import mean
+
+import torch
+from torch import Tensor, nn
+
+LAYERS = 32
+WIDTH = 1024
+#: Every system pays for clipping, but it never takes effect. Each weight then develops on its own,
+#: and `expected_sample` can follow a sample of them.
+CLIP_NORM = 1e9
+
+
+@dataclass(frozen=True)
+class Shape:
+    groups: int
+    #: The gradient that one host holds. A group's model is `ranks` times as large.
+    gradient_mib: int
+    #: The forward pass takes a third of it, and the backward pass the rest.
+    compute_s: float
+    gbit: float
+    ranks: int = 1
+    #: Parameters that have no gradient.
+    frozen_mib: int = 0
+    #: The best size of DDP's buckets that `steps.py --sweep` has found.
+    bucket_mib: int = 1
+    #: Adds noise that no seed fixes to each gradient, as atomic additions on a GPU do.
+    is_noisy: bool = False
+
+    def __str__(self) -> str:
+        ranks = f" of {self.ranks} ranks" if self.ranks > 1 else ""
+        frozen = f", {self.frozen_mib} MiB frozen" if self.frozen_mib else ""
+        size = f"{self.gradient_mib} MiB{frozen}"
+        return f"{self.groups} groups{ranks}, {size}, {self.compute_s:g} s, {self.gbit:g} Gbit/s"
+
+    def pattern(self) -> Tensor:
+        rows = (self.ranks * self.gradient_mib << 20) // (4 * LAYERS * WIDTH)
+        return torch.randn(rows, WIDTH, generator=torch.Generator().manual_seed(0))
+
+
+def target(step: int, group: int, rank: int, layer: int) -> float:
+    """The multiple of the pattern that this batch pulls a layer's weights towards."""
+    return math.sin(7 * step + 3 * group + 5 * rank + layer)
+
+
+class _Sleep(torch.autograd.Function):
+    @staticmethod
+    def forward(context, batch: Tensor, weight: Tensor, layer: "Layer") -> Tensor:
+        context.layer = layer
+        context.save_for_backward(batch, weight)
+        time.sleep(layer.shape.compute_s / LAYERS / 3)
+        return batch.clone()
+
+    @staticmethod
+    def backward(context, upstream: Tensor) -> tuple[Tensor, Tensor, None]:
+        layer, (batch, weight) = context.layer, context.saved_tensors
+        done_at = time.monotonic() + layer.shape.compute_s / LAYERS * 2 / 3
+        noise = random.SystemRandom().random() / 1000 if layer.shape.is_noisy else 0
+        gradient = weight.add(layer.pattern, alpha=noise - target(*batch.tolist(), layer.index))
+        time.sleep(max(0, done_at - time.monotonic()))
+        return upstream, gradient, None
+
+
+class Layer(nn.Module):
+    def __init__(self, shape: Shape, index: int, pattern: Tensor) -> None:
+        super().__init__()
+        self.shape, self.index, self._pattern = shape, index, lambda: pattern
+        self.weight = nn.Parameter(torch.zeros_like(pattern))
+
+    @property
+    def pattern(self) -> Tensor:
+        """It stands for the data, so it is no attribute that a system could take for state."""
+        return self._pattern()
+
+    def forward(self, batch: Tensor) -> Tensor:
+        return _Sleep.apply(batch, self.weight, self)
+
+
+class Model(nn.Module):
+    def __init__(self, shape: Shape) -> None:
+        super().__init__()
+        pattern = shape.pattern()
+        self.layers = nn.Sequential(*(Layer(shape, index, pattern) for index in range(LAYERS)))
+        self.frozen = nn.ParameterList(
+            nn.Parameter(torch.ones(4 << 20), requires_grad=False)
+            for _ in range(shape.frozen_mib // 16)
+        )
+
+    def forward(self, batch: Tensor) -> Tensor:
+        """The batch is the step, the group and the rank."""
+        return self.layers(batch).sum()
+
+
+def optimizer_for(parameters: Iterable[Tensor]) -> torch.optim.Optimizer:
+    # With a tiny eps, Adam would hide a gradient of the wrong scale.
+    return torch.optim.AdamW([p for p in parameters if p.requires_grad], 0.1, eps=1, fused=True)
+
+
+def sample(weights: Iterable[Tensor]) -> Tensor:
+    """One column of each layer."""
+    return torch.stack([weight[:, 31 * index] for index, weight in enumerate(weights)])
+
+
+def expected_sample(shape: Shape, groups_by_step: Mapping[int, Iterable[int]]) -> Tensor:
+    """What one process of plain PyTorch makes of the same batches."""
+    pattern = sample([shape.pattern()] * LAYERS)
+    weights = nn.Parameter(torch.zeros_like(pattern))
+    optimizer = optimizer_for([weights])
+    for step in range(1, max(groups_by_step) + 1):
+        batches = [(step, g, r) for g in groups_by_step[step] for r in range(shape.ranks)]
+        targets = [[mean(target(*batch, layer) for batch in batches)] for layer in range(LAYERS)]
+        weights.grad = weights.detach() - torch.tensor(targets) * pattern
+        optimizer.step()
+    return weights.detach()
