@@ -106,10 +106,9 @@ class Job:
         for file in self.folder.glob("*.jsonl"):
             with file.open("rb") as lines:
                 lines.seek(self._read[file])
-                for line in lines:
-                    if line.endswith(b"\n"):
-                        self._read[file] += len(line)
-                        self._events.append(json.loads(line))
+                whole = lines.read().split(b"\n")[:-1]
+            self._read[file] += sum(len(line) + 1 for line in whole)
+            self._events += map(json.loads, whole)
         return sorted((e for e in self._events if e["event"] == kind), key=lambda e: e["t"])
 
     def history(self, kind: str) -> list[dict]:

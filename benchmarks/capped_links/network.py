@@ -59,8 +59,8 @@ def address(group: int, rank: int) -> str:
 
 
 def inside(host: str) -> list[str]:
-    """The prefix of a command that is to run on this host."""
-    return ["nsenter", f"--net=/run/netns/{host}"]
+    """The prefix of a command that is to run on this host. The command may set its hostname."""
+    return ["nsenter", f"--net=/run/netns/{host}", "unshare", "--uts"]
 
 
 @contextmanager

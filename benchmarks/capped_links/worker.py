@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import socket
 import sys
 import time
 from collections import Counter
@@ -268,4 +269,5 @@ def under_torchrun(model: Model) -> None:
 
 
 LOOPS = {"spareline": under_spareline, "torchft": under_torchft, "torchrun": under_torchrun}
+socket.sethostname(HOST)  # torchft gives its peers this name to connect to.
 LOOPS.get(JOB["system"], plain)(Model(SHAPE))
