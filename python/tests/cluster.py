@@ -74,6 +74,10 @@ class Cluster:
     def commits(self) -> dict[int, list[int]]:
         return {event["step"]: event["groups"] for event in self.events("committed", "c*")}
 
+    def skipped(self) -> dict[tuple[int, int], str]:
+        """Why each batch was skipped, by its group and its number."""
+        return {(it["group"], it["batch"]): it["why"] for it in self.events("skipped", "c*")}
+
     def train(self, groups: int, steps: int = 5) -> None:
         """Waits for this many more commits with exactly this many groups."""
         known = max(self.commits(), default=0)

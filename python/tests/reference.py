@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from collections.abc import Container
 from functools import reduce
 
 import numpy as np
@@ -13,10 +14,15 @@ import workload
 from spareline import BatchId
 
 
-def parts_of(log: list[list[int]], groups: int, ranks: int) -> list[list[list[BatchId]]]:
+def parts_of(
+    log: list[list[int]], groups: int, ranks: int, skipped: Container[tuple[int, int]] = ()
+) -> list[list[list[BatchId]]]:
     """By step, then by group, then by rank."""
     earlier, parts = Counter(), []
     for listed in log:
+        for group in listed:
+            while (group, earlier[group]) in skipped:
+                earlier[group] += 1
         parts.append(
             [
                 [BatchId(g, earlier[g], rank, groups, ranks, 0) for rank in range(ranks)]
@@ -28,13 +34,17 @@ def parts_of(log: list[list[int]], groups: int, ranks: int) -> list[list[list[Ba
 
 
 def follow(
-    log: list[list[int]], groups: int, ranks: int = 1, device: str = "cpu"
+    log: list[list[int]],
+    groups: int,
+    ranks: int = 1,
+    device: str = "cpu",
+    skipped: Container[tuple[int, int]] = (),
 ) -> tuple[dict[str, Tensor], list[float]]:
     """The final `state_dict`, and a loss for each step."""
     model = workload.build_model(sharded=ranks > 1).to(device)
     optimizer, scheduler = workload.build_optimizer(model)
     losses = []
-    for step in parts_of(log, groups, ranks):
+    for step in parts_of(log, groups, ranks, skipped):
         losses.append(train_step(model, optimizer, step))
         scheduler.step()
     return model.cpu().state_dict(), losses

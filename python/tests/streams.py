@@ -77,6 +77,7 @@ def main() -> None:
     parser.add_argument("out", type=Path)
     parser.add_argument("--epochs", type=int)
     parser.add_argument("--fsdp", action="store_true")
+    parser.add_argument("--nan-at", type=int, help="the batch of group 1 that is not finite")
     args = parser.parse_args()
     name = os.environ["SPARELINE_NAME"]
     while (args.out / f"{name}.late").exists():
@@ -97,7 +98,8 @@ def main() -> None:
     def step(numbers: torch.Tensor) -> None:
         batch_id = run.batch_id
         line = [batch_id.group, batch_id.batch, batch_id.rank, numbers.tolist(), run.group]
-        loss_of(model, numbers).backward()
+        is_bad = (batch_id.group, batch_id.batch) == (1, args.nan_at)
+        (loss_of(model, numbers) * (torch.nan if is_bad else 1)).backward()
         numbers.zero_()  # A step that is redone must not see this.
         while (args.out / f"{name}.hang").exists() and not run.is_warmup_pass:
             time.sleep(0.05)

@@ -254,6 +254,23 @@ def test_kills_a_long_absence_and_a_blackout(cluster: Cluster):
     assert not re.search("did not resume|has no state", logs(cluster))
 
 
+def test_a_skipped_batch_moves_the_position_and_a_check_does_not(cluster: Cluster):
+    streams.write_files(cluster.out)
+    options = "--groups 2 --spares 1 --set checks.sample_share=0.3"
+    cluster.launch(options, streams.__file__, cluster.out, "--nan-at=20")
+    cluster.until("the batch was skipped", cluster.skipped)
+    cluster.train(groups=2)
+    cluster.send(signal.SIGKILL, cluster.holder(1))
+    cluster.train(groups=1, steps=1)
+    cluster.train(groups=2, steps=25)
+    checks = cluster.status()["checks"]
+    cluster.stop()
+    assert list(cluster.skipped()) == [(1, 20)]
+    assert checks["recomputed"] > 2 and checks["inconclusive"] == checks["caught"] == 0
+    build = streams.shuffled_in_blocks(cluster.out, workers=2)
+    check(cluster, 2, 1, lambda index, epoch: build(StreamShard(index, 2, epoch, 0)))
+
+
 def test_a_sharded_run_ends_with_its_stream_and_says_what_is_left(cluster: Cluster):
     options = "--groups 2 --hosts-per-group 2 --min-groups 1"
     cluster.launch(options, streams.__file__, cluster.out, "--fsdp", "--epochs=3")
@@ -290,14 +307,17 @@ def logs(cluster: Cluster) -> str:
 
 def check(cluster: Cluster, groups: int, ranks: int, open_epoch) -> list:
     """Compares with one process that reads each shard once, from its beginning, without faults."""
-    log = cluster.log()
+    log, skipped = cluster.log(), cluster.skipped()
+    parts = parts_of(log, groups, ranks, skipped)
 
     @cache
     def shard(index: int) -> list[torch.Tensor]:
-        return list(islice((b for e in count() for b in open_epoch(index, e)), len(log)))
+        return list(
+            islice((b for e in count() for b in open_epoch(index, e)), len(log) + len(skipped))
+        )
 
     seen = [line for file in cluster.out.glob("*.seen.jsonl") for line in lines(file)]
-    trained = {(b.group, b.batch) for s in parts_of(log, groups, ranks) for g in s for b in g}
+    trained = {(b.group, b.batch) for s in parts for g in s for b in g}
     for group, batch, rank, numbers, _ in seen:
         if (group, batch) in trained:
             assert numbers == shard(group * ranks + rank)[batch].tolist()
@@ -307,13 +327,13 @@ def check(cluster: Cluster, groups: int, ranks: int, open_epoch) -> list:
 
     def gradient(batch_id: BatchId) -> torch.Tensor:
         numbers = shard(batch_id.group * ranks + batch_id.rank)[batch_id.batch]
-        parts = torch.autograd.grad(streams.loss_of(model, numbers), [model.weight, model.bias])
-        return torch.cat([part.flatten() for part in parts])
+        pieces = torch.autograd.grad(streams.loss_of(model, numbers), [model.weight, model.bias])
+        return torch.cat([piece.flatten() for piece in pieces])
 
     def mean(values: list[torch.Tensor]) -> torch.Tensor:
         return reduce(torch.add, values) / len(values)
 
-    for step in parts_of(log, groups, ranks):
+    for step in parts:
         total = mean([mean([gradient(batch_id) for batch_id in group]) for group in step])
         model.weight.grad, model.bias.grad = total[:8].view(2, 4), total[8:]
         optimizer.step()

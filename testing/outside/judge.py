@@ -76,9 +76,7 @@ def findings(case: Case, program: Path, folder: Path, seen: Seen) -> Iterator[tu
     record = Record(folder, case.scenario, seen.blows)
     checks = [check_format, check_ending, *promises.CHECKS, last_checkpoint_is_on_disk]
     checks += [archive.store_is_in_order, *shortcuts.CHECKS]
-    # A run is meant to halt when no group has a finite gradient.
-    if "every group's gradient" not in str(record.report["notes"]):
-        checks += [service.check_figures, *service.CHECKS]
+    checks += [service.check_figures, *service.CHECKS]
     for check in checks:
         yield from ((check.__name__, finding) for finding in check(record))
     files = [shard for shard in seen.shards if promises.is_relied_on(record, shard)]

@@ -38,7 +38,11 @@ def equals_replay(record: Record, files: list[dict]) -> Iterator[str]:
     model = Model(record.scenario["seed"], record.scenario["model"]["parameters"])
     for step in range(len(record.steps) + 1):
         if step:
-            model.step(record.log[step])
+            model.step(record.log[step], record.skipped)
+            used = [model.batches[group] - 1 for group in record.log[step]]
+            was_skipped = any(batch < model.batches[group] for group, batch in record.skipped)
+            if record.steps[step - 1].get("batches", None if was_skipped else used) != used:
+                yield f"the replay has the batches {used}, against {record.steps[step - 1]}"
         digests = {span: model.digest(*span) for span in {span for span, _ in claims[step]}}
         for span, event in claims[step]:
             if event["digest"] != digests[span]:
@@ -180,11 +184,20 @@ def bad_gradients_never_commit(record: Record) -> Iterator[str]:
             kills = record.struck(fault.start, ended, "kill")
             throughout = fault.start + SIGNAL_S < began and ended < fault.stop - SIGNAL_S
             is_struck = fault.node == event["node"] and fault.node not in kills
-            if is_struck and throughout and fault.do in ("pause", "hang", "nan"):
+            if is_struck and throughout and fault.do in ("pause", "hang", "nan", "miscompute"):
                 yield f"despite a {fault.do}: {event}"
 
 
+def only_bad_batches_are_skipped(record: Record) -> Iterator[str]:
+    """No case has NaNs everywhere for as long as a step is retried."""
+    spoiled = [line for line in record.fault_lines if line["do"] == "bad-batch"]
+    due = Counter(g for line in spoiled for g in {slot.split("r")[0] for slot in line["slots"]})
+    if extra := Counter(f"g{group}" for group, _ in record.skipped) - due:
+        yield f"sound batches of {list(extra)} are among the skipped, {record.skipped}"
+
+
 CHECKS = (
+    only_bad_batches_are_skipped,
     commits_once,
     checkpoints_are_whole,
     restores_use_the_newest,

@@ -20,6 +20,7 @@ EVENTS = {
     "committed": ("coordinator", {"step": int, "groups": list}),
     "checkpoint": ("coordinator", {"step": int, "shards": list}),
     "restore": ("coordinator", {"id": int, "step": int}),
+    "skipped": ("coordinator", {"group": int, "batch": int}),
     "applied": ("host", SLICE | {"contributed": bool}),
     "resynced": ("host", SLICE | {"bytes": int}),
     "restored": ("host", SLICE),
@@ -27,7 +28,7 @@ EVENTS = {
     "rejected": (None, {"from": str, "step": int, "why": str}),
 }
 FAULT = {"t": float, "do": str, "nodes": list, "undo": bool}
-NEVER_UNDONE = {"flip", "corrupt"}
+NEVER_UNDONE = {"flip", "corrupt", "bad-batch"}
 
 
 @dataclass
@@ -81,6 +82,7 @@ class Record:
         self.all = sorted((e for h in self.histories.values() for e in h), key=lambda e: e["t"])
         self.commit_t = {step: e["t"] for step, e in self.first("committed", "step").items()}
         self.restores = list(self.first("restore", "id").values())
+        self.skipped = {(e["group"], e["batch"]) for e in self.events("skipped")}
         self.checkpoints = self.first("checkpoint", "step")
 
     def events(self, *kinds: str) -> list[dict]:

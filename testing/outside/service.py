@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from record import Record
 
-DISABLING = ("kill", "pause", "isolate", "hang", "nan", "slow", "drain")
+DISABLING = ("kill", "pause", "isolate", "hang", "nan", "miscompute", "slow", "drain")
 # What noticing a fault and recovering from it may take, beyond the work itself.
 REACTION_S = 4.0
 HUNG_JOINER_S = 6.0
@@ -44,6 +44,7 @@ def check_figures(record: Record) -> Iterator[str]:
         "goodput": work * ideal_step_s(record) / (record.groups * (times[-1] - times[0])),
         "longest_stall_s": max(b - a for a, b in pairwise(times)) - median_gap_s(record),
         "restores": len(record.restores),
+        "skipped": len(record.skipped),
         "groups_at_end": len(record.steps[-1]["groups"]),
     }
     for name, value in ours.items():
@@ -136,7 +137,8 @@ def evictions_are_explained(record: Record) -> Iterator[str]:
     for before, after in pairwise(record.steps):
         start, stop = record.commit_t[before["step"]], record.commit_t[after["step"]]
         gone = set(before["groups"]) - set(after["groups"])
-        if gone and not record.struck(start - recovery_s(record), stop, *DISABLING, "flip"):
+        causes = (*DISABLING, "flip", "bad-batch")
+        if gone and not record.struck(start - recovery_s(record), stop, *causes):
             yield f"groups {gone} leave step {after['step']} at {record.at(stop)} with no fault"
 
 

@@ -3,6 +3,7 @@
 import json
 import struct
 from collections import Counter
+from collections.abc import Container
 from pathlib import Path
 
 import numpy as np
@@ -40,7 +41,10 @@ class Model:
         key = mix(mix(self.seed + np.uint32(stream)) + np.uint32(n))
         return (mix(self.index + key) >> 8).astype(F32) * F32(2**-23) - F32(1)
 
-    def step(self, groups: list[int]) -> None:
+    def step(self, groups: list[int], skipped: Container[tuple[int, int]] = ()) -> None:
+        for k in groups:
+            while (k, self.batches[k]) in skipped:
+                self.batches[k] += 1
         error = self.p - self.target
         parts = [error + F32(0.25) * self.noise(2 + k, self.batches[k]) for k in sorted(groups)]
         self.batches.update(groups)

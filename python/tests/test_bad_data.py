@@ -1,0 +1,85 @@
+"""Runs with bad batches and bad machines must end with the weights of plain PyTorch."""
+
+from pathlib import Path
+from signal import SIGKILL
+
+import reference
+from cluster import Cluster, lines
+from test_faults import assert_identical
+
+SCRIPT = Path(__file__).with_name("bad_data_script.py")
+
+
+def check(cluster: Cluster, groups: int, ranks: int = 1) -> None:
+    cluster.command("audit", cluster.dir)
+    log, skipped = cluster.log(), cluster.skipped()
+    expected, _ = reference.follow(log, groups, ranks, skipped=skipped)
+    assert_identical(cluster.export(), {k: v for k, v in expected.items() if k != "right.weight"})
+    if skipped:
+        parts = reference.parts_of(log, groups, ranks, skipped)
+        listed = [line["batches"] for line in lines(cluster.dir / "steps.jsonl")]
+        assert listed == [[group[0].batch for group in step] for step in parts]
+
+
+def blamed_for_results(cluster: Cluster) -> list[str]:
+    """A crowded machine may also evict a host for lateness, which these tests are not about."""
+    return [it["host"] for it in cluster.status()["evictions"] if " showed on " in it["reason"]]
+
+
+def test_bad_batches_are_skipped_and_stay_skipped_in_a_replay(cluster: Cluster):
+    bad = {(0, 5): "nan", (1, 10): "unreadable", (2, 15): "raises", (1, 20): "endless"}
+    flaws = [f"{kind}:{group}:{batch}" for (group, batch), kind in bad.items()] + ["slow:0:25"]
+    options = "--groups 3 --checkpoint-every 0 --set timeouts.load_batch_s=4"
+    cluster.launch(options, SCRIPT, cluster.out, *flaws)
+    cluster.until("a batch was skipped", cluster.skipped)
+    cluster.send(SIGKILL, cluster.leader())
+    cluster.until("all were skipped", lambda: len(cluster.skipped()) == len(bad))
+    cluster.train(groups=3, steps=15)
+    assert not blamed_for_results(cluster)
+    cluster.black_out()
+    cluster.launch("", SCRIPT, cluster.out, *flaws)
+    cluster.train(groups=3)
+    cluster.stop()
+    assert cluster.skipped().keys() == bad.keys()
+    assert "it skipped 4 batches" in cluster.output()
+    check(cluster, groups=3)
+
+
+def test_a_sharded_run_at_its_quorum_skips_batches_and_a_spike(cluster: Cluster):
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --set checks.loss_spike_factor=20"
+    cluster.launch(
+        options, SCRIPT, cluster.out, "unreadable:0:5", "nan:1:9", "spike:1:15", "--fsdp"
+    )
+    cluster.train(groups=2, steps=20)
+    cluster.until("the spike was skipped", lambda: len(cluster.skipped()) == 4)
+    assert not blamed_for_results(cluster)
+    cluster.stop()
+    assert cluster.skipped().keys() == {(0, 5), (1, 9), (0, 15), (1, 15)}
+    assert "loss" in cluster.skipped()[0, 15]
+    check(cluster, groups=2, ranks=2)
+
+
+def test_wrong_gradients_an_unfit_spare_and_an_outage_cost_no_batch(cluster: Cluster):
+    # Every step is sampled, because the reference has no wrong step.
+    options = "--groups 3 --min-groups 3 --spares 3 --set checks.sample_share=1"
+    cluster.launch(options, SCRIPT, cluster.out)
+    cluster.train(groups=3)
+    cluster.until("every host had joined", lambda: len(cluster.status()["hosts"]) == 6)
+    unfit = next(host["name"] for host in cluster.status()["hosts"] if host["slot"] is None)
+    (cluster.out / f"{unfit}.unfit").touch()
+    wrong = []
+    for group, fault in enumerate(["gross", "subtle"]):
+        wrong.append(cluster.holder(group))
+        (cluster.out / f"{wrong[-1]}.{fault}").touch()
+        cluster.until("it was replaced", lambda g=group: cluster.holder(g) not in [*wrong, unfit])
+        cluster.train(groups=3)
+    assert set(blamed_for_results(cluster)) == set(wrong)
+    assert not cluster.events("applied", unfit)
+
+    (outage := cluster.out / "all.outage").touch()
+    cluster.until("the step was retried", lambda: cluster.status()["checks"]["retries"] >= 3)
+    outage.unlink()
+    cluster.train(groups=3)
+    cluster.stop()
+    assert not cluster.skipped()
+    check(cluster, groups=3)
