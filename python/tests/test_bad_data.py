@@ -17,8 +17,8 @@ def check(cluster: Cluster, groups: int, ranks: int = 1) -> None:
     assert_identical(cluster.export(), {k: v for k, v in expected.items() if k != "right.weight"})
     if skipped:
         parts = reference.parts_of(log, groups, ranks, skipped)
-        listed = [line["batches"] for line in lines(cluster.dir / "steps.jsonl")]
-        assert listed == [[group[0].batch for group in step] for step in parts]
+        listed = [it["batches"] for it in lines(cluster.dir / "steps.jsonl") if "batches" in it]
+        assert listed == [[group[0].batch for group in step] for step in parts[-len(listed) :]]
 
 
 def blamed_for_results(cluster: Cluster) -> list[str]:

@@ -80,22 +80,23 @@ impl Span {
     }
 }
 
-/// Writes a log as `steps.jsonl` has it: a line for each step, with `step` and `groups`. If any
-/// batch was skipped, every line also has `batches`, the batch number that each group used.
+/// Writes a log as `steps.jsonl` has it: a line for each step, with `step` and `groups`. From the
+/// first skip on, a line also has `batches`, the batch number that each group used.
 pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
-    let has_skips = log.iter().any(|span| !span.skipped.is_empty());
+    let mut has_skips = false;
     let mut used = BTreeMap::<GroupId, u64>::new();
     for span in log {
+        has_skips |= !span.skipped.is_empty();
         span.skipped.iter().for_each(|it| *used.entry(it.group).or_default() += 1);
         let groups = serde_json::to_string(&span.groups)?;
         for step in span.steps() {
             write!(out, r#"{{"step":{step},"groups":{groups}"#)?;
+            let mut take = |&group| {
+                let count = used.entry(group).or_default();
+                std::mem::replace(count, *count + 1)
+            };
+            let batches: Vec<u64> = span.groups.iter().map(&mut take).collect();
             if has_skips {
-                let mut take = |&group| {
-                    let count = used.entry(group).or_default();
-                    std::mem::replace(count, *count + 1)
-                };
-                let batches: Vec<u64> = span.groups.iter().map(&mut take).collect();
                 write!(out, r#","batches":{}"#, serde_json::to_string(&batches)?)?;
             }
             for event in span.events.iter().filter(|event| event.step == step) {
