@@ -88,9 +88,12 @@ for step in range(steps):
             by_outlier[name] += not (math.isfinite(norm) and low / 10 <= norm <= high * 10)
             by_sample[name] += not error(wrong, parts[0]) <= TOLERANCE
         # Another order of the samples changes only the order of additions, as atomics on a GPU do.
-        noise["order of samples"].append(error(gradient(batches[0][::-1], step), parts[0]))
-        halves = [gradient(order, step, bfloat16=True) for order in (batches[0], batches[0][::-1])]
+        model.eval()  # Dropout would draw other masks.
+        orders = batches[0], batches[0][::-1]
+        noise["order of samples"].append(error(*(gradient(order, step) for order in orders)))
+        halves = [gradient(order, step, bfloat16=True) for order in orders]
         noise["the same in bfloat16"].append(error(*halves))
+        model.train()
     usual = (
         min(low + (min(norms) - low) / 100, *norms),
         max(high + (max(norms) - high) / 100, *norms),
