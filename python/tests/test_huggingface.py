@@ -77,6 +77,14 @@ def test_a_kill_and_a_blackout(cluster: Cluster):
     trainer_faults.assert_replicas_equal(cluster, weights, count=3)
 
 
+def test_a_rewind(cluster: Cluster):
+    (cluster.out / "died").touch()
+    trainer_faults.rewind(cluster, [script.__file__, cluster.out])
+    expected = dict(follow(cluster, groups=2).model.state_dict())
+    weights = load_file(cluster.out / "model/model.safetensors")
+    torch.testing.assert_close(weights, expected, atol=1e-5, rtol=0)
+
+
 def test_fsdp2_through_a_kill(cluster: Cluster):
     script.build_model().save_pretrained(cluster.out / "pretrained")
     options = "--groups 2 --hosts-per-group 2 --spares 1"

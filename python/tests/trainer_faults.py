@@ -10,7 +10,7 @@ import torch
 from torch import Tensor
 
 import spareline
-from cluster import Cluster
+from cluster import Cluster, lines
 from reference import parts_of
 from spareline.connection import host_name
 from stub_host import StubRun
@@ -29,6 +29,18 @@ def kill_and_black_out(cluster: Cluster, options: str, script: list, *, groups: 
     finish(cluster, groups=groups)
     assert cluster.events("restore")
     assert (cluster.out / "died").exists()
+
+
+def rewind(cluster: Cluster, script: list) -> None:
+    """Goes back by more than ten steps, and finishes before it has made up for them."""
+    cluster.launch("--groups 2 --coordinators 1 --checkpoint-every 0", *script)
+    cluster.train(groups=2, steps=3)
+    target = cluster.command("checkpoint", "save").strip()
+    cluster.train(groups=2, steps=25)
+    cluster.command("rewind", "--to", target, "--wait")
+    cluster.train(groups=2, steps=4)
+    (cluster.out / "finish").touch()
+    cluster.finish()
 
 
 def finish(cluster: Cluster, *, groups: int) -> None:
@@ -76,10 +88,15 @@ def assert_replicas_equal(cluster: Cluster, weights: dict[str, Tensor], *, count
 
 def global_batches(cluster: Cluster, size: int, samples: int, groups: int, ranks: int = 1) -> list:
     """The indices of each step's samples. `size` is what one rank takes in one step."""
-    return [
-        [index for group in step for part in group for index in part.indices(size, samples)]
-        for step in parts_of(cluster.log(), groups, ranks)
-    ]
+    kept: dict[int, list] = {0: []}
+    log = lines(cluster.dir / "steps.jsonl")
+    for line, step in zip(log, parts_of(cluster.log(), groups, ranks), strict=True):
+        batch = [index for group in step for part in group for index in part.indices(size, samples)]
+        is_rewind = "rewound_to" in line
+        kept[line["step"]] = (
+            kept[line["rewound_to"]] if is_rewind else [*kept[line["step"] - 1], batch]
+        )
+    return kept[len(log)]
 
 
 def use_stub(monkeypatch, folder: Path) -> StubRun:

@@ -1,5 +1,6 @@
 """The state beside the model's tensors: hyperparameters, schedulers and the user's own objects."""
 
+import json
 from collections.abc import Callable, Collection, Mapping, MutableMapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple
@@ -14,6 +15,9 @@ from spareline.state.attributes import Attributes
 from spareline.state.model import modules
 from spareline.state.shard import Content, Shard
 from spareline.tensors import is_sharded
+
+# Every host sends its settings to the leader, and the log keeps each version of them.
+_SETTINGS_CHARACTERS_MAX = 64_000
 
 
 class _Holder(NamedTuple):
@@ -55,6 +59,11 @@ class Extras:
             contents[name] = content
         return contents
 
+    def can_change(self, name: str, content: Content) -> bool:
+        """Whether an entry's initial values count as settings. Large ones are data instead."""
+        is_small = len(json.dumps(content.values)) <= _SETTINGS_CHARACTERS_MAX
+        return is_small or name in self.param_groups
+
     def install(self, shard: Shard, device: torch.device) -> None:
         self._load(shard, device, shard.values)
 
@@ -72,6 +81,8 @@ class Extras:
         theirs, ours = initial
         values = {
             path: _merge(shard.values[path], theirs.get(path, ours[path]), ours[path])
+            if path in ours
+            else shard.values[path]
             for name in self._holders
             if (path := _path(name)) in shard.values and name not in skip
         }
@@ -81,22 +92,21 @@ class Extras:
         """Takes on each initial value that differs between two versions of the settings."""
         for name, content in self.read().items():
             path = _path(name)
-            if repr(before[path]) != repr(after[path]):
+            if repr(before.get(path)) != repr(after.get(path)):
                 self._set(name, _merge(content.values[path], before[path], after[path]), content)
 
     def reset(self, initial: Mapping[str, Any], names: Collection[str] | None = None) -> None:
         """Gives entries these initial values. Their tensors stay as they are."""
         for name, content in self.read().items():
             path = _path(name)
-            if (names is None or name in names) and repr(content.values[path]) != repr(
-                initial[path]
-            ):
+            is_meant = path in initial and (names is None or name in names)
+            if is_meant and repr(content.values[path]) != repr(initial[path]):
                 self._set(name, initial[path], content)
 
     def differ(
         self, before: Mapping[str, Any], after: Mapping[str, Any], names: Collection[str]
     ) -> bool:
-        return any(repr(before[_path(name)]) != repr(after[_path(name)]) for name in names)
+        return any(repr(before.get(path)) != repr(after.get(path)) for path in map(_path, names))
 
     def _set(self, name: str, value: Any, present: Content) -> None:
         self._holders[name].load(tree.decode(value, lambda path, _: present.tensors[path].clone()))

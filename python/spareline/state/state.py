@@ -92,7 +92,9 @@ class State:
         The batch size, for one, decides which samples a batch number stands for. So `install`
         refuses a script with other `facts`. The `settings` can change when the run resumes.
         """
-        initial = {k: v for extra in self.extras.read().values() for k, v in extra.values.items()}
+        extras = self.extras.read().items()
+        changeable = [extra for name, extra in extras if self.extras.can_change(name, extra)]
+        initial = {k: v for extra in changeable for k, v in extra.values.items()}
         self._facts = dict(facts)
         self.follow(Settings.decode(0, Settings(0, dict(settings), initial).encode()))
 

@@ -123,7 +123,9 @@ class Trainer:
             ("the entries of the state", ", ".join(extras)),
         ]
         for name, content in extras.items():
-            if content.tensors:
+            if not self.state.extras.can_change(name, content):
+                facts.append((name, f"state with initial digest {content.digest():016x}"))
+            elif content.tensors:
                 digest = Content(content.tensors).digest()
                 facts.append((name, f"state with tensors of the initial digest {digest:016x}"))
         return facts

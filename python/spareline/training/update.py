@@ -124,7 +124,12 @@ class Update:
         stepped = self._schedulers.stepped_names
         rates = [[group["lr"] for group in it] for it in map(self._initial_groups, (old, new))]
         has_new_rates = repr(rates[0]) != repr(rates[1])
-        if stepped and (has_new_rates or extras.differ(old.initial, new.initial, stepped)):
+        is_logged = all(f"spareline.{name}" in new.initial for name in stepped)
+        if (
+            stepped
+            and is_logged
+            and (has_new_rates or extras.differ(old.initial, new.initial, stepped))
+        ):
             with self._schedulers.catching_up(updates):
                 extras.reset(new.initial, stepped)
                 for group, initial in zip(self._groups(), self._initial_groups(new), strict=True):

@@ -36,6 +36,7 @@ fn a_run_that_was_rewound_and_resized_equals_the_replay_of_its_log() {
     let exported = cluster.try_run("checkpoint export out --store store").stderr;
     assert!(String::from_utf8_lossy(&exported).contains(&format!("step {good}")));
 
+    assert_eq!(cluster.run("checkpoint save --durable").trim(), good);
     cluster.run("resume --wait");
     cluster.run("resize --groups 4 --wait");
     cluster.until_whole();

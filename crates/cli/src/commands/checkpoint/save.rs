@@ -7,7 +7,7 @@ use anyhow::bail;
 use indicatif::ProgressBar;
 use spareline_coordinator::{
     admin::Client,
-    status::{Detail, State, Status},
+    status::{Detail, State, Status, TierStatus},
 };
 use spareline_protocol::{Command, Refusal, Step};
 use tokio::time::{Instant, sleep};
@@ -64,8 +64,11 @@ async fn wait(
     loop {
         let Status { checkpoints, term, current, warnings, summary, .. } =
             client.status(Detail::Summary).await?;
-        let on_disks = checkpoints.disks.step.filter(|&step| step >= wanted);
-        let in_store = checkpoints.store.and_then(|tier| tier.step).filter(|&step| step >= wanted);
+        // A run that has just been rewound has the state of an earlier checkpoint.
+        let saved =
+            |tier: TierStatus| tier.step.filter(|&step| step >= wanted || tier.age_steps == 0);
+        let on_disks = saved(checkpoints.disks);
+        let in_store = checkpoints.store.and_then(saved);
         if let Some(step) = if args.durable { in_store } else { on_disks.max(in_store) } {
             return Ok(step);
         }

@@ -293,9 +293,12 @@ impl Catalog {
         self.in_tier(tier).map(|checkpoint| checkpoint.step).collect()
     }
 
-    /// The step of the oldest checkpoint in any tier.
+    /// The step of the oldest checkpoint that a restore is likely to use. Pinned ones may be weeks old,
+    /// so they count only among the two newest.
     pub fn oldest_step(&self) -> Option<Step> {
-        self.checkpoints.keys().next().copied()
+        let recent =
+            self.restorable().rev().enumerate().filter(|(nth, it)| *nth < 2 || !it.is_pinned);
+        recent.map(|(_, it)| it.step).min()
     }
 
     /// The step of the newest checkpoint in a tier.

@@ -9,7 +9,7 @@ use std::{
 
 use axum::{Json, Router, routing::get};
 use spareline_coordinator_core::run_state::Cause;
-use spareline_protocol::{RunSpec, Step};
+use spareline_protocol::{PlanEvent, PlanEventKind, RunSpec, Step};
 use tokio::{net::TcpListener, process::Command};
 
 use crate::{
@@ -120,7 +120,16 @@ fn kestrel() -> (Status, Rig) {
 
 #[tokio::test]
 async fn the_page_tells_the_snapshot_of_a_large_run() {
-    let (status, rig) = kestrel();
+    let (mut status, rig) = kestrel();
+    let kinds = [
+        PlanEventKind::RewoundTo(Step(500)),
+        PlanEventKind::ResizedTo(48),
+        PlanEventKind::MinGroups(40, 36),
+        PlanEventKind::SettingsVersion(1),
+    ];
+    status.plan_events =
+        (701..).map(Step).zip(kinds).map(|(step, kind)| PlanEvent { step, kind }).collect();
+    (status.updates, status.checkpoints.pinned) = (status.step.0 - 201, vec![Step(500)]);
     let snapshot = rig.snapshot();
     let router = super::files()
         .route("/status", get(async move || Json(status)))
@@ -133,6 +142,9 @@ async fn the_page_tells_the_snapshot_of_a_large_run() {
         "g17r42 on h1130: its work did not finish",
         "h3213, from h554",
         "waiting for a host",
+        "Step 701: rewound to the state of step 500",
+        "Step 702: resized to 48 groups",
+        "Pinned checkpoints: 500",
         "<polyline class=\"throughput\"",
         "&lt;b&gt;kestrel&lt;/b&gt;",
     ] {
