@@ -40,7 +40,7 @@ def best_checkpoints(out: Path) -> list[str]:
     return sorted(file.name for file in out.glob("lightning_logs/*/checkpoints/*"))
 
 
-def check(cluster: Cluster, extra: list, groups: int, ranks: int = 1) -> dict:
+def check(cluster: Cluster, extra: list, groups: int, ranks: int = 1, *, logs: bool = True) -> dict:
     """Compares with plain Lightning in one process, which takes the same micro-batches."""
     size, accumulation = script.BATCH_SIZE, script.ACCUMULATION
     steps = trainer_faults.global_batches(
@@ -73,6 +73,8 @@ def check(cluster: Cluster, extra: list, groups: int, ranks: int = 1) -> dict:
     raw = [torch.load(cluster.out / name / "raw.pt") for name in ("ours", "plain")]
     for first, second in raw, (ours["state_dict"], theirs["state_dict"]):
         torch.testing.assert_close(dict(first), dict(second), atol=1e-5, rtol=0)
+    if not logs:
+        return raw[0]
     keys = "train_loss", "val_loss", "epoch"
     found, expected = curves(cluster.out / "ours", *keys), curves(cluster.out / "plain", *keys)
     # A process that is killed may take the log of one step with it.
@@ -86,6 +88,13 @@ def test_a_kill_and_a_blackout(cluster: Cluster):
     trainer_faults.kill_and_black_out(cluster, options, command, groups=3)
     final = check(cluster, [callbacks.EMAWeightAveraging(decay=0.9)], groups=3)
     trainer_faults.assert_replicas_equal(cluster, final, count=3)
+
+
+def test_a_rewind(cluster: Cluster):
+    (cluster.out / "died").touch()
+    trainer_faults.rewind(cluster, [script.__file__, cluster.out])
+    # The logs keep the rows of the abandoned steps.
+    check(cluster, [callbacks.EMAWeightAveraging(decay=0.9)], groups=2, logs=False)
 
 
 def test_fsdp2_through_a_kill(cluster: Cluster):

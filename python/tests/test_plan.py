@@ -120,6 +120,17 @@ def test_a_resize_starts_and_stops_hosts_and_loses_no_sample(cluster: Cluster):
     check(cluster, follow(cluster, 2, 1)[0])
 
 
+def test_a_sharded_run_grows_and_shrinks(cluster: Cluster):
+    cluster.start("--groups 1 --hosts-per-group 2 --coordinators 1", "--fsdp")
+    cluster.train(groups=1)
+    cluster.command("resize", "--groups", "2")
+    cluster.train(groups=2)
+    cluster.command("resize", "--groups", "1", "--wait")
+    cluster.train(groups=1)
+    cluster.stop()
+    check(cluster, follow(cluster, 1, 2)[0])
+
+
 @pytest.mark.parametrize("ranks", [1, 2])
 def test_new_settings_apply_from_a_logged_step_also_in_a_replay(cluster: Cluster, ranks: int):
     fsdp = " --fsdp" * (ranks > 1)

@@ -10,10 +10,14 @@ const LIMIT: Duration = Duration::from_secs(60);
 
 fn train(world: &mut World, steps: u64) {
     let until = Step(world.committed().0 + steps);
-    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= until), Ok(true));
+    let is_there = |world: &World| {
+        assert_eq!(world.crowded_shard(), None);
+        world.committed() >= until
+    };
+    assert_eq!(world.run_until(LIMIT, is_there), Ok(true));
 }
 
-/// The judge objects if the copies of a shard stay in one rank.
+/// The move waits for a third copy, so the copies of a shard are never all in one rank.
 #[test]
 fn a_holder_that_comes_back_in_the_rank_of_the_other_copy_is_relieved_of_it() {
     for seed in 0..5 {

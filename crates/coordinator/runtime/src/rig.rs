@@ -7,8 +7,8 @@ use spareline_coordinator_core::{
     run_state::{Cause, Entry, Fault, Membership, RunState, VoteResult},
 };
 use spareline_protocol::{
-    GroupId, GroupSet, HostId, Identity, Incarnation, LogId, Peer, PlacementHint, RunId, RunSpec,
-    Slot,
+    Digest, GroupId, GroupSet, HostId, Identity, Incarnation, LogId, Peer, PlacementHint, RunId,
+    RunSpec, Slot,
 };
 
 use crate::timeline::{Timeline, TimelineSnapshot};
@@ -68,7 +68,7 @@ impl Rig {
             let vote_result = VoteResult {
                 generation: self.run_state.generation(),
                 step: self.run_state.position().next(),
-                digests: Vec::new(),
+                digests: vec![Digest(0)],
                 norm_squared: 0.0,
                 loss: Some(2.5),
                 batch_norms: None,

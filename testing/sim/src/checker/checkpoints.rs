@@ -52,30 +52,34 @@ impl World {
         }
     }
 
+    /// A shard of the newest whole checkpoint whose copies are all in one rank or domain.
+    pub fn crowded_shard(&self) -> Option<Shard> {
+        let run_state = self.run_state()?;
+        let holders = |shard: &Shard| -> Vec<_> {
+            let hosts = run_state.assignments().hosts().filter(|(_, record)| {
+                let node = self.named(&record.name);
+                node.is_some_and(|node| self.hosts[node.0].disk.shard_store.has_sound(shard))
+            });
+            hosts.map(|(host, _)| host).collect()
+        };
+        let whole = |it: &&Checkpoint| {
+            !it.is_abandoned && it.shards.iter().all(|p| !holders(&p.shard).is_empty())
+        };
+        let newest = run_state.catalog().in_tier(Tier::Disks).rev().find(whole)?;
+        newest.shards.iter().map(|placed| placed.shard).find(|shard| {
+            let hosts = holders(shard);
+            let is_paired = |&a: &_| hosts.iter().any(|&b| are_apart(run_state, [a, b]));
+            hosts.len() > 1 && !hosts.iter().any(is_paired)
+        })
+    }
+
     /// Changes of slot can bring a shard's copies into one rank. Unless a fault is in the way, they
     /// must soon be apart again, as seen on the disks themselves.
     pub(super) fn check_spread(&mut self) {
         let is_quiet = self.faults.is_empty()
             && self.checker.troubled_at.is_none_or(|at| self.now > at + CALM_MIN)
             && self.host_nodes().all(|node| self.is_calm(node));
-        let crowded = self.run_state().filter(|_| is_quiet).and_then(|run_state| {
-            let holders = |shard: &Shard| -> Vec<_> {
-                let hosts = run_state.assignments().hosts().filter(|(_, record)| {
-                    let node = self.named(&record.name);
-                    node.is_some_and(|node| self.hosts[node.0].disk.shard_store.has_sound(shard))
-                });
-                hosts.map(|(host, _)| host).collect()
-            };
-            let whole = |it: &&Checkpoint| {
-                !it.is_abandoned && it.shards.iter().all(|p| !holders(&p.shard).is_empty())
-            };
-            let newest = run_state.catalog().in_tier(Tier::Disks).rev().find(whole)?;
-            newest.shards.iter().map(|placed| placed.shard).find(|shard| {
-                let hosts = holders(shard);
-                let is_paired = |&a: &_| hosts.iter().any(|&b| are_apart(run_state, [a, b]));
-                hosts.len() > 1 && !hosts.iter().any(is_paired)
-            })
-        });
+        let crowded = if is_quiet { self.crowded_shard() } else { None };
         match (crowded, self.checker.crowded) {
             (Some(shard), Some((earlier, since))) if shard == earlier => {
                 if self.now > since + CALM_MIN + self.shape.checkpoint_transfer_time() {

@@ -13,7 +13,7 @@ pub use incident::{Incident, IncidentPhase, PhaseKind};
 use serde::Serialize;
 pub use series::{Point, Series};
 use spareline_coordinator_core::run_state::{Change, Review, RunState};
-use spareline_protocol::{Ending, GroupId, GroupSet, HostId, Slot, Step};
+use spareline_protocol::{Ending, GroupId, GroupSet, HostId, PlanEvent, PlanEventKind, Slot, Step};
 
 /// How many ended incidents are kept. Each open incident waits for a group, so the number of groups
 /// bounds those.
@@ -37,6 +37,8 @@ pub struct Timeline {
     /// The host of the previous change, if that was a join. A change of participants right after it
     /// is caused by that host's restart.
     just_joined: Option<HostId>,
+    /// Whether the previous change was a rewind, which causes the restore that follows it.
+    just_rewound: bool,
     gaps_s: VecDeque<f64>,
     totals: Totals,
     term: u64,
@@ -87,9 +89,11 @@ impl Timeline {
             self.amend_incident(|incident| incident.add_cause("The leader changed".into()));
         }
         let just_joined = self.just_joined.take();
+        let just_rewound = std::mem::take(&mut self.just_rewound);
         match change {
             Change::Committed { step, groups, .. } => {
-                self.commit(*step, groups, run_state.spec().groups);
+                // The same entry may have removed groups that took part in this step.
+                self.commit(*step, groups, run_state.spec().groups.max(groups.len() as u32));
                 self.is_idle = run_state.is_held() && *step == run_state.committed();
             }
             Change::Fault { fault, slot: Some(slot), fenced } => {
@@ -125,6 +129,8 @@ impl Timeline {
                     self.pause();
                 }
             }
+            Change::Plan(event) => self.change_plan(*event),
+            Change::Restore { .. } if just_rewound => self.enter(PhaseKind::Loading),
             Change::Restore { step, .. } => {
                 let cause = format!("A slice had no live copy: restored from step {step}");
                 self.amend_incident(|incident| incident.headline(cause));
@@ -265,6 +271,29 @@ impl Timeline {
             Some(incident) => blame(incident),
             None if was_training || self.is_stalled => self.amend_incident(blame),
             None => {}
+        }
+    }
+
+    fn change_plan(&mut self, event: PlanEvent) {
+        match event.kind {
+            PlanEventKind::RewoundTo(to) => {
+                let cause = format!("An operator rewound the run to step {to}");
+                self.amend_incident(|incident| incident.headline(cause));
+                self.just_rewound = true;
+                // A rewind takes a step number without a commit.
+                if let Some((step, _)) = &mut self.last_commit {
+                    *step = event.step;
+                }
+            }
+            // No incident waits for a group that was removed.
+            PlanEventKind::ResizedTo(groups) => {
+                for incident in &mut self.open {
+                    incident.groups = incident.groups.iter().filter(|it| it.0 < groups).collect();
+                    incident.review(self.now_t);
+                }
+                self.retire();
+            }
+            PlanEventKind::MinGroups(..) | PlanEventKind::SettingsVersion(_) => {}
         }
     }
 

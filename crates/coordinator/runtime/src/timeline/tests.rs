@@ -1,5 +1,5 @@
-use spareline_coordinator_core::run_state::{Cause, Entry};
-use spareline_protocol::{Refusal, RunSpec};
+use spareline_coordinator_core::run_state::{CatalogEntry, Cause, Entry, PlacedShard};
+use spareline_protocol::{Chunk, Digest, PlanChange, Rank, Refusal, RunSpec, Shard, ShardId};
 
 use super::*;
 use crate::rig::Rig;
@@ -57,6 +57,37 @@ fn a_restore_is_one_incident_that_costs_while_it_lasts() {
     use PhaseKind::*;
     assert_eq!(kinds(incident), [Stalled, Paused, Loading, Replaying]);
     assert_eq!((incident.cost_s, incident.causes_left_out), (24.0, 2));
+}
+
+#[test]
+fn a_rewind_is_one_incident_that_names_the_operator() {
+    let mut rig = rig();
+    let id = ShardId { step: Step(7), rank: Rank(0), chunk: Chunk { index: 0, of: 1 } };
+    let shard =
+        Shard { id, start: 0, stop: 1, size_bytes: 8, digest: Digest(0), checksum: [0; 32] };
+    let shards = vec![PlacedShard { shard, holders: Vec::new() }];
+    rig.apply(Entry::Catalog(CatalogEntry::Complete { step: Step(7), term: 1, shards }));
+    rig.apply(Entry::Plan(PlanChange::Rewind { to: Step(7), earlier_rewinds: 0 }));
+    rig.t += 5.0;
+    rig.admit(&[0, 1, 2, 3]);
+    rig.steps(2);
+
+    let snapshot = rig.snapshot();
+    let [incident] = &snapshot.incidents[..] else { panic!("{:?}", snapshot.incidents) };
+    assert_eq!(incident.causes, ["An operator rewound the run to step 7"]);
+    assert_eq!((incident.cost_s, snapshot.totals.lost_s), (5.0, 5.0));
+}
+
+#[test]
+fn a_removed_group_costs_nothing_more() {
+    let mut rig = rig();
+    rig.fail("g3r0", Cause::Closed, 0.0);
+    rig.apply(Entry::Plan(PlanChange::Resize(2)));
+    rig.steps(4);
+
+    let snapshot = rig.snapshot();
+    assert!(snapshot.incidents[0].ended_t.is_some());
+    assert!((0.0..0.5).contains(&snapshot.totals.lost_s), "{:?}", snapshot.totals);
 }
 
 #[test]
