@@ -65,6 +65,16 @@ that a resize had removed. The other three were restores that waited two minutes
 deleted from the store. That wait is [intended](absent-is-not-damaged.md#three-gaps-that-were-left), and the
 simulated operator now ends it as the runbook says.
 
+A later campaign (seeds 82000000..82030000 at `3c849c3`) had 5,201 rewinds, 2,169 resizes and 1,634 changes of
+settings. No seed lost a step, repeated a sample or ended with wrong weights. Eight failed other rules:
+
+- Two broke the bound on the catalog after nine or more rewinds in a row. Abandoned checkpoints stay until enough
+  later ones are complete, so the bound now allows for those.
+- In 82008500 the copies of an older checkpoint's shard stayed together, after two resizes and rot on every
+  disk. In 82025793 a resume with new settings was judged a needless restore while a stopped host was still
+  exiting. Neither is explained yet.
+- One blamed ranks that were at different steps during a replay, and three had no change of plan.
+
 ```sh
 cargo test -p spareline-sim --test plan
 cargo test -p spareline-cli --test by_hand changes

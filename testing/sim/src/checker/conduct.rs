@@ -68,14 +68,18 @@ impl World {
     pub(crate) fn check_bounds(&mut self) -> Result<(), Breach> {
         let listed =
             || self.run_state().into_iter().flat_map(|run_state| run_state.catalog().iter());
-        let (catalog, pinned) = (listed().count(), listed().filter(|it| it.is_pinned).count());
+        // A rewind deletes nothing, so what it abandons stays until enough later ones are complete.
+        let keep = self.shape.spec.keep_last_checkpoints as usize;
+        let later = |step| listed().filter(|it| it.step > step && !it.is_abandoned).count();
+        let exempt = listed().filter(|it| it.is_pinned || it.is_abandoned && later(it.step) < keep);
+        let (catalog, exempt) = (listed().count(), exempt.count());
         let logs = self.coordinators.iter().map(|coordinator| coordinator.disk.entries.len());
         let steps_on_disk = self.hosts.iter().map(|host| {
             BTreeSet::from_iter(host.disk.shard_store.shards.keys().map(|id| id.step)).len()
         });
         let sizes = [
-            ("checkpoints in the catalog", catalog, 10 + pinned),
-            ("steps on one disk", steps_on_disk.max().unwrap_or(0), 16 + pinned),
+            ("checkpoints in the catalog", catalog, 10 + exempt),
+            ("steps on one disk", steps_on_disk.max().unwrap_or(0), 16 + exempt),
             (
                 "entries in a log",
                 logs.max().unwrap_or(0),
