@@ -161,6 +161,20 @@ fn a_run_of_one_group_tries_a_failing_batch_on_a_spare() {
     assert_eq!(skips(&commit(&mut world, 3)), [(0, SkipReason::KeptFailing)]);
 }
 
+/// The two groups used to take turns, each evicted for failing while it trained alone.
+#[test]
+fn bad_batches_of_a_lone_group_and_of_the_one_that_returns_are_both_skipped() {
+    let mut world = start(Shape { spares_per_domain: 0, ..Shape::plain(2, 2) });
+    for group in [0, 1] {
+        world.inflict(Fault::BadBatch(GroupId(group), Flaw::NotFinite), Duration::ZERO);
+    }
+    commit(&mut world, 1);
+    world.inflict(Fault::Pause(holder(&world, "g1r0")), Duration::from_secs(12));
+    let changes = commit(&mut world, 3);
+    assert_eq!(skips(&changes).len(), 2);
+    assert!(blamed(&changes).iter().all(|(_, cause)| *cause != Cause::FailedAlone));
+}
+
 #[test]
 fn a_change_of_leader_or_a_blackout_at_any_stage_changes_no_verdict() {
     type Case = (fn(&mut World), usize);

@@ -35,7 +35,7 @@ use crate::run_state::{
 
 const BACK_OFF_MIN: Duration = Duration::from_millis(250);
 const BACK_OFF_MAX: Duration = Duration::from_secs(4);
-/// A group that trains alone is handed to spares after this many retries, to try it elsewhere.
+/// The only group of a run is handed to spares after this many retries, to try it elsewhere.
 const LONE_RETRIES: u32 = 3;
 
 /// What the step needs before it can commit.
@@ -203,11 +203,11 @@ fn retry(view: View, step: &StepResults) -> Need {
     Need::Entry(Box::new(Entry::Review { generation, review: Review::Retry, membership }))
 }
 
-/// A group that trains alone can try its batch elsewhere only by handing the failing ranks to
+/// The only group of a run can try its batch elsewhere only by handing the failing ranks to
 /// spares. A host that has taken over since the retries began keeps its slot.
 pub(super) fn suspect_lone_group(view: View) -> impl Iterator<Item = Suspicion> {
     let (run_state, retries) = (view.run_state, view.run_state.reviews().back_offs);
-    let is_due = run_state.participants().len() == 1 && retries >= LONE_RETRIES;
+    let is_due = run_state.spec().groups == 1 && retries >= LONE_RETRIES;
     let has_failed_throughout = move |&host: &_| {
         let Role::Assigned { since, .. } = run_state.assignments().host(host).role else {
             return false;
