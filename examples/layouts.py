@@ -174,7 +174,8 @@ def _pipeline(model: Transformer, mesh: DeviceMesh) -> ModelPart:
     _shard(model, mesh["dp"])
     device = next(model.parameters()).device
     stage = PipelineStage(model, index, 2, device, group=mesh["pp"].get_group())
-    schedule = Schedule1F1B(stage, n_microbatches=2, loss_fn=_loss)
+    # The loss is scaled instead of the gradients, which can then leave before the pass has ended.
+    schedule = Schedule1F1B(stage, 2, loss_fn=lambda *pair: _loss(*pair) / 2, scale_grads=False)
 
     def forward_backward(inputs: Tensor, targets: Tensor) -> Tensor | None:
         if index == 0:
@@ -182,7 +183,7 @@ def _pipeline(model: Transformer, mesh: DeviceMesh) -> ModelPart:
             return None
         losses: list[Tensor] = []
         schedule.step(target=targets, losses=losses)
-        return torch.stack(losses).mean()
+        return torch.stack(losses).sum()
 
     return ModelPart(model, forward_backward)
 

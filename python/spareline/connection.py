@@ -1,19 +1,18 @@
 """This process as a host of the run, set up from its environment."""
 
 import atexit
+import logging
 import os
 import signal
 import socket
 import threading
-from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from spareline import _native
 from spareline.errors import refusal
+from spareline.parallel.store import StoreServer
 
-if TYPE_CHECKING:
-    from spareline.parallel.store import StoreServer
+_log = logging.getLogger(__name__)
 
 
 def setting(name: str) -> str | None:
@@ -46,8 +45,6 @@ class Connection:
         parameters: int,
         facts: list[tuple[str, str]],
         steps: int | None,
-        *,
-        serve_store: "Callable[[str], StoreServer] | None" = None,
     ) -> None:
         """A host that has no model yet passes no parameters and no facts."""
         options = _native.Options(
@@ -63,9 +60,12 @@ class Connection:
             credentials=setting("CREDENTIALS"),
             insecure_network=setting("INSECURE_NETWORK") in ("1", "true"),
         )
-        self.store = None if serve_store is None else serve_store(options.listen_ip())
-        trainer_port = 0 if self.store is None else self.store.port
-        self.host = _native.Host(options, parameters, facts, steps, trainer_port)
+        if setting("CREDENTIALS") is not None:
+            _log.warning(
+                "credentials do not protect gradients, which use torch.distributed"
+            )
+        self.store = StoreServer(options.listen_ip())
+        self.host = _native.Host(options, parameters, facts, steps, self.store.port)
         # A preemption notice then hands the slot over, unless the script has its own handler.
         if _on_main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
             signal.signal(signal.SIGTERM, self._leave)

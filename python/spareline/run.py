@@ -21,7 +21,6 @@ from spareline.data.stream_source import StreamSource
 from spareline.data.timeout import LoaderTimeout, time_limit
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
 from spareline.parallel import replica_group
-from spareline.parallel.store import StoreServer
 from spareline.state.model import facts, join_parts
 from spareline.training.loop import Batches
 from spareline.training.metrics import Metrics, Number
@@ -486,8 +485,8 @@ class Run:
         else:
             parameters = sum(parameter.numel() for parameter in setup.model.parameters())
             shared = facts(setup.model) + shared
-            connection = Connection(parameters, shared, steps, serve_store=StoreServer)
-        trainer.connect(connection.host.next_plan)
+            connection = Connection(parameters, shared, steps)
+        trainer.connect(connection.host)
         can_be_resharded = self._source is None or self._source.can_be_resharded
         fixed_source = None if can_be_resharded else "a stream (an IterableDataset or a Stream)"
         connection.host.report_settings(self._rank, trainer.own_settings.encode(), fixed_source)

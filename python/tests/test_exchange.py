@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
 from queue import SimpleQueue
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -30,11 +31,17 @@ class Host:
         self.last = layers[-1].weight
         self.gradients = Gradients(State(self.model, [], {}), wire_dtype)
         self.plans: SimpleQueue[Plan | None] = SimpleQueue()
-        self.gradients.connect(Backends.named("gloo"), self.plans.get, self.gradients.parameters)
+        self.gradients.connect(Backends.named("gloo"), self, self.gradients.parameters)
         #: What the loop left for each group's batch: its gradients, and one of its buffers.
         self.left: dict[int, tuple[list, torch.Tensor]] = {}
         self.sends: list[tuple[int, bool]] = []
         self.has_sent = threading.Condition()
+
+    def next_plan(self) -> Plan | None:
+        return self.plans.get()
+
+    def count_collective(self) -> None:
+        pass
 
     def backward(self, layers: int = 5) -> None:
         inputs = torch.randn(3, 50, device=self.last.device)
@@ -261,6 +268,18 @@ def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(lan
         plans = lane.announce()
         assert all(isinstance(each.result(PATIENCE_S), Done.Failed) for each in stuck)
     lane.check(lane.exchange(plans, body=None))
+
+
+def test_two_blocks_of_host_memory_serve_all_steps(lane_of):
+    lane, kept, addresses = lane_of(1), None, set()
+    for _ in range(5):
+        (done,) = lane.exchange(lane.announce())
+        # As the host does, this keeps each sum until the next has been committed.
+        kept = Sum([done.total], 1)
+        addresses.add(np.frombuffer(done.total, np.uint8).ctypes.data)
+        with lane.hosts[0].gradients.averaged(kept):
+            lane.step += 1
+    assert len(addresses) == 2
 
 
 @NEEDS_GPU

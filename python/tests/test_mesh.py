@@ -117,6 +117,7 @@ def test_the_weights_are_those_of_a_run_without_faults(cluster, layout, optimize
         cluster.train(groups=GROUPS)
     cluster.stop()
     cluster.command("audit", cluster.dir)
+    assert "slower than they could be" not in cluster.output(), "every layout sends buckets early"
     assert_identical(cluster.export(), follow_log(cluster, layout, optimizer))
 
 

@@ -26,7 +26,11 @@ from spareline.gradients.backward import Gradient, Offer
 from spareline.gradients.fingerprint import fingerprint
 from spareline.gradients.layout import Layout
 from spareline.gradients.sum_buffer import SumBuffer
+from spareline.parallel.communicator import PeerLostError
 from spareline.tensors import all_finite
+
+# A report's header ends with this, plus 1 if the host's blocks are finite. It is never 0.
+_OVERFLOWED = 1.0
 
 
 @dataclass(frozen=True)
@@ -65,11 +69,17 @@ class AllReduce:
         group: `None` if this host is the only participant.
         workers: For each gradient, in the order of addition, the rank that computes it. In a
             replay a rank may have several gradients, or none.
+        on_slice: Called each time that a slice of a bucket has been added up.
     """
 
     def __init__(
-        self, settings: Settings, group: dist.ProcessGroup | None, workers: Sequence[int]
+        self,
+        settings: Settings,
+        group: dist.ProcessGroup | None,
+        workers: Sequence[int],
+        on_slice: Callable[[], None] = lambda: None,
     ) -> None:
+        self._on_slice = on_slice
         self._settings, self._layout, self._buffer = settings, settings.layout, settings.buffer
         self._group, self._workers = group, list(workers)
         self._rank, self._size = (0, 1) if group is None else (group.rank(), group.size())
@@ -100,6 +110,7 @@ class AllReduce:
         for start in range(0, len(target), 2 * layout.bucket_floats):
             piece = slice(start, start + 2 * layout.bucket_floats)
             self._reduce(index, bucket.start + start, [s[piece] for s in sources], target[piece])
+            self._on_slice()
 
     def report(self, gradients: Sequence[Gradient], ready_at: Sequence[float]) -> Report:
         """Ends the all-reduce, unless the result names stale buckets. This waits for the device."""
@@ -107,12 +118,16 @@ class AllReduce:
         summaries = [each.summary for each in gradients if each.summary is not None]
         notes, carried = layout.notes(flat), layout.carried(flat)
         is_finite = torch.stack([notes.new_ones((), dtype=torch.bool), *self._is_finite.values()])
-        own = [self._stale(gradients), self._on_device(ready_at), is_finite.all().float()[None]]
+        own = [
+            self._stale(gradients),
+            self._on_device(ready_at),
+            _OVERFLOWED + is_finite.all().float()[None],
+        ]
         header = sum(map(len, own))
         own += [each.notes for each in summaries]
         own += [torch.zeros_like(notes)] * (max(self._counts) - len(summaries))
         rows = torch.cat(own).repeat(self._size)
-        rows = self._all_to_all(torch.empty_like(rows), rows).view(self._size, -1)
+        rows = self._all_to_all(torch.zeros_like(rows), rows).view(self._size, -1)
         if len(carried):
             if self._rank == self._workers[0]:
                 carried.copy_(summaries[0].carried)
@@ -129,12 +144,15 @@ class AllReduce:
         headers, norm_squared, has_finite_notes = (x.to("cpu", non_blocking=True) for x in results)
         self._buffer.stream.synchronize()
 
+        # NCCL may give up by itself, and then raises nothing either.
+        if not headers[:, -1].all():
+            raise PeerLostError("a peer's report did not arrive")
         stale, latest = headers[:, :count], headers[:, count : 2 * count].amax(0)
         return Report(
             stale=stale.any(0).nonzero().flatten().tolist(),
             own_stale=stale[self._rank].nonzero().flatten().tolist(),
             ready_at=latest.tolist(),
-            has_overflowed=not (headers[:, -1].all() and has_finite_notes),
+            has_overflowed=_OVERFLOWED in headers[:, -1].tolist() or not has_finite_notes,
             norm_squared=float(norm_squared),
         )
 

@@ -5,10 +5,12 @@ has, even while the loop is deep in a backward pass. The other runs one `AllRedu
 The loop itself only offers buckets, so a slow or lost peer never holds up its pass.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from functools import partial
 from queue import SimpleQueue
+from typing import Protocol
 
 from spareline._native import Done, Plan
 from spareline.gradients.all_reduce import AllReduce, Report, Settings
@@ -47,16 +49,21 @@ class _Attempt:
         return self.stage is _Stage.ENDED
 
 
-class Exchange:
-    """`next_plan` blocks until the host has a new plan, and gives `None` once it has ended."""
+class Host(Protocol):
+    """What the exchange needs of `spareline._native.Host`."""
 
+    def next_plan(self) -> Plan | None:
+        """Blocks until there is a new plan. Gives `None` once the host has ended."""
+
+    def count_collective(self) -> None:
+        """Shows the failure detector that the current task is making progress."""
+
+
+class Exchange:
     def __init__(
-        self,
-        settings: Settings,
-        watcher: BackwardWatcher,
-        backends: Backends,
-        next_plan: Callable[[], Plan | None],
+        self, settings: Settings, watcher: BackwardWatcher, backends: Backends, host: Host
     ) -> None:
+        self._host = host
         self._settings, self._watcher, self._changed = settings, watcher, watcher.changed
         self._lanes = Lanes(backends, settings.buffer.device, lambda: watcher.ready_at)
         self._round = (-1, -1, -1)
@@ -66,7 +73,7 @@ class Exchange:
         self._is_closed = False
         self._queue: SimpleQueue[_Attempt | None] = SimpleQueue()
         settings.buffer.reserve()
-        in_background("plans", lambda: self._follow_plans(next_plan))
+        in_background("plans", self._follow_plans)
         in_background("all-reduce", self._run_attempts)
 
     def finish(self, plan: Plan, gradients: Sequence[Gradient]) -> Done:
@@ -107,9 +114,9 @@ class Exchange:
             self._lanes.close()
         self._queue.put(None)
 
-    def _follow_plans(self, next_plan: Callable[[], Plan | None]) -> None:
+    def _follow_plans(self) -> None:
         try:
-            while (plan := next_plan()) is not None:
+            while (plan := self._host.next_plan()) is not None:
                 with self._changed:
                     self._follow(plan)
         finally:
@@ -154,7 +161,9 @@ class Exchange:
         lane, all_reduce = attempt.lane, None
         try:
             with lane.use() as group:
-                all_reduce = AllReduce(self._settings, group, attempt.plan.workers)
+                all_reduce = AllReduce(
+                    self._settings, group, attempt.plan.workers, partial(self._on_slice, attempt)
+                )
                 report = self._reduce(attempt, all_reduce)
         except Exception:
             lane.abort("its all-reduce has failed")
@@ -165,6 +174,11 @@ class Exchange:
             return Done.Overflowed()
         total = self._settings.buffer.hand_over()
         return Done.Exchanged(total, report.norm_squared)
+
+    def _on_slice(self, attempt: _Attempt) -> None:
+        # During the pass only the group's own collectives count, which shows the stuck rank.
+        if attempt.confirmed is not None and not attempt.is_called_off:
+            self._host.count_collective()
 
     def _reduce(self, attempt: _Attempt, all_reduce: AllReduce) -> Report:
         for index in attempt.lane.order:

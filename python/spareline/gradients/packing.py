@@ -1,10 +1,10 @@
 """The trainer's side of the exchange: from each parameter's `grad` to a sum, and back."""
 
 import math
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
@@ -12,7 +12,7 @@ from torch import Tensor
 from spareline._native import Done, Plan, Sum
 from spareline.gradients.all_reduce import AllReduce, Settings, to_device
 from spareline.gradients.backward import BackwardWatcher, Gradient, Offer, Summary
-from spareline.gradients.exchange import Exchange
+from spareline.gradients.exchange import Exchange, Host
 from spareline.gradients.fingerprint import inspect
 from spareline.gradients.layout import Layout
 from spareline.gradients.sum_buffer import SumBuffer, record_event
@@ -58,14 +58,14 @@ class Gradients:
     def connect(
         self,
         backends: Backends,
-        next_plan: Callable[[], Plan | None],
+        host: Host,
         measured: Collection[Tensor] = (),
     ) -> None:
         """Starts the exchange. It reports the squared norm of the `measured` parameters."""
         wanted = set(map(id, measured))
         indices = {index for index, p in enumerate(self.parameters) if id(p) in wanted}
         settings = replace(self._settings, measured=indices)
-        self._exchange = Exchange(settings, self._watcher, backends, next_plan)
+        self._exchange = Exchange(settings, self._watcher, backends, host)
 
     def begin(self, batch: tuple[int, int] | None = None, *, is_check: bool = False) -> None:
         """Backward passes follow, for this step and this group's batch, or else to warm up.
@@ -189,8 +189,16 @@ def _read(total: Sum, offset_bytes: int, floats: int) -> Tensor:
 
 def _as_gradient(parameter: Tensor, average: Tensor) -> Tensor:
     """`average` with the parameter's type, strides and sharding; a view where it has them."""
-    if not is_sharded(parameter) and parameter.dtype == average.dtype and parameter.is_contiguous():
-        return average
+    if parameter.dtype == average.dtype and local(parameter).is_contiguous():
+        return _sharded_like(parameter, average) if is_sharded(parameter) else average
     gradient = torch.empty_like(parameter)
     local(gradient).copy_(average)
     return gradient
+
+
+def _sharded_like(parameter: Any, piece: Tensor) -> Tensor:
+    mesh, placements = parameter.device_mesh, parameter.placements
+    sharded: Tensor = parameter.from_local(
+        piece, mesh, placements, run_check=False, shape=parameter.shape, stride=parameter.stride()
+    )
+    return sharded

@@ -24,7 +24,7 @@ from spareline.parallel.communicator import Backends
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup import GroupSetup
-from spareline.parallel.store import StoreServer, store_of
+from spareline.parallel.store import store_of
 
 # These take seconds to import, which a spare should spend before it is needed.
 _SLOW_IMPORTS = ("torch._dynamo", "torch.distributed.fsdp", "torch.distributed.tensor")
@@ -81,7 +81,7 @@ def init_process_group(
     backend = backend or ("cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo")
     for name in _SLOW_IMPORTS:
         import_module(name)
-    connection = Connection(0, [], None, serve_store=StoreServer)
+    connection = Connection(0, [], None)
     slot = connection.host.next_task()
     if not isinstance(slot, Task.Prepare):
         connection.close()
@@ -128,7 +128,6 @@ class ReplicaGroup:
         self._own: ProxyGroup = GroupFactory(self).create(
             tuple(range(self.size)), self.rank, backends, "spareline"
         )
-        assert connection.store is not None
         self.setup = GroupSetup(
             connection.host, connection.store.store, self.router, self._own.subgroup, device
         )

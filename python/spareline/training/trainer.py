@@ -11,7 +11,7 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from spareline._native import Done, Origin, Plan, Task
+from spareline._native import Done, Host, Origin, Task
 from spareline.data import resume_points
 from spareline.data.batch import BatchId
 from spareline.errors import GroupBroken, RestartRequired, refusal
@@ -157,7 +157,7 @@ class Trainer:
         self._history = SettingsHistory(self.own_settings)
         self._refresh(self.state.digest)
 
-    def connect(self, next_plan: Callable[[], Plan | None]) -> None:
+    def connect(self, host: Host) -> None:
         """Starts to exchange gradients with the other groups, as the host's plans direct."""
         exchange, is_on_gpu = self._setup.exchange, self.state.device.type == "cuda"
         backends = Backends.named("nccl" if is_on_gpu and exchange != "gloo" else "gloo")
@@ -166,7 +166,7 @@ class Trainer:
             replicas = set(self.sharding.topology.replicas)
             measured = [p for name, p in self.state.parameters.items() if name not in replicas]
         backends = replace(backends, may_share_gpu=exchange == "auto")
-        self.gradients.connect(backends, next_plan, measured)
+        self.gradients.connect(backends, host, measured)
 
     def serve(self, task: Task) -> Done:
         match task:

@@ -65,7 +65,7 @@ impl ActivityTracker {
         };
         self.begin(now, Doing::Task(job));
         let script = self.progress.script;
-        self.on_task_progress(TaskProgress { script, ..TaskProgress::default() });
+        self.on_task_progress(now, TaskProgress { script, ..TaskProgress::default() });
     }
 
     fn begin(&mut self, now: Now, doing: Doing) {
@@ -77,7 +77,13 @@ impl ActivityTracker {
         (self.began_at, self.progressed_at) = (now, now);
     }
 
-    pub fn on_task_progress(&mut self, progress: TaskProgress) {
+    pub fn on_task_progress(&mut self, now: Now, progress: TaskProgress) {
+        // On a slow link an exchange may take long. It is stalled only when no collective ends.
+        if matches!(self.doing, Doing::Task(Job::Exchange(..)))
+            && progress.collectives > self.progress.collectives
+        {
+            self.progressed_at = now;
+        }
         self.progress = progress;
         if let Doing::Task(Job::Rendezvous(_) | Job::Compute(..)) = self.doing {
             self.collectives = (progress.collectives, progress.blocked);
@@ -179,7 +185,7 @@ fn phase_of(job: Job) -> HostPhase {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::Step;
+    use spareline_protocol::{Generation, Step};
 
     use super::*;
     use crate::testing::ms;
@@ -221,10 +227,10 @@ mod tests {
         tracker.on_task_started(ms(0), Job::Apply(Step(5)));
         let evaluated = TaskProgress { user_code: ms(9000), ..TaskProgress::default() };
         let script = Some((ScriptPhase::UserCode, ms(9000)));
-        tracker.on_task_progress(TaskProgress { script, ..evaluated });
+        tracker.on_task_progress(ms(0), TaskProgress { script, ..evaluated });
         assert_eq!(seen(&tracker, 9000), (HostPhase::UserCode, ms(9000), None));
 
-        tracker.on_task_progress(evaluated);
+        tracker.on_task_progress(ms(0), evaluated);
         tracker.on_process_paused(ms(11_000), ms(2000));
         assert_eq!(seen(&tracker, 11_040), (HostPhase::Update, ms(40), None));
         tracker.on_task_finished(ms(11_050), true);
@@ -235,16 +241,28 @@ mod tests {
     fn the_count_of_collectives_outlasts_its_task() {
         let mut tracker = ActivityTracker::new();
         tracker.on_task_started(ms(0), Job::Rendezvous(1));
-        tracker.on_task_progress(TaskProgress {
-            collectives: 3,
-            is_blocked: true,
-            ..Default::default()
-        });
+        tracker.on_task_progress(
+            ms(0),
+            TaskProgress { collectives: 3, is_blocked: true, ..Default::default() },
+        );
         assert_eq!(seen(&tracker, 10), (HostPhase::Rendezvous, ms(10), Some(Blocker::Collective)));
         tracker.on_task_finished(ms(20), false);
         tracker.on_task_started(ms(20), Job::Verify);
         let activity = tracker.report(ms(30), None, 0);
         assert_eq!((activity.collectives, activity.waits_for), (3, None));
         assert_eq!(activity.times.get(HostPhase::Rendezvous), None);
+    }
+
+    #[test]
+    fn an_exchange_is_timed_from_its_latest_collective() {
+        let mut tracker = ActivityTracker::new();
+        tracker.on_task_started(ms(0), Job::Exchange(Generation(1), Step(5)));
+        for now in [3000, 5000] {
+            tracker.on_task_progress(
+                ms(now),
+                TaskProgress { collectives: 7, ..TaskProgress::default() },
+            );
+        }
+        assert_eq!(tracker.report(ms(5000), None, 0).elapsed, ms(2000));
     }
 }

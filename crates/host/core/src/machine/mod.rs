@@ -197,7 +197,7 @@ impl Host {
                 self.on_frame(now, peer, message, payload);
             }
             Event::PeerLost(peer) => self.on_connection_lost(peer),
-            Event::Progress(progress) => self.activity.on_task_progress(progress),
+            Event::Progress(progress) => self.activity.on_task_progress(now, progress),
             Event::Done(done) => self.on_done(now, done),
             Event::Saved(id, is_copied) => self.snapshots.on_saved(id, is_copied),
             Event::Snapshot(id, snapshot) => {

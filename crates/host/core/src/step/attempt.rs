@@ -134,7 +134,12 @@ impl Attempt {
     }
 
     pub fn needs_link(&self, now: Now, lull: Duration) -> bool {
-        self.all_reduce().is_some_and(|all_reduce| all_reduce.needs_link(now, lull))
+        match &self.exchange {
+            Exchange::BuiltIn(all_reduce) => all_reduce.needs_link(now, lull),
+            // Only the last buckets are left, and every group is waiting for them.
+            Exchange::ByTrainer(_, TrainerExchange::Running { since }) => now < *since + lull,
+            Exchange::ByTrainer(..) => false,
+        }
     }
 
     pub fn straggler(&self) -> Option<(GroupId, Duration)> {
