@@ -61,9 +61,7 @@ class Connection:
             insecure_network=setting("INSECURE_NETWORK") in ("1", "true"),
         )
         if setting("CREDENTIALS") is not None:
-            _log.warning(
-                "credentials do not protect gradients, which use torch.distributed"
-            )
+            _log.warning("credentials do not protect gradients, which use torch.distributed")
         self.store = StoreServer(options.listen_ip())
         self.host = _native.Host(options, parameters, facts, steps, self.store.port)
         # A preemption notice then hands the slot over, unless the script has its own handler.

@@ -1,15 +1,15 @@
 """Stands in for the native host, so that a whole training loop runs in one process, at once."""
 
-import threading
 from collections.abc import Generator
+from queue import SimpleQueue
 from types import SimpleNamespace
 
 from spareline._native import Done, GroupMembers, Peer, Plan, Sum, Task
 
 
-def alone(step: int, generation: int = 0) -> Plan:
+def alone(step: int) -> Plan:
     """The plan of a round that has only this host."""
-    return Plan((0, generation, step), ([Peer("127.0.0.1", 0)], 0), None, [0], [0])
+    return Plan((0, 0, step), ([Peer("127.0.0.1", 0)], 0), None, [0], [0])
 
 
 class StubRun:
@@ -23,17 +23,17 @@ class StubRun:
     def connect(self, parameters, facts, steps, **_) -> SimpleNamespace:
         """Takes the place of `Connection`."""
         host = _Host(self, steps)
-        return SimpleNamespace(host=host, close=host.is_closed.set)
+        return SimpleNamespace(host=host, close=lambda: host.plans.put(None))
 
 
 class _Host:
     def __init__(self, run: StubRun, steps: int) -> None:
         self._tasks = self._work(run, steps)
         self._done: Done | None = None
-        self.is_closed = threading.Event()
+        self.plans: SimpleQueue[Plan | None] = SimpleQueue()
 
-    def next_plan(self) -> None:
-        self.is_closed.wait()
+    def next_plan(self) -> Plan | None:
+        return self.plans.get()
 
     def next_task(self, on_idle=None) -> Task:
         return self._tasks.send(self._done)
@@ -55,6 +55,7 @@ class _Host:
         assert run.digest in (None, digest), "the state was not put together as it was saved"
         members, is_finished = GroupMembers(0, 0, []), False
         for step in range(run.step + 1, steps + 1):
+            self.plans.put(alone(step))
             # An attempt that is thrown away must leave no trace.
             for _ in range(1 + step % 2):
                 done = yield Task.Compute(step, 0, step - 1, members)

@@ -30,6 +30,7 @@ class Host:
         self.model = nn.Sequential(*layers, nn.BatchNorm1d(50, affine=False)).to(device)
         self.last = layers[-1].weight
         self.gradients = Gradients(State(self.model, [], {}), wire_dtype)
+        self.is_cancelled = False
         self.plans: SimpleQueue[Plan | None] = SimpleQueue()
         self.gradients.connect(Backends.named("gloo"), self, self.gradients.parameters)
         #: What the loop left for each group's batch: its gradients, and one of its buffers.
@@ -39,6 +40,9 @@ class Host:
 
     def next_plan(self) -> Plan | None:
         return self.plans.get()
+
+    def cancelled(self) -> bool:
+        return self.is_cancelled
 
     def count_collective(self) -> None:
         pass
@@ -265,9 +269,19 @@ def test_survivors_of_a_host_that_stands_still_send_the_same_gradients_again(lan
     with ThreadPoolExecutor(2) as pool:
         stuck = [pool.submit(h.gradients.exchange, plans[i]) for i, h in enumerate(lane.hosts)]
         lane.generation += 1
+        for host in lane.hosts:
+            host.is_cancelled = True
         plans = lane.announce()
         assert all(isinstance(each.result(PATIENCE_S), Done.Failed) for each in stuck)
+    for host in lane.hosts:
+        host.is_cancelled = False
     lane.check(lane.exchange(plans, body=None))
+
+
+def test_the_generation_may_go_back_after_an_accepted_loss_of_log_entries(lane_of):
+    lane = lane_of(2)
+    for lane.generation in (5, 3):
+        lane.run_step()
 
 
 def test_two_blocks_of_host_memory_serve_all_steps(lane_of):

@@ -55,6 +55,9 @@ class Host(Protocol):
     def next_plan(self) -> Plan | None:
         """Blocks until there is a new plan. Gives `None` once the host has ended."""
 
+    def cancelled(self) -> bool:
+        """Whether the current task is no longer wanted."""
+
     def count_collective(self) -> None:
         """Shows the failure detector that the current task is making progress."""
 
@@ -66,7 +69,7 @@ class Exchange:
         self._host = host
         self._settings, self._watcher, self._changed = settings, watcher, watcher.changed
         self._lanes = Lanes(backends, settings.buffer.device, lambda: watcher.ready_at)
-        self._round = (-1, -1, -1)
+        self._round: tuple[int, int, int] | None = None
         self._attempt: _Attempt | None = None
         #: The attempt that the reducing thread is working on. It may have been called off.
         self._running: _Attempt | None = None
@@ -79,8 +82,10 @@ class Exchange:
     def finish(self, plan: Plan, gradients: Sequence[Gradient]) -> Done:
         """Answers `Task.Exchange`: confirms this host's gradients, and waits for the sum."""
         with self._changed:
-            if plan.round > self._round:
-                self._follow(plan)
+            # The host has announced this plan already, and any later one cancels the task.
+            self._changed.wait_for(
+                lambda: self._round == plan.round or self._is_closed or self._host.cancelled()
+            )
             attempt = self._attempt
             if attempt is None or attempt.plan.round != plan.round:
                 return Done.Failed()
@@ -112,6 +117,7 @@ class Exchange:
             if self._attempt is not None:
                 self._call_off(self._attempt)
             self._lanes.close()
+            self._changed.notify_all()
         self._queue.put(None)
 
     def _follow_plans(self) -> None:
@@ -123,9 +129,9 @@ class Exchange:
             self.close()
 
     def _follow(self, plan: Plan) -> None:
-        if plan.round < self._round or self._is_closed:
+        if self._is_closed:
             return
-        is_new, self._round = plan.round > self._round, plan.round
+        is_new, self._round = plan.round != self._round, plan.round
         lane = self._lanes.follow(plan)
         if self._attempt is not None and (is_new or lane is not self._attempt.lane):
             self._call_off(self._attempt)
@@ -133,6 +139,7 @@ class Exchange:
         if is_new and lane is not None:
             self._attempt = _Attempt(plan, lane)
             self._queue.put(self._attempt)
+        self._changed.notify_all()
 
     def _call_off(self, attempt: _Attempt) -> None:
         attempt.is_called_off = True

@@ -10,7 +10,7 @@ use super::peer::Peer;
 #[pyclass(frozen, get_all, from_py_object, module = "spareline._native")]
 #[derive(Clone)]
 pub struct Plan {
-    /// The restore, the generation and the step. A later round compares as greater.
+    /// The restore, the generation and the step.
     round: (u64, u64, u64),
     /// The lane's hosts that take part. `None` unless this host is one of them.
     participants: Option<Members>,
