@@ -42,8 +42,8 @@ pass. With buckets in the order of the parameters, every bucket would have one.
 
 **One communicator for each generation.** A communicator for each pair of hosts would survive a kill
 untouched, but NCCL would need 47 on each GPU of a run with 48 groups. PyTorch 2.16 can reconfigure a
-communicator, but 2.11 cannot, and we did not want two ways. Gloo connected 8 ranks in 10 to 14 ms on a
-loaded machine, so we build a new one. That starts when the leader announces the generation, and runs
+communicator, but 2.11 cannot, and we did not want two ways. On a loaded machine Gloo connected 8 ranks in
+10 to 14 ms and 32 ranks in 65 to 102 ms, so we build a new one. That starts when the leader announces the generation, and runs
 beside the pass. While a group is absent, the communicator for its return is connected in advance.
 
 **The buffer holds the average.** Each host divides only its own block, so on a GPU the buffer becomes
@@ -54,6 +54,24 @@ pinned memory. That left the resync protocol, and all that the simulator has sho
 
 **Clipping inside the loop and `GradScaler` stay refused.** The exchange would now deliver what such a
 loop leaves in `grad`. But the loop would still clip each group's gradient, where DDP clips the average.
+
+## Gloo's abort does not free every wait
+
+A test of the expert-parallel layout hung once: a rank that had been paused woke up, aborted its
+collectives, and stayed in a reduce-scatter. Closing the connections was supposed to end every wait.
+We guessed that Gloo forgets a receive whose data has begun to arrive, which large buckets would make
+the common case. So we killed a peer in the middle of 64 MiB all-to-alls:
+
+| The survivor waits by | Freed within 2 s | After |
+|---|--:|--:|
+| `work.wait()` | 4 of 8 | 30 to 37 ms |
+| `Communicator.wait` | 8 of 8 | 20 to 64 ms |
+
+Nothing can interrupt that receive, and a timeout on `wait` is ignored by some operations and closes the
+connections for others. So another thread does the waiting, and is abandoned after an abort, together
+with the memory that the operation could still write to. Gloo's own timeout frees both after 30 minutes.
+Every Gloo collective pays two thread wake-ups for this. The script is
+`experiments/gloo_abort/killed_mid_message.py`.
 
 ## What it cost
 

@@ -3,6 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -54,6 +55,15 @@ def test_an_abort_frees_a_receive_and_a_late_send_writes_nothing(connect):
         group.send([torch.ones(4)], 0, 0).wait()
         group.barrier().wait()
     assert not buffer.any()
+
+
+def test_an_abort_frees_a_wait_that_gloo_never_ends(connect):
+    ours, never = connect(0, 1), threading.Event()
+    with pytest.raises(PeerLostError), ours.use():
+        threading.Timer(0.01, ours.abort, ["a peer stopped in the middle of a message"]).start()
+        ours.wait(SimpleNamespace(wait=lambda _: never.wait()))
+    assert ours.has_abandoned_work
+    never.set()
 
 
 def test_an_abort_frees_a_connect_whose_peer_never_comes(connect):

@@ -69,6 +69,7 @@ class AllReduce:
         group: `None` if this host is the only participant.
         workers: For each gradient, in the order of addition, the rank that computes it. In a
             replay a rank may have several gradients, or none.
+        wait: Waits for one of the group's collectives.
         on_slice: Called each time that a slice of a bucket has been added up.
     """
 
@@ -77,9 +78,10 @@ class AllReduce:
         settings: Settings,
         group: dist.ProcessGroup | None,
         workers: Sequence[int],
+        wait: Callable[[dist.Work], object] = dist.Work.wait,
         on_slice: Callable[[], None] = lambda: None,
     ) -> None:
-        self._on_slice = on_slice
+        self._wait_for, self._on_slice = wait, on_slice
         self._settings, self._layout, self._buffer = settings, settings.layout, settings.buffer
         self._group, self._workers = group, list(workers)
         self._rank, self._size = (0, 1) if group is None else (group.rank(), group.size())
@@ -157,11 +159,11 @@ class AllReduce:
         )
 
     def drain(self) -> None:
-        """After an abort, waits until no collective can write to the buffer any more."""
+        """After an abort, waits for the collectives that may still write to the buffer."""
         for work, _ in self._in_flight:
             if work is not None:
                 with suppress(RuntimeError):
-                    work.wait()
+                    self._wait_for(work)
         self._in_flight.clear()
         self._buffer.stream.synchronize()
 
@@ -233,12 +235,11 @@ class AllReduce:
     def _wait(self) -> None:
         """NCCL's `wait` holds up only the current stream. Gloo's holds up the thread."""
         while self._in_flight:
-            work, then = self._in_flight[0]
+            work, then = self._in_flight.pop(0)
             if work is not None:
-                work.wait()
+                self._wait_for(work)
             if then is not None:
                 then()
-            del self._in_flight[0]
 
     def _stale(self, gradients: Sequence[Gradient]) -> Tensor:
         """For each bucket, 1 if what this host has sent is not its final gradient."""

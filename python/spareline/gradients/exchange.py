@@ -165,17 +165,18 @@ class Exchange:
                 self._changed.notify_all()
 
     def _run(self, attempt: _Attempt) -> Done:
-        lane, all_reduce = attempt.lane, None
+        lane, workers, all_reduce = attempt.lane, attempt.plan.workers, None
         try:
             with lane.use() as group:
-                all_reduce = AllReduce(
-                    self._settings, group, attempt.plan.workers, partial(self._on_slice, attempt)
-                )
+                on_slice = partial(self._on_slice, attempt)
+                all_reduce = AllReduce(self._settings, group, workers, lane.wait, on_slice)
                 report = self._reduce(attempt, all_reduce)
         except Exception:
             lane.abort("its all-reduce has failed")
             if all_reduce is not None:
                 all_reduce.drain()
+                if lane.has_abandoned_work:
+                    self._settings.buffer.abandon()
             raise
         if report.has_overflowed:
             return Done.Overflowed()

@@ -50,6 +50,14 @@ class Lane:
         with nullcontext() if self._communicator is None else self._communicator.use() as group:
             yield group
 
+    def wait(self, work: dist.Work) -> None:
+        assert self._communicator is not None
+        self._communicator.wait(work)
+
+    @property
+    def has_abandoned_work(self) -> bool:
+        return self._communicator is not None and self._communicator.has_abandoned_work
+
     def check(self) -> None:
         if self._communicator is not None:
             self._communicator.check()
@@ -67,7 +75,7 @@ class Lane:
         with communicator.use() as group, stream.as_current():
             ours = to_device(ready_at, device).repeat(group.size())
             theirs = torch.empty_like(ours)
-            group.alltoall_base(theirs, ours, [], [], dist.AllToAllOptions()).wait()
+            communicator.wait(group.alltoall_base(theirs, ours, [], [], dist.AllToAllOptions()))
             latest = theirs.view(group.size(), -1).amax(0).to("cpu", non_blocking=True)
             stream.synchronize()
         self.order = bucket_order(latest.tolist())

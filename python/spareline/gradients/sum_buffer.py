@@ -78,6 +78,11 @@ class SumBuffer:
         # An aborted collective may have left anything in the padding.
         return flat.zero_() if was_aborted else flat
 
+    def abandon(self) -> None:
+        """Gives up the memory of the sum in progress, which a stuck collective may yet write to."""
+        if self._on_gpu is None:
+            self._block = None
+
     def mark_final(self, start: int, stop: int) -> None:
         """These bytes are complete once the current stream has done its queued work."""
         if self._on_gpu is not None and self._block is not None:

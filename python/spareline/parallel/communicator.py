@@ -5,20 +5,21 @@ import logging
 import os
 import re
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from datetime import timedelta
 from typing import Any
-from weakref import WeakSet
 
 import torch
 import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from spareline._native import Peer
-from spareline.parallel.background import in_background
+from spareline.parallel.background import exiting, in_background
 from spareline.parallel.store import forget_store, store_of
+from spareline.parallel.waiter import Wait
 
 #: The leader decides which host is late, so PyTorch's own timeout is only a last resort.
 TIMEOUT_MIN = timedelta(minutes=30)
@@ -36,11 +37,12 @@ _NETWORK_ERROR = re.compile(
     r"|ncclRemoteError|ncclSystemError|remote process exited|communicator was aborted"
 )
 _UNUSED_TAG = 1 << 30
+_DESTROY_AFTER_S = 1.0
 _POLL_S = 0.002
 _POLL_MAX_S = 0.05
 
 _log = logging.getLogger(__name__)
-_communicators: "WeakSet[Communicator]" = WeakSet()
+_communicators: "weakref.WeakSet[Communicator]" = weakref.WeakSet()
 
 
 class PeerLostError(RuntimeError):
@@ -78,7 +80,7 @@ class Communicator:
     Collectives run on the caller's thread, on PyTorch's own backends:
 
         with communicator.use() as group:
-            group.allreduce([tensor]).wait()
+            communicator.wait(group.allreduce([tensor]))
 
     After `abort`, or once a peer is lost, every use raises `PeerLostError`, because the ranks no
     longer agree on which collective comes next. To go on, make a new communicator under a new name.
@@ -115,9 +117,14 @@ class Communicator:
             self._store_user = store_user
         #: Whether a backend may be waiting in the store, for a rank that may never come.
         self._may_hold_store = False
+        #: Whether `wait` has given up on an operation. That may still write to its tensors.
+        self.has_abandoned_work = False
         self._lock = threading.Lock()
         self._aborts: list[Callable[[], None]] = []
         self._group: dist.ProcessGroup | None = None
+        #: The group, also after an abort, unless it has NCCL. See `_destroy_later`.
+        self._gloo_group: list[dist.ProcessGroup] = []
+        weakref.finalize(self, _destroy_later, self._gloo_group).atexit = False
         self._settled = threading.Event()
         _communicators.add(self)
         in_background(name, lambda: self._connect(backends, device, after))
@@ -140,6 +147,19 @@ class Communicator:
                 raise
             self.abort(str(error))
             raise PeerLostError(str(self.failure)) from None
+
+    def wait(self, work: dist.Work, timeout: timedelta = timedelta(0)) -> bool:
+        """As `work.wait`, but an abort always ends it. Call it inside `use`."""
+        # NCCL's wait only makes the current stream wait.
+        if not self._gloo_group:
+            return work.wait(timeout)
+        # A thread that stays stuck also keeps the group from being destroyed at exit.
+        waiting = Wait(lambda _=self: work.wait(timeout))  # type: ignore[misc]
+        result = waiting.result(is_hopeless=lambda: self.failure is not None)
+        if result is None:
+            self.has_abandoned_work = True
+            raise PeerLostError(str(self.failure))
+        return result
 
     def check(self) -> None:
         if isinstance(self.failure, PeerLostError):
@@ -181,6 +201,7 @@ class Communicator:
             if backends.may_share_gpu and _shares_gpu(store, self._rank, self._size, device):
                 backends = replace(backends, by_device={"cuda": "gloo"})
             group = self._create(store, backends, device)
+            self._gloo_group.extend([] if backends.uses_nccl else [group])
             self._may_hold_store = backends.uses_nccl and device is None
         except Exception as error:
             self._fail(PeerLostError(str(error)) if is_network_error(error) else error)
@@ -246,6 +267,17 @@ def is_network_error(error: BaseException) -> bool:
     kinds = PeerLostError | dist.DistNetworkError | dist.DistStoreError
     is_listed = isinstance(error, kinds) or _NETWORK_ERROR.search(str(error)) is not None
     return is_listed and not is_out_of_memory(error)
+
+
+def _destroy_later(groups: list[dist.ProcessGroup]) -> None:
+    """Gloo's destructor waits for its operations, so no thread of any importance may run it."""
+
+    def destroy() -> None:
+        exiting.wait(_DESTROY_AFTER_S)
+        groups.clear()
+
+    if groups and not exiting.is_set():
+        in_background("destructor", destroy)
 
 
 def _shares_gpu(store: dist.Store, rank: int, size: int, device: torch.device | None) -> bool:

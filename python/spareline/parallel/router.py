@@ -125,10 +125,10 @@ class Router:
     def _wait(self, communicator: Communicator, work: dist.Work, timeout: timedelta) -> bool:
         if self._is_discarding:
             with suppress(RuntimeError):
-                work.wait(timeout)
+                communicator.wait(work, timeout)
             return True
         with self._using(communicator):
-            return work.wait(timeout)
+            return communicator.wait(work, timeout)
 
     @contextmanager
     def _using(self, communicator: Communicator) -> Iterator[dist.ProcessGroup]:
