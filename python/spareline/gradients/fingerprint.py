@@ -33,7 +33,10 @@ def inspect(
     tensors = [each for bucket in buckets for each in bucket if each.numel()]
     if device.type != "cpu":
         tensors = tensors or [torch.zeros(1, device=device)]
-        norms = torch.stack(torch._foreach_norm(tensors, 2, dtype=torch.float64))
+        # For float64, CUDA would first convert every gradient, and move five times the bytes.
+        has_doubles = any(each.dtype == torch.float64 for each in tensors)
+        dtype = torch.float64 if has_doubles else torch.float32
+        norms = torch.stack(torch._foreach_norm(tensors, 2, dtype=dtype)).double()
         # No single kernel sums many tensors, so each step takes another few of them.
         summed = tensors[step % min(len(tensors), _SUMMED_ONE_IN) :: _SUMMED_ONE_IN]
         sums = torch.stack([each.sum(dtype=torch.float32) for each in summed])
