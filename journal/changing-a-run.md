@@ -75,6 +75,11 @@ settings. No seed lost a step, repeated a sample or ended with wrong weights. Ei
   exiting. Neither is explained yet.
 - One blamed ranks that were at different steps during a replay, and three had no change of plan.
 
+Once batches could be skipped, about one seed in 10,000 ended with weights that were not the checker's. A resize
+had taken effect at the end of a replay, and the next step had skipped a batch before the fault. The run counted
+that skip under the old deal and the checker under the new one, and the step log cannot tell which. A resize now
+follows only a step's first commit.
+
 ```sh
 cargo test -p spareline-sim --test plan
 cargo test -p spareline-cli --test by_hand changes

@@ -109,6 +109,21 @@ fn a_resize_survives_an_interruption_and_a_replay() {
     }
 }
 
+/// The step after a replay may have skipped batches already, and those were dealt the old way.
+#[test]
+fn a_resize_does_not_follow_a_replayed_step() {
+    let mut world = start(0, |shape| shape.spec.checkpoint_every_steps = 0);
+    for node in world.host_nodes() {
+        let crash = Fault::Crash { node, disk: Disk::Empty, loses_power: false };
+        world.inflict(crash, Duration::from_secs(1));
+    }
+    until(&mut world, |run| run.position() < run.committed());
+    let replayed = world.committed();
+    change(&mut world, PlanChange::Resize(2));
+    until(&mut world, |run| run.spec().groups == 2);
+    assert_eq!(world.run_state().unwrap().plan_events()[0].step, replayed.next().next());
+}
+
 #[test]
 fn a_resize_neither_pauses_the_run_nor_blames_a_host() {
     let mut world = start(1, |_| {});

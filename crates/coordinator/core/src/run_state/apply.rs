@@ -32,9 +32,12 @@ impl RunState {
                 self.change_membership(membership, out)
             }
             Entry::Commit { vote_result, membership } if self.may_commit(&vote_result) => {
+                let is_new = vote_result.step > self.committed();
                 self.apply_commit(vote_result, out);
                 self.change_membership(membership, out);
-                self.resize_if_wanted(out);
+                if is_new {
+                    self.resize_if_wanted(out);
+                }
             }
             Entry::Review { generation, review, membership } if generation == self.generation => {
                 self.apply_review(review, membership, out)

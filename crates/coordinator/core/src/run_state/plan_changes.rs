@@ -145,11 +145,12 @@ impl RunState {
     }
 
     /// Brings about the wanted number of groups, if the groups that stay can train on at once.
-    /// It follows a commit, so no group has begun on a batch of the old deal.
+    /// It must follow a step's first commit: after a replayed one, the next step may already have
+    /// skipped batches of the old deal.
     pub(super) fn resize_if_wanted(&mut self, out: &mut Vec<Change>) {
         let Some(groups) = self.plan.wanted_groups else { return };
         let staying: GroupSet = self.participants.iter().filter(|it| it.0 < groups).collect();
-        if self.position < self.committed() || staying.len() < self.spec.min_groups as usize {
+        if staying.len() < self.spec.min_groups as usize {
             return;
         }
         let removed = self.assignments.hosts().filter(|(_, record)| {
