@@ -108,6 +108,14 @@ groups:
           summary: "a host of {{ $labels.run }} was caught computing wrongly"
           runbook: docs/RUNBOOK.md#wrong-gradients
 
+      - alert: SparelineSumsNotStored
+        expr: max by (run) (spareline_steps_without_stored_sum) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.run }} would have to compute {{ $value }} steps again after a blackout"
+          runbook: docs/RUNBOOK.md#steps-without-a-stored-sum
+
       - alert: SparelineCoordinatorMissing
         expr: sum by (run) (spareline_coordinators{role=~"gated|unreachable"}) > 0
         for: 10m

@@ -21,6 +21,7 @@ parser.add_argument("--catch", action="store_true", help="use run.train, not a f
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--workers", type=int, default=0)
 parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
+parser.add_argument("--edited", action="store_true", help="with another forward pass")
 parser.add_argument("--crash-at", type=int, help="the batch that no host gets past")
 parser.add_argument("--odd-host", help="the host whose model differs")
 parser.add_argument("--lr", type=float, default=0.01)
@@ -80,6 +81,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
         time.sleep(0.05)
     if args.noisy:
         points += int.from_bytes(os.urandom(2)) * 1e-7
+    if args.edited:
+        points *= 2
     loss = workload.backward(model, points, labels)
     if strikes("flip"):
         workload.flip(optimizer.state[model.wide]["exp_avg"])

@@ -56,8 +56,8 @@ def test_an_example_learns_and_its_export_loads(cluster: Cluster, monkeypatch, s
     assert cross_entropy(model(inputs[None])[0], targets) < 0.7 * untrained
 
 
-def test_a_replay_that_differs_stops_unless_it_is_accepted(cluster: Cluster):
-    cluster.start("--groups 1 --checkpoint-every 0", "--noisy")
+def test_a_recomputed_step_that_differs_stops_the_run_unless_it_is_accepted(cluster: Cluster):
+    cluster.start("--groups 1 --checkpoint-every 0 --stored-sums off", "--noisy")
     cluster.train(groups=1)
     cluster.send(SIGKILL, "h0")
     cluster.finish(3)

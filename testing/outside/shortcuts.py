@@ -25,12 +25,29 @@ def steps_take_their_time(record: Record) -> Iterator[str]:
             yield f"step {step} took {stop - start:.3f} s, of {compute_s} + {sending_s:.3f}"
 
 
+def loaded_steps(record: Record, restore: dict, head: int) -> set[int]:
+    """The steps of a replay for which every stripe had been stored, and which no host computed."""
+    stripes: dict[tuple, set[int]] = {}
+    for e in record.events("stored_sum"):
+        if e["t"] < restore["t"]:
+            stripes.setdefault((e["step"], e["rank"], e["stripes"]), set()).add(e["stripe"])
+    whole = {key[:2] for key, written in stripes.items() if len(written) == key[2]}
+    until_t = record.commit_t.get(head + 1, math.inf)
+    until_t = min([until_t, *(r["t"] for r in record.restores if r["t"] > restore["t"])])
+    applied = [e for e in record.events("applied") if restore["index"] <= e["index"]]
+    computed = {e["step"] for e in applied if e["contributed"] and e["t"] < until_t}
+    steps = set(range(restore["step"] + 1, head + 1)) - computed
+    return {step for step in steps if all((step, rank) in whole for rank in range(record.ranks))}
+
+
 def replays_take_their_time(record: Record) -> Iterator[str]:
+    """A replayed step pays for its computation, unless it applies a sum that hosts had stored."""
     compute_s = record.scenario["step"]["compute_ms"] / 1e3
     for restore, later in pairwise([*record.restores, {"t": math.inf}]):
         head = max((s for s, t in record.commit_t.items() if t < restore["t"]), default=0)
         took_s = record.commit_t.get(head + 1, math.inf) - restore["t"]
-        least_s = (head + 1 - restore["step"]) * compute_s
+        computed = head + 1 - restore["step"] - len(loaded_steps(record, restore, head))
+        least_s = computed * compute_s
         if took_s < min(SLACK * least_s, later["t"] - restore["t"]):
             yield f"steps {restore['step']} to {head + 1} took {took_s:.2f} s"
 
@@ -81,7 +98,7 @@ def faults_bite(record: Record) -> Iterator[str]:
             is_own, kind = event["node"] == fault.node, event["event"]
             began_t = record.commit_t.get(event.get("step", 0) - 1, 0)
             if began_t > fault.start + SIGNAL_S and (
-                (fault.do == "disk-full" and is_own and kind == "stored")
+                (fault.do == "disk-full" and is_own and kind in ("stored", "stored_sum"))
                 or (fault.do == "store-down" and kind == "durable")
                 or (is_whole_cut and is_own and event.get("contributed"))
             ):

@@ -78,6 +78,14 @@ pub enum Event<'a> {
         stop: u64,
         path: &'a Path,
     },
+    /// The host has written one of the `stripes` stripes of its lane's sum.
+    StoredSum {
+        step: Step,
+        rank: Rank,
+        stripe: u32,
+        stripes: u32,
+        path: &'a Path,
+    },
     Rejected {
         from: &'a str,
         step: Step,

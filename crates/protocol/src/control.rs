@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    DomainId, SumReport, SumSource,
     Activity, BuiltModel, CheckpointCommand, Digest, Generation, GroupId, Incarnation, Inventory,
     LogId, Model, Passes, Peer, PlanChange, Rank, Refusal, RestoreId, Round, RunId, RunSpec,
     Settings, SettingsVersion, Slot, Step, StepRecord, Summary,
@@ -77,6 +78,8 @@ pub enum Request {
     Inventory(Box<Inventory>),
     /// The settings of the host's script, and the rank that it has built. Sent in every session.
     Settings(Rank, Box<Settings>),
+    /// News about the sums on the host's disk.
+    Sums(SumReport),
 }
 
 /// Opens a session. A host sends it when it starts, to each new leader, and whenever its route to
@@ -300,6 +303,8 @@ pub enum Notice {
     CheckpointCommand(CheckpointCommand),
     /// The host has no more work.
     End(Ending),
+    /// Which hosts have the stored sums of the host's lane. It is sent during a replay.
+    SumSources(Vec<SumSource>),
 }
 
 /// A host's slot, and the other hosts of its group.
@@ -325,6 +330,8 @@ pub struct Lane {
     pub version: u64,
     /// By group, the host of this rank, or `None` if the slot is vacant.
     pub peers: Vec<Option<Peer>>,
+    /// The failure domain of each of `peers`.
+    pub domains: Vec<Option<DomainId>>,
 }
 
 /// Why a host has no more work.

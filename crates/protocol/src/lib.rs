@@ -16,6 +16,7 @@ mod plan;
 mod refusal;
 mod round;
 mod spec;
+mod stored_sums;
 mod timeouts;
 
 pub use activity::*;
@@ -30,6 +31,7 @@ pub use plan::*;
 pub use refusal::*;
 pub use round::*;
 pub use spec::*;
+pub use stored_sums::*;
 pub use timeouts::*;
 
 /// The version of the messages. Nodes with different versions refuse to connect to each other.

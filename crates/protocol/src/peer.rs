@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Digest, Generation, GroupId, Rank, RestoreId, Step};
+use crate::{Chunk, Digest, Generation, GroupId, Rank, RestoreId, Step, SumFile};
 
 /// The header of a frame between hosts. Some kinds come with a payload of raw bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +79,26 @@ pub enum PeerMessage {
     /// To the other ranks of a group whose update needs all of them: the sender could not apply a
     /// step with them, and is fetching the state again.
     OutOfStep,
+    /// A host that replays a step asks a holder for blocks of the step's stored sum.
+    WantStoredBlocks {
+        /// The file that has the blocks.
+        file: SumFile,
+        /// The size of the sum's largest block, from which the holder knows where each block is.
+        block_bytes_max: u32,
+        /// The numbers of the blocks.
+        blocks: Vec<u32>,
+    },
+    /// Carries one block of a stored sum, which the holder has checked against its checksum.
+    StoredBlock {
+        /// The file that the block is from.
+        file: SumFile,
+        /// The number of the block.
+        block: u32,
+        /// The block's checksum.
+        checksum: u32,
+    },
+    /// The sender does not have this file, or has found it damaged.
+    NoStoredBlocks(SumFile),
 }
 
 /// Identifies one rank's state after one step, and the reduced gradient of that step.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Check, Digest, Generation, GroupId, GroupSet, RestoreId, Step};
+use crate::{SumPlan, Check, Digest, Generation, GroupId, GroupSet, RestoreId, Step};
 
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,10 @@ pub struct Round {
     pub rewound_to: Option<Step>,
     /// For each of `groups`, which batch of the data it uses. Empty unless the run has been resized.
     pub dealt: Vec<DealtBatch>,
+    /// Whether the sum is computed or loaded, and whether it is stored.
+    pub sum: SumPlan,
+    /// Hosts may delete the stored sums of the steps up to this one.
+    pub sums_retired: Step,
 }
 
 /// One group's contribution to a step.
@@ -67,10 +71,13 @@ impl Round {
     ///
     /// A group computes its own part. In a replay, the parts of absent groups are distributed among
     /// the participants, first to those that have none of their own.
+    ///
+    /// A round that loads a stored sum has no parts.
     pub fn parts(&self) -> impl Iterator<Item = (Part, GroupId)> + '_ {
         let idle = self.participants.iter().filter(|&group| !self.groups.contains(group));
         let mut stand_ins = idle.chain(self.participants.iter().cycle());
-        self.groups.iter().zip(&self.absences).enumerate().filter_map(
+        let computed = self.groups.iter().zip(&self.absences).filter(|_| !self.sum.is_load());
+        computed.enumerate().filter_map(
             move |(nth, (group, absences))| {
                 let part = Part {
                     group,
@@ -104,6 +111,8 @@ pub struct StepRecord {
     pub digests: Vec<Digest>,
     /// The squared norm of the reduced gradient, added up over the ranks. Clipping needs it.
     pub norm_squared: f64,
+    /// Whether a replay loaded the stored sum, so that no participant computed anything for it.
+    pub is_loaded: bool,
 }
 
 #[cfg(test)]

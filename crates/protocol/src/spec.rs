@@ -55,6 +55,9 @@ pub struct RunSpec {
     pub store_mbit: u64,
     /// Whether a replay may go on from a state that differs from the logged one.
     pub accept_divergence: bool,
+    /// Whether each step's reduced gradient is stored on the hosts' disks, so that a replay needs
+    /// no deterministic kernels.
+    pub stored_sums: StoredSumsMode,
     /// Whether a host that starts after a clean stop, and wants more steps, resumes the run. If
     /// not, only `spareline resume` or a restart of the coordinators does.
     pub new_hosts_resume: bool,
@@ -85,6 +88,20 @@ pub struct Origin {
     pub step: Step,
 }
 
+/// The run's `stored_sums` setting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StoredSumsMode {
+    /// No sum is stored, and a replay computes every step again.
+    Off,
+    /// A host syncs a sum before it votes for the step, as long as that costs at most 1% of a step.
+    /// Otherwise it syncs the sum before it votes for the next step.
+    #[default]
+    Auto,
+    /// A host syncs a sum before it votes for the step, even if that slows training down.
+    Sync,
+}
+
 impl Default for RunSpec {
     fn default() -> Self {
         Self {
@@ -105,6 +122,7 @@ impl Default for RunSpec {
             resync_mbit: 0,
             store_mbit: 0,
             accept_divergence: false,
+            stored_sums: StoredSumsMode::Auto,
             new_hosts_resume: true,
             relays: None,
             bad_coordinator_disks: None,
@@ -179,6 +197,7 @@ impl RunSpec {
             } else {
                 self.min_groups
             },
+            stored_sums: wanted.stored_sums,
             timeouts: wanted.timeouts,
             checks: wanted.checks,
             ..self.clone()

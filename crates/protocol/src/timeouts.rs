@@ -97,6 +97,9 @@ timeouts! {
     restore_wait, "restore_wait_s" = 1_000;
     /// A clean stop gives up its last checkpoint when that has made no progress for this long.
     final_save, "final_save_s" = 120_000;
+    /// Once a recomputed step has given another state than the log has, a replay waits this long
+    /// for missing hosts that may have a stored sum.
+    sum_holder, "sum_holder_s" = 120_000;
     /// A new host is refused if another host of its name still sends heartbeats after this long.
     duplicate_name, "duplicate_name_s" = 8_000;
     /// A new leader gets this long before hosts that cannot hear it make it hand over. It gets 4
@@ -126,9 +129,12 @@ timeouts! {
     /// A relay that has no leader for this long sends its group to the coordinators directly.
     relay_without_leader, "relay_without_leader_s" = 2_500;
     /// A resyncing host asks another peer for a chunk that has not come after this long.
+    /// A replay waits as long for a stored sum that may be about to turn up.
     chunk_reply, "chunk_reply_s" = 3_000;
     /// A host avoids a peer for this long after the peer has failed to send a reduced gradient.
     peer_backoff, "peer_backoff_s" = 10_000;
+    /// The longest that a vote waits for the host's disk to store a reduced gradient.
+    sum_write, "sum_write_s" = 1_000;
     /// While the run is paused, each host verifies the checksum of its state this often.
     idle_checksum, "idle_checksum_s" = 3_000;
     /// A host that was asked to stop exits by itself after this long without a leader.

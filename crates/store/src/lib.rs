@@ -1,6 +1,7 @@
 //! Checkpoint shards, on a host's disk and in the object store.
 //!
 //! - The [`ShardStore`] is part of every host. It does what the leader's checkpoint manager tells it.
+//! - The [`SumStore`] is part of every host too. It keeps the reduced gradients that a replay applies.
 //! - A [`Store`] is the durable tier: a shared folder or an S3 bucket.
 //! - A trainer writes a shard with [`snapshot`].
 //! - [`pieces`] reads a shard, and an [`Export`] joins shards into one plain file.
@@ -16,6 +17,7 @@ mod piece;
 mod shard_bytes;
 pub mod shard_store;
 pub mod snapshot;
+pub mod sum_store;
 mod transfer;
 
 pub use crate::{
@@ -24,5 +26,6 @@ pub use crate::{
     origin::read_origin,
     piece::{PIECES_KEY, Piece, pieces},
     shard_store::{ShardStore, ShardStoreEvent},
+    sum_store::SumStore,
     transfer::{check_remote, fetch_remote},
 };

@@ -136,7 +136,8 @@ class Exchange:
         if self._attempt is not None and (is_new or lane is not self._attempt.lane):
             self._call_off(self._attempt)
             self._attempt = None
-        if is_new and lane is not None:
+        # A round that loads a stored sum has no workers. Its lane stays open for later rounds.
+        if is_new and lane is not None and plan.workers:
             self._attempt = _Attempt(plan, lane)
             self._queue.put(self._attempt)
         self._changed.notify_all()

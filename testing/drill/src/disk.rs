@@ -100,11 +100,13 @@ fn copy_live_folder(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Each file with its bytes. Shards are large and never change in place, so theirs are left out.
+/// Each file with its bytes. Shards and stored sums are large, and do not change once they are
+/// complete, so their bytes are left out.
 fn read_folder(dir: &Path) -> io::Result<Vec<(PathBuf, Option<Vec<u8>>)>> {
     let read = |path: PathBuf| {
-        let is_shard = path.to_string_lossy().contains(".safetensors");
-        let bytes = if is_shard { None } else { Some(or_gone(fs::read(&path))?) };
+        let is_large = path.to_string_lossy().contains(".safetensors")
+            || path.extension().is_some_and(|extension| extension == "sum");
+        let bytes = if is_large { None } else { Some(or_gone(fs::read(&path))?) };
         Ok((path, bytes))
     };
     files_under(dir).into_iter().map(read).collect()

@@ -38,7 +38,7 @@ mod world;
 pub use self::{
     campaign::{Campaign, Failure, campaign, simulate},
     record::verdict::{Breach, Counts, Rule},
-    shape::Shape,
+    shape::{Determinism, Shape},
     state::{
         fault::{Disk, Fault, Flaw},
         node::Node,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use spareline_host_core::Layout;
 use spareline_protocol::{
+    StoredSumsMode,
     BuiltModel, CheckPolicy, Chunk, NeedsGroup, Rank, RunId, RunSpec, Step, Timeouts,
 };
 
@@ -14,6 +15,16 @@ use crate::{
 
 /// The run that every simulated cluster is initialized with.
 pub const RUN: RunId = RunId(0);
+
+/// Whether a trainer that computes a committed step again gets the same gradient as before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Determinism {
+    Always,
+    /// Only if the run would otherwise have to halt: the step has no stored sum, or the run has
+    /// already waited for it. Random faults destroy sums, and every seed must still recover.
+    AsLastResort,
+    Never,
+}
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -35,6 +46,8 @@ pub struct Shape {
     pub link_bytes_per_s: Option<u64>,
     /// The longest that a sound disk takes for a coordinator's write.
     pub sync_time: Duration,
+    /// How long a sound disk takes to sync a host's stripe of a sum.
+    pub sum_sync_time: Duration,
     /// The longest that it takes to copy, move or write one chunk.
     pub chunk_time: Duration,
     /// The longest that a trainer takes to prepare or to warm up.
@@ -55,6 +68,7 @@ pub struct Shape {
     pub has_collectives: bool,
     /// What a rank of a sharded model cannot do alone. Such hosts join before they build the model.
     pub needs_group: Option<NeedsGroup>,
+    pub determinism: Determinism,
 }
 
 impl Shape {
@@ -79,6 +93,7 @@ impl Shape {
             latency: ms(1),
             link_bytes_per_s: None,
             sync_time: ms(1),
+            sum_sync_time: Duration::from_micros(100),
             chunk_time: ms(1),
             warm_time: ms(1),
             meeting_time: Duration::ZERO,
@@ -90,6 +105,7 @@ impl Shape {
             own_exchange: false,
             has_collectives: false,
             needs_group: None,
+            determinism: Determinism::Always,
         }
     }
 
@@ -131,11 +147,20 @@ impl Shape {
             has_collectives: dice.chance(0.35),
             needs_group: None,
             meeting_time: dice.between(ms(100), secs(3)) * u32::from(dice.chance(0.1)),
+            sum_sync_time: match dice.within(1..=10) {
+                1 => dice.between(compute_time / 10, compute_time * 2),
+                _ => dice.between(Duration::from_micros(100), ms(15)),
+            },
+            determinism: dice.pick(&[Determinism::Always, Determinism::AsLastResort]),
             spec,
         };
         if shape.has_collectives && ranks > 1 {
             use NeedsGroup::*;
             shape.needs_group = dice.pick(&[None, Some(ToCompute), Some(ToBuild), Some(ToUpdate)]);
+        }
+        // In this mode a slow disk slows every step, and the checker's limits do not allow for that.
+        if shape.spec.stored_sums == StoredSumsMode::Sync {
+            shape.sum_sync_time = shape.sum_sync_time.min(shape.sync_time);
         }
         if shape.coordinators == 5 {
             shape.spec.bad_coordinator_disks = dice.pick(&[None, Some(2)]);
@@ -225,6 +250,8 @@ impl Shape {
 }
 
 fn draw_spec(dice: &mut Dice, slots_max: u32) -> RunSpec {
+    use StoredSumsMode::{Auto, Off, Sync};
+
     let ranks = dice.pick(&[1, 1, 2, 2, 2, 3, 4]);
     let groups = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 3, 4, 4, 5, 8]).min(slots_max / ranks);
     let divisors: Vec<_> = (1..=ranks).filter(|&size| ranks.is_multiple_of(size)).collect();
@@ -252,6 +279,7 @@ fn draw_spec(dice: &mut Dice, slots_max: u32) -> RunSpec {
         },
         // Faults last less than a minute, so steps would otherwise never be retried to the end.
         timeouts: Timeouts { step_retry: secs(5), ..Timeouts::default() },
+        stored_sums: dice.pick(&[Off, Auto, Auto, Auto, Sync]),
         ..RunSpec::default()
     }
 }

@@ -14,7 +14,13 @@ fn the_promises_hold() {
     );
     // Checks that never had anything to check would pass too.
     let counts = result.counts;
-    let seen = [counts.fences, counts.resyncs, counts.restores, counts.replayed_steps];
+    let seen = [
+        counts.fences,
+        counts.resyncs,
+        counts.restores,
+        counts.loaded_steps,
+        counts.replayed_steps - counts.loaded_steps,
+    ];
     let changes = [counts.rewinds, counts.abandoned_skips, counts.resizes, counts.settings_changes];
     assert!(changes.iter().all(|&count| count > 0), "{counts:?}");
     assert!(counts.runs_over_budget > 50 && counts.losses_over_budget > 10, "{counts:?}");

@@ -148,6 +148,26 @@ fn a_blackout_in_mid_save_is_restored_through_more_faults() {
 }
 
 #[test]
+fn a_replay_from_stored_sums_computes_nothing_although_a_disk_is_empty() {
+    let drill = Drill::new(
+        "cluster = { spares_per_domain = 0, min_groups = 4 }
+         model = { parameters = 1_200_011 }
+         checkpoint = { every_steps = 0, stored_sums = 'sync' }
+         run = { steps = 30 }
+         fault = [
+             { at_s = 0.5, do = 'kill', target = 'g1', for_s = 0.5, disk = 'empty' },
+             { at_s = 0.5, do = 'kill', target = ['g0', 'g2', 'g3'], for_s = 0.5 },
+         ]
+         expect = { restores = 1 }",
+    )
+    .passes();
+    let applied = drill.events("applied");
+    let first_step = applied.iter().filter(|event| event["step"] == 1);
+    let computed: Vec<_> = first_step.map(|event| event["contributed"] == true).collect();
+    assert_eq!((computed.len(), computed.iter().filter(|it| **it).count()), (16, 8));
+}
+
+#[test]
 fn a_lost_lane_and_then_every_disk_are_made_good() {
     let drill = Drill::new(
         "run = { seconds = 10 }
@@ -352,7 +372,7 @@ fn two_of_five_coordinators_restart_while_another_and_a_group_are_dead() {
 #[test]
 fn nans_everywhere_in_a_replay_are_the_machines_fault() {
     let drill = Drill::new(
-        "checkpoint = { every_steps = 0 }
+        "checkpoint = { every_steps = 0, stored_sums = 'off' }
          run = { seconds = 4 }
          fault = [
              { at_s = 0.5, do = 'kill', target = 'all-hosts', for_s = 0.5 },

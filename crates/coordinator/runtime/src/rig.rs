@@ -73,6 +73,7 @@ impl Rig {
                 loss: Some(2.5),
                 batch_norms: None,
                 step_time: Duration::ZERO,
+                written_sums: Vec::new(),
             };
             let membership = Membership {
                 participants: self.run_state.participants().clone(),

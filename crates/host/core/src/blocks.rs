@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::{Bytes, BytesMut};
 use spareline_protocol::Rank;
 
 use super::task::Layout;
@@ -72,6 +73,28 @@ impl Blocks {
     /// The indices of all reducers among the participants.
     pub fn reducers(self) -> impl Iterator<Item = usize> {
         (0..self.reducers).map(move |block| self.reducer(block))
+    }
+
+    /// The index of the participant that is the first, after the reducers, to get the whole sum.
+    pub fn first_served(&self) -> usize {
+        (self.first_reducer + self.reducers) % self.hosts
+    }
+
+    /// The size of the largest block.
+    pub fn bytes_max(&self) -> usize {
+        (0..self.count()).map(|block| self.range(block).len()).max().unwrap_or(0)
+    }
+
+    /// Cuts a sum that is cut in some other way into these blocks. It copies only if it must.
+    pub fn recut(&self, sum: &[Bytes]) -> Vec<Bytes> {
+        let ranges = (0..self.count()).map(|block| self.range(block));
+        if ranges.clone().map(|range| range.len()).eq(sum.iter().map(Bytes::len)) {
+            return sum.to_vec();
+        }
+        let mut whole = BytesMut::with_capacity(sum.iter().map(Bytes::len).sum());
+        sum.iter().for_each(|block| whole.extend_from_slice(block));
+        let whole = whole.freeze();
+        ranges.map(|range| whole.slice(range)).collect()
     }
 
     /// Whether the block is taken from the lowest group instead of being added up.

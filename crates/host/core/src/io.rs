@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use spareline_protocol::{
     Chunk, Digest, Down, Ending, Identity, Incarnation, Inventory, LogId, Model, Peer, PeerMessage,
-    Rank, RunId, RunSpec, Settings, ShardId, Slot, Source, Step, StorageTask, Up,
+    Rank, RunId, RunSpec, Settings, ShardId, Slot, Source, Step, StorageTask, SumFile, Up,
 };
 
 use super::task::{Done, ExchangePlan, Snapshot, Task, TaskProgress};
@@ -73,6 +73,8 @@ pub enum Event {
     /// The trainer has these settings, and has built this rank. It must say so before its first task
     /// with the model state.
     Settings(Rank, Box<Settings>),
+    /// The disk has news about the stored sums.
+    SumDisk(SumDiskEvent),
 }
 
 /// Something that the runtime must do. Effects must be carried out in order, because a record has
@@ -127,6 +129,8 @@ pub enum Effect {
     Record(LogId, Record),
     /// The host has no more work, and its process should exit.
     End(Ending),
+    /// Work on the files of the stored sums. These tasks are carried out in order, on another thread.
+    SumDisk(SumDiskTask),
 }
 
 impl Effect {
@@ -134,6 +138,59 @@ impl Effect {
     pub(super) fn message(peer: Peer, message: PeerMessage) -> Self {
         Self::ToPeer { peer, message, payload: Bytes::new() }
     }
+}
+
+/// Work on the files that hold this host's stripes of the stored sums. At most one file is open.
+#[derive(Clone, Debug)]
+pub enum SumDiskTask {
+    /// Open a new file, unless it would leave less than `reserved_bytes` of the disk free.
+    Create {
+        file: SumFile,
+        block_count: u32,
+        block_bytes_max: u32,
+        reserved_bytes: u64,
+    },
+    /// Write a block into the open file. It replaces an earlier version of that block.
+    Write {
+        file: SumFile,
+        block: u32,
+        bytes: Bytes,
+    },
+    /// The open file has all of its blocks. Gives `Written` and then `Synced`, or `Failed`.
+    Finish(SumFile),
+    Remove(SumFile),
+    /// Remove the files of all steps up to this one.
+    Retire(Step),
+    /// Read blocks, and check their checksums. Gives `Read`.
+    Read {
+        file: SumFile,
+        block_bytes_max: u32,
+        blocks: Vec<u32>,
+        reader: Peer,
+    },
+}
+
+/// What the disk says about the files of the stored sums.
+#[derive(Clone, Debug)]
+pub enum SumDiskEvent {
+    /// The files that earlier processes have left. This follows [`Effect::Joined`], and comes first.
+    Listed(Vec<SumFile>),
+    /// The operating system has the whole file. The checksums of its blocks add up to `checksum`.
+    Written { file: SumFile, checksum: u32 },
+    /// The file would now survive a loss of power.
+    Synced(SumFile),
+    /// The file could not be written, and has been removed.
+    Failed { file: SumFile, why: String },
+    /// The blocks that `reader` wants, or `None` if the file is missing or damaged.
+    Read { file: SumFile, reader: Peer, blocks: Option<Vec<StoredBlock>> },
+}
+
+/// A block of a stored sum, whose bytes match its checksum.
+#[derive(Clone, Debug)]
+pub struct StoredBlock {
+    pub block: u32,
+    pub checksum: u32,
+    pub bytes: Bytes,
 }
 
 /// The memory and the time that a save may use without slowing training down.

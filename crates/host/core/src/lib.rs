@@ -44,6 +44,7 @@ mod reporter;
 pub mod sabotage;
 mod snapshots;
 mod step;
+mod stored_sums;
 mod task;
 #[cfg(test)]
 mod testing;

@@ -73,6 +73,9 @@ pub enum StepRole {
     Participant,
     /// It is a participant, and its group is the lowest of them. Scripts log from this group.
     FirstParticipant,
+    /// It voted for a replayed step whose stored sum it had loaded, and so computed nothing.
+    /// `is_first` says whether its group is the lowest of the participants.
+    Loader { is_first: bool },
 }
 
 /// A trainer's answer to a [`Task`].

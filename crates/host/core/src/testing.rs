@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    Assignment, Chunk, Digest, Generation, GroupId, GroupSet, Incarnation, Lane, Now, Peer,
-    PeerMessage, Rank, RestoreId, Round, RunId, RunSpec, Shard, ShardId, Slot, Source, StateId,
-    Step, StepRecord, Vote,
+    Assignment, Chunk, Digest, DomainId, Generation, GroupId, GroupSet, Incarnation, Lane, Now,
+    Peer, PeerMessage, Rank, RestoreId, Round, RunId, RunSpec, Shard, ShardId, Slot, Source,
+    StateId, Step, StepRecord, SumFile, Vote,
 };
 
 use super::{io::Effect, task::Layout, view::ClusterView};
@@ -36,7 +36,14 @@ pub fn groups(groups: &[u32]) -> GroupSet {
 }
 
 pub fn lane(peers: &[u64]) -> Lane {
-    Lane { peers: peers.iter().map(|&nth| Some(peer(nth))).collect(), ..Lane::default() }
+    let domains = peers.iter().map(|&nth| Some(DomainId(nth as u32))).collect();
+    Lane { peers: peers.iter().map(|&nth| Some(peer(nth))).collect(), domains, ..Lane::default() }
+}
+
+/// The only stripe of the sum of a [`round`].
+pub fn sum_file(step: u64) -> SumFile {
+    let stripe = Chunk { index: 0, of: 1 };
+    SumFile { step: Step(step), generation: Generation(1), rank: SLOT.rank, stripe }
 }
 
 pub fn assignment() -> Assignment {
@@ -74,6 +81,7 @@ pub fn commit(participants: &[u32], step: u64) -> StepRecord {
         participants: groups(participants),
         groups: groups(participants),
         digests: vec![DIGEST],
+        is_loaded: false,
         norm_squared: 0.0,
     }
 }

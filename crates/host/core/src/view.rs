@@ -108,6 +108,10 @@ impl ClusterView {
         self.outside_sources = former.peers.iter().flatten().copied().filter(has_left).collect();
     }
 
+    pub fn me(&self) -> Peer {
+        self.me
+    }
+
     pub fn run(&self) -> Option<RunId> {
         match self.membership {
             Membership::Pending { remembered } => remembered,

@@ -9,7 +9,7 @@ mod target;
 pub use fault::{Action, Disk, Fault};
 use serde::Deserialize;
 use spareline_audit::Expect;
-use spareline_protocol::{CheckPolicy, RunSpec, Timeouts, is_valid_name};
+use spareline_protocol::{StoredSumsMode, CheckPolicy, RunSpec, Timeouts, is_valid_name};
 pub use target::Target;
 
 /// A scenario that has been checked: it can start, and each of its faults makes sense.
@@ -87,6 +87,8 @@ pub struct StepTime {
 #[serde(deny_unknown_fields)]
 pub struct Checkpoint {
     pub every_steps: Option<u64>,
+    #[serde(default)]
+    pub stored_sums: StoredSumsMode,
 }
 
 /// Exactly one of the two is set.
@@ -135,6 +137,7 @@ impl Scenario {
             min_groups: cluster.min_groups,
             borrow_spares: cluster.borrow_spares.unwrap_or(default.borrow_spares),
             parameters: Some(self.model.parameters),
+            stored_sums: self.checkpoint.stored_sums,
             checkpoint_every_steps: (self.checkpoint.every_steps)
                 .unwrap_or(default.checkpoint_every_steps),
             store: cluster.store.clone(),

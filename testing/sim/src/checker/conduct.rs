@@ -77,7 +77,15 @@ impl World {
         let steps_on_disk = self.hosts.iter().map(|host| {
             BTreeSet::from_iter(host.disk.shard_store.shards.keys().map(|id| id.step)).len()
         });
+        let needed = self.checker.checkpoints.keys().rev().nth(9).copied().unwrap_or_default();
+        let running = self.hosts.iter().filter(|host| host.machine.is_some());
+        let sums = running.flat_map(|host| host.disk.sums.files.keys());
         let sizes = [
+            (
+                "stored sums that are ten checkpoints old",
+                sums.filter(|it| it.step <= needed).count(),
+                0,
+            ),
             ("checkpoints in the catalog", catalog, 10 + exempt),
             ("steps on one disk", steps_on_disk.max().unwrap_or(0), 16 + exempt),
             (

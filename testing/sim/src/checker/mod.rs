@@ -13,7 +13,7 @@ use spareline_protocol::{Ending, LogId, Step};
 
 pub use self::checkpoints::are_apart;
 use crate::{
-    record::verdict::{Breach, Rule},
+    record::verdict::{Breach, Counts, Rule},
     state::{fault::Fault, node::Node},
     world::World,
 };
@@ -30,6 +30,11 @@ impl World {
     /// The last step that any coordinator has seen committed.
     pub fn committed(&self) -> Step {
         self.checker.committed()
+    }
+
+    /// What has happened so far.
+    pub fn counts(&self) -> &Counts {
+        &self.checker.counts
     }
 
     /// To be called when a fault begins, and when it ends.

@@ -74,6 +74,7 @@ impl World {
         let is_meant =
             |record: &StepRecord| (record.restore, record.step) == (self.checker.restore, step);
         let Some(record) = records.into_iter().flatten().find(is_meant) else { return };
+        self.checker.counts.loaded_steps += u64::from(record.is_loaded);
         for group in record.participants.iter() {
             for slot in self.shape.spec.members(group) {
                 let voted = self.checker.votes.get(&(record.generation, step, slot)).copied();
@@ -137,7 +138,12 @@ impl World {
             }
             Record::Discarded { .. } | Record::Rejected { .. } => return,
         };
-        if self.checker.replay_of(heard).digest(step, slot.rank) != Some(digest) {
+        let expected = |step| self.checker.replay_of(heard).digest(step, slot.rank);
+        // A rewind gives the state of an earlier step a second number.
+        let is_same_state = |&other: &Step| expected(other) == expected(step);
+        if expected(step) != Some(digest)
+            && !self.checker.miscomputed_steps.iter().any(is_same_state)
+        {
             let name = self.name(node);
             self.breach(Rule::Log, format!("{name}'s state at step {step} is not the replay's"));
         }

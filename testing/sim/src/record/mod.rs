@@ -77,6 +77,9 @@ pub struct Checker {
     pub flaws: BTreeMap<(GroupId, u64), Flaw>,
     /// The latest entry with which the leader reviewed the gradients of a step.
     pub reviewed_by: LogId,
+    /// The steps that a nondeterministic trainer has computed again, with another result. A host may
+    /// hold the wrong state after such a step, but no further step may be settled on top of it.
+    pub miscomputed_steps: BTreeSet<Step>,
 
     /// How many of the last steps have had every group.
     pub full_steps: u64,

@@ -63,6 +63,8 @@ pub struct Counts {
     pub faults: u64,
     pub steps: u64,
     pub replayed_steps: u64,
+    /// The replayed steps that applied a stored sum.
+    pub loaded_steps: u64,
     pub fences: u64,
     pub resyncs: u64,
     pub restores: u64,
@@ -88,6 +90,7 @@ impl AddAssign for Counts {
         self.faults += other.faults;
         self.steps += other.steps;
         self.replayed_steps += other.replayed_steps;
+        self.loaded_steps += other.loaded_steps;
         self.fences += other.fences;
         self.resyncs += other.resyncs;
         self.restores += other.restores;

@@ -6,9 +6,11 @@ use bytes::Bytes;
 
 /// Larger than any gradient with its ballast.
 const BUFFER_BYTES: usize = 4 << 20;
+/// Larger than any gradient without its ballast.
+pub const WORDS_BYTES_MAX: usize = 4096;
 
 thread_local! {
-    /// Nothing reads the padding, so a buffer is reused without being cleared.
+    /// Only the start of a buffer is ever written, so the rest is reused without being cleared.
     static IDLE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -32,6 +34,7 @@ pub fn pack(words: &[u32], ballast_bytes: usize) -> Bytes {
         return bytes.into();
     }
     let mut buffer = IDLE.with_borrow_mut(Vec::pop).unwrap_or_else(|| vec![0; BUFFER_BYTES]);
-    buffer[..bytes.len()].copy_from_slice(&bytes);
+    buffer[..WORDS_BYTES_MAX].fill(0);
+    buffer[..WORDS_BYTES_MAX][..bytes.len()].copy_from_slice(&bytes);
     Bytes::from_owner(Borrowed(buffer)).slice(..bytes.len() + ballast_bytes)
 }

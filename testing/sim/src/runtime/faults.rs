@@ -61,7 +61,10 @@ impl World {
                 let batch = self.checker.replay.next_batch(group) + 1;
                 self.checker.flaws.entry((group, batch)).or_insert(flaw);
             }
-            Fault::Rot(node) => self.rot(node),
+            Fault::Rot(node) => {
+                self.rot(node);
+                self.rot_sum(node);
+            }
             Fault::StoreRot if !self.store.shards.is_empty() => {
                 let shard = self.dice.pick(&Vec::from_iter(self.store.shards.iter().copied()));
                 self.store.shards.remove(&shard);

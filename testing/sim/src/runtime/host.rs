@@ -73,6 +73,8 @@ impl World {
             }
             Errand::Save(id, shard) => self.save(node, id, shard),
             Errand::ShardStore(work) => self.keep(node, *work),
+            Errand::SumTask(task) => self.on_sum_task_due(node, *task),
+            Errand::SumSynced(file) => self.on_sum_synced(node, file),
             Errand::Event(event) => self.tell_host(node, *event),
         }
     }
@@ -157,6 +159,7 @@ impl World {
             Effect::Cancel => self.cancel_task(node),
             Effect::Snapshot(id, chunk) => self.begin_snapshot(node, Errand::Snapshot(id, chunk)),
             Effect::Save(id, shard, _) => self.begin_snapshot(node, Errand::Save(id, shard)),
+            Effect::SumDisk(task) => self.queue_sum_task(node, task),
             Effect::Fetch(source) => self.begin_fetch(node, source),
             Effect::StorageTask(storage_task) => self.do_storage_task(node, storage_task),
             Effect::Joined(..) if self.hosts[node.0].is_stray => {
@@ -166,6 +169,7 @@ impl World {
                 let disk = &mut self.hosts[node.0].disk;
                 disk.synced = Some(*disk.remembered.get_or_insert((run, LogId::default())));
                 self.start_shard_store(node);
+                self.start_sum_store(node);
             }
             Effect::Remember { log_id, sync } => {
                 let disk = &mut self.hosts[node.0].disk;

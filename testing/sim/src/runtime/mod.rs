@@ -9,5 +9,6 @@ mod host;
 mod network;
 mod process;
 mod shard_store;
+mod sum_store;
 mod trace;
 mod trainer;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use spareline_coordinator_core::run_state::{Recomputation, RunState};
 use spareline_host_core::{Done, Event, Reduced, Snapshot, StepRole, Task, TaskProgress};
 use spareline_protocol::{Chunk, Part, Peer, Settings, Step, Summary};
 
@@ -9,6 +10,7 @@ use crate::{
     model::Slice,
     record::verdict::Rule,
     runtime::buffer::pack,
+    shape::Determinism,
     state::{
         event::{Errand, Local},
         fault::{Fault, Flaw},
@@ -270,7 +272,8 @@ impl World {
             }
             Task::Compute { step, part, .. } => {
                 let stop_asked_in = trainer.stop.on_pass(step);
-                self.compute(node, part, stop_asked_in)
+                let differs = self.recomputes_differently(step);
+self.compute(node, part, differs, stop_asked_in)
             }
             Task::Exchange { .. } => {
                 let words = self.exchanged(node, company);
@@ -289,7 +292,7 @@ impl World {
         }
     }
 
-    fn compute(&self, node: Node, part: Part, stop_asked_in: Option<Step>) -> Done {
+    fn compute(&self, node: Node, part: Part, differs: bool, stop_asked_in: Option<Step>) -> Done {
         let slice = &self.hosts[node.0].trainer.slice;
         let flaw = self.checker.flaws.get(&(part.group, part.batch)).copied();
         if flaw == Some(Flaw::Raises) && slice.rank().0 == 0 {
@@ -302,6 +305,7 @@ impl World {
             _ if !is_finite => f32::NAN,
             Some(factor) => (float.abs() + 1.0) * factor,
             None if has_wrong_sign => -float,
+            None if differs => float + 1e-3,
             None => float,
         };
         let mut words = slice.gradient(part);
@@ -320,6 +324,27 @@ impl World {
             loss: Some(if flaw == Some(Flaw::LossSpike) { 1e3 } else { 1.0 }),
             stop_asked_in,
         }
+    }
+
+    /// Whether a pass over a step that has committed gives another gradient than it did then.
+    fn recomputes_differently(&mut self, step: Step) -> bool {
+        let can_recover = |run_state: &RunState| {
+            let sums = run_state.stored_sums();
+            sums.is_recomputed(step) && sums.recomputation() == Recomputation::Exact
+        };
+        let differs = match self.shape.determinism {
+            Determinism::Always => false,
+            Determinism::AsLastResort => {
+                step < self.committed() && self.run_state().is_some_and(can_recover)
+            }
+            Determinism::Never => {
+                step <= self.committed() && self.checker.position < self.committed()
+            }
+        };
+        if differs {
+            self.checker.miscomputed_steps.insert(step);
+        }
+        differs
     }
 
     fn exchanged(&self, node: Node, company: &[Node]) -> Vec<u32> {

@@ -1,8 +1,8 @@
 //! The events that the world schedules.
 
 use spareline_coordinator_core::machine;
-use spareline_host_core::{Event, SnapshotId};
-use spareline_protocol::{Chunk, JobId, Shard, ShardId, Source};
+use spareline_host_core::{Event, SnapshotId, SumDiskTask};
+use spareline_protocol::{Chunk, JobId, Shard, ShardId, Source, SumFile};
 
 use crate::{
     state::{
@@ -48,6 +48,8 @@ pub enum Errand {
     Save(SnapshotId, ShardId),
     ShardStore(Box<ShardStoreWork>),
     Event(Box<Event>),
+    SumTask(Box<SumDiskTask>),
+    SumSynced(SumFile),
 }
 
 pub enum ShardStoreWork {

@@ -12,13 +12,16 @@ use crate::{
         connection::{ConnectionId, Purpose},
         fault::Disk,
         link::Link,
+        sum_disk::SumDisk,
         trainer::Trainer,
     },
+    time::Time,
 };
 
 #[derive(Clone, Default)]
 pub struct HostDisk {
     pub shard_store: ModelShardStore,
+    pub sums: SumDisk,
     pub remembered: Option<(RunId, LogId)>,
     /// The value that `remembered` falls back to if the machine loses power.
     pub synced: Option<(RunId, LogId)>,
@@ -47,6 +50,9 @@ pub struct HostNode {
     /// Its outgoing connections. `None` marks a lost peer, which is dialled again on demand.
     pub dialled: BTreeMap<Purpose, Option<ConnectionId>>,
     pub has_shard_store: bool,
+    /// When the thread of the stored sums will have done its tasks, and how many those are.
+    pub sum_disk_busy_until: Time,
+    pub sum_tasks_queued: u32,
 }
 
 impl HostNode {
@@ -71,7 +77,9 @@ impl HostNode {
         (self.machine, self.trainer, self.has_shard_store) = (None, Trainer::default(), false);
         self.dialled.clear();
         self.link = Link::default();
+        (self.sum_disk_busy_until, self.sum_tasks_queued) = Default::default();
         if loses_power {
+            self.disk.sums.lose_power();
             self.disk.remembered = self.disk.synced;
         }
     }

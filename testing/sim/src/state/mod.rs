@@ -8,5 +8,6 @@ pub mod host;
 pub mod link;
 pub mod node;
 pub mod process;
+pub mod sum_disk;
 pub mod trace;
 pub mod trainer;

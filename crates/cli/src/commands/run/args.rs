@@ -2,7 +2,7 @@
 
 use std::{ffi::OsString, path::PathBuf};
 
-use spareline_protocol::{Refusal, RunSpec};
+use spareline_protocol::{Refusal, RunSpec, StoredSumsMode};
 
 use crate::commands::checkpoint::FromStore;
 
@@ -61,6 +61,10 @@ pub struct Args {
     /// Let a replay go on from a state that differs from the logged one, and log that it did
     #[arg(long)]
     accept_divergence: bool,
+    /// Store each step's reduced gradient, so that a restore needs no deterministic kernels:
+    /// auto, sync or off [default: auto]
+    #[arg(long, value_name = "MODE", value_parser = parse_stored_sums)]
+    stored_sums: Option<StoredSumsMode>,
     /// Any other key of [run], as in --set checks.max_grad_norm=50
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
@@ -76,6 +80,10 @@ pub struct Args {
 
 /// Far more than one machine can hold, but a typo must not start a million interpreters.
 pub(super) const HOSTS_MAX: u64 = 1024;
+
+fn parse_stored_sums(mode: &str) -> Result<StoredSumsMode, serde_json::Error> {
+    serde_json::from_value(mode.into())
+}
 
 impl Args {
     pub(super) fn check(&self) -> Result<(), Refusal> {
@@ -109,6 +117,7 @@ impl Args {
             pin_checkpoint_every_steps: self.pin_every.unwrap_or(before.pin_checkpoint_every_steps),
             store: self.store.clone().or(before.store),
             accept_divergence: self.accept_divergence,
+            stored_sums: self.stored_sums.unwrap_or(before.stored_sums),
             ..before
         };
         let spec = self.set.iter().try_fold(spec, |spec, pair| crate::config::set(spec, pair))?;

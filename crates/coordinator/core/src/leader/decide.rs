@@ -1,6 +1,6 @@
 //! Decides which entry the leader proposes next. `decide` tries the candidates in order of urgency.
 
-use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Refusal, Step};
+use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Step};
 
 use super::{
     Leader, View,
@@ -9,9 +9,11 @@ use super::{
     response::{evict, evict_above_quorum, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
+    stored_sums::on_divergence,
     votes::DigestCheck,
 };
 use crate::run_state::{
+    Recomputation,
     Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Phase, Role, RunState, VoteResult,
 };
 
@@ -49,6 +51,7 @@ impl Leader {
         suspicions.extend(review::suspect_lone_group(self.sessions.view(now, run_state)));
         self.fence(now, run_state, &mut suspicions)
             .or_else(|| self.admit(now, run_state))
+            .or_else(|| self.review_sums(now, run_state))
             .or_else(|| self.finish_hold(now, run_state))
             .or_else(|| self.restore(now, run_state))
             .or_else(|| self.schedule(now, run_state, &suspicions))
@@ -64,6 +67,13 @@ impl Leader {
                 if self.votes.stop_asked_in().is_some_and(|it| run_state.accepts_stop(it)) =>
             {
                 Entry::Finish(step)
+            }
+            // The replay has left the logged states, so the stored sums no longer apply to it.
+            DigestCheck::Agreed(digests)
+                if run_state.sum_plan().is_load()
+                    && run_state.steps().digests(step).is_some_and(|logged| logged != digests) =>
+            {
+                Entry::Recompute(step.next())
             }
             DigestCheck::Agreed(digests) => {
                 let (view, norms) = (self.sessions.view(now, run_state), results.norm_range());
@@ -85,17 +95,8 @@ impl Leader {
                 }
                 reconfigure(run_state, membership)
             }
-            DigestCheck::Diverged(rank) => Entry::End(Ending::Failed(Refusal::halted(
-                format!(
-                    "replaying step {step} gave rank {} another state than the log has",
-                    rank.0
-                ),
-                "if the script's code has changed since that step, it cannot repeat it; otherwise the \
-                 training step is not deterministic: use \
-                 torch.use_deterministic_algorithms(True) with CUBLAS_WORKSPACE_CONFIG=:4096:8 and \
-                 the same kind of hardware throughout, or set accept_divergence to go on from the \
-                 replayed state",
-            ))),
+            DigestCheck::Diverged(rank) => on_divergence(self.sessions.view(now, run_state), rank)
+                .unwrap_or_else(|refusal| Entry::End(Ending::Failed(refusal))),
         }
     }
 
@@ -106,7 +107,10 @@ impl Leader {
         digests: Vec<Digest>,
         batch_norms: Option<(f64, f64)>,
     ) -> Entry {
-        if let Some(began) = self.step_began {
+        // A loaded sum says nothing about how long steps take.
+        if run_state.sum_plan().is_load() {
+            self.sums.reset_wait();
+        } else if let Some(began) = self.step_began {
             let (took, usual) = (now.saturating_sub(began), self.sessions.timing.step.get());
             if run_state.reviews().sampled_at == run_state.position().next() && !usual.is_zero() {
                 self.sample_cost = (took.div_duration_f64(usual) - 1.0).clamp(1.0, SAMPLE_COST_MAX);
@@ -150,8 +154,19 @@ impl Leader {
             loss: self.votes.loss(),
             batch_norms,
             step_time: self.sessions.timing.step.get(),
+            written_sums: self.sums.unlogged(run_state, run_state.position().next()),
         };
         Entry::Commit { vote_result, membership }
+    }
+
+    /// Logs the sums that were written after their commits, or gives up on loading a sum.
+    fn review_sums(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let late = self.sums.unlogged(run_state, run_state.position());
+        if !late.is_empty() {
+            return Some(Entry::SumsWritten(late));
+        }
+        let view = self.sessions.view(now, run_state);
+        self.sums.give_up(view, self.recovery.has_arrivals(now, view.timeouts()))
     }
 
     /// Aborts the round in flight, if it cannot finish or is not worth waiting for.
@@ -232,6 +247,7 @@ impl Leader {
         let view = self.sessions.view(now, run_state);
         let is_loading = run_state.is_loading() && run_state.position() > Step(0);
         let is_wanted = self.recovery.needs_restore(view)
+            || must_retry_replay(run_state)
             || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
         // While most hosts are absent, so are their disks, and an intact checkpoint would seem to
         // be lost.
@@ -280,7 +296,9 @@ impl Leader {
     }
 
     fn unpause(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
-        if !matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_)) {
+        if !matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_))
+            || must_retry_replay(run_state)
+        {
             return None;
         }
         let view = self.sessions.view(now, run_state);
@@ -301,6 +319,11 @@ impl Leader {
         }
         Some(reconfigure(run_state, Membership { participants, ..Membership::default() }))
     }
+}
+
+/// Whether the hosts hold a state that a recomputed step has made differ from the logged one.
+fn must_retry_replay(run_state: &RunState) -> bool {
+    run_state.stored_sums().recomputation() == Recomputation::Diverged
 }
 
 fn reconfigure(run_state: &RunState, membership: Membership) -> Entry {

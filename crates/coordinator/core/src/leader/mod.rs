@@ -18,6 +18,7 @@ mod review;
 mod scheduling;
 mod sessions;
 mod settings;
+mod stored_sums;
 #[cfg(test)]
 mod testing;
 mod timing;
@@ -39,6 +40,7 @@ use self::{
     recovery::Recovery,
     response::quarantine_steps,
     sessions::{PendingJoin, Sessions},
+    stored_sums::SumTracker,
     timing::TimingStats,
     votes::Votes,
 };
@@ -82,6 +84,7 @@ pub struct Leader {
     hellos: BTreeSet<(LinkId, Incarnation)>,
     checkpoint_manager: CheckpointManager,
     recovery: Recovery,
+    sums: SumTracker,
     built: built::BuiltModels,
     /// What hosts have reported for ranks whose settings the log does not have yet.
     unlogged_settings: BTreeMap<HostId, (Rank, Settings)>,
@@ -134,6 +137,7 @@ impl Leader {
             hellos: BTreeSet::new(),
             checkpoint_manager: CheckpointManager::new(now, term),
             recovery: Recovery::new(now, run_state),
+            sums: SumTracker::default(),
             built: built::BuiltModels::default(),
             unlogged_settings: BTreeMap::new(),
             votes: Votes::new(run_state),
@@ -166,6 +170,11 @@ impl Leader {
     /// The part of the leader that saves and restores checkpoints.
     pub fn checkpoint_manager(&self) -> &CheckpointManager {
         &self.checkpoint_manager
+    }
+
+    /// What an operator should know about stored sums, one sentence each.
+    pub fn stored_sum_warnings(&self, now: Now, run_state: &RunState) -> Vec<String> {
+        self.sums.warnings(self.view(now, run_state))
     }
 
     /// Whether the run should be training, and is not.
@@ -236,7 +245,11 @@ impl Leader {
     pub(crate) fn wake(&mut self, run_state: &RunState, link_count: usize) {
         let (now, is_wake_urgent) = (self.now(), std::mem::take(&mut self.is_wake_urgent));
         self.wake_at = Now::MAX;
+        self.tell_sum_sources(run_state);
         if std::mem::take(&mut self.has_announced_step) {
+            if self.sums.wants_save(run_state) {
+                self.checkpoint_manager.request_save();
+            }
             let actions = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
                 checkpoint_manager.on_step(now, cluster)
             });
@@ -328,6 +341,7 @@ impl Leader {
                     (self.stragglers, self.unreplaced) = Default::default();
                 }
                 Change::Restore { .. } | Change::SkippedAbandonedSteps { .. } => {
+                    self.sums.reset_wait();
                     self.sessions.timing.begin_step(now);
                     self.sessions.all.iter_mut().for_each(|session| session.watched_since = now);
                 }

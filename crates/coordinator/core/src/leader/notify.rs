@@ -1,5 +1,7 @@
 //! Tells each host its slot, its relay and its lane whenever they change.
 
+use std::collections::BTreeMap;
+
 use spareline_protocol::{GroupId, HostId, Notice, Now, Peer, PlacementHint, Rank, Slot};
 
 use super::{Leader, copies::Copies};
@@ -10,6 +12,23 @@ use crate::run_state::{Role, RunState};
 const LANE_PEERS_PER_WAKE_MAX: usize = 250_000;
 
 impl Leader {
+    /// During a replay, keeps the participants told of where their lanes' stored sums are.
+    pub(super) fn tell_sum_sources(&mut self, run_state: &RunState) {
+        if run_state.position() == run_state.committed() {
+            return;
+        }
+        let mut notices = BTreeMap::new();
+        for slot in run_state.participants().iter().flat_map(|it| run_state.spec().members(it)) {
+            let Some(host) = run_state.assignments().holder(slot) else { continue };
+            let version = Some((slot.rank, self.sums.version(slot.rank)));
+            if std::mem::replace(&mut self.sessions[host].told_sum_sources, version) != version {
+                let notice =
+                    notices.entry(slot.rank).or_insert_with(|| self.sums.sources(slot.rank));
+                self.tell(run_state, host, notice.clone());
+            }
+        }
+    }
+
     /// Sends a host whatever has changed since it was last told.
     pub(super) fn notify_changes(&mut self, run_state: &RunState, host: HostId) {
         let assignments = run_state.assignments();

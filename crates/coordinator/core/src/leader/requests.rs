@@ -39,6 +39,10 @@ impl Leader {
             (Request::Settings(rank, settings), Some(host)) => {
                 self.on_settings(run_state, host, rank, *settings)
             }
+            (Request::Sums(report), Some(host)) => {
+                let view = self.sessions.view(now, run_state);
+                self.sums.on_report(view, host, report);
+            }
             (_, None) => {}
         }
     }

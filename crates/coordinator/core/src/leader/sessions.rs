@@ -6,6 +6,7 @@ use std::{
 };
 
 use spareline_protocol::{
+    Rank,
     Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, PassId,
     Passes, Report, Timeouts, TroubleKind,
 };
@@ -56,6 +57,8 @@ pub struct Session {
     /// its lane, its relay and the group version of its rendezvous.
     pub(super) told_assignment: Option<(Role, u64)>,
     pub(super) told_lane: u64,
+    /// The rank whose stored sums the host has been told of, and the version of that list.
+    pub(super) told_sum_sources: Option<(Rank, u64)>,
     pub(super) told_relay: Option<Option<Incarnation>>,
     pub(super) told_rendezvous: Option<u64>,
 }

@@ -67,6 +67,7 @@ impl Cluster {
             loss: None,
             batch_norms: None,
             step_time: ms(1000),
+            written_sums: Vec::new(),
         };
         cluster.append(Entry::Commit { vote_result, membership });
 

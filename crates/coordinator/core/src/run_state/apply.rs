@@ -5,6 +5,7 @@ use spareline_protocol::{
 };
 
 use super::{
+    WrittenSum,
     Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership,
     PlacedShard, Review, Role, RunState, SkipReason, SkippedBatch, VoteResult,
 };
@@ -83,13 +84,26 @@ impl RunState {
                 (self.finishing, self.stops_outdated_until) = (true, step);
                 self.set_participants(GroupSet::default(), true, out);
             }
-            Entry::Amend(wanted) => self.amend(&wanted, out),
             Entry::Plan(change) => self.change_plan(change, out),
             Entry::Settings(ranks, settings) => self.note_settings(ranks, settings),
             Entry::SkipAbandonedSteps(step)
                 if step == self.position && self.is_before_abandoned_steps() =>
             {
                 self.skip_abandoned_steps(out)
+            }
+            Entry::Amend(wanted) => {
+                let plan = self.sum_plan();
+                self.amend(&wanted, out);
+                self.set_participants(self.participants.clone(), plan != self.sum_plan(), out);
+            }
+            Entry::SumsWritten(sums) => self.list_sums(sums),
+            Entry::Recompute(step) if step == self.position.next() => {
+                self.stored_sums.recompute(step);
+                self.set_participants(self.participants.clone(), true, out);
+            }
+            Entry::RetryReplay(step) if step == self.position => {
+                self.stored_sums.on_diverged();
+                self.set_participants(GroupSet::default(), true, out);
             }
             Entry::End(ending) => self.end(ending, out),
             Entry::Resume => {
@@ -109,6 +123,8 @@ impl RunState {
             | Entry::LogDigests { .. }
             | Entry::Finish(_)
             | Entry::SkipAbandonedSteps(_)
+            | Entry::Recompute(_)
+            | Entry::RetryReplay(_)
             | Entry::Restore { .. } => {}
         }
         changes
@@ -136,20 +152,29 @@ impl RunState {
     }
 
     fn apply_commit(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
+        let is_loaded = self.sum_plan().is_load();
         if self.contradicts(&vote_result) {
             // The replay has diverged, so the later digests and checkpoints describe a state that
             // no longer exists.
             self.steps.forget_digests_from(self.position);
+            self.stored_sums.forget_from(self.position);
             self.catalog.forget_after(self.position.previous());
             self.diverged.push(self.position);
             out.push(Change::Diverged { step: self.position });
         }
-        let VoteResult { generation, step, digests, norm_squared, loss, batch_norms, step_time } =
+        let VoteResult { generation, step, digests, loss, batch_norms, step_time, written_sums, .. } =
             vote_result;
+        let logged_norm = self.stored_sums.norm_squared(step).filter(|_| is_loaded);
+        let norm_squared = logged_norm.unwrap_or(vote_result.norm_squared);
+        // With no digest to check it against, the new sum takes the place of any earlier one.
+        if !is_loaded && self.steps.digests(step).is_none() {
+            self.stored_sums.forget(step);
+        }
         self.reviews.baseline.update(Baseline::of_step(batch_norms, loss));
         (self.reviews.retry, self.reviews.back_offs) = (0, 0);
         self.steps.note_digests(self.position, &digests);
-        self.steps.forget_digests_before(self.catalog.oldest_step().unwrap_or_default());
+        let oldest_checkpoint = self.catalog.oldest_step().unwrap_or_default();
+        self.steps.forget_digests_before(oldest_checkpoint.min(self.stored_sums.retired()));
 
         let participants = self.participants.clone();
         let groups = if let Some(logged) = self.steps.groups(step) {
@@ -169,9 +194,21 @@ impl RunState {
             self.recent.pop_front();
         }
         let restore = self.restore;
-        let record =
-            StepRecord { restore, step, generation, participants, groups, digests, norm_squared };
+        let record = StepRecord {
+            restore,
+            step,
+            generation,
+            participants,
+            groups,
+            digests,
+            norm_squared,
+            is_loaded,
+        };
         self.recent.push_back(record);
+        self.list_sums(written_sums);
+        // A restore falls back to the second newest checkpoint if the newest is damaged.
+        let fallback = self.catalog.restorable().rev().nth(1).map_or(Step(0), |it| it.step);
+        self.stored_sums.retire(fallback, step);
 
         let proven: Vec<_> = self.reviews.deferred.extract_if(.., |it| it.step < step).collect();
         proven.into_iter().for_each(|it| self.skip_next_batch(it.check.of, it.reason, out));
@@ -222,6 +259,14 @@ impl RunState {
         let skipped = SkippedBatch { step, group, batch, reason };
         self.steps.skip(skipped);
         out.push(Change::Skipped(skipped));
+    }
+
+    fn list_sums(&mut self, sums: Vec<WrittenSum>) {
+        for WrittenSum { step, generation, lanes } in sums {
+            if let Some(record) = self.recent_record(step, generation).cloned() {
+                self.stored_sums.insert(&record, lanes);
+            }
+        }
     }
 
     fn join(&mut self, identity: Identity, out: &mut Vec<Change>) {
@@ -344,8 +389,11 @@ impl RunState {
             let before = &self.participants_before_pause;
             // In a replay, a change of participants redistributes the batches of absent groups. The
             // hosts of one group may then be working on different batches, so every group restarts.
-            let logged =
-                self.steps.groups(self.position.next()).filter(|_| *before != participants);
+            // Nobody has a batch yet if this very entry has begun the step, or if its sum is loaded.
+            let step = self.position.next();
+            let is_new = out.iter().any(|change| matches!(change, Change::Replayed { .. }));
+            let has_batches = !is_new && self.loadable_sum().is_none();
+            let logged = self.steps.groups(step).filter(|_| has_batches && *before != participants);
             let is_redistributed = logged.is_some_and(|logged| {
                 [before, &participants]
                     .iter()
@@ -385,6 +433,7 @@ impl RunState {
         self.absences = self.steps.absences(self.position, self.absences.len());
         self.recent.clear();
         self.reviews.back_offs = 0;
+        self.stored_sums.on_restore();
         self.participants_before_pause = GroupSet::default();
         for group in self.spec.group_ids() {
             self.assignments.bump_group_version(group, self.log_id.index);

@@ -202,7 +202,9 @@ impl Assignments {
     pub fn lane(&self, rank: Rank) -> Lane {
         let peers =
             self.assigned_slots.iter().map(|members| self.peer(members[rank.index()])).collect();
-        Lane { rank, version: self.lane_version(rank), peers }
+        let holders = self.assigned_slots.iter().map(|members| members[rank.index()]);
+        let domains = holders.map(|host| Some(self.host(host?).domain)).collect();
+        Lane { rank, version: self.lane_version(rank), peers, domains }
     }
 
     fn peer(&self, host: Option<HostId>) -> Option<Peer> {

@@ -8,7 +8,7 @@ use spareline_protocol::{
     Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
 };
 
-use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch};
+use super::{WrittenSum, CatalogChange, CatalogEntry, Fault, Review, SkippedBatch};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The run state ignores an entry that an earlier one has made
@@ -98,6 +98,13 @@ pub enum Entry {
         /// Who takes part in the new round, and who was found at fault.
         membership: Membership,
     },
+    /// Lists sums that reached the disks only after their steps had committed.
+    SumsWritten(Vec<WrittenSum>),
+    /// The replay computes this step again, because its stored sum cannot be loaded.
+    Recompute(Step),
+    /// Computing this step again has given another state than the log has. The run restores once
+    /// more, and then waits for the hosts that may have the stored sum.
+    RetryReplay(Step),
 }
 
 /// The outcome of a round in which every host voted.
@@ -117,6 +124,8 @@ pub struct VoteResult {
     pub batch_norms: Option<(f64, f64)>,
     /// How long steps take at present. A new leader starts with this estimate.
     pub step_time: Duration,
+    /// The sums of this step and of earlier ones that hosts have written since the last entry.
+    pub written_sums: Vec<WrittenSum>,
 }
 
 /// A change of the participating groups and of the hosts' slots.

@@ -13,6 +13,7 @@ mod plan_changes;
 mod resizes;
 mod review;
 mod step_log;
+mod stored_sums;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -23,10 +24,12 @@ pub use evidence::*;
 pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
+    StoredSum, StoredSumsMode, SumPlan,
     Ending, Generation, GroupId, GroupSet, LogId, Model, Part, RestoreId, Round, RunId, RunSpec,
     Step, StepRecord,
 };
 pub use step_log::*;
+pub use stored_sums::*;
 
 /// The state of a run that results from applying its log: the committed steps, the hosts and their
 /// slots, and the checkpoints.
@@ -41,6 +44,7 @@ pub struct RunState {
     catalog: Catalog,
     steps: StepLog,
     plan: plan::Plan,
+    stored_sums: StoredSums,
 
     generation: Generation,
     participants: GroupSet,
@@ -127,6 +131,7 @@ impl RunState {
             catalog: Catalog::default(),
             steps: StepLog::default(),
             plan: plan::Plan::default(),
+            stored_sums: StoredSums::default(),
             generation: Generation(0),
             participants: GroupSet::default(),
             participants_before_pause: GroupSet::default(),
@@ -346,6 +351,8 @@ impl RunState {
             checks: self.reviews.checks.clone(),
             groups,
             loading: self.loading,
+            sum: self.sum_plan(),
+            sums_retired: self.stored_sums.retired(),
             unused_steps: rewinds.unused_steps(self.position),
             rewound_to: is_at_rewind.then_some(self.restored_from),
             dealt: Vec::new(),
@@ -353,6 +360,54 @@ impl RunState {
         let deal = |(part, _): (Part, _)| self.plan.resizes.deal(step, part.group, part.batch);
         round.dealt = round.parts().map_while(deal).collect();
         round
+    }
+
+    /// Where the sum of the round in flight comes from, and whether it is stored.
+    pub fn sum_plan(&self) -> SumPlan {
+        let (step, sums, mode) = (self.position.next(), &self.stored_sums, self.spec.stored_sums);
+        if mode == StoredSumsMode::Off || self.participants.is_empty() {
+            SumPlan::Compute
+        } else if let Some(sum) = self.loadable_sum() {
+            SumPlan::Load(sum.clone())
+        } else if self.steps.digests(step).is_none() && step > sums.retired() {
+            SumPlan::Store { always_syncs: mode == StoredSumsMode::Sync }
+        } else {
+            // This sum may turn out to differ from the original, which it must then not replace.
+            SumPlan::Compute
+        }
+    }
+
+    /// The stored sum that the next step is replayed from, if it is.
+    fn loadable_sum(&self) -> Option<&StoredSum> {
+        let (step, sums) = (self.position.next(), &self.stored_sums);
+        let is_on = self.spec.stored_sums != StoredSumsMode::Off;
+        sums.get(step).filter(|_| is_on && !sums.is_recomputed(step))
+    }
+
+    /// The steps that have a stored sum.
+    pub fn stored_sums(&self) -> &StoredSums {
+        &self.stored_sums
+    }
+
+    /// The step after which a replay from the newest complete checkpoint would begin.
+    pub fn replay_start(&self) -> Step {
+        let newest = self.catalog.restorable().next_back().map_or(Step(0), |it| it.step);
+        self.steps.rewinds().resumes_at(newest)
+    }
+
+    /// How many steps a replay from the newest checkpoint would have to compute again, although the
+    /// run stores its sums. The last step does not count, because its sum may still be on its way.
+    pub fn steps_without_stored_sum(&self) -> u64 {
+        let (saved, settled) = (self.replay_start(), self.committed().previous());
+        match self.spec.stored_sums {
+            StoredSumsMode::Off => 0,
+            _ => self.stored_sums.missing_count(saved, settled),
+        }
+    }
+
+    /// The record of a round, if that round has settled one of the latest steps.
+    pub fn recent_record(&self, step: Step, generation: Generation) -> Option<&StepRecord> {
+        self.recent.iter().rev().find(|it| (it.step, it.generation) == (step, generation))
     }
 
     /// What the run as a whole is doing.

@@ -139,7 +139,12 @@ impl RunState {
 
     /// The hosts keep the state that they have, under the number of the rewind that leads back to it.
     pub(super) fn skip_abandoned_steps(&mut self, out: &mut Vec<Change>) {
+        let is_recomputed = self.stored_sums.is_recomputed(self.position);
         self.move_to(self.position);
+        // The next vote checks this state, so a difference is still that step's.
+        if is_recomputed {
+            self.stored_sums.recompute(self.position);
+        }
         out.push(Change::SkippedAbandonedSteps { id: self.restore, step: self.position });
         self.set_participants(GroupSet::default(), true, out);
     }

@@ -210,6 +210,9 @@ impl StatusBuilder<'_> {
         let name = |host| run_state.assignments().host(host).name.clone();
         let mut warnings =
             leader.map(|leader| leader.checkpoint_manager().warnings(name)).unwrap_or_default();
+        let led = self.coordinator.ok().and_then(|(it, now)| Some((it.leader()?, now)));
+        warnings
+            .extend(led.into_iter().flat_map(|(it, now)| it.stored_sum_warnings(now, run_state)));
         for CoordinatorStatus { name, address, role } in &status.coordinators {
             if matches!(role, CoordinatorRole::Gated | CoordinatorRole::Unreachable) && self.current
             {
@@ -278,6 +281,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     status.checkpoints = Checkpoints {
         every_steps: run_state.spec().checkpoint_every_steps,
         pinned: run_state.catalog().iter().filter(|it| it.is_pinned).map(|it| it.step).collect(),
+        steps_without_stored_sum: run_state.steps_without_stored_sum(),
         disks: tier(run_state::Tier::Disks),
         store: run_state.spec().store.is_some().then(|| tier(run_state::Tier::Store)),
     };

@@ -352,6 +352,9 @@ pub struct Checkpoints {
     pub store: Option<TierStatus>,
     /// The steps of the checkpoints that are pinned.
     pub pinned: Vec<Step>,
+    /// How many steps since the newest checkpoint have no stored sum. A restore would have to
+    /// compute them again, which needs deterministic kernels.
+    pub steps_without_stored_sum: u64,
 }
 
 impl Checkpoints {

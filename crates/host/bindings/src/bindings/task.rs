@@ -221,8 +221,15 @@ impl Task {
                     norm_squared,
                     unused_steps,
                     whole,
-                    is_participant: role != host::StepRole::Standby,
-                    is_first_participant: role == host::StepRole::FirstParticipant,
+                    is_participant: matches!(
+                        role,
+                        host::StepRole::Participant | host::StepRole::FirstParticipant
+                    ),
+                    is_first_participant: matches!(
+                        role,
+                        host::StepRole::FirstParticipant
+                            | host::StepRole::Loader { is_first: true }
+                    ),
                 }
             }
         }

@@ -16,7 +16,7 @@ use super::{
     activity::{ActivityTracker, Waiting},
     backpressure::Backpressure,
     control::{ControlPlane, NewSession},
-    io::{Config, Effect, Event, SaveBudget},
+    io::{Config, Effect, Event, SaveBudget, StoredBlock},
     lifecycle::Lifecycle,
     probe::Probe,
     rendezvous::Rendezvous,
@@ -24,6 +24,7 @@ use super::{
     reporter::Reporter,
     snapshots::Snapshots,
     step::{CurrentStep, Stage},
+    stored_sums::StoredSums,
     task::{Done, GroupMembers, Layout, Purpose, Task},
     trainer::{InFlight, Job, Order, Status, Trainer},
     view::ClusterView,
@@ -50,6 +51,8 @@ pub struct Host {
     rendezvous: Rendezvous,
     /// The gradients, their exchange and the vote.
     step: CurrentStep,
+    /// The sums on this host's disk, and the loading of one in a replay.
+    stored_sums: StoredSums,
     backpressure: Backpressure,
     next_heartbeat: Now,
     /// The effects of the event that is being handled.
@@ -71,6 +74,7 @@ impl Host {
             snapshots: Snapshots::default(),
             rendezvous: Rendezvous::default(),
             step: CurrentStep::default(),
+            stored_sums: StoredSums::default(),
             backpressure: Backpressure::default(),
             next_heartbeat: Now::ZERO,
             out: Vec::new(),
@@ -108,7 +112,12 @@ impl Host {
     /// When the host needs an [`Event::Wake`], if no other event comes first.
     pub fn wake_at(&self) -> Now {
         let resync = self.replica.wake_at(&self.view).filter(|_| !self.lifecycle.has_ended());
-        [self.control.wake_at(), resync].into_iter().flatten().fold(self.next_heartbeat, Now::min)
+        let vote =
+            self.stored_sums.writer.vote_delayed_until().filter(|_| !self.lifecycle.has_ended());
+        [self.control.wake_at(), resync, vote]
+            .into_iter()
+            .flatten()
+            .fold(self.next_heartbeat, Now::min)
     }
 
     /// The verified state that the host holds, unless the trainer is updating it.
@@ -210,6 +219,7 @@ impl Host {
                 self.control.send(Request::Inventory(Box::new(inventory.clone())), out);
                 self.reporter.inventory = Some(inventory);
             }
+            Event::SumDisk(event) => self.stored_sums.on_disk_event(now, &self.view, event, out),
             Event::Leave => self.lifecycle.request_leave(),
             Event::Settings(rank, settings) => {
                 let request = self.reporter.settings.insert(Request::Settings(rank, settings));
@@ -226,6 +236,8 @@ impl Host {
                 // This goes backwards only if an operator has accepted the loss of log entries.
                 self.view.log_id = log_id;
                 // A new leader knows nothing of what the host told the previous one.
+                self.stored_sums.on_welcome();
+                self.report_sums();
                 let inventory =
                     self.reporter.inventory.clone().map(Box::new).map(Request::Inventory);
                 let (settings, vote) =
@@ -260,6 +272,7 @@ impl Host {
             }
             Notice::Refused(refusal) => self.lifecycle.finish(Ending::Failed(refusal)),
             Notice::End(ending) => self.lifecycle.finish(ending),
+            Notice::SumSources(sources) => self.stored_sums.loader.sources = sources,
             Notice::Unheard => {}
         }
     }
@@ -305,6 +318,9 @@ impl Host {
             }
         }
         self.step.abort_round(&mut self.out);
+        if former.sum.is_load() {
+            self.step.on_load_ended();
+        }
         self.activity.on_round_ended(now);
 
         // Begin the new one.
@@ -319,6 +335,13 @@ impl Host {
         for peer in self.view.fenced_since(&former.participants) {
             self.on_connection_lost(peer.incarnation);
         }
+        self.stored_sums.begin_round(
+            now,
+            &self.view,
+            &former,
+            self.replica.layout(),
+            &mut self.out,
+        );
         for (peer, message, payload) in self.step.begin_round(&self.view, self.replica.layout()) {
             self.on_frame(now, peer, message, payload);
         }
@@ -371,6 +394,15 @@ impl Host {
                 self.replica.on_chunk(now, view, from, (piece, chunk), self.trainer.applying());
             }
             PeerMessage::NoState { .. } => self.replica.on_chunk_refused(from),
+            PeerMessage::WantStoredBlocks { file, block_bytes_max, blocks } => {
+                self.stored_sums.serve(now, view, peer, (file, block_bytes_max, blocks), out);
+            }
+            PeerMessage::StoredBlock { file, block, checksum } => {
+                self.activity.on_data_received(now);
+                let block = StoredBlock { block, checksum, bytes: payload };
+                self.stored_sums.loader.on_block(now, from, file, block);
+            }
+            PeerMessage::NoStoredBlocks(file) => self.stored_sums.loader.on_refused(from, file),
             PeerMessage::Lagging(is_lagging) => self.backpressure.on_signal(now, from, is_lagging),
             PeerMessage::Ping => out.push(Effect::message(peer, PeerMessage::Pong)),
             PeerMessage::Pong => {}
@@ -387,6 +419,7 @@ impl Host {
     fn on_connection_lost(&mut self, peer: Incarnation) {
         self.step.on_connection_lost(peer);
         self.replica.on_connection_lost(peer);
+        self.stored_sums.loader.on_connection_lost(peer);
         self.backpressure.forget(peer);
     }
 
@@ -484,6 +517,7 @@ impl Host {
         self.next_heartbeat = now + view.heartbeat();
         self.control.on_heartbeat(now, &last_seen, out);
         self.replica.expire(now, view, timeout);
+        self.stored_sums.loader.expire(now, timeout);
         if self.step.stage().is_some() {
             self.reporter.set_link_trouble(view, self.step.check_links(now, timeout, out));
         }
@@ -624,6 +658,7 @@ impl Host {
         self.step.stage() == Some(Stage::Reduced)
             && self.can_contribute()
             && !self.backpressure.delays_vote(&self.view)
+            && self.stored_sums.writer.vote_delayed_until().is_none()
     }
 
     fn exchange_and_vote(&mut self, now: Now) {
@@ -634,8 +669,29 @@ impl Host {
             self.reporter.raise(&self.view, trouble);
         }
         self.step.reserve_link(now, self.view.heartbeat() * 2, &mut self.out);
+        self.store_or_load_sum(now);
         if self.is_ready_to_vote() {
             self.vote();
+        }
+    }
+
+    fn store_or_load_sum(&mut self, now: Now) {
+        let (sums, out) = (&mut self.stored_sums, &mut self.out);
+        if let Some(sum) = sums.load(now, &self.view, out) {
+            self.step.on_loaded(sum);
+        }
+        sums.writer.write(|block| self.step.block(block), out);
+        if self.step.stage() == Some(Stage::Reduced) {
+            sums.writer.finish(now, self.step.elapsed(now), out);
+        }
+        sums.writer.review_wait(now, &self.view);
+        // The leader must hear of a written sum before the vote, so that one entry logs both.
+        self.report_sums();
+    }
+
+    fn report_sums(&mut self) {
+        for report in self.stored_sums.take_reports(&self.view) {
+            self.control.send(Request::Sums(report), &mut self.out);
         }
     }
 
@@ -778,7 +834,7 @@ impl Host {
             _ if self.replica.has_update_ready() => (HostPhase::Snapshot, None),
             _ if is_behind && !self.view.is_spare() => (HostPhase::Resync, Some(Blocker::Peers)),
             Some(Stage::Reducing) => (HostPhase::Reduce, Some(Blocker::Peers)),
-            // The vote is delayed for a standby that lags.
+            // The vote is delayed for a standby that lags, or for the disk.
             Some(Stage::Reduced) => (HostPhase::Idle, Some(Blocker::Peers)),
             Some(Stage::Voted) => (HostPhase::Idle, Some(Blocker::Leader)),
             Some(Stage::Computing) if self.step.awaits_review(&self.view) => {

@@ -589,7 +589,7 @@ impl Replica {
                 *verified = Verified { has_unrecorded_move, ..Verified::new(now, step, digest) };
                 let voted = self.sums.get(step).and_then(|it| Some((it.voted_as?, &it.record)));
                 let contributed =
-                    voted.is_some_and(|(slot, commit)| commit.groups.contains(slot.group));
+                    voted.is_some_and(|(slot, it)| !it.is_loaded && it.groups.contains(slot.group));
                 let slot = voted.map_or(*slot, |(slot, _)| slot);
                 view.record(Record::Applied { step, slot, digest, contributed }, out);
             }

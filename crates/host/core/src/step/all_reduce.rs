@@ -81,6 +81,11 @@ impl AllReduce {
         self.has_overflowed
     }
 
+    /// A block of the sum, as soon as this host has it.
+    pub fn block(&self, block: usize) -> Option<Bytes> {
+        self.sum[block].clone()
+    }
+
     pub fn sum(&self) -> Option<Vec<Bytes>> {
         self.is_complete().then(|| self.sum.iter().flatten().cloned().collect())
     }

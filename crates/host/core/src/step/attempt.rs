@@ -24,6 +24,8 @@ enum Exchange {
     BuiltIn(AllReduce),
     /// The trainer has its own means, such as NCCL, and finishes the exchange as a task.
     ByTrainer(Blocks, TrainerExchange),
+    /// A replay loads the stored sum, and nothing is exchanged.
+    Stored(Blocks, Load),
 }
 
 #[derive(Debug)]
@@ -35,6 +37,13 @@ enum TrainerExchange {
     /// The collective broke. It is not tried again in this round.
     Failed,
     Done(Reduced),
+}
+
+#[derive(Debug)]
+struct Load {
+    /// When the host came to have the state that the sum is for.
+    ready_at: Option<Now>,
+    sum: Option<Vec<Bytes>>,
 }
 
 /// How far an attempt has come.
@@ -73,14 +82,16 @@ impl Attempt {
         let (slot, round) = (view.active_slot()?, &view.round);
         let hosts = Participants::new(view, slot.group)?;
         let blocks = view.blocks(layout, slot.rank, hosts.count())?;
-        let exchange = if layout.own_exchange {
+        let exchange = if round.sum.is_load() {
+            Exchange::Stored(blocks, Load { ready_at: None, sum: None })
+        } else if layout.own_exchange {
             Exchange::ByTrainer(blocks, TrainerExchange::NotStarted)
         } else {
             Exchange::BuiltIn(AllReduce::new(round, &hosts, blocks))
         };
         Some(Self {
             round: (round.generation, round.step),
-            group_count: round.parts().count() as u32,
+            group_count: round.groups.len() as u32,
             exchange,
             links: LinkMonitor::new(&hosts),
             hosts,
@@ -97,6 +108,9 @@ impl Attempt {
             Exchange::ByTrainer(_, TrainerExchange::NotStarted) => Stage::Computing,
             Exchange::ByTrainer(_, TrainerExchange::Done(_)) => Stage::Reduced,
             Exchange::ByTrainer(..) => Stage::Reducing,
+            Exchange::Stored(_, Load { ready_at: None, .. }) => Stage::Computing,
+            Exchange::Stored(_, Load { sum: None, .. }) => Stage::Reducing,
+            Exchange::Stored(..) => Stage::Reduced,
         }
     }
 
@@ -109,6 +123,7 @@ impl Attempt {
                 (0..blocks.count()).map(|block| sum.slice(blocks.range(block))).collect()
             }
             Exchange::ByTrainer(..) => return None,
+            Exchange::Stored(_, load) => load.sum.clone()?,
         };
         Some(Sum { blocks, count: self.group_count })
     }
@@ -117,7 +132,25 @@ impl Attempt {
     pub fn reduced(&self) -> Option<&Reduced> {
         match &self.exchange {
             Exchange::ByTrainer(_, TrainerExchange::Done(reduced)) => Some(reduced),
-            Exchange::ByTrainer(..) | Exchange::BuiltIn(_) => None,
+            Exchange::ByTrainer(..) | Exchange::BuiltIn(_) | Exchange::Stored(..) => None,
+        }
+    }
+
+    /// A block of the sum that this round computes, as soon as it is final.
+    pub fn block(&self, block: usize) -> Option<Bytes> {
+        match &self.exchange {
+            Exchange::BuiltIn(all_reduce) => all_reduce.block(block),
+            Exchange::ByTrainer(blocks, TrainerExchange::Done(reduced)) => {
+                Some(reduced.sum.slice(blocks.range(block)))
+            }
+            Exchange::ByTrainer(..) | Exchange::Stored(..) => None,
+        }
+    }
+
+    /// The stored sum has arrived, cut as it was when the step first ran.
+    pub fn on_loaded(&mut self, loaded: &[Bytes]) {
+        if let Exchange::Stored(blocks, load) = &mut self.exchange {
+            load.sum.get_or_insert_with(|| blocks.recut(loaded));
         }
     }
 
@@ -152,8 +185,10 @@ impl Attempt {
 
     /// Starts the built-in exchange, if that is the one in use.
     pub fn send(&mut self, now: Now, gradients: Vec<(GroupId, Bytes)>, out: &mut Vec<Effect>) {
-        if let Exchange::BuiltIn(all_reduce) = &mut self.exchange {
-            all_reduce.start(now, &self.hosts, gradients, out);
+        match &mut self.exchange {
+            Exchange::BuiltIn(all_reduce) => all_reduce.start(now, &self.hosts, gradients, out),
+            Exchange::Stored(_, load) => load.ready_at = Some(now),
+            Exchange::ByTrainer(..) => {}
         }
     }
 
@@ -229,6 +264,12 @@ impl Attempt {
                     return None;
                 }
                 links.probe(now, hosts, all_reduce.awaited(hosts), timeout, out)
+            }
+            // A host that is cut off from its lane must be evicted, or the sum would be given up.
+            Exchange::Stored(_, Load { ready_at, sum }) => {
+                let is_late = sum.is_none() && ready_at.is_some_and(|at| now > at + timeout);
+                let others = (0..hosts.count()).filter(|&it| is_late && it != hosts.me);
+                links.probe(now, hosts, others, timeout, out)
             }
             Exchange::ByTrainer(_, TrainerExchange::NotStarted) => None,
             // A collective cannot say which link is broken, so the host pings every participant.

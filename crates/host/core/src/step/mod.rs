@@ -262,6 +262,21 @@ impl CurrentStep {
         }
     }
 
+    /// A block of the sum that the current round computes, as soon as it is final.
+    pub fn block(&self, block: usize) -> Option<Bytes> {
+        self.attempt.as_ref()?.block(block)
+    }
+
+    pub fn on_loaded(&mut self, sum: &[Bytes]) {
+        self.attempt.iter_mut().for_each(|attempt| attempt.on_loaded(sum));
+    }
+
+    /// A round that loads its sum needs no gradient, so the host has counted as having one. The
+    /// next round of the same step may need a real one.
+    pub fn on_load_ended(&mut self) {
+        self.gradients = None;
+    }
+
     /// Votes for the staged sum. `digest` is that of the state that the gradient was computed from.
     pub fn cast_vote(&mut self, slot: Slot, digest: Digest) -> Option<Vote> {
         let attempt = self.attempt.as_mut().filter(|it| it.stage() == Stage::Reduced)?;

@@ -10,7 +10,7 @@ use spareline_host_core::{Done, Effect, Event, Host as Machine, Record, Task};
 use spareline_net::{Connection, Frame};
 use spareline_node::{Folder, History, Moment};
 use spareline_protocol::{Ending, LogId, Now, PeerMessage, RunId, RunSpec};
-use spareline_store::{ShardStore, ShardStoreEvent, shard_store};
+use spareline_store::{ShardStore, ShardStoreEvent, SumStore, shard_store, sum_store};
 use tokio::{runtime::Handle, sync::mpsc::UnboundedSender, time::Instant};
 
 use super::{
@@ -22,7 +22,7 @@ use super::{
     routes::Routes,
     trainer::Trainer,
 };
-use crate::task_queue::TaskQueue;
+use crate::{error::no_resources, task_queue::TaskQueue};
 
 pub(super) struct Driver {
     pub machine: Machine,
@@ -39,6 +39,10 @@ pub(super) struct Driver {
     pub history: History,
     pub log_id_file: LogIdFile,
     pub folder: Folder,
+    /// It starts when the host joins the run.
+    pub sum_store: Option<SumStore>,
+    /// The index of the latest log entry that the host has acted on.
+    pub log_index: u64,
 }
 
 impl Driver {
@@ -165,6 +169,12 @@ impl Driver {
                 self.shard_store().fetch(source);
             }
             Effect::StorageTask(storage_task) => self.shard_store().storage_task(storage_task),
+            Effect::SumDisk(task) => {
+                let store = self.sum_store.as_mut();
+                if let Some(Err(error)) = store.map(|store| store.submit(self.log_index, task)) {
+                    self.task_queue.end(Ending::Failed(no_resources(error)));
+                }
+            }
             Effect::Joined(run, spec) => self.join(run, &spec),
             Effect::Remember { log_id, sync } => {
                 self.context
@@ -172,6 +182,7 @@ impl Driver {
                     .get()
                     .inspect(|shard_store| shard_store.note_log_index(log_id.index));
                 self.log_id_file.remember(log_id, sync);
+                self.log_index = log_id.index;
             }
             Effect::Record(log_id, record) => self.record(log_id, &record),
             // A drill ends its hosts itself, once it has read the state that the run halted with.
@@ -189,6 +200,21 @@ impl Driver {
             self.peers.set_groups(spec.groups as usize);
             self.log_id_file.join(run);
             self.start_shard_store(run, spec);
+            self.start_sum_store(run);
+        }
+    }
+
+    fn start_sum_store(&mut self, run: RunId) {
+        let config = sum_store::Config {
+            folder: self.folder.path().join("sums").join(run.to_string()),
+            history: self.history.clone(),
+            hooks: self.context.hooks.clone(),
+        };
+        let local = self.local.clone();
+        let on_event = move |event| drop(local.send(Local::Event(Event::SumDisk(event))));
+        match SumStore::start(config, on_event) {
+            Ok(store) => self.sum_store = Some(store),
+            Err(error) => self.task_queue.end(Ending::Failed(no_resources(error))),
         }
     }
 

@@ -116,6 +116,8 @@ impl Runtime {
             history,
             log_id_file,
             folder,
+            sum_store: None,
+            log_index: 0,
         };
         Ok(Self { driver: Arc::new(Mutex::new(driver)), inbox, local_inbox, listener })
     }

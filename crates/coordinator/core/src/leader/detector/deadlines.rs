@@ -104,9 +104,15 @@ pub(super) fn check_participants(view: View, out: &mut Vec<Suspicion>) {
     let (run_state, step) = (view.run_state, view.timing().step.get());
     // A replay may have fewer batches than groups, and a group without a batch cannot be compared
     // with.
-    let working: GroupSet = run_state.round().parts().map(|(_, by)| by).collect();
+    let round = run_state.round();
+    let is_load = round.sum.is_load();
+    let working: GroupSet =
+        if is_load { round.participants } else { round.parts().map(|(_, by)| by).collect() };
     let time = |host| {
-        view.activity(host).times.get(HostPhase::Compute).filter(|_| view.has_gradient(host))
+        // Nobody computes for a stored sum, and hosts then get as long as for a usual step.
+        let pass =
+            if is_load { Some(step) } else { view.activity(host).times.get(HostPhase::Compute) };
+        pass.filter(|_| view.has_gradient(host))
     };
     let finished = working.iter().filter(|&group| view.has_gradients(group));
     let times: Vec<_> = finished.filter_map(|it| view.members(it).filter_map(time).max()).collect();

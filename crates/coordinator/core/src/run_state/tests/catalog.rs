@@ -116,7 +116,7 @@ fn a_divergence_retires_the_checkpoints_from_that_step_on() {
 #[test]
 fn digests_are_kept_from_the_oldest_checkpoint_on() {
     let mut run_state = training(false);
-    run_state.catalog = in_both_tiers(&[2]);
+    run_state.catalog = in_both_tiers(&[2, 3]);
     (10..14).for_each(|digest| drop(step(&mut run_state, digest)));
     let digests = [1, 2, 3].map(|step| run_state.steps().digests(Step(step)));
     assert_eq!(digests, [None, Some(&[Digest(12)][..]), Some(&[Digest(13)][..])]);

@@ -3,6 +3,7 @@ mod catalog;
 mod faults;
 mod phases;
 mod steps;
+mod stored_sums;
 
 use spareline_protocol::{
     Digest, GroupId, HostId, Identity, Incarnation, Peer, PlacementHint, Rank, Slot,
@@ -46,6 +47,7 @@ fn commit(run_state: &RunState, digest: u64) -> Entry {
         loss: None,
         batch_norms: None,
         step_time: Duration::ZERO,
+        written_sums: Vec::new(),
     };
     Entry::Commit {
         vote_result,

@@ -1,0 +1,297 @@
+//! The leader's part in stored sums: logging the ones that hosts have written, and deciding in a
+//! replay whether to load a sum, to wait for it, or to compute the step again.
+//!
+//! Computing a step again is always safe, because the result is checked against the logged digest.
+//! So the first replay hardly waits for a missing sum. If that check fails, the kernels are not
+//! deterministic. The run then restores once more, and waits for the hosts that may have the sum.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{
+    Generation, HostId, Notice, Now, Rank, Refusal, RestoreId, Step, StoredLane, StoredSumsMode,
+    SumFile, SumPlan, SumReport, SumSource,
+};
+
+use super::View;
+use crate::run_state::{Entry, Recomputation, RunState, WrittenSum};
+
+/// After a step without a stored sum, a save waits until this many steps in a row have had one.
+/// A disk that keeps failing would otherwise cause a save in every step.
+const STEPS_BEFORE_SAVE: u64 = 3;
+/// The least number of steps between two such saves.
+const STEPS_BETWEEN_SAVES: u64 = 20;
+/// How long a host's failure to write stays among the warnings.
+const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
+const FAILURES_SHOWN_MAX: usize = 8;
+
+/// The stripes of one round's sum that hosts have reported.
+#[derive(Debug, Default)]
+struct Stripes {
+    checksums: BTreeMap<SumFile, u32>,
+    /// Two hosts have written different bytes for one stripe, so neither can be trusted.
+    has_conflict: bool,
+}
+
+impl Stripes {
+    /// One entry for each rank, if every stripe has been written.
+    fn lanes(&self, ranks: u32) -> Option<Vec<StoredLane>> {
+        let files: Vec<_> = self.checksums.iter().collect();
+        let lane = |files: &[(&SumFile, &u32)]| {
+            let stripes = files.len() as u32;
+            let checksum = files.iter().fold(0u32, |sum, (_, it)| sum.wrapping_add(**it));
+            let is_whole = files.iter().all(|(file, _)| file.stripe.of == stripes);
+            is_whole.then_some(StoredLane { stripes, checksum })
+        };
+        let lanes: Vec<_> =
+            files.chunk_by(|a, b| a.0.rank == b.0.rank).map(lane).collect::<Option<_>>()?;
+        (lanes.len() == ranks as usize && !self.has_conflict).then_some(lanes)
+    }
+}
+
+/// Why the stored sum of the round in flight cannot be loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Obstacle {
+    /// No live host has reported this file.
+    Missing(SumFile),
+    /// A participant has asked every holder in vain.
+    Unreadable,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct SumTracker {
+    /// The rounds whose sums the log does not list yet.
+    written: BTreeMap<(Step, Generation), Stripes>,
+    failures: BTreeMap<HostId, (Now, String)>,
+    /// The latest step without a stored sum that no save has been requested for.
+    unsaved_gap: Option<Step>,
+    save_requested_at: Option<Step>,
+
+    /// What each host last said is on its disk, and the restore that it knew of then.
+    inventories: BTreeMap<HostId, (RestoreId, SumSource)>,
+    /// For each rank, how often its files have changed in `inventories`.
+    versions: BTreeMap<Rank, u64>,
+    /// The step that a participant last reported as unreadable, and when.
+    unreadable: Option<(Step, Now)>,
+    /// Since when the replay has been unable to load a sum. Consecutive steps share one wait.
+    blocked_since: Option<Now>,
+}
+
+/// Logging the sums that hosts write.
+impl SumTracker {
+    pub fn on_report(&mut self, view: View, host: HostId, report: SumReport) {
+        let record = view.run_state.assignments().host(host);
+        match report {
+            SumReport::Written { file, checksum } => {
+                self.failures.remove(&host);
+                let round = (file.step, file.generation);
+                let is_own = record.slot().is_some_and(|slot| slot.rank == file.rank);
+                if is_own
+                    && file.stripe.index < file.stripe.of
+                    && is_unlogged(view.run_state, round)
+                {
+                    let stripes = self.written.entry(round).or_default();
+                    let other = stripes.checksums.insert(file, checksum);
+                    stripes.has_conflict |= other.is_some_and(|other| other != checksum);
+                }
+            }
+            SumReport::NotWritten(why) => drop(self.failures.insert(host, (view.now, why))),
+            SumReport::Inventory { restore, spans } => {
+                let source = SumSource { holder: record.peer, spans };
+                let former = self.inventories.insert(host, (restore, source.clone()));
+                let former = former.map(|(_, source)| source);
+                if former.as_ref() != Some(&source) {
+                    let spans = former.into_iter().flat_map(|it| it.spans).chain(source.spans);
+                    spans.for_each(|span| *self.versions.entry(span.first.rank).or_default() += 1);
+                }
+            }
+            SumReport::Unreadable(step) if view.participates(host) => {
+                self.unreadable = Some((step, view.now));
+            }
+            SumReport::Unreadable(_) => {}
+        }
+    }
+
+    /// The sums of the steps up to `until` that are wholly written, and that the log does not list.
+    pub fn unlogged(&mut self, run_state: &RunState, until: Step) -> Vec<WrittenSum> {
+        self.written.retain(|&round, _| is_unlogged(run_state, round));
+        let whole = self.written.iter().filter(|((step, _), _)| *step <= until).filter_map(
+            |(&(step, generation), stripes)| {
+                let lanes = stripes.lanes(run_state.spec().hosts_per_group)?;
+                Some(WrittenSum { step, generation, lanes })
+            },
+        );
+        whole.collect()
+    }
+
+    /// To be called after each step. Returns whether the run should save a checkpoint now, because
+    /// a replay from the newest one would have to compute a step again.
+    pub fn wants_save(&mut self, run_state: &RunState) -> bool {
+        let (position, spec) = (run_state.position(), run_state.spec());
+        if spec.stored_sums == StoredSumsMode::Off || spec.checkpoint_every_steps == 0 {
+            return false;
+        }
+        // The sum of the latest step may still be on its way to the disks.
+        let settled = position.previous();
+        if run_state.stored_sums().get(settled).is_none() {
+            self.unsaved_gap = Some(settled);
+        }
+        let saved = run_state.replay_start();
+        self.unsaved_gap
+            .take_if(|gap| *gap <= saved || run_state.stored_sums().get(*gap).is_some());
+        let is_rested =
+            self.save_requested_at.is_none_or(|at| position.0 >= at.0 + STEPS_BETWEEN_SAVES);
+        let is_due = |gap: &mut Step| settled.0 >= gap.0 + STEPS_BEFORE_SAVE && is_rested;
+        let wants_save = self.unsaved_gap.take_if(is_due).is_some();
+        if wants_save {
+            self.save_requested_at = Some(position);
+        }
+        wants_save
+    }
+}
+
+/// Whether the round is in flight or has lately been settled, and the log lists no sum for it.
+fn is_unlogged(run_state: &RunState, (step, generation): (Step, Generation)) -> bool {
+    let is_in_flight = (step, generation) == (run_state.position().next(), run_state.generation());
+    is_in_flight
+        || run_state.stored_sums().get(step).is_none()
+            && step > run_state.stored_sums().retired()
+            && run_state.recent_record(step, generation).is_some()
+}
+
+/// Replaying from stored sums.
+impl SumTracker {
+    /// Changes whenever [`Self::sources`] does.
+    pub fn version(&self, rank: Rank) -> u64 {
+        self.versions.get(&rank).copied().unwrap_or_default()
+    }
+
+    /// Tells the hosts of a lane where the stored sums of that lane are.
+    pub fn sources(&self, rank: Rank) -> Notice {
+        let of_rank = |(_, source): &(_, SumSource)| {
+            let spans = source.spans.iter().filter(|span| span.first.rank == rank);
+            let spans: Vec<_> = spans.copied().collect();
+            (!spans.is_empty()).then_some(SumSource { holder: source.holder, spans })
+        };
+        Notice::SumSources(self.inventories.values().filter_map(of_rank).collect())
+    }
+
+    /// A sum has been loaded or the run has restored, so the next obstacle gets a wait of its own.
+    pub fn reset_wait(&mut self) {
+        (self.blocked_since, self.unreadable) = (None, None);
+    }
+
+    /// Gives up on the stored sum of the round in flight, if that is not worth waiting for.
+    /// `has_arrivals` says whether hosts are still starting, as after a blackout.
+    pub fn give_up(&mut self, view: View, has_arrivals: bool) -> Option<Entry> {
+        let obstacle = self.obstacle(view)?;
+        let since = *self.blocked_since.get_or_insert(view.now);
+        let step = view.run_state.position().next();
+        (view.now >= since + self.wait(view, obstacle, has_arrivals))
+            .then_some(Entry::Recompute(step))
+    }
+
+    fn obstacle(&self, view: View) -> Option<Obstacle> {
+        let (run_state, step) = (view.run_state, view.run_state.position().next());
+        let SumPlan::Load(sum) = run_state.sum_plan() else { return None };
+        let live = self.inventories.iter().filter(|&(&host, _)| self.is_reachable(view, host));
+        let spans = live.flat_map(|(_, (_, source))| &source.spans);
+        let at_hand: BTreeSet<_> = spans.filter_map(|span| span.file(step)).collect();
+        let mut files = run_state.spec().ranks().flat_map(|rank| sum.files(step, rank));
+        let is_unreadable = |(of, at)| of == step && view.now < at + view.heartbeat_timeout;
+        let unreadable = self.unreadable.is_some_and(is_unreadable).then_some(Obstacle::Unreadable);
+        files.find(|file| !at_hand.contains(file)).map(Obstacle::Missing).or(unreadable)
+    }
+
+    /// Whether the process that sent the host's inventory is alive.
+    fn is_reachable(&self, view: View, host: HostId) -> bool {
+        let peer = view.run_state.assignments().host(host).peer;
+        view.is_alive(host) && self.inventories.get(&host).is_some_and(|it| it.1.holder == peer)
+    }
+
+    fn wait(&self, view: View, obstacle: Obstacle, has_arrivals: bool) -> Duration {
+        let (run_state, timeouts) = (view.run_state, view.timeouts());
+        let hosts = || run_state.assignments().hosts().map(|(host, _)| host);
+        let has_reported = |host| {
+            self.is_reachable(view, host) && self.inventories[&host].0 == run_state.restore()
+        };
+        let may_pass = obstacle == Obstacle::Unreadable || !hosts().all(has_reported);
+        let may_pass_soon = obstacle == Obstacle::Unreadable
+            || has_arrivals
+            || hosts().any(|host| view.is_alive(host) && !has_reported(host));
+        let is_needed = run_state.stored_sums().recomputation() == Recomputation::Inexact
+            && !run_state.spec().accept_divergence;
+        match may_pass {
+            true if is_needed => timeouts.sum_holder,
+            true if may_pass_soon => timeouts.chunk_reply,
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// What an operator should know, one sentence each.
+    pub fn warnings(&self, view: View) -> Vec<String> {
+        let run_state = view.run_state;
+        let recent = self.failures.iter().filter(|(_, (at, _))| view.now < *at + FAILURE_SHOWN_FOR);
+        let failures = recent.take(FAILURES_SHOWN_MAX).map(|(&host, (_, why))| {
+            format!("{} cannot store gradient sums: {why}", run_state.assignments().host(host).name)
+        });
+        let (count, saved) = (run_state.steps_without_stored_sum(), run_state.replay_start());
+        let gap = (count > 0).then(|| {
+            format!(
+                "steps after step {saved} without a stored sum: {count}; until the next \
+                 checkpoint, a restore needs deterministic kernels"
+            )
+        });
+        let waiting = self.obstacle(view).map(|obstacle| {
+            let why = match obstacle {
+                Obstacle::Missing(file) => format!("no live host has a part of {}", file.rank),
+                Obstacle::Unreadable => "a host cannot read it from its holders".into(),
+            };
+            let step = run_state.position().next();
+            format!("the replay waits for the stored sum of step {step}: {why}")
+        });
+        waiting.into_iter().chain(gap).chain(failures).collect()
+    }
+}
+
+/// What the run does when a whole lane has replayed a step to another state than the log has.
+pub(super) fn on_divergence(view: View, rank: Rank) -> Result<Entry, Refusal> {
+    const RECOMPUTE: &str = "make the forward and backward pass give the same bits as before: \
+        unchanged code, the same kind of hardware, and torch.use_deterministic_algorithms(True) \
+        with CUBLAS_WORKSPACE_CONFIG=:4096:8 from the start of the run";
+    const ACCEPT: &str = "set accept_divergence to go on from the replayed state";
+    let (run_state, step) = (view.run_state, view.run_state.position());
+    let (sums, is_off) =
+        (run_state.stored_sums(), run_state.spec().stored_sums == StoredSumsMode::Off);
+    let (how, hint) = if sums.is_recomputed(step) {
+        if sums.recomputation() == Recomputation::Exact {
+            return Ok(Entry::RetryReplay(step));
+        }
+        let hosts = run_state.assignments().hosts();
+        let away = hosts.filter(|&(host, _)| !view.is_alive(host)).map(|(_, it)| it.name.as_str());
+        let hint = match &away.take(FAILURES_SHOWN_MAX).collect::<Vec<_>>()[..] {
+            [] => {
+                format!("put back the `sums` folders of the hosts that ran that step, or {ACCEPT}")
+            }
+            away => format!(
+                "start the run again together with the missing hosts and their folders ({}), or \
+                 {ACCEPT}",
+                away.join(", ")
+            ),
+        };
+        ("its stored sum could not be read from any live host, so it was computed again", hint)
+    } else if is_off || sums.get(step).is_none() {
+        ("it was computed again, because it has no stored sum", format!("{RECOMPUTE}; or {ACCEPT}"))
+    } else {
+        let hint = format!(
+            "the optimizer, the schedulers and on_step must be deterministic and unchanged, on \
+             the same kind of hardware; or {ACCEPT}"
+        );
+        ("its stored sum was applied, so the update itself differs", hint)
+    };
+    let cause =
+        format!("replaying step {step} gave rank {} another state than the log has: {how}", rank.0);
+    Err(Refusal::halted(cause, hint))
+}

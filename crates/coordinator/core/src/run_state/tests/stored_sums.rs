@@ -1,0 +1,73 @@
+use spareline_protocol::StoredLane;
+
+use super::*;
+
+/// Commits a step whose sum has this checksum and this squared norm.
+fn stored_step(run_state: &mut RunState, digest: u64, checksum: u32) {
+    let mut entry = commit(run_state, digest);
+    if let Entry::Commit { vote_result, .. } = &mut entry {
+        vote_result.norm_squared = checksum.into();
+        vote_result.written_sums.push(written(vote_result.step, vote_result.generation, checksum));
+    }
+    append(run_state, entry);
+}
+
+fn written(step: Step, generation: Generation, checksum: u32) -> WrittenSum {
+    WrittenSum { step, generation, lanes: vec![StoredLane { stripes: 1, checksum }] }
+}
+
+fn checksum(run_state: &RunState, step: u64) -> Option<u32> {
+    run_state.stored_sums().get(Step(step)).map(|sum| sum.lanes[0].checksum)
+}
+
+/// A run that has stored three steps, and is about to replay the first.
+fn replaying(accept_divergence: bool) -> RunState {
+    let mut run_state = training(accept_divergence);
+    (1..=3).for_each(|nth| stored_step(&mut run_state, 9 + u64::from(nth), nth));
+    append(&mut run_state, Entry::Restore { step: Step(0) });
+    reconfigure(&mut run_state, &[0, 1]);
+    run_state
+}
+
+#[test]
+fn a_loaded_step_has_no_parts_and_gets_its_logged_norm() {
+    let mut run_state = replaying(false);
+    assert_eq!(run_state.round().parts().count(), 0);
+    step(&mut run_state, 10);
+    let record = run_state.recent_record(Step(1), run_state.generation()).unwrap();
+    assert_eq!((record.is_loaded, record.norm_squared), (true, 1.0));
+}
+
+#[test]
+fn a_late_sum_is_listed_only_for_the_round_that_committed() {
+    let mut run_state = training(false);
+    let aborted = run_state.generation();
+    reconfigure(&mut run_state, &[0, 1]);
+    step(&mut run_state, 10);
+    for (generation, expected) in [(aborted, None), (run_state.generation(), Some(7))] {
+        append(&mut run_state, Entry::SumsWritten(vec![written(Step(1), generation, 7)]));
+        assert_eq!(checksum(&run_state, 1), expected);
+    }
+}
+
+#[test]
+fn recomputing_replaces_the_sum_of_the_last_step_only() {
+    let mut run_state = replaying(false);
+    let plans = [1, 2, 3].map(|nth| {
+        append(&mut run_state, Entry::Recompute(Step(nth)));
+        let plan = run_state.sum_plan();
+        step(&mut run_state, 9 + nth);
+        plan
+    });
+    assert_eq!(plans, [SumPlan::Compute, SumPlan::Compute, SumPlan::Store { always_syncs: false }]);
+    assert_eq!([1, 2, 3].map(|step| checksum(&run_state, step)), [Some(1), Some(2), None]);
+}
+
+#[test]
+fn an_accepted_divergence_voids_the_sums_from_that_step_on() {
+    let mut run_state = replaying(true);
+    [10, 11].into_iter().for_each(|digest| drop(step(&mut run_state, digest)));
+    append(&mut run_state, Entry::Recompute(Step(3)));
+    step(&mut run_state, 666);
+    assert_eq!([1, 2, 3].map(|step| checksum(&run_state, step)), [Some(1), None, None]);
+}

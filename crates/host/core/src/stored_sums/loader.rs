@@ -1,0 +1,285 @@
+//! Gathers the stored sum of a replayed step from the hosts that have its stripes.
+//!
+//! Each holder checks the blocks that it reads against their checksums. The loader then checks that
+//! those add up to the checksum in the log, so a file of any other round is never applied.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use spareline_protocol::{
+    Incarnation, Now, Peer, RestoreId, Step, SumFile, SumPlan, SumReport, SumSource,
+};
+
+use crate::{blocks::Blocks, io::StoredBlock, task::Layout, view::ClusterView};
+
+/// The most blocks that one holder owes this host at a time.
+pub const WINDOW_BLOCKS: usize = 32;
+
+/// A file, the size of its largest block, and the blocks that are wanted from it.
+pub type Request = (SumFile, u32, Vec<u32>);
+
+#[derive(Debug, Default)]
+struct Stripe {
+    /// The blocks that nobody has been asked for, in descending order.
+    unrequested: Vec<u32>,
+    /// The holder that is being asked, and when it was last heard.
+    holder: Option<(Peer, Now)>,
+    /// The blocks that this holder owes.
+    requested: BTreeSet<u32>,
+    /// The holders that have failed since the host last started over with this stripe.
+    failed: BTreeSet<Incarnation>,
+}
+
+impl Stripe {
+    fn give_up_holder(&mut self) {
+        self.failed.extend(self.holder.take().map(|(peer, _)| peer.incarnation));
+        self.unrequested.extend(std::mem::take(&mut self.requested).into_iter().rev());
+    }
+
+    fn is_asking(&self, holder: Incarnation) -> bool {
+        self.holder.is_some_and(|(peer, _)| peer.incarnation == holder)
+    }
+}
+
+#[derive(Debug)]
+struct Download {
+    layout: Blocks,
+    logged_checksum: u32,
+    stripes: BTreeMap<SumFile, Stripe>,
+    blocks: Vec<Option<StoredBlock>>,
+    missing: usize,
+    /// After every holder of a stripe has failed, no request is sent before this time.
+    retry_at: Now,
+}
+
+impl Download {
+    fn start_over(&mut self) {
+        self.blocks = vec![None; self.layout.count()];
+        self.missing = self.blocks.len();
+        for (file, stripe) in &mut self.stripes {
+            stripe.give_up_holder();
+            let blocks = (file.stripe.index..self.missing as u32).step_by(file.stripe.of as usize);
+            stripe.unrequested = blocks.rev().collect();
+        }
+    }
+
+    fn has_logged_checksum(&self) -> bool {
+        let blocks = self.blocks.iter().flatten();
+        blocks.fold(0u32, |sum, it| sum.wrapping_add(it.checksum)) == self.logged_checksum
+    }
+}
+
+#[derive(Debug)]
+enum Content {
+    Fetching(Download),
+    Complete(Vec<Bytes>),
+}
+
+#[derive(Debug, Default)]
+pub struct Loader {
+    /// Where the leader says that the files of this host's lane are.
+    pub sources: Vec<SumSource>,
+    /// Holders that have let a request time out in this replay. Others are asked first.
+    slow: BTreeSet<Incarnation>,
+    /// The sum of the step in flight. It outlives an aborted round.
+    current: Option<((RestoreId, Step), Content)>,
+}
+
+impl Loader {
+    /// `layout` is given if the host takes part in the round.
+    pub(super) fn begin_round(&mut self, view: &ClusterView, layout: Option<&Layout>) {
+        let round = &view.round;
+        let (SumPlan::Load(sum), Some(layout), Some(slot)) =
+            (&round.sum, layout, view.active_slot())
+        else {
+            self.current = None;
+            return;
+        };
+        let id = (round.restore, round.step);
+        if self.current.as_ref().is_some_and(|(current, _)| *current == id) {
+            return;
+        }
+        let blocks = view.blocks(layout, slot.rank, sum.participants as usize);
+        self.current = blocks.zip(sum.lanes.get(slot.rank.index())).map(|(layout, lane)| {
+            let files = sum.files(round.step, slot.rank);
+            let mut download = Download {
+                layout,
+                logged_checksum: lane.checksum,
+                stripes: files.map(|file| (file, Stripe::default())).collect(),
+                blocks: Vec::new(),
+                missing: 0,
+                retry_at: Now::ZERO,
+            };
+            download.start_over();
+            (id, Content::Fetching(download))
+        });
+    }
+
+    fn download(&mut self) -> Option<&mut Download> {
+        if let (_, Content::Fetching(it)) = self.current.as_mut()? { Some(it) } else { None }
+    }
+
+    pub(super) fn sum(&self) -> Option<&[Bytes]> {
+        if let (_, Content::Complete(it)) = self.current.as_ref()? { Some(it) } else { None }
+    }
+
+    /// Completes the sum if all blocks are here, or else returns the requests that are due.
+    pub(super) fn requests(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        reports: &mut Vec<SumReport>,
+    ) -> Vec<(Peer, Request)> {
+        let mut requests = Vec::new();
+        let Some((_, content)) = &mut self.current else { return requests };
+        let Content::Fetching(download) = content else { return requests };
+        let mut is_unreadable = download.missing == 0;
+        if download.missing == 0 && download.has_logged_checksum() {
+            let blocks = download.blocks.drain(..).flatten().map(|it| it.bytes);
+            *content = Content::Complete(blocks.collect());
+            return requests;
+        } else if download.missing == 0 {
+            download.start_over();
+        }
+        let is_due = now >= download.retry_at && !is_unreadable;
+        let turn = view.slot().map_or(0, |slot| slot.group.index());
+        for (&file, stripe) in &mut download.stripes {
+            if !is_due
+                || stripe.unrequested.is_empty()
+                || stripe.requested.len() > WINDOW_BLOCKS / 2
+            {
+                continue;
+            }
+            if stripe.holder.is_none() {
+                let mut holders = holders(&self.sources, file, turn);
+                holders.retain(|peer| !stripe.failed.contains(&peer.incarnation));
+                holders.sort_by_key(|peer| {
+                    (*peer != view.me(), self.slow.contains(&peer.incarnation))
+                });
+                stripe.holder = holders.first().map(|&peer| (peer, now));
+            }
+            let Some((holder, _)) = stripe.holder else {
+                // If the leader has named no holder at all, it knows that the file is missing.
+                is_unreadable |= !std::mem::take(&mut stripe.failed).is_empty();
+                continue;
+            };
+            let wanted = std::iter::from_fn(|| stripe.unrequested.pop());
+            let wanted: Vec<_> = wanted.take(WINDOW_BLOCKS - stripe.requested.len()).collect();
+            stripe.requested.extend(&wanted);
+            requests.push((holder, (file, download.layout.bytes_max() as u32, wanted)));
+        }
+        if is_unreadable {
+            download.retry_at = now + view.heartbeat() * 2;
+            reports.push(SumReport::Unreadable(view.round.step));
+        }
+        requests
+    }
+
+    pub fn on_block(&mut self, now: Now, from: Incarnation, file: SumFile, it: StoredBlock) {
+        let Some(download) = self.download() else { return };
+        let stripe = download.stripes.get_mut(&file).filter(|stripe| stripe.is_asking(from));
+        let Some(stripe) = stripe.filter(|stripe| stripe.requested.contains(&it.block)) else {
+            return;
+        };
+        let block = it.block as usize;
+        if download.layout.range(block).len() != it.bytes.len() {
+            return stripe.give_up_holder();
+        }
+        stripe.requested.remove(&it.block);
+        stripe.holder.iter_mut().for_each(|(_, heard_at)| *heard_at = now);
+        download.blocks[block] = Some(it);
+        download.missing -= 1;
+    }
+
+    pub fn on_refused(&mut self, from: Incarnation, file: SumFile) {
+        let stripe = self.download().and_then(|download| download.stripes.get_mut(&file));
+        stripe.filter(|stripe| stripe.is_asking(from)).into_iter().for_each(Stripe::give_up_holder);
+    }
+
+    pub fn on_connection_lost(&mut self, peer: Incarnation) {
+        self.give_up(|holder, _| holder == peer);
+    }
+
+    /// Gives up on the holders that have been silent for `timeout`.
+    pub fn expire(&mut self, now: Now, timeout: Duration) {
+        self.give_up(|_, heard_at| now > heard_at + timeout);
+    }
+
+    fn give_up(&mut self, is_lost: impl Fn(Incarnation, Now) -> bool) {
+        let Some((_, Content::Fetching(download))) = &mut self.current else { return };
+        for stripe in download.stripes.values_mut().filter(|it| !it.requested.is_empty()) {
+            if let Some((peer, _)) = stripe.holder.filter(|(it, at)| is_lost(it.incarnation, *at)) {
+                self.slow.insert(peer.incarnation);
+                stripe.give_up_holder();
+            }
+        }
+        self.slow.retain(|&slow| self.sources.iter().any(|it| it.holder.incarnation == slow));
+    }
+}
+
+/// The hosts that have a file. Hosts with different `turn`s begin with different holders.
+fn holders(sources: &[SumSource], file: SumFile, turn: usize) -> Vec<Peer> {
+    let has_file = |it: &&SumSource| it.spans.iter().any(|span| span.file(file.step) == Some(file));
+    let mut holders: Vec<_> = sources.iter().filter(has_file).map(|it| it.holder).collect();
+    let first = turn.checked_rem(holders.len()).unwrap_or(0);
+    holders.rotate_left(first);
+    holders
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::{Generation, StoredLane, StoredSum, SumSpan};
+
+    use super::*;
+    use crate::testing::{TIMEOUT, float, layout, ms, peer, sum_file, view};
+
+    /// A host that replays step 5, whose only block has the checksum 7 and is on hosts 1 and 2.
+    fn loading() -> (Loader, ClusterView) {
+        let (mut loader, mut view) = (Loader::default(), view(&[0, 1], 5));
+        let lanes = vec![StoredLane { stripes: 1, checksum: 7 }];
+        view.round.sum =
+            SumPlan::Load(StoredSum { generation: Generation(1), participants: 2, lanes });
+        let spans = vec![SumSpan { first: sum_file(1), last: Step(9) }];
+        loader.sources =
+            [1, 2].map(|it| SumSource { holder: peer(it), spans: spans.clone() }).into();
+        loader.begin_round(&view, Some(&layout()));
+        (loader, view)
+    }
+
+    fn asked(loader: &mut Loader, view: &ClusterView, now: u64) -> (Vec<Peer>, Vec<SumReport>) {
+        let mut reports = Vec::new();
+        let requests = loader.requests(ms(now), view, &mut reports);
+        (requests.into_iter().map(|(holder, _)| holder).collect(), reports)
+    }
+
+    fn send(loader: &mut Loader, from: u64, checksum: u32) {
+        let block = StoredBlock { block: 0, checksum, bytes: float(1.0) };
+        loader.on_block(ms(0), peer(from).incarnation, sum_file(5), block);
+    }
+
+    #[test]
+    fn a_sum_is_unreadable_once_both_holders_have_failed_and_is_then_tried_again() {
+        let (mut loader, view) = loading();
+        assert_eq!(asked(&mut loader, &view, 0), (vec![peer(1)], vec![]));
+        loader.expire(ms(1000), TIMEOUT);
+        assert_eq!(asked(&mut loader, &view, 1000), (vec![peer(2)], vec![]));
+        loader.on_refused(peer(2).incarnation, sum_file(5));
+        assert_eq!(asked(&mut loader, &view, 1000), (vec![], vec![SumReport::Unreadable(Step(5))]));
+        assert_eq!(asked(&mut loader, &view, 2000), (vec![peer(2)], vec![]));
+    }
+
+    #[test]
+    fn sound_blocks_of_another_sum_are_not_applied() {
+        let (mut loader, view) = loading();
+        asked(&mut loader, &view, 0);
+        send(&mut loader, 1, 8);
+        assert_eq!(asked(&mut loader, &view, 0).1, [SumReport::Unreadable(Step(5))]);
+        assert_eq!((asked(&mut loader, &view, 1000).0, loader.sum()), (vec![peer(2)], None));
+        send(&mut loader, 2, 7);
+        asked(&mut loader, &view, 1000);
+        assert_eq!(loader.sum(), Some(&[float(1.0)][..]));
+    }
+}

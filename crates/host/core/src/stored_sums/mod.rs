@@ -1,0 +1,207 @@
+//! The sums on this host's disk, from which a restore replays steps without computing them.
+//!
+//! In a live round, `placement` decides which stripe of the sum the host stores, and `writer` stores
+//! it and decides how long the vote waits for the disk. In a replay, `loader` gathers a sum from the
+//! hosts that have its stripes. Any host serves the files that it has, whatever its slot is by then.
+
+mod loader;
+mod placement;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use spareline_protocol::{
+    Now, Peer, PeerMessage, RestoreId, Round, Step, SumFile, SumReport, SumSpan,
+};
+
+use self::{loader::Loader, writer::Writer};
+use super::{
+    io::{Effect, StoredBlock, SumDiskEvent, SumDiskTask},
+    task::Layout,
+    view::ClusterView,
+};
+
+/// A disk that is stuck gets no more requests to read than this.
+const READS_MAX: usize = 1024;
+
+#[derive(Debug, Default)]
+pub struct StoredSums {
+    /// The files that the host can serve, or `None` until the disk has been listed.
+    files: Option<BTreeSet<SumFile>>,
+    /// The restore for which the present leader has an up-to-date list of those files.
+    reported_for: Option<RestoreId>,
+    retired: Step,
+    reads_in_flight: usize,
+    pub writer: Writer,
+    pub loader: Loader,
+    /// What the leader has yet to be told.
+    reports: Vec<SumReport>,
+}
+
+impl StoredSums {
+    /// A new leader knows nothing of what the host told the previous one.
+    pub fn on_welcome(&mut self) {
+        self.reported_for = None;
+        self.reports.extend(self.writer.latest_reports());
+    }
+
+    /// The round of `view` has taken over from `former`. `layout` is given if the host takes part.
+    pub fn begin_round(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        former: &Round,
+        layout: Option<&Layout>,
+        out: &mut Vec<Effect>,
+    ) {
+        if let Some(file) = self.writer.end_round(former, &view.round) {
+            self.files.iter_mut().for_each(|files| _ = files.remove(&file));
+            out.push(Effect::SumDisk(SumDiskTask::Remove(file)));
+        }
+        if let Some(layout) = layout {
+            self.reports.extend(self.writer.begin_round(now, view, layout, out));
+        }
+        self.loader.begin_round(view, layout);
+
+        let retired = view.round.sums_retired;
+        if std::mem::replace(&mut self.retired, retired) != retired {
+            self.files.iter_mut().for_each(|files| files.retain(|file| file.step > retired));
+            out.push(Effect::SumDisk(SumDiskTask::Retire(retired)));
+        }
+    }
+
+    pub fn on_disk_event(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        event: SumDiskEvent,
+        out: &mut Vec<Effect>,
+    ) {
+        match event {
+            SumDiskEvent::Listed(files) => self.files = Some(BTreeSet::from_iter(files)),
+            SumDiskEvent::Written { file, checksum } => {
+                if self.writer.on_written(now, file, checksum) {
+                    self.files.get_or_insert_default().insert(file);
+                    self.reports.push(SumReport::Written { file, checksum });
+                    // A slow disk may finish a file only after the restore that needs it.
+                    self.reported_for.take_if(|_| file.generation != view.round.generation);
+                }
+            }
+            SumDiskEvent::Synced(file) => self.writer.on_synced(now, view, file),
+            SumDiskEvent::Failed { file, why } => {
+                self.writer.forget(file);
+                self.files.iter_mut().for_each(|files| _ = files.remove(&file));
+                self.reports.push(SumReport::NotWritten(why));
+            }
+            SumDiskEvent::Read { file, reader, blocks } => {
+                self.reads_in_flight -= 1;
+                if blocks.is_none() && self.files.as_mut().is_some_and(|it| it.remove(&file)) {
+                    self.reported_for = None;
+                }
+                self.answer(now, view, reader, file, blocks, out);
+            }
+        }
+    }
+
+    /// Reads blocks for a peer, or for this host itself.
+    pub fn serve(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        reader: Peer,
+        (file, block_bytes_max, blocks): (SumFile, u32, Vec<u32>),
+        out: &mut Vec<Effect>,
+    ) {
+        let has_file = self.files.as_ref().is_some_and(|files| files.contains(&file));
+        if has_file && self.reads_in_flight < READS_MAX && blocks.len() <= loader::WINDOW_BLOCKS {
+            self.reads_in_flight += 1;
+            out.push(Effect::SumDisk(SumDiskTask::Read { file, block_bytes_max, blocks, reader }));
+        } else {
+            self.answer(now, view, reader, file, None, out);
+        }
+    }
+
+    fn answer(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        reader: Peer,
+        file: SumFile,
+        blocks: Option<Vec<StoredBlock>>,
+        out: &mut Vec<Effect>,
+    ) {
+        let is_local = reader == view.me();
+        match blocks {
+            Some(blocks) if is_local => {
+                blocks
+                    .into_iter()
+                    .for_each(|it| self.loader.on_block(now, reader.incarnation, file, it));
+            }
+            Some(blocks) => out.extend(blocks.into_iter().map(|it| {
+                let StoredBlock { block, checksum, bytes: payload } = it;
+                let message = PeerMessage::StoredBlock { file, block, checksum };
+                Effect::ToPeer { peer: reader, message, payload }
+            })),
+            None if is_local => self.loader.on_refused(reader.incarnation, file),
+            None => out.push(Effect::message(reader, PeerMessage::NoStoredBlocks(file))),
+        }
+    }
+
+    /// Asks for what the round's stored sum still lacks. Returns its blocks once all are here.
+    pub fn load(
+        &mut self,
+        now: Now,
+        view: &ClusterView,
+        out: &mut Vec<Effect>,
+    ) -> Option<&[Bytes]> {
+        for (holder, request) in self.loader.requests(now, view, &mut self.reports) {
+            if holder == view.me() {
+                self.serve(now, view, holder, request, out);
+            } else {
+                let (file, block_bytes_max, blocks) = request;
+                let message = PeerMessage::WantStoredBlocks { file, block_bytes_max, blocks };
+                out.push(Effect::message(holder, message));
+            }
+        }
+        self.loader.sum()
+    }
+
+    /// What the leader must be told now.
+    pub fn take_reports(&mut self, view: &ClusterView) -> Vec<SumReport> {
+        let restore = view.round.restore;
+        if let Some(files) = &self.files
+            && self.reported_for.replace(restore) != Some(restore)
+        {
+            self.reports.push(SumReport::Inventory { restore, spans: spans(files) });
+        }
+        std::mem::take(&mut self.reports)
+    }
+}
+
+fn spans(files: &BTreeSet<SumFile>) -> Vec<SumSpan> {
+    // Each span is kept under the name of the file that would extend it.
+    let mut spans = BTreeMap::new();
+    for &file in files {
+        let first = spans.remove(&file).map_or(file, |span: SumSpan| span.first);
+        spans
+            .insert(SumFile { step: file.step.next(), ..file }, SumSpan { first, last: file.step });
+    }
+    spans.into_values().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_protocol::Generation;
+
+    use super::*;
+    use crate::testing::sum_file;
+
+    #[test]
+    fn consecutive_steps_of_one_generation_share_a_span() {
+        let redone = SumFile { generation: Generation(2), ..sum_file(2) };
+        let files = [1, 2, 3, 5].map(sum_file).into_iter().chain([redone]).collect();
+        let steps: Vec<_> = spans(&files).iter().map(|it| (it.first.step.0, it.last.0)).collect();
+        assert_eq!(steps, [(2, 2), (1, 3), (5, 5)]);
+    }
+}

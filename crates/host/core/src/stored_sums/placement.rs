@@ -1,0 +1,73 @@
+//! Which hosts of a lane store which stripe of a round's sum.
+//!
+//! After the exchange every participant holds the whole sum, so storing two copies needs no network
+//! traffic. Each stripe goes to a pair of hosts, and no host is in more than one pair. All hosts of
+//! the lane compute the same pairs from the round and the lane.
+
+use spareline_protocol::{Chunk, DomainId};
+
+/// A sync costs about as much as writing this many bytes, so smaller stripes only add syncs.
+const STRIPE_BYTES_MIN: usize = 1 << 20;
+
+/// How many stripes a sum should have, if there are enough hosts for them.
+pub fn stripes_wanted(sum_bytes: usize, hosts: usize, link_mbit: u64) -> usize {
+    // In a replay the two holders of a stripe send it to every host. On a capped link there must
+    // be enough holders to do that in about a tenth of a second.
+    let pair_bytes = usize::try_from(link_mbit.saturating_mul(25_000)).unwrap_or(usize::MAX);
+    let for_links = (sum_bytes * hosts).checked_div(pair_bytes).unwrap_or(0);
+    (sum_bytes / STRIPE_BYTES_MIN).max(for_links).max(1)
+}
+
+/// The stripe that the participant `me` stores, if any. `domains` has the failure domain of each
+/// participant, and hosts are chosen in turn from the participant `first` on.
+pub fn stripe_of(me: usize, domains: &[DomainId], first: usize, wanted: usize) -> Option<Chunk> {
+    let (mut pairs, mut unpaired) = (Vec::new(), Vec::<usize>::new());
+    let in_turn = || (0..domains.len()).map(|nth| (first + nth) % domains.len());
+    let has_one_domain = domains.iter().all(|domain| *domain == domains[0]);
+    for host in in_turn() {
+        // All unpaired hosts are in one domain, or two of them would have been paired.
+        match unpaired.pop_if(|other| has_one_domain || domains[*other] != domains[host]) {
+            Some(other) => pairs.push([other, host]),
+            None => unpaired.push(host),
+        }
+    }
+    // A single group can store only one copy.
+    if pairs.is_empty() {
+        pairs.push([me, me]);
+    }
+    pairs.truncate(wanted);
+    let index = pairs.iter().position(|pair| pair.contains(&me))?;
+    Some(Chunk { index: index as u32, of: pairs.len() as u32 })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    #[test]
+    fn a_small_sum_has_one_stripe_unless_links_are_slow() {
+        assert_eq!(stripes_wanted(500_000, 48, 0), 1);
+        assert_eq!(stripes_wanted(500_000, 48, 100), 9);
+        assert_eq!(stripes_wanted(64 << 20, 4, 0), 64);
+    }
+
+    proptest! {
+        #[test]
+        fn every_stripe_has_two_hosts_in_different_domains(
+            domains in vec((0..4u32).prop_map(DomainId), 1..12), first in 0..12usize, wanted in 1..8usize,
+        ) {
+            let stripes: Vec<_> =
+                (0..domains.len()).map(|me| stripe_of(me, &domains, first, wanted)).collect();
+            let of = stripes.iter().flatten().next().unwrap().of;
+            for index in 0..of {
+                let hosts = stripes.iter().zip(&domains);
+                let pair: Vec<_> = hosts.filter(|it| *it.0 == Some(Chunk { index, of })).collect();
+                prop_assert_eq!(pair.len(), domains.len().min(2));
+                let has_one_domain = domains.iter().all(|domain| *domain == domains[0]);
+                prop_assert!(has_one_domain || pair[0].1 != pair[1].1);
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Stored sums: the reduced gradient of each committed step, kept on the hosts' disks.
+//!
+//! A replay applies these sums instead of computing them again, so it needs no deterministic
+//! kernels. Each lane cuts its sum into blocks. A *stripe* is every k-th block, and two hosts of the
+//! lane write it to a file each. `docs/CHECKPOINTS.md` describes the whole mechanism.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Chunk, Generation, Peer, Rank, RestoreId, Step};
+
+/// Where the sum of a round comes from, and whether it is stored.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SumPlan {
+    /// The participants compute the sum, and do not store it.
+    #[default]
+    Compute,
+    /// The participants compute the sum, and store it.
+    Store {
+        /// Whether the run's mode is `"sync"`.
+        always_syncs: bool,
+    },
+    /// The participants read the sum that was stored when the step first ran.
+    Load(StoredSum),
+}
+
+impl SumPlan {
+    /// Whether the round replays a stored sum, so that nobody computes a gradient.
+    pub fn is_load(&self) -> bool {
+        matches!(self, Self::Load(_))
+    }
+}
+
+/// What the log records about the stored sum of one step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredSum {
+    /// The generation in which the step committed. Files of other generations hold aborted rounds.
+    pub generation: Generation,
+    /// How many groups took part in that round. The size of the blocks follows from it.
+    pub participants: u32,
+    /// One entry for each rank.
+    pub lanes: Vec<StoredLane>,
+}
+
+/// What the log records about one lane's part of a stored sum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredLane {
+    /// The number of stripes.
+    pub stripes: u32,
+    /// The wrapping sum of the checksums of all blocks.
+    pub checksum: u32,
+}
+
+impl StoredSum {
+    /// The files that together hold the sum of this step for one lane.
+    pub fn files(&self, step: Step, rank: Rank) -> impl Iterator<Item = SumFile> + use<> {
+        let (generation, of) =
+            (self.generation, self.lanes.get(rank.index()).map_or(0, |lane| lane.stripes));
+        (0..of).map(move |index| SumFile { step, generation, rank, stripe: Chunk { index, of } })
+    }
+}
+
+/// Names a file on a host's disk that holds one stripe of one round's sum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SumFile {
+    /// The step of the round.
+    pub step: Step,
+    /// The generation of the round.
+    pub generation: Generation,
+    /// The rank of the lane.
+    pub rank: Rank,
+    /// The file holds the blocks whose number, divided by `of`, leaves the remainder `index`.
+    pub stripe: Chunk,
+}
+
+/// Files of consecutive steps that differ in nothing else. A disk has about one span for each
+/// generation, so a list of spans stays short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SumSpan {
+    /// The file of the first step.
+    pub first: SumFile,
+    /// The last step.
+    pub last: Step,
+}
+
+impl SumSpan {
+    /// The span's file for this step, if it has one.
+    pub fn file(&self, step: Step) -> Option<SumFile> {
+        (self.first.step..=self.last).contains(&step).then_some(SumFile { step, ..self.first })
+    }
+}
+
+/// Files that one host has on its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SumSource {
+    /// The host.
+    pub holder: Peer,
+    /// Its files.
+    pub spans: Vec<SumSpan>,
+}
+
+/// What a host tells the leader about stored sums.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SumReport {
+    /// The host has written a whole stripe.
+    Written {
+        /// The stripe's file.
+        file: SumFile,
+        /// The wrapping sum of the checksums of its blocks.
+        checksum: u32,
+    },
+    /// The host could not store its stripe, for this reason.
+    NotWritten(String),
+    /// All files on the host's disk. It is sent in each session and after each restore.
+    Inventory {
+        /// The latest restore that the host has heard of.
+        restore: RestoreId,
+        /// The files.
+        spans: Vec<SumSpan>,
+    },
+    /// The host has tried every holder of this step's sum without success. It keeps trying.
+    Unreadable(Step),
+}

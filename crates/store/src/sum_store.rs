@@ -1,0 +1,425 @@
+//! The files that hold a host's stripes of the stored sums.
+//!
+//! The sum store decides nothing. It carries out the host's [`SumDiskTask`]s in order, on a thread
+//! of its own, so that a sum never queues behind a checkpoint shard.
+//!
+//! A file is a row of equal slots, one for each block of the stripe. A slot holds the block's length
+//! and checksum, and then its bytes. The checksum also covers the file's name and the block's
+//! number, so a slot that was never written, or that belongs elsewhere, reads as damaged.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::mpsc,
+};
+
+use bytes::{Buf, Bytes};
+use spareline_host_core::{StoredBlock, SumDiskEvent, SumDiskTask};
+use spareline_node::{Event, History, Hooks};
+use spareline_protocol::{Chunk, Generation, Rank, Step, SumFile};
+
+const HEADER_BYTES: usize = 8;
+/// No block is as large as this. The bound is for sizes that come from a peer.
+const BLOCK_BYTES_MAX: u32 = 1 << 20;
+/// While the thread has nothing else to do, it syncs a file that has this many unsynced bytes. The
+/// sync that a vote waits for then has little left to write.
+const EARLY_SYNC_BYTES: usize = 1 << 20;
+
+pub struct Config {
+    /// The folder of the files. It is made when the first file is.
+    pub folder: PathBuf,
+    pub history: History,
+    pub hooks: Hooks,
+}
+
+/// A handle on the sum store. It never waits for the disk.
+pub struct SumStore(State);
+
+enum State {
+    /// Most hosts of a run with small gradients never store a sum, and so need no thread.
+    Unused(Box<Disk>),
+    Running(mpsc::Sender<(u64, SumDiskTask)>),
+}
+
+impl SumStore {
+    /// Reports [`SumDiskEvent::Listed`] before any other event. `on_event` must not block.
+    pub fn start(
+        config: Config,
+        on_event: impl Fn(SumDiskEvent) + Send + 'static,
+    ) -> io::Result<Self> {
+        let is_used = config.folder.exists();
+        let (sizes, open, on_event) = (BTreeMap::new(), None, Box::new(on_event));
+        let disk = Disk { config, on_event, sizes, used_bytes: 0, open, last_error: None };
+        if is_used {
+            return Ok(Self(State::Running(spawn(disk, Disk::list)?)));
+        }
+        (disk.on_event)(SumDiskEvent::Listed(Vec::new()));
+        Ok(Self(State::Unused(Box::new(disk))))
+    }
+
+    /// Queues a task. `log_index` is for the line that the task may add to the history.
+    pub fn submit(&mut self, log_index: u64, task: SumDiskTask) -> io::Result<()> {
+        if let (State::Unused(_), SumDiskTask::Create { .. }) = (&self.0, &task)
+            && let State::Unused(disk) =
+                std::mem::replace(&mut self.0, State::Running(mpsc::channel().0))
+        {
+            self.0 = State::Running(spawn(*disk, |_| {})?);
+        }
+        match &self.0 {
+            State::Unused(_) => Ok(()),
+            State::Running(tasks) => tasks.send((log_index, task)).map_err(io::Error::other),
+        }
+    }
+}
+
+fn spawn(mut disk: Disk, begin: fn(&mut Disk)) -> io::Result<mpsc::Sender<(u64, SumDiskTask)>> {
+    let (tasks, queue) = mpsc::channel();
+    std::thread::Builder::new().name("spareline-sums".into()).spawn(move || {
+        begin(&mut disk);
+        while let Ok((log_index, task)) = queue.try_recv().or_else(|_| {
+            disk.sync_early();
+            queue.recv()
+        }) {
+            disk.perform(log_index, task);
+        }
+    })?;
+    Ok(tasks)
+}
+
+/// The file that is being written.
+struct OpenFile {
+    name: SumFile,
+    file: File,
+    block_bytes_max: u32,
+    /// By block. A block that is written again replaces its checksum.
+    checksums: BTreeMap<u32, u32>,
+    unsynced_bytes: usize,
+    is_name_synced: bool,
+}
+
+struct Disk {
+    config: Config,
+    on_event: Box<dyn Fn(SumDiskEvent) + Send>,
+    /// Every file in the folder, with its size.
+    sizes: BTreeMap<SumFile, u64>,
+    used_bytes: u64,
+    open: Option<OpenFile>,
+    /// A full disk fails in every step, and the log needs to say so only once.
+    last_error: Option<io::ErrorKind>,
+}
+
+impl Disk {
+    fn path(&self, file: SumFile) -> PathBuf {
+        self.config.folder.join(file_name(file))
+    }
+
+    fn list(&mut self) {
+        for entry in fs::read_dir(&self.config.folder).into_iter().flatten().flatten() {
+            if let Some(file) = entry.file_name().to_str().and_then(parse_name) {
+                self.sizes.insert(file, entry.metadata().map_or(0, |it| it.len()));
+            }
+        }
+        self.used_bytes = self.sizes.values().sum();
+        (self.on_event)(SumDiskEvent::Listed(self.sizes.keys().copied().collect()));
+    }
+
+    fn perform(&mut self, log_index: u64, task: SumDiskTask) {
+        match task {
+            SumDiskTask::Create { file, block_count, block_bytes_max, reserved_bytes } => {
+                let created = self.create(file, block_count, block_bytes_max, reserved_bytes);
+                self.check(file, created);
+            }
+            SumDiskTask::Write { file, block, bytes } => {
+                let open = self.open.as_mut().filter(|open| open.name == file);
+                let written = open.map_or(Ok(()), |open| open.write(block, &bytes));
+                self.check(file, written);
+            }
+            SumDiskTask::Finish(file) => {
+                let finished = self.finish(log_index, file);
+                self.check(file, finished);
+            }
+            SumDiskTask::Remove(file) => self.remove(file),
+            SumDiskTask::Retire(step) => {
+                while let Some(&file) = self.sizes.keys().next().filter(|it| it.step <= step) {
+                    self.remove(file);
+                }
+            }
+            SumDiskTask::Read { file, block_bytes_max, blocks, reader } => {
+                let blocks = self.read(file, block_bytes_max, &blocks).inspect_err(|error| {
+                    let path = self.path(file);
+                    tracing::warn!(path = %path.display(), %error, "cannot read a stored sum");
+                });
+                (self.on_event)(SumDiskEvent::Read { file, reader, blocks: blocks.ok() });
+            }
+        }
+    }
+
+    fn check(&mut self, file: SumFile, outcome: io::Result<()>) {
+        let Err(error) = outcome else { return };
+        if self.last_error.replace(error.kind()) != Some(error.kind()) {
+            tracing::warn!(step = %file.step, %error, "cannot store the gradient sum");
+        }
+        self.remove(file);
+        (self.on_event)(SumDiskEvent::Failed { file, why: error.to_string() });
+    }
+
+    fn create(
+        &mut self,
+        name: SumFile,
+        block_count: u32,
+        block_bytes_max: u32,
+        reserved_bytes: u64,
+    ) -> io::Result<()> {
+        self.config.hooks.check_disk()?;
+        self.make_folder()?;
+        self.remove(name);
+        let size_bytes = u64::from(block_count) * slot_bytes(block_bytes_max);
+        let space = rustix::fs::statvfs(&self.config.folder)?;
+        let free_bytes = space.f_bavail.saturating_mul(space.f_frsize);
+        // Checkpoints and other programs need the disk too, so sums leave as much as they take.
+        if free_bytes < self.used_bytes + 2 * size_bytes + reserved_bytes {
+            let why =
+                "they would take more than half of the disk space that checkpoints leave free";
+            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+        }
+        let file = File::create(self.path(name))?;
+        self.sizes.insert(name, size_bytes);
+        self.used_bytes += size_bytes;
+        self.open = Some(OpenFile {
+            name,
+            file,
+            block_bytes_max,
+            checksums: BTreeMap::new(),
+            unsynced_bytes: 0,
+            is_name_synced: false,
+        });
+        Ok(())
+    }
+
+    fn make_folder(&self) -> io::Result<()> {
+        let folder = &self.config.folder;
+        if !folder.exists() {
+            fs::create_dir_all(folder)?;
+            folder.ancestors().skip(1).take(2).try_for_each(|it| File::open(it)?.sync_all())?;
+        }
+        Ok(())
+    }
+
+    fn sync_early(&mut self) {
+        let is_due =
+            |open: &&mut OpenFile| !open.is_name_synced || open.unsynced_bytes >= EARLY_SYNC_BYTES;
+        if let Some(open) = self.open.as_mut().filter(is_due) {
+            let (name, synced) = (open.name, open.sync(&self.config));
+            self.check(name, synced);
+        }
+    }
+
+    fn finish(&mut self, log_index: u64, file: SumFile) -> io::Result<()> {
+        let Some(mut open) = self.open.take_if(|open| open.name == file) else { return Ok(()) };
+        self.config.hooks.check_disk()?;
+        let SumFile { step, rank, stripe: Chunk { index: stripe, of: stripes }, .. } = file;
+        let event = Event::StoredSum { step, rank, stripe, stripes, path: &self.path(file) };
+        self.config.history.record(log_index, event);
+        let checksum = open.checksums.values().fold(0u32, |sum, it| sum.wrapping_add(*it));
+        (self.on_event)(SumDiskEvent::Written { file, checksum });
+        open.sync(&self.config)?;
+        self.last_error = None;
+        (self.on_event)(SumDiskEvent::Synced(file));
+        // A sum is hardly ever read, so its pages should not push others out of the cache.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&open.file, 0, None, rustix::fs::Advice::DontNeed);
+        Ok(())
+    }
+
+    fn remove(&mut self, file: SumFile) {
+        self.open.take_if(|open| open.name == file);
+        if let Some(size_bytes) = self.sizes.remove(&file) {
+            self.used_bytes -= size_bytes;
+            if let Err(error) = fs::remove_file(self.path(file)) {
+                tracing::warn!(step = %file.step, %error, "cannot remove a stored sum");
+            }
+        }
+    }
+
+    fn read(
+        &self,
+        name: SumFile,
+        block_bytes_max: u32,
+        blocks: &[u32],
+    ) -> io::Result<Vec<StoredBlock>> {
+        let file = File::open(self.path(name))?;
+        let damaged = || io::Error::new(io::ErrorKind::InvalidData, "a block is damaged");
+        let read_block = |&block: &u32| {
+            let (mut header, offset) = ([0; HEADER_BYTES], offset(name, block_bytes_max, block));
+            file.read_exact_at(&mut header, offset)?;
+            let mut header = &header[..];
+            let (size_bytes, logged) = (header.get_u32_le(), header.get_u32_le());
+            if size_bytes > block_bytes_max.min(BLOCK_BYTES_MAX) {
+                return Err(damaged());
+            }
+            let mut bytes = vec![0; size_bytes as usize];
+            file.read_exact_at(&mut bytes, offset + HEADER_BYTES as u64)?;
+            let checksum = checksum(name, block, &bytes);
+            let block = StoredBlock { block, checksum, bytes: Bytes::from(bytes) };
+            if checksum == logged { Ok(block) } else { Err(damaged()) }
+        };
+        blocks.iter().map(read_block).collect()
+    }
+}
+
+impl OpenFile {
+    fn write(&mut self, block: u32, bytes: &[u8]) -> io::Result<()> {
+        let (checksum, offset) =
+            (checksum(self.name, block, bytes), offset(self.name, self.block_bytes_max, block));
+        let header = [bytes.len() as u32, checksum].map(u32::to_le_bytes);
+        self.file.write_all_at(header.as_flattened(), offset)?;
+        self.file.write_all_at(bytes, offset + HEADER_BYTES as u64)?;
+        self.checksums.insert(block, checksum);
+        self.unsynced_bytes += bytes.len();
+        Ok(())
+    }
+
+    fn sync(&mut self, config: &Config) -> io::Result<()> {
+        if std::mem::take(&mut self.unsynced_bytes) > 0 {
+            self.file.sync_data()?;
+        }
+        if !std::mem::replace(&mut self.is_name_synced, true) {
+            File::open(&config.folder)?.sync_all()?;
+        }
+        Ok(())
+    }
+}
+
+fn slot_bytes(block_bytes_max: u32) -> u64 {
+    HEADER_BYTES as u64 + u64::from(block_bytes_max)
+}
+
+fn offset(file: SumFile, block_bytes_max: u32, block: u32) -> u64 {
+    u64::from(block / file.stripe.of).saturating_mul(slot_bytes(block_bytes_max))
+}
+
+fn checksum(file: SumFile, block: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    let tags = [file.step.0, file.generation.0, file.rank.0.into(), block.into()];
+    hasher.update(tags.map(u64::to_le_bytes).as_flattened());
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+fn file_name(SumFile { step, generation, rank, stripe }: SumFile) -> String {
+    let (step, generation, rank) = (step.0, generation.0, rank.0);
+    format!("step-{step}.generation-{generation}.r{rank}.{}-of-{}.sum", stripe.index, stripe.of)
+}
+
+fn parse_name(name: &str) -> Option<SumFile> {
+    let (step, rest) = name.strip_prefix("step-")?.split_once(".generation-")?;
+    let (generation, rest) = rest.split_once(".r")?;
+    let (rank, stripe) = rest.strip_suffix(".sum")?.split_once('.')?;
+    let (index, of) = stripe.split_once("-of-")?;
+    let file = SumFile {
+        step: Step(step.parse().ok()?),
+        generation: Generation(generation.parse().ok()?),
+        rank: Rank(rank.parse().ok()?),
+        stripe: Chunk { index: index.parse().ok()?, of: of.parse().ok()? },
+    };
+    (file.stripe.index < file.stripe.of && file_name(file) == name).then_some(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use spareline_protocol::{Incarnation, Peer};
+
+    use super::*;
+
+    struct Rig(SumStore, mpsc::Receiver<SumDiskEvent>);
+
+    fn file(step: u64) -> SumFile {
+        let stripe = Chunk { index: 1, of: 2 };
+        SumFile { step: Step(step), generation: Generation(3), rank: Rank(0), stripe }
+    }
+
+    impl Rig {
+        /// Also returns the files that the store has found.
+        fn start(folder: &Path) -> (Self, Vec<SumFile>) {
+            let (folder, (send, events)) = (folder.join("sums/run"), mpsc::channel());
+            let config = Config { folder, history: History::default(), hooks: Hooks::default() };
+            let store = SumStore::start(config, move |event| drop(send.send(event))).unwrap();
+            let Ok(SumDiskEvent::Listed(files)) = events.recv() else { panic!("no listing") };
+            (Self(store, events), files)
+        }
+
+        /// Writes the blocks 1 and 3, and returns their checksum unless the store refuses.
+        fn write(&mut self, file: SumFile, reserved_bytes: u64) -> Option<u32> {
+            let write =
+                |block, bytes| SumDiskTask::Write { file, block, bytes: Bytes::from(bytes) };
+            for task in [
+                SumDiskTask::Create { file, block_count: 2, block_bytes_max: 5, reserved_bytes },
+                write(1, "guess"),
+                write(3, "three"),
+                write(1, "one"),
+                SumDiskTask::Finish(file),
+            ] {
+                self.0.submit(0, task).unwrap();
+            }
+            let SumDiskEvent::Written { checksum, .. } = self.1.recv().unwrap() else {
+                return None;
+            };
+            assert!(matches!(self.1.recv(), Ok(SumDiskEvent::Synced(_))));
+            Some(checksum)
+        }
+
+        fn read(&mut self, file: SumFile) -> Option<Vec<StoredBlock>> {
+            let address = ([127, 0, 0, 1], 1).into();
+            let reader = Peer { incarnation: Incarnation(1), address, trainer_port: 0 };
+            let task = SumDiskTask::Read { file, block_bytes_max: 5, blocks: vec![1, 3], reader };
+            self.0.submit(0, task).unwrap();
+            let Ok(SumDiskEvent::Read { blocks, .. }) = self.1.recv() else { panic!("no answer") };
+            blocks
+        }
+    }
+
+    #[test]
+    fn sums_outlive_their_process_until_they_are_retired() {
+        let temp = tempfile::tempdir().unwrap();
+        let (mut rig, _) = Rig::start(temp.path());
+        let checksums = [7, 8].map(|step| rig.write(file(step), 0).unwrap());
+
+        let (mut rig, found) = Rig::start(temp.path());
+        assert_eq!(found, [file(7), file(8)]);
+        rig.0.submit(0, SumDiskTask::Retire(Step(7))).unwrap();
+        assert!(rig.read(file(7)).is_none());
+        let [one, three] = &rig.read(file(8)).unwrap()[..] else { panic!("two blocks") };
+        assert_eq!((&one.bytes[..], &three.bytes[..]), (&b"one"[..], &b"three"[..]));
+        assert_eq!(one.checksum.wrapping_add(three.checksum), checksums[1]);
+    }
+
+    #[test]
+    fn a_changed_cut_or_renamed_file_is_not_served() {
+        let temp = tempfile::tempdir().unwrap();
+        let (mut rig, _) = Rig::start(temp.path());
+        rig.write(file(7), 0).unwrap();
+        let path = |step| temp.path().join("sums/run").join(file_name(file(step)));
+        let sound = fs::read(path(7)).unwrap();
+        fs::write(path(8), &sound).unwrap();
+        assert!(rig.read(file(8)).is_none());
+        let changed = [&sound[..sound.len() - 1], b"?"].concat();
+        for damaged in [&changed[..], &sound[..sound.len() - 1], &vec![0; sound.len()]] {
+            fs::write(path(7), damaged).unwrap();
+            assert!(rig.read(file(7)).is_none());
+        }
+    }
+
+    #[test]
+    fn sums_leave_the_reserved_space_alone() {
+        let temp = tempfile::tempdir().unwrap();
+        let (mut rig, _) = Rig::start(temp.path());
+        assert_eq!(rig.write(file(7), u64::MAX / 2), None);
+        assert!(rig.write(file(8), 0).is_some());
+        assert_eq!(Rig::start(temp.path()).1, [file(8)]);
+    }
+}

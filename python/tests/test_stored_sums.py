@@ -1,0 +1,62 @@
+"""A restore applies the stored sums, so it needs neither deterministic kernels nor the same code."""
+
+import shutil
+
+import pytest
+
+from cluster import Cluster, lines
+
+# In the default mode the last step may lack its sum if the disk is slow, as under a parallel test run.
+OPTIONS = "--stored-sums sync --groups 2"
+
+
+def digests(cluster: Cluster) -> dict[tuple[int, int], set[str]]:
+    """Every state that any host has ever had, by step and rank."""
+    found: dict[tuple[int, int], set[str]] = {}
+    for event in cluster.events("applied"):
+        found.setdefault((event["step"], event["rank"]), set()).add(event["digest"])
+    return found
+
+
+def batches_computed(cluster: Cluster) -> list[int]:
+    return [batch for path in cluster.out.glob("*.seen.jsonl") for _, batch, *_ in lines(path)]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_noisy_model_resumes_with_its_weights_even_after_an_edit(cluster: Cluster, ranks: int):
+    options = f"{OPTIONS} --min-groups 2 --hosts-per-group {ranks} --checkpoint-every 20"
+    script = "--noisy --fsdp" if ranks > 1 else "--noisy"
+    cluster.start(options, script)
+    cluster.until("there was a checkpoint", lambda: cluster.events("checkpoint"))
+    cluster.train(groups=2, steps=3)
+    cluster.black_out()
+    last = max(cluster.commits())
+    for path in cluster.out.glob("*.seen.jsonl"):
+        path.unlink()
+
+    cluster.start(options, f"{script} --edited")
+    cluster.train(groups=2)
+    cluster.stop()
+    assert cluster.events("restore")
+    assert all(len(found) == 1 for found in digests(cluster).values())
+    assert all((last, rank) in digests(cluster) for rank in range(ranks))
+    assert min(batches_computed(cluster)) >= last, "the loop has run for a replayed step"
+
+
+def test_one_copy_is_enough_and_a_sum_without_any_is_named(cluster: Cluster):
+    options = f"{OPTIONS} --checkpoint-every 0"
+    cluster.start(options, "--noisy")
+    cluster.train(groups=2, steps=8)
+    cluster.black_out()
+    shutil.rmtree(cluster.dir / "nodes/h0/sums")
+    cluster.start(options, "--noisy")
+    cluster.train(groups=2)
+    cluster.black_out()
+    assert all(len(found) == 1 for found in digests(cluster).values())
+
+    (damaged,) = cluster.dir.glob("nodes/h1/sums/*/step-3.*")
+    damaged.write_bytes(damaged.read_bytes()[:-100] + bytes(range(100)))
+    cluster.start(options, "--noisy")
+    cluster.finish(3)
+    assert "replaying step 3" in cluster.output()
+    assert "stored sum could not be read" in cluster.output()

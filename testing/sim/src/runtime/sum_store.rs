@@ -1,0 +1,109 @@
+//! A model of the thread that writes and reads a host's stored sums.
+
+use std::time::Duration;
+
+use spareline_host_core::{Event, StoredBlock, SumDiskEvent, SumDiskTask};
+use spareline_protocol::SumFile;
+
+use crate::{
+    model::mix,
+    runtime::buffer::WORDS_BYTES_MAX,
+    state::{
+        event::{Errand, Local},
+        node::Node,
+        sum_disk::SumFileContent,
+    },
+    world::World,
+};
+
+/// It leaves out most of the ballast, which is the same in every sum.
+fn checksum(file: SumFile, block: u32, bytes: &[u8]) -> u32 {
+    let tag = mix(mix(file.step.0) ^ file.generation.0) ^ u64::from(block);
+    let words = bytes[..bytes.len().min(WORDS_BYTES_MAX)].as_chunks().0.iter();
+    words.fold(mix(tag), |hash, &word| mix(hash ^ u64::from(u32::from_le_bytes(word)))) as u32
+}
+
+impl World {
+    pub(super) fn start_sum_store(&mut self, node: Node) {
+        let files = self.hosts[node.0].disk.sums.files.keys().copied().collect();
+        let errand = Errand::Event(Box::new(Event::SumDisk(SumDiskEvent::Listed(files))));
+        self.after_sum_disk(node, self.shape.sum_sync_time, errand);
+    }
+
+    pub(super) fn queue_sum_task(&mut self, node: Node, task: SumDiskTask) {
+        let sync_time = self.shape.sum_sync_time;
+        let is_idle = self.hosts[node.0].sum_tasks_queued == 0;
+        match task {
+            SumDiskTask::Finish(file) => {
+                self.after_sum_disk(node, sync_time / 8, Errand::SumTask(Box::new(task)));
+                self.after_sum_disk(node, sync_time, Errand::SumSynced(file));
+            }
+            SumDiskTask::Read { .. } => {
+                self.after_sum_disk(node, sync_time / 64, Errand::SumTask(Box::new(task)));
+            }
+            // These take no time, so an idle disk needs no event for them.
+            _ if is_idle => self.perform_sum_task(node, task),
+            _ => self.after_sum_disk(node, Duration::ZERO, Errand::SumTask(Box::new(task))),
+        }
+    }
+
+    /// Runs the errand once the disk has done all earlier work, and has then worked for `takes`.
+    fn after_sum_disk(&mut self, node: Node, takes: Duration, errand: Errand) {
+        let takes = takes * self.slowdown(node) + Duration::from_nanos(1);
+        let host = &mut self.hosts[node.0];
+        host.sum_disk_busy_until = host.sum_disk_busy_until.max(self.now) + takes;
+        host.sum_tasks_queued += u32::from(matches!(errand, Errand::SumTask(_)));
+        let delay = host.sum_disk_busy_until - self.now;
+        self.after(delay, node, Local::Host(errand));
+    }
+
+    pub(super) fn on_sum_task_due(&mut self, node: Node, task: SumDiskTask) {
+        self.hosts[node.0].sum_tasks_queued -= 1;
+        self.perform_sum_task(node, task);
+    }
+
+    pub(super) fn on_sum_synced(&mut self, node: Node, file: SumFile) {
+        if let Some(content) = self.hosts[node.0].disk.sums.files.get_mut(&file) {
+            content.is_synced = true;
+            self.tell_host(node, Event::SumDisk(SumDiskEvent::Synced(file)));
+        }
+    }
+
+    fn perform_sum_task(&mut self, node: Node, task: SumDiskTask) {
+        let is_full = self.is_disk_full(node);
+        let files = &mut self.hosts[node.0].disk.sums.files;
+        let event = match task {
+            SumDiskTask::Create { file, .. } | SumDiskTask::Finish(file) if is_full => {
+                files.remove(&file);
+                SumDiskEvent::Failed { file, why: "the disk is full".into() }
+            }
+            SumDiskTask::Create { file, .. } => {
+                return drop(files.insert(file, SumFileContent::default()));
+            }
+            SumDiskTask::Write { file, block, bytes } => {
+                let stored = StoredBlock { block, checksum: checksum(file, block, &bytes), bytes };
+                return drop(files.get_mut(&file).map(|it| it.blocks.insert(block, stored)));
+            }
+            SumDiskTask::Finish(file) => {
+                let Some(content) = files.get(&file) else { return };
+                let checksums = content.blocks.values().map(|block| block.checksum);
+                SumDiskEvent::Written { file, checksum: checksums.fold(0, u32::wrapping_add) }
+            }
+            SumDiskTask::Remove(file) => return drop(files.remove(&file)),
+            SumDiskTask::Retire(step) => return files.retain(|file, _| file.step > step),
+            SumDiskTask::Read { file, blocks, reader, .. } => {
+                let read = |block| files.get(&file)?.blocks.get(block).cloned();
+                SumDiskEvent::Read { file, reader, blocks: blocks.iter().map(read).collect() }
+            }
+        };
+        let errand = Errand::Event(Box::new(Event::SumDisk(event)));
+        self.after(Duration::ZERO, node, Local::Host(errand));
+    }
+
+    /// Damages one block of one of the host's stored sums.
+    pub(super) fn rot_sum(&mut self, node: Node) {
+        let files = &mut self.hosts[node.0].disk.sums.files;
+        let nth = (self.dice.any() as usize).checked_rem(files.len()).unwrap_or(0);
+        files.values_mut().rev().nth(nth).map(|content| content.blocks.pop_first());
+    }
+}

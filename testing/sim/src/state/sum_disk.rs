@@ -1,0 +1,27 @@
+//! The files of the stored sums on a simulated disk.
+
+use std::collections::BTreeMap;
+
+use spareline_host_core::StoredBlock;
+use spareline_protocol::SumFile;
+
+#[derive(Clone, Default)]
+pub struct SumFileContent {
+    /// The blocks that would pass their checksums.
+    pub blocks: BTreeMap<u32, StoredBlock>,
+    pub is_synced: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct SumDisk {
+    pub files: BTreeMap<SumFile, SumFileContent>,
+}
+
+impl SumDisk {
+    /// A file that was not synced keeps its name, and loses its last block.
+    pub fn lose_power(&mut self) {
+        for content in self.files.values_mut().filter(|content| !content.is_synced) {
+            content.blocks.pop_last();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Staged faults around stored sums, with a trainer that never computes the same gradient twice.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::Change;
+use spareline_protocol::{Step, StoredSumsMode};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+
+const LIMIT: Duration = Duration::from_secs(200);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Four groups of two ranks without spares. Two hosts of each lane store its small sum.
+fn shape() -> Shape {
+    let shape = Shape::plain(4, 2);
+    Shape { determinism: Determinism::Never, spares_per_domain: 0, ..shape }
+}
+
+fn trained(shape: Shape, steps: u64) -> World {
+    let mut world = World::new(shape, 1, Detail::Log);
+    train(&mut world, steps);
+    world
+}
+
+/// Returns at the moment of the last commit.
+fn train(world: &mut World, steps: u64) {
+    let until = Step(world.committed().0 + steps);
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= until), Ok(true));
+}
+
+/// Cuts the power of every host. `fate` gives the disk with which a host returns, and when.
+fn black_out(world: &mut World, fate: impl Fn(Node) -> (Disk, Duration)) {
+    for node in world.host_nodes() {
+        let (disk, away) = fate(node);
+        world.inflict(Fault::Crash { node, disk, loses_power: true }, away);
+    }
+}
+
+/// The hosts that store the sums of rank 0.
+fn holders(world: &World) -> [Node; 2] {
+    ["g1r0", "g2r0"].map(|slot| world.holder(slot.parse().unwrap()).unwrap())
+}
+
+fn restores(world: &mut World) -> usize {
+    world.take_changes().iter().filter(|change| matches!(change, Change::Restore { .. })).count()
+}
+
+#[test]
+fn a_power_loss_right_after_a_commit_costs_no_recomputation() {
+    let slow_disk = Shape { sum_sync_time: SECOND / 5, ..shape() };
+    let mut always_synced = slow_disk.clone();
+    always_synced.spec.stored_sums = StoredSumsMode::Sync;
+    for shape in [shape(), Shape { own_exchange: true, ..shape() }, always_synced] {
+        let mut world = trained(shape, 30);
+        black_out(&mut world, |_| (Disk::Kept, SECOND));
+        // Computing the steps again would take 30 s, and the checker would see other states.
+        let has_resumed = world.run_until(SECOND * 8, |world| world.committed() >= Step(32));
+        assert_eq!((has_resumed, restores(&mut world)), (Ok(true), 1));
+        assert_eq!(world.counts().loaded_steps, 30);
+    }
+}
+
+#[test]
+fn a_slow_disk_does_not_delay_votes_and_risks_only_the_last_step() {
+    let shape = Shape { sum_sync_time: SECOND / 2, determinism: Determinism::Always, ..shape() };
+    let mut world = trained(shape, 20);
+    // Waiting for the disk would stretch these steps to 31 s.
+    let has_kept_pace = world.run_until(SECOND * 23, |it| it.committed() >= Step(40));
+    assert_eq!(has_kept_pace, Ok(true));
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    train(&mut world, 2);
+    assert_eq!((world.counts().loaded_steps, world.counts().replayed_steps), (39, 40));
+}
+
+#[test]
+fn one_holder_is_enough() {
+    let mut world = trained(shape(), 5);
+    let [full, _] = holders(&world);
+    world.inflict(Fault::DiskFull(full), LIMIT);
+    train(&mut world, 5);
+    black_out(&mut world, |node| (if node == full { Disk::Empty } else { Disk::Kept }, SECOND));
+    train(&mut world, 2);
+    assert_eq!((restores(&mut world), world.counts().loaded_steps), (1, 10));
+}
+
+#[test]
+fn holders_that_return_late_are_waited_for_once_a_recomputed_step_has_differed() {
+    let mut world = trained(shape(), 10);
+    let late = holders(&world);
+    black_out(&mut world, |node| {
+        (Disk::Kept, if late.contains(&node) { SECOND * 60 } else { SECOND })
+    });
+    train(&mut world, 2);
+    assert_eq!((restores(&mut world), world.counts().loaded_steps), (2, 10));
+}
+
+#[test]
+fn a_sum_that_is_gone_for_good_halts_the_run_and_is_named() {
+    let mut world = trained(shape(), 10);
+    let wiped = holders(&world);
+    black_out(&mut world, |it| {
+        (if wiped.contains(&it) { Disk::Empty } else { Disk::Kept }, SECOND)
+    });
+    let halt = world.run_for(SECOND * 30).unwrap_err().what;
+    assert!(halt.contains("replaying step 1") && halt.contains("could not be read"), "{halt}");
+}
+
+#[test]
+fn a_save_follows_steps_without_a_stored_sum() {
+    let mut shape = shape();
+    shape.spec.checkpoint_every_steps = 1000;
+    let mut world = trained(shape, 3);
+    for node in holders(&world) {
+        world.inflict(Fault::DiskFull(node), SECOND * 4);
+    }
+    train(&mut world, 4);
+    assert!(world.run_state().unwrap().steps_without_stored_sum() > 0);
+    train(&mut world, 9);
+    assert_eq!(world.run_state().unwrap().steps_without_stored_sum(), 0);
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    train(&mut world, 2);
+    assert_eq!(restores(&mut world), 1);
+}
