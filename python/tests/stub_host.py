@@ -35,6 +35,9 @@ class _Host:
     def next_plan(self) -> Plan | None:
         return self.plans.get()
 
+    def offer_sum(self, *_: object) -> None:
+        pass
+
     def next_task(self, on_idle=None) -> Task:
         return self._tasks.send(self._done)
 

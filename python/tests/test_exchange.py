@@ -44,6 +44,9 @@ class Host:
     def cancelled(self) -> bool:
         return self.is_cancelled
 
+    def offer_sum(self, *_: object) -> None:
+        pass
+
     def count_collective(self) -> None:
         pass
 

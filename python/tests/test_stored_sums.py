@@ -1,4 +1,4 @@
-"""A restore applies the stored sums, so it needs neither deterministic kernels nor the same code."""
+"""A restore applies stored sums, so it needs neither deterministic kernels nor the same code."""
 
 import shutil
 
@@ -6,7 +6,7 @@ import pytest
 
 from cluster import Cluster, lines
 
-# In the default mode the last step may lack its sum if the disk is slow, as under a parallel test run.
+# In the default mode the last step may lack its sum if the disk is slow, as when tests share it.
 OPTIONS = "--stored-sums sync --groups 2"
 
 

@@ -128,8 +128,8 @@ impl Disk {
 
     fn perform(&mut self, log_index: u64, task: SumDiskTask) {
         match task {
-            SumDiskTask::Create { file, block_count, block_bytes_max, reserved_bytes } => {
-                let created = self.create(file, block_count, block_bytes_max, reserved_bytes);
+            SumDiskTask::Create { file, blocks, block_bytes_max, reserved_bytes } => {
+                let created = self.create(file, blocks.len(), block_bytes_max, reserved_bytes);
                 self.check(file, created);
             }
             SumDiskTask::Write { file, block, bytes } => {
@@ -169,14 +169,14 @@ impl Disk {
     fn create(
         &mut self,
         name: SumFile,
-        block_count: u32,
+        block_count: usize,
         block_bytes_max: u32,
         reserved_bytes: u64,
     ) -> io::Result<()> {
         self.config.hooks.check_disk()?;
         self.make_folder()?;
         self.remove(name);
-        let size_bytes = u64::from(block_count) * slot_bytes(block_bytes_max);
+        let size_bytes = block_count as u64 * slot_bytes(block_bytes_max);
         let space = rustix::fs::statvfs(&self.config.folder)?;
         let free_bytes = space.f_bavail.saturating_mul(space.f_frsize);
         // Checkpoints and other programs need the disk too, so sums leave as much as they take.
@@ -274,6 +274,10 @@ impl OpenFile {
     fn write(&mut self, block: u32, bytes: &[u8]) -> io::Result<()> {
         let (checksum, offset) =
             (checksum(self.name, block, bytes), offset(self.name, self.block_bytes_max, block));
+        // Most blocks have been written early, and have not changed since.
+        if self.checksums.get(&block) == Some(&checksum) {
+            return Ok(());
+        }
         let header = [bytes.len() as u32, checksum].map(u32::to_le_bytes);
         self.file.write_all_at(header.as_flattened(), offset)?;
         self.file.write_all_at(bytes, offset + HEADER_BYTES as u64)?;
@@ -358,7 +362,12 @@ mod tests {
             let write =
                 |block, bytes| SumDiskTask::Write { file, block, bytes: Bytes::from(bytes) };
             for task in [
-                SumDiskTask::Create { file, block_count: 2, block_bytes_max: 5, reserved_bytes },
+                SumDiskTask::Create {
+                    file,
+                    blocks: vec![(1, 0..3), (3, 3..8)],
+                    block_bytes_max: 5,
+                    reserved_bytes,
+                },
                 write(1, "guess"),
                 write(3, "three"),
                 write(1, "one"),

@@ -9,8 +9,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import partial
+from functools import partial
 from queue import SimpleQueue
 from typing import Protocol
+
+import numpy as np
 
 from spareline._native import Done, Plan
 from spareline.gradients.all_reduce import AllReduce, Report, Settings
@@ -57,6 +60,9 @@ class Host(Protocol):
 
     def cancelled(self) -> bool:
         """Whether the current task is no longer wanted."""
+
+    def offer_sum(self, round: tuple[int, int, int], offset: int, bucket: np.ndarray) -> None:
+        """Shows the host a reduced bucket, so that it can store that before the sum is whole."""
 
     def count_collective(self) -> None:
         """Shows the failure detector that the current task is making progress."""
@@ -167,6 +173,7 @@ class Exchange:
 
     def _run(self, attempt: _Attempt) -> Done:
         lane, workers, all_reduce = attempt.lane, attempt.plan.workers, None
+        self._settings.buffer.show_progress(partial(self._host.offer_sum, attempt.plan.round))
         try:
             with lane.use() as group:
                 on_slice = partial(self._on_slice, attempt)

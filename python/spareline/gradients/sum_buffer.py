@@ -10,6 +10,8 @@ bucket. A participant applies the sum from the GPU, and never reads that copy's 
 """
 
 import weakref
+from collections import deque
+from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 
 import numpy as np
@@ -58,6 +60,9 @@ class SumBuffer:
         self._on_gpu: Tensor | None = None
         #: The bytes that `_on_gpu` still equals.
         self._mirrored: _native.Bytes | None = None
+        self._on_progress: Callable[[int, np.ndarray], object] | None = None
+        #: The ranges that `_on_progress` has not seen, each with the event that ends its copy.
+        self._unshown: deque[tuple[int, int, torch.cuda.Event | None]] = deque()
         self.resize(size_bytes)
 
     def resize(self, size_bytes: int) -> None:
@@ -69,6 +74,14 @@ class SumBuffer:
     def reserve(self) -> None:
         """Pinning memory is slow, so the blocks for two consecutive sums are taken in advance."""
         self._free += [self._take(), self._take()]
+
+    def show_progress(self, on_progress: Callable[[int, np.ndarray], object]) -> None:
+        """Calls this with each range of the next sum that reaches host memory, and its offset.
+
+        The host then stores most of the sum during the backward pass. It may miss the last ranges.
+        """
+        self._on_progress = on_progress
+        self._unshown.clear()
 
     def begin(self) -> Tensor:
         """The bytes to build a sum in, on the device. Their padding is zero."""
@@ -85,10 +98,17 @@ class SumBuffer:
 
     def mark_final(self, start: int, stop: int) -> None:
         """These bytes are complete once the current stream has done its queued work."""
+        copied = None
         if self._on_gpu is not None and self._block is not None:
             self._copy_stream.wait_for(record_event(self.device))
             with self._copy_stream.as_current():
                 self._block[start:stop].copy_(self._on_gpu[start:stop], non_blocking=True)
+                copied = record_event(self.device)
+        if self._on_progress is not None and self._block is not None:
+            self._unshown.append((start, stop, copied))
+            while self._unshown and ((event := self._unshown[0][2]) is None or event.query()):
+                start, stop, _ = self._unshown.popleft()
+                self._on_progress(start, self._block[start:stop].numpy())
 
     def hand_over(self) -> _native.Bytes:
         """Lends the finished sum to the host, which may keep it for steps. Then it comes back."""

@@ -1,6 +1,6 @@
 //! The events that go into a host's state machine, and the effects that come out of it.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use spareline_protocol::{
@@ -75,6 +75,8 @@ pub enum Event {
     Settings(Rank, Box<Settings>),
     /// The disk has news about the stored sums.
     SumDisk(SumDiskEvent),
+    /// The trainer has reduced this block of a file's sum. Its exchange may yet change the block.
+    EarlyBlock(SumFile, u32, Bytes),
 }
 
 /// Something that the runtime must do. Effects must be carried out in order, because a record has
@@ -143,10 +145,11 @@ impl Effect {
 /// Work on the files that hold this host's stripes of the stored sums. At most one file is open.
 #[derive(Clone, Debug)]
 pub enum SumDiskTask {
-    /// Open a new file, unless it would leave less than `reserved_bytes` of the disk free.
+    /// Open a new file for these blocks, each given with its range in the sum. This fails if it would
+    /// leave less than `reserved_bytes` of the disk free.
     Create {
         file: SumFile,
-        block_count: u32,
+        blocks: Vec<(u32, Range<usize>)>,
         block_bytes_max: u32,
         reserved_bytes: u64,
     },

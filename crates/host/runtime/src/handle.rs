@@ -8,7 +8,7 @@ use std::{
 
 use spareline_host_core::{Done, Event, GroupMembers};
 use spareline_node::Hooks;
-use spareline_protocol::{Ending, Model, Peer, Rank, Refusal, Settings};
+use spareline_protocol::{Ending, Generation, Model, Peer, Rank, Refusal, Settings, Step};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::{
@@ -78,6 +78,14 @@ impl Host {
             _ => Err(done),
         };
         answered.unwrap_or_else(|done| self.tell(Local::Event(Event::Done(done))));
+    }
+
+    /// Shows the host a part of a round's sum before the exchange has ended, so that the host can
+    /// begin to store it. The bytes may still turn out wrong, and need not outlive the call.
+    pub fn offer_sum(&self, round: (Generation, Step), offset: usize, bytes: &[u8]) {
+        for (file, block, bytes) in self.task_queue.early_blocks.offer(round, offset, bytes) {
+            self.tell(Local::Event(Event::EarlyBlock(file, block, bytes)));
+        }
     }
 
     pub fn cancel_token(&self) -> Cancel {

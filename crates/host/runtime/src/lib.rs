@@ -20,6 +20,7 @@
 //! All decisions are made by [`spareline_host_core::Host`]. This crate only carries them out.
 
 mod allocator;
+mod early_blocks;
 mod error;
 mod handle;
 mod options;

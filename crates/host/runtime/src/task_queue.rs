@@ -17,12 +17,15 @@ pub enum Next {
     End(Ending),
 }
 
+use crate::early_blocks::EarlyBlocks;
+
 #[derive(Default)]
 pub(crate) struct TaskQueue {
     shared: Mutex<Shared>,
     changed: Condvar,
     /// Another thread waits for plans, and a task should not wake it.
     has_plan: Condvar,
+    pub early_blocks: EarlyBlocks,
 }
 
 #[derive(Default)]

@@ -31,6 +31,13 @@ impl World {
     }
 
     pub(super) fn queue_sum_task(&mut self, node: Node, task: SumDiskTask) {
+        // A trainer with its own exchange offers blocks early, and they may be wrong.
+        if let SumDiskTask::Create { file, blocks, .. } = &task
+            && let Some((block, _)) = blocks.first().filter(|_| self.shape.own_exchange)
+        {
+            let guess = Event::EarlyBlock(*file, *block, "a wrong guess".into());
+            self.after(self.shape.compute_time, node, Local::Host(Errand::Event(Box::new(guess))));
+        }
         let sync_time = self.shape.sum_sync_time;
         let is_idle = self.hosts[node.0].sum_tasks_queued == 0;
         match task {

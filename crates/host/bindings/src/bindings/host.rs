@@ -6,11 +6,12 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use pyo3::{exceptions::PyValueError, prelude::*};
 use spareline_host::{self as host, Cancel, Next, Plans, Progress, ScriptPhase, Snapshotter};
-use spareline_protocol::{Chunk, Ending, Model, Peer, PlacementHint, Refusal, Step};
+use spareline_protocol::{Chunk, Ending, Generation, Model, Peer, PlacementHint, Refusal, Step};
 use spareline_store::snapshot::{Label, Sink};
 
 use super::{
     failure,
+    memory::Memory,
     plan::Plan,
     snapshot::View,
     task::{Assignment, Done, Task},
@@ -163,6 +164,15 @@ impl Host {
     /// Waits for the next plan without the GIL. Returns `None` once the host has ended.
     fn next_plan(&self, py: Python<'_>) -> Option<Plan> {
         py.detach(|| self.plans.next()).map(|plan| Plan::new(&plan, self.peer))
+    }
+
+    /// Shows the host a reduced bucket, which begins at the byte `offset` of the round's sum.
+    fn offer_sum(&self, py: Python<'_>, round: (u64, u64, u64), offset: usize, bucket: Memory) {
+        let round = (Generation(round.1), Step(round.2));
+        let host = self.running.lock().clone();
+        if let Some(host) = host {
+            py.detach(move || host.offer_sum(round, offset, bucket.as_ref()));
+        }
     }
 
     fn answer(&self, done: Done) -> PyResult<()> {

@@ -219,6 +219,9 @@ impl Host {
                 self.control.send(Request::Inventory(Box::new(inventory.clone())), out);
                 self.reporter.inventory = Some(inventory);
             }
+            Event::EarlyBlock(file, block, bytes) => {
+                self.stored_sums.writer.write_early(file, block, bytes, out)
+            }
             Event::SumDisk(event) => self.stored_sums.on_disk_event(now, &self.view, event, out),
             Event::Leave => self.lifecycle.request_leave(),
             Event::Settings(rank, settings) => {

@@ -171,7 +171,7 @@ impl Attempt {
             Exchange::BuiltIn(all_reduce) => all_reduce.needs_link(now, lull),
             // Only the last buckets are left, and every group is waiting for them.
             Exchange::ByTrainer(_, TrainerExchange::Running { since }) => now < *since + lull,
-            Exchange::ByTrainer(..) => false,
+            Exchange::ByTrainer(..) | Exchange::Stored(..) => false,
         }
     }
 

@@ -144,7 +144,7 @@ impl Writer {
         let own = (stripe.index as usize..blocks.count()).step_by(stripe.of as usize);
         out.push(Effect::SumDisk(SumDiskTask::Create {
             file,
-            block_count: own.count() as u32,
+            blocks: own.map(|block| (block as u32, blocks.range(block))).collect(),
             block_bytes_max: blocks.bytes_max() as u32,
             reserved_bytes: layout.state_bytes / hosts as u64 * SHARDS_RESERVED,
         }));
@@ -168,6 +168,17 @@ impl Writer {
             let task = SumDiskTask::Write { file: *file, block: *next as u32, bytes };
             out.push(Effect::SumDisk(task));
             *next += file.stripe.of as usize;
+        }
+    }
+
+    /// Writes a block ahead of its final version, unless that has been written already.
+    pub fn write_early(&self, file: SumFile, block: u32, bytes: Bytes, out: &mut Vec<Effect>) {
+        if let Some(Unsynced { file: open, stage: Stage::Filling { next }, .. }) =
+            self.unsynced.back()
+            && *open == file
+            && block as usize >= *next
+        {
+            out.push(Effect::SumDisk(SumDiskTask::Write { file, block, bytes }));
         }
     }
 

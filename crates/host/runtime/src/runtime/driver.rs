@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use spareline_host_core::{Done, Effect, Event, Host as Machine, Record, Task};
+use spareline_host_core::{Done, Effect, Event, Host as Machine, Record, SumDiskTask, Task};
 use spareline_net::{Connection, Frame};
 use spareline_node::{Folder, History, Moment};
 use spareline_protocol::{Ending, LogId, Now, PeerMessage, RunId, RunSpec};
@@ -170,6 +170,9 @@ impl Driver {
             }
             Effect::StorageTask(storage_task) => self.shard_store().storage_task(storage_task),
             Effect::SumDisk(task) => {
+                if let SumDiskTask::Create { file, blocks, .. } = &task {
+                    self.task_queue.early_blocks.want(*file, blocks);
+                }
                 let store = self.sum_store.as_mut();
                 if let Some(Err(error)) = store.map(|store| store.submit(self.log_index, task)) {
                     self.task_queue.end(Ending::Failed(no_resources(error)));
