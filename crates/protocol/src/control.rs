@@ -9,10 +9,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DomainId, SumReport, SumSource,
-    Activity, BuiltModel, CheckpointCommand, Digest, Generation, GroupId, Incarnation, Inventory,
-    LogId, Model, Passes, Peer, PlanChange, Rank, Refusal, RestoreId, Round, RunId, RunSpec,
-    Settings, SettingsVersion, Slot, Step, StepRecord, Summary,
+    Activity, BuiltModel, CheckpointCommand, Digest, DomainId, Generation, GroupId, Incarnation,
+    Inventory, LogId, Model, Passes, Peer, PlanChange, Rank, Refusal, RestoreId, Round, RunId,
+    RunSpec, Settings, SettingsVersion, Slot, Step, StepRecord, SumReport, SumSource, Summary,
 };
 
 /// A message from a host or a relay to a coordinator.
@@ -247,6 +246,7 @@ pub struct Vote {
 /// A message from the leader to a host. Notices arrive in order, and the assignments and steps in
 /// them are already committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most notices are an `Advance`")]
 pub enum Notice {
     /// Answers a [`Hello`]. The host's assignment and the steps that it missed follow.
     Welcome {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SumPlan, Check, Digest, Generation, GroupId, GroupSet, RestoreId, Step};
+use crate::{Check, Digest, Generation, GroupId, GroupSet, RestoreId, Step, SumPlan};
 
 /// One attempt at one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,19 +77,16 @@ impl Round {
         let idle = self.participants.iter().filter(|&group| !self.groups.contains(group));
         let mut stand_ins = idle.chain(self.participants.iter().cycle());
         let computed = self.groups.iter().zip(&self.absences).filter(|_| !self.sum.is_load());
-        computed.enumerate().filter_map(
-            move |(nth, (group, absences))| {
-                let part = Part {
-                    group,
-                    batch: self.step.previous().0.saturating_sub(*absences)
-                        + self.skips.get(nth)?,
-                    dealt: self.dealt.get(nth).copied(),
-                };
-                let worker =
-                    if self.participants.contains(group) { group } else { stand_ins.next()? };
-                Some((part, worker))
-            },
-        )
+        computed.enumerate().filter_map(move |(nth, (group, absences))| {
+            let part = Part {
+                group,
+                batch: self.step.previous().0.saturating_sub(*absences) + self.skips.get(nth)?,
+                dealt: self.dealt.get(nth).copied(),
+            };
+            let worker =
+                if self.participants.contains(group) { group } else { stand_ins.next()? };
+            Some((part, worker))
+        })
     }
 }
 

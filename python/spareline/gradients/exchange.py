@@ -9,7 +9,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import partial
-from functools import partial
 from queue import SimpleQueue
 from typing import Protocol
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use spareline_host_core::Layout;
 use spareline_protocol::{
-    StoredSumsMode,
-    BuiltModel, CheckPolicy, Chunk, NeedsGroup, Rank, RunId, RunSpec, Step, Timeouts,
+    BuiltModel, CheckPolicy, Chunk, NeedsGroup, Rank, RunId, RunSpec, Step, StoredSumsMode,
+    Timeouts,
 };
 
 use crate::{

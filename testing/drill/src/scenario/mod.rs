@@ -9,7 +9,7 @@ mod target;
 pub use fault::{Action, Disk, Fault};
 use serde::Deserialize;
 use spareline_audit::Expect;
-use spareline_protocol::{StoredSumsMode, CheckPolicy, RunSpec, Timeouts, is_valid_name};
+use spareline_protocol::{CheckPolicy, RunSpec, StoredSumsMode, Timeouts, is_valid_name};
 pub use target::Target;
 
 /// A scenario that has been checked: it can start, and each of its faults makes sense.

@@ -273,7 +273,7 @@ impl World {
             Task::Compute { step, part, .. } => {
                 let stop_asked_in = trainer.stop.on_pass(step);
                 let differs = self.recomputes_differently(step);
-self.compute(node, part, differs, stop_asked_in)
+                self.compute(node, part, differs, stop_asked_in)
             }
             Task::Exchange { .. } => {
                 let words = self.exchanged(node, company);

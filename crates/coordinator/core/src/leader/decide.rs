@@ -13,8 +13,8 @@ use super::{
     votes::DigestCheck,
 };
 use crate::run_state::{
-    Recomputation,
-    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Phase, Role, RunState, VoteResult,
+    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Phase, Recomputation, Role, RunState,
+    VoteResult,
 };
 
 /// A fault during a sampled step must not put off the next sample without end.

@@ -6,9 +6,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Rank,
     Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, PassId,
-    Passes, Report, Timeouts, TroubleKind,
+    Passes, Rank, Report, Timeouts, TroubleKind,
 };
 
 use super::timing::TimingStats;

@@ -5,9 +5,8 @@ use spareline_protocol::{
 };
 
 use super::{
-    WrittenSum,
     Baseline, CatalogChange, CatalogEntry, Change, Entry, Fault, FaultRecord, Hold, Membership,
-    PlacedShard, Review, Role, RunState, SkipReason, SkippedBatch, VoteResult,
+    PlacedShard, Review, Role, RunState, SkipReason, SkippedBatch, VoteResult, WrittenSum,
 };
 use crate::placement::Move;
 
@@ -162,8 +161,16 @@ impl RunState {
             self.diverged.push(self.position);
             out.push(Change::Diverged { step: self.position });
         }
-        let VoteResult { generation, step, digests, loss, batch_norms, step_time, written_sums, .. } =
-            vote_result;
+        let VoteResult {
+            generation,
+            step,
+            digests,
+            loss,
+            batch_norms,
+            step_time,
+            written_sums,
+            ..
+        } = vote_result;
         let logged_norm = self.stored_sums.norm_squared(step).filter(|_| is_loaded);
         let norm_squared = logged_norm.unwrap_or(vote_result.norm_squared);
         // With no digest to check it against, the new sum takes the place of any earlier one.

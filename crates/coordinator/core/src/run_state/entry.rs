@@ -8,7 +8,7 @@ use spareline_protocol::{
     Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
 };
 
-use super::{WrittenSum, CatalogChange, CatalogEntry, Fault, Review, SkippedBatch};
+use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch, WrittenSum};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The run state ignores an entry that an earlier one has made

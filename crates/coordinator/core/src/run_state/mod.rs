@@ -24,9 +24,8 @@ pub use evidence::*;
 pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    StoredSum, StoredSumsMode, SumPlan,
     Ending, Generation, GroupId, GroupSet, LogId, Model, Part, RestoreId, Round, RunId, RunSpec,
-    Step, StepRecord,
+    Step, StepRecord, StoredSum, StoredSumsMode, SumPlan,
 };
 pub use step_log::*;
 pub use stored_sums::*;

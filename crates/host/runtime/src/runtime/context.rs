@@ -29,6 +29,7 @@ impl Context {
 }
 
 /// A message from a task that serves a connection. The queue of these is bounded.
+#[allow(clippy::large_enum_variant, reason = "nearly every value is an event")]
 pub(super) enum Input {
     Event(Event),
     /// `serial` tells the route's current dialler from one that was stopped with news on the way.
