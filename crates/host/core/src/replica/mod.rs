@@ -82,6 +82,8 @@ pub struct Replica {
     /// For the next resync only, because a large state may not arrive in time as one chunk. See
     /// [`Layout::update_may_span_chunks`].
     resyncs_in_one_chunk: bool,
+    /// Each resync asks another peer first, in case the last one was cut short before it timed out.
+    resyncs_begun: usize,
 }
 
 /// What the replica holds.
@@ -360,7 +362,9 @@ impl Replica {
                 if std::mem::take(&mut self.resyncs_in_one_chunk) {
                     layout.chunks_max = 1;
                 }
-                let resync = Resync::new(now, at.step, &layout, spec, slot.group.index());
+                let turn = slot.group.index() + self.resyncs_begun;
+                self.resyncs_begun += 1;
+                let resync = Resync::new(now, at.step, &layout, spec, turn);
                 *state = State::Resyncing(Box::new(resync));
             } else if at.step > Step(0) {
                 let checkpoint = view.state_id(slot.rank, view.checkpoint());
