@@ -200,6 +200,8 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
         }
         _ => Deadline::new(view, host, None, backed_off(view, host, stall)),
     };
+    let is_one_behind =
+        |host| view.holding(host).is_some_and(|it| it.step.next() == view.run_state.position());
     let absent = view.absent_groups();
     let hosts = absent
         .clone()
@@ -220,6 +222,9 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
                 ));
             }
             HostPhase::Idle | HostPhase::Compute | HostPhase::Reduce if view.is_current(host) => {}
+            // It has idled through a long step, and has not reported on that step's commit yet.
+            HostPhase::Idle
+                if view.now < view.timing().step_began_at + stall && is_one_behind(host) => {}
             // This rank cannot begin its resync until the rest of its group is there to meet.
             HostPhase::Resync
                 if view.needs_group(host) == NeedsGroup::ToUpdate && !view.has_met(host) => {}

@@ -219,6 +219,8 @@ fn a_standby_has_a_longer_deadline() {
     }
     check(&[
         ("idle with the current state", |c| _ = standby(c, None, Idle, 600_000), &[]),
+        ("idle through a long step that has just committed",
+            |c| { standby(c, None, Idle, 600_000); c.session("g1r1").report.holding.as_mut().unwrap().step = Step(0) }, &[]),
         ("a slow resync", |c| _ = standby(c, None, Resync, 8900), &[]),
         ("a stalled resync", |c| _ = standby(c, None, Resync, 9100), &[("g1r1", Hung, Failed)]),
         ("a failure doubles the limit", |c| _ = standby(c, Some(Silent), Resync, 17_000), &[]),
