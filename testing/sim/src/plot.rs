@@ -267,6 +267,7 @@ impl World {
             return;
         };
         let is_over = matches!(run_state.ending(), Some(Ending::Failed(_) | Ending::Finished(_)));
+        let is_resized = self.is_resized(run_state);
         if is_over || run_state.hold().is_some_and(|hold| !hold.then_stop) {
             self.command(Command::Resume);
         } else if self.lists_only_deleted_checkpoints(run_state) || self.waits_for_deleted_shard() {
@@ -274,7 +275,8 @@ impl World {
         } else if run_state.phase() == Phase::Stopping && !self.has_disks_for_a_checkpoint() {
             self.heal_all_but(|fault| !matches!(fault, Fault::DiskFull(_)));
             self.host_nodes().for_each(|node| self.start(node));
-        } else if self.is_resized(run_state) {
+        }
+        if is_resized {
             self.command(Command::Plan(PlanChange::Resize(self.shape.spec.groups)));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use spareline_coordinator_core::run_state::{Checkpoint, PlacedShard, RunState, Tier};
+use spareline_coordinator_core::run_state::{Checkpoint, PlacedShard, Role, RunState, Tier};
 use spareline_protocol::{HostId, LogId, Rank, Shard, Step};
 
 use crate::{
@@ -181,13 +181,21 @@ impl World {
 
     fn has_live_copy(&self, rank: Rank) -> bool {
         let wanted = self.checker.replay.digest(self.checker.position, rank);
-        self.calm_hosts().map(|node| &self.hosts[node.0]).any(|host| {
-            let held = host.machine.as_ref().and_then(|machine| machine.holds());
-            held.is_some_and(|(at, _)| {
-                (at.restore, at.rank, at.step)
-                    == (self.checker.restore, rank, self.checker.position)
-            }) && Some(host.trainer.slice.digest()) == wanted
-        })
+        // A host of a run that has ended keeps its state until it hears of that, and then exits.
+        let is_dismissed = |&node: &Node| {
+            let assignments = self.run_state().map(RunState::assignments);
+            let record = assignments.and_then(|it| Some(it.host(it.named(self.name(node))?)));
+            record.is_some_and(|record| record.role == Role::Dismissed)
+        };
+        self.calm_hosts().filter(|node| !is_dismissed(node)).map(|node| &self.hosts[node.0]).any(
+            |host| {
+                let held = host.machine.as_ref().and_then(|machine| machine.holds());
+                held.is_some_and(|(at, _)| {
+                    (at.restore, at.rank, at.step)
+                        == (self.checker.restore, rank, self.checker.position)
+                }) && Some(host.trainer.slice.digest()) == wanted
+            },
+        )
     }
 }
 
