@@ -9,7 +9,7 @@ use crate::exit::Exit;
 
 /// Prints the error, and returns the exit code that it calls for.
 pub fn report(error: &anyhow::Error) -> Exit {
-    // As in `spareline log | head`: the reader has all that it wants.
+    // A closed pipe is not an error: in `spareline log | head`, the reader has all that it wants.
     let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     if error.chain().count() == 1 && error.downcast_ref().is_some_and(closed) {
         return Exit::Success;
@@ -27,7 +27,8 @@ fn refusal(error: &anyhow::Error) -> Option<&Refusal> {
 }
 
 fn render(error: &anyhow::Error) -> String {
-    // A refusal displays its hint too, also through the errors that wrap it. The hint goes last.
+    // A refusal's text includes its hint, also inside the errors that wrap it. Move the hint to the
+    // end.
     let mut hint = None;
     let mut lines = Vec::new();
     for link in error.chain() {

@@ -3,6 +3,8 @@
 //! Data goes to stdout and diagnostics to stderr. The exit code is 0 for success, 2 for bad input,
 //! 3 if the run has halted and 1 for any other failure. See [`spareline_protocol::ErrorClass`].
 
+#![warn(missing_docs)]
+
 mod commands;
 mod config;
 mod error;

@@ -9,7 +9,7 @@ use spareline_protocol::{ConfigFile, Refusal};
 
 use crate::config::{self, check_address};
 
-/// Which run a command is about, and how to get in.
+/// Which run a command is about, and the credentials for it.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Cluster {
     /// The run's file, with its [run] and [coordinators] tables
@@ -44,7 +44,7 @@ pub struct Node {
 }
 
 impl Cluster {
-    /// The file's contents with the flags laid over them. It names at least one coordinator.
+    /// The file's contents, overridden by the flags. The result names at least one coordinator.
     pub fn resolve(&self) -> Result<ConfigFile, Refusal> {
         let mut file = self.config.as_deref().map(config::read).transpose()?.unwrap_or_default();
         if !self.coordinators.is_empty() {
@@ -59,12 +59,12 @@ impl Cluster {
         Ok(file)
     }
 
-    /// An operator's way to the coordinators.
+    /// A client for the coordinators' admin API.
     pub fn client(&self) -> Result<Client, Refusal> {
         Ok(Client::new(self.resolve()?.coordinators.into_values().collect(), self.network()?))
     }
 
-    /// An operator's way to any node.
+    /// The network through which an operator reaches any node.
     pub fn network(&self) -> Result<Network, Refusal> {
         let security = Security::from_flags(self.credentials.as_deref(), Role::Operator, false)?;
         Ok(Network::new("operator", security))

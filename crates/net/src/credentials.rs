@@ -1,7 +1,7 @@
 //! A run's credentials: a folder with `ca.pem`, and for each role a certificate with its key.
 //!
-//! A machine needs only `ca.pem` and its own role's file. The authority's key is never written,
-//! so nobody can mint more.
+//! A machine needs only `ca.pem` and its own role's file. The authority's key is never written to
+//! disk, so nobody can issue further certificates.
 
 use std::{
     fmt, fs,
@@ -53,6 +53,7 @@ impl Credentials {
         })
     }
 
+    /// Reads a role's credentials from `dir`, and checks that they match the `ca.pem` there.
     pub fn load(dir: &Path, role: Role) -> Result<Self, Refusal> {
         let unusable = |path: &Path, why: &dyn fmt::Display| {
             Refusal::new(
@@ -74,7 +75,8 @@ impl Credentials {
         Ok(Self { tls })
     }
 
-    /// For a coordinator's status page. It demands an operator's or a coordinator's certificate.
+    /// The TLS configuration of a coordinator's status page. It requires a client certificate of an
+    /// operator or a coordinator.
     pub fn http_server_config(&self) -> Arc<ServerConfig> {
         self.tls.http.clone()
     }

@@ -27,11 +27,12 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Encodes a frame that has no payload.
     pub fn new(header: &impl Serialize) -> Self {
         Self::with_payload(header, Bytes::new())
     }
 
-    /// The payload is never copied.
+    /// Encodes a frame with a payload, which is shared and not copied.
     pub fn with_payload(header: &impl Serialize, payload: Bytes) -> Self {
         let mut head = Vec::with_capacity(64);
         head.resize(PREFIX_BYTES, 0);
@@ -50,7 +51,8 @@ impl Frame {
         Self { head: head.into(), payload, droppable: false, pages: None }
     }
 
-    /// Gives a perishable frame its own copy of its payload, which may be a block of a gradient.
+    /// Gives a droppable frame its own copy of its payload, so that it no longer keeps the gradient
+    /// buffer alive from which the payload was sliced.
     pub(crate) fn detach(&mut self) {
         if self.droppable {
             self.payload = Bytes::copy_from_slice(&self.payload);
@@ -68,6 +70,7 @@ impl Frame {
         [&self.head[..], &self.payload[..]].concat()
     }
 
+    /// The size of the whole frame on the wire.
     pub fn size_bytes(&self) -> usize {
         self.head.len() + self.payload.len()
     }
@@ -98,7 +101,7 @@ impl Prefix {
         bytes
     }
 
-    /// A checksum that has taken in the lengths.
+    /// Starts the frame's checksum, which covers the two lengths first.
     pub fn hasher(self) -> crc32fast::Hasher {
         let mut hasher = crc32fast::Hasher::new();
         hasher.update(&self.encode()[..LENGTHS_BYTES]);

@@ -8,14 +8,17 @@ use spareline_protocol::{Incarnation, PROTOCOL_VERSION, Peer, Refusal, RunId, is
 
 use crate::{Frame, Role, frame::Limits, pacer::Priority};
 
-/// All that a stranger can make a node hold.
+/// The largest frame that is accepted before the greeting. It bounds the memory that an
+/// unauthenticated caller can use.
 pub(crate) const HANDSHAKE_LIMITS: Limits =
     Limits { header_bytes_max: 4 << 10, payload_bytes_max: 4 << 10 };
 
+/// The first message of a connection, from the side that dials.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Greeting {
-    /// The dialler's.
+    /// The name of the node that dials.
     pub name: String,
+    /// What the connection will be used for.
     pub purpose: Purpose,
 }
 
@@ -32,7 +35,7 @@ pub enum Purpose {
     Relay(Introduction),
     /// Gradients and small requests, one way.
     Lane(Introduction),
-    /// Shares of the state for a joiner, one way.
+    /// Chunks of the state for a joiner, one way.
     Bulk(Introduction),
     /// To a host's shard store.
     Shards,
@@ -40,11 +43,15 @@ pub enum Purpose {
     Inspect,
 }
 
-/// Who calls whom. An address alone could by now belong to another process, or another run.
+/// Identifies both ends of a connection between hosts. The address alone is not enough, because
+/// another process or another run may have taken it over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Introduction {
+    /// The run that the caller belongs to.
     pub run: RunId,
+    /// The caller.
     pub from: Peer,
+    /// The process that the caller expects at this address.
     pub to: Incarnation,
 }
 
@@ -93,9 +100,10 @@ impl Purpose {
         let (header_bytes_max, payload_bytes_max) = match self {
             Self::Control | Self::Relay(_) => (64 * MIB, 0),
             Self::Raft | Self::Admin => (1024 * MIB, GIB),
-            // A trainer's own exchange leaves the sum in one block, which followers then fetch.
+            // A trainer that does its own exchange returns the sum as one block, and a standby
+            // fetches that block in one frame.
             Self::Lane(_) => (4 * MIB, 64 * GIB),
-            // A share is as large as the trainer's largest tensor, or larger.
+            // A chunk is at least as large as the trainer's largest tensor.
             Self::Bulk(_) | Self::Shards | Self::Inspect => (4 * MIB, 1024 * GIB),
         };
         Limits { header_bytes_max, payload_bytes_max }

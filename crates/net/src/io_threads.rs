@@ -1,19 +1,21 @@
 //! Threads that only move bytes through sockets.
 //!
-//! The kernel does its work in the thread that reads or writes: a copy at a few GB/s, and some tens
-//! of microseconds for each message. So one thread would bound a large exchange, or a broadcast to
-//! many hosts. These threads decide nothing.
+//! The kernel does its work in the thread that reads or writes: a copy at a few GB/s, and tens of
+//! microseconds for each message. A single thread would therefore limit a large exchange, or a
+//! broadcast to many hosts.
 
 use tokio::{
     runtime::{Builder, Runtime},
     task::JoinHandle,
 };
 
-/// The default has no threads.
+/// A pool of threads for socket I/O. The default pool is empty, and its tasks run on the caller's
+/// runtime.
 #[derive(Default)]
 pub struct IoThreads(Option<Runtime>);
 
 impl IoThreads {
+    /// Starts this many threads. If they cannot start, it logs a warning and the pool is empty.
     pub fn start(threads: usize) -> Self {
         if threads == 0 {
             return Self::default();
@@ -24,6 +26,7 @@ impl IoThreads {
         Self(builder.build().inspect_err(warn).ok())
     }
 
+    /// Whether the pool has threads of its own.
     pub fn has_threads(&self) -> bool {
         self.0.is_some()
     }
@@ -42,7 +45,7 @@ impl IoThreads {
 
 impl Drop for IoThreads {
     fn drop(&mut self) {
-        // The owner's thread may not block, as dropping a runtime would.
+        // Dropping a runtime blocks, which is not allowed on the owner's async thread.
         if let Some(pool) = self.0.take() {
             pool.shutdown_background();
         }

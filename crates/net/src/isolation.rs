@@ -1,15 +1,15 @@
-//! Network partitions for drills, which have no root to drop real packets with.
+//! Network partitions for drills, which run without root and so cannot drop real packets.
 //!
-//! To a program on TCP, vanishing packets look like a stream that stalls: nothing arrives, not
-//! even a close, and on healing it goes on where it stopped. So that is what happens here.
+//! When packets are dropped, a TCP stream stalls: nothing arrives, not even a close, and the stream
+//! continues where it stopped once the network heals. This module imitates that.
 
 use spareline_node::{Hooks, Switches};
 
-/// One connection, as the drill's switches see it.
+/// Blocks one connection while the drill has cut this node off from its peer.
 #[derive(Clone, Default)]
 pub(crate) struct PartitionFilter {
     pub hooks: Hooks,
-    /// Empty for a peer whose name is not known yet. Only a cut from everyone covers it.
+    /// The peer's name. While it is unknown and empty, only a cut from all nodes applies.
     pub peer: String,
 }
 
@@ -29,7 +29,7 @@ impl PartitionFilter {
         }
     }
 
-    /// Closing a socket sends a packet, so that too has to wait for the healing.
+    /// Drops a socket once the peer is reachable, because closing it sends a packet.
     pub fn drop_when_healed(&self, socket: impl Send + 'static) {
         if !self.hooks.switches().can_send(&self.peer)
             && let Ok(runtime) = tokio::runtime::Handle::try_current()

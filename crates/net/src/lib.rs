@@ -4,6 +4,8 @@
 //! names its [`Purpose`], and then carries checksummed [`Frame`]s. The purpose decides who may
 //! open it, how large its frames may be, and its priority on a capped link.
 
+#![warn(missing_docs)]
+
 mod credentials;
 mod frame;
 mod greeting;

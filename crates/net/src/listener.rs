@@ -1,5 +1,5 @@
-//! The listening side of a connection. Until it has greeted, a caller is a stranger who gets
-//! little memory, little time and no attention from the node.
+//! The listening side of a connection. Until a caller has sent a valid greeting, its memory and
+//! time are limited and the node does not see it.
 
 use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -18,23 +18,25 @@ use crate::{
 
 /// Room for a whole cluster that starts at once. The kernel may lower it.
 const BACKLOG: u32 = 1 << 15;
-/// Above the ports that Linux deals out. Outgoing connections can share those, but a listener
-/// cannot, so with thousands of hosts on one machine none is left for a host that restarts.
+/// Ports to try when the ephemeral range is used up. Outgoing connections can share an ephemeral
+/// port but a listener cannot, so thousands of hosts on one machine may leave none for a host that
+/// restarts.
 const SPARE_PORTS: std::ops::RangeInclusive<u16> = 61_000..=u16::MAX;
 const PENDING_MAX: usize = 1024;
-/// When strangers crowd in, the oldest makes way, but only after this long. Idle connections
-/// thus cannot lock the door, and a rush of honest ones cannot push each other out.
+/// When too many handshakes are pending, those older than this are aborted. Idle connections
+/// therefore cannot block the listener, and a burst of real ones do not abort each other.
 const PENDING_GRACE: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY: Duration = Duration::from_millis(10);
 
 type GreetingCheck = Box<dyn Fn(&Greeting) -> Result<(), Refusal> + Send + Sync>;
 
+/// A listening socket that runs handshakes concurrently, and yields the connections that pass.
 pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
     acceptor: Arc<Acceptor>,
     handshakes: JoinSet<(u64, io::Result<Connection>)>,
-    /// By order of arrival.
+    /// The handshakes in progress, in order of arrival.
     pending: BTreeMap<u64, (Instant, AbortHandle)>,
     arrivals: u64,
     retry_at: Option<Instant>,
@@ -102,11 +104,13 @@ impl Listener {
         })
     }
 
+    /// The address that is bound, with the port that was chosen.
     pub fn local_address(&self) -> SocketAddr {
         self.address
     }
 
-    /// The next connection that has greeted and was welcomed. Cancel-safe, and it never fails.
+    /// Waits for the next connection whose greeting was accepted. It is cancel-safe and never
+    /// fails.
     pub async fn accept(&mut self) -> Connection {
         loop {
             tokio::select! {
@@ -116,7 +120,7 @@ impl Listener {
                     self.pending.remove(&arrival);
                     match result {
                         Ok(connection) => return connection,
-                        Err(error) => tracing::debug!(%error, "turned a caller away"),
+                        Err(error) => tracing::debug!(%error, "rejected a connection"),
                     }
                 }
                 () = async { sleep_until(self.retry_at.unwrap_or_else(Instant::now)).await },
@@ -124,7 +128,8 @@ impl Listener {
                 accepted = self.socket.accept(), if self.retry_at.is_none() => match accepted {
                     Ok((socket, _)) => self.start_handshake(socket),
                     Err(error) => {
-                        // Most likely out of descriptors, which strangers may be holding.
+                        // The process is most likely out of descriptors, which pending handshakes
+                        // may be holding.
                         tracing::debug!(%error, "cannot accept a connection");
                         self.abort_stale_handshakes();
                         self.retry_at = Some(Instant::now() + ACCEPT_RETRY);

@@ -28,7 +28,8 @@ use crate::{
     writer::Sink,
 };
 
-/// Short, since the kernel's own retries back off and would miss a healed network by seconds.
+/// Connecting is given up and retried soon, because the kernel's own retries back off and would
+/// notice a healed network seconds late.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -54,7 +55,8 @@ impl Security {
         })
     }
 
-    /// Refuses to let a node listen where strangers could command it.
+    /// Refuses an address that other machines can reach, unless the node has credentials or
+    /// `--insecure-network` was passed.
     pub fn check_listen(&self, address: SocketAddr) -> Result<(), Refusal> {
         if matches!(self, Self::Loopback) && !address.ip().is_loopback() {
             return Err(Refusal::new(
@@ -68,6 +70,7 @@ impl Security {
         Ok(())
     }
 
+    /// The node's credentials, if it uses TLS.
     pub fn credentials(&self) -> Option<&Credentials> {
         match self {
             Self::Credentials(credentials) => Some(credentials),
@@ -80,21 +83,26 @@ impl Security {
 pub struct Connection {
     /// The name of the node at the other end.
     pub peer_name: String,
+    /// What the connection is for, as the greeting said.
     pub purpose: Purpose,
+    /// The address of this end.
     pub local_address: SocketAddr,
+    /// The receiving half.
     pub reader: FrameReader,
+    /// The sending half.
     pub writer: FrameWriter,
 }
 
+/// Why a connection could not be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum DialError {
-    /// Nobody answered. That may change.
+    /// Nobody answered. A retry may succeed.
     #[error(transparent)]
     Unreachable(#[from] io::Error),
-    /// The node there is not the one that was meant, or is not ready. That may change too.
+    /// The node at the address is not the expected one, or is not ready. A retry may succeed.
     #[error(transparent)]
     Refused(Refusal),
-    /// The versions or the credentials do not match, which only a person can mend.
+    /// The versions or the credentials do not match. A retry fails until an operator fixes that.
     #[error(transparent)]
     Incompatible(Refusal),
 }
@@ -112,6 +120,7 @@ struct Shared {
 }
 
 impl Network {
+    /// Creates the network of the node with this name. Its link has no cap at first.
     pub fn new(name: impl Into<String>, security: Security) -> Self {
         let (pacer, hooks) = (Arc::new(Pacer::new()), OnceLock::new());
         Self(Arc::new(Shared {
@@ -123,32 +132,36 @@ impl Network {
         }))
     }
 
+    /// The name that this node gives in its greetings.
     pub fn name(&self) -> &str {
         &self.0.name
     }
 
+    /// Who may talk to this node.
     pub fn security(&self) -> &Security {
         &self.0.security
     }
 
-    /// Caps all that this node sends. 0: no cap.
+    /// Caps the total rate at which this node sends, in Mbit/s. 0 removes the cap.
     pub fn set_link_mbit(&self, mbit: u64) {
         self.0.pacer.set_mbit(mbit);
     }
 
-    /// During an exchange of gradients, bulk traffic is cut to a trickle.
+    /// Says whether gradients are being exchanged. While they are, bulk traffic is throttled.
     pub fn set_exchanging(&self, is_exchanging: bool) {
         self.0.pacer.set_exchanging(is_exchanging);
     }
 
-    /// Waits until the link has had room for bulk bytes that leave by another way, as to a store.
+    /// Waits until the link's cap allows this many bytes of bulk traffic. It is for bytes that
+    /// bypass this crate, such as an upload to the object store.
     pub async fn admit_bulk(&self, mut bytes: usize) {
         while bytes > 0 {
             bytes -= self.0.pacer.admit(Priority::Bulk, bytes).await;
         }
     }
 
-    /// Makes a large frame cheaper to send to many. Under TLS each gets other bytes anyway.
+    /// Makes a large frame cheaper to send to many peers, by sharing its pages between their
+    /// sockets. It has no effect under TLS, which encrypts separately for each peer.
     #[must_use]
     pub fn prepare_broadcast(&self, frame: Frame) -> Frame {
         match self.0.security.credentials() {
@@ -165,7 +178,7 @@ impl Network {
         self.0.hooks.get_or_init(|| hooks.clone());
     }
 
-    /// Connects to `host:port` and greets. Gives up by itself after some seconds.
+    /// Connects to `host:port` and sends the greeting. It times out after 10 seconds.
     pub async fn dial(&self, address: &str, purpose: Purpose) -> Result<Connection, DialError> {
         // Boxed, or every long-lived task that dials would carry the handshake's state for good.
         let dialling = Box::pin(self.dial_without_timeout(address, purpose));
@@ -184,7 +197,7 @@ impl Network {
     }
 
     /// The second half of [`Self::dial`], for a socket that the caller has connected to `address`.
-    /// It does not give up by itself.
+    /// It has no timeout.
     pub async fn greet(
         &self,
         socket: TcpStream,
@@ -251,7 +264,7 @@ impl Network {
 }
 
 impl Connection {
-    /// Gives the halves what follows from the greeting.
+    /// Applies the frame limits, the priority and the partition filter that the greeting implies.
     pub(crate) async fn establish(mut self, hooks: Hooks) -> Self {
         self.reader.limits = self.purpose.limits();
         self.writer.priority = self.purpose.priority();

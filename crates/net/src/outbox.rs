@@ -9,7 +9,7 @@ use crate::{Frame, FrameWriter};
 
 const BATCH_FRAMES_MAX: usize = 64;
 const BATCH_BYTES: usize = 256 << 10;
-/// How long the frames that are still queued get after their outbox is dropped.
+/// How long queued frames may take to be sent after their outbox is dropped.
 const LINGER: Duration = Duration::from_secs(5);
 
 /// Takes frames for one connection. Dropping it sends what is queued, then closes.
@@ -18,10 +18,13 @@ pub struct Outbox(Arc<Shared>);
 /// The other end of an [`Outbox`]. Dropping it closes the outbox.
 pub struct Backlog(Arc<Shared>);
 
+/// Why an outbox did not take a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
+    /// The queue has reached its limit.
     #[error("the peer does not keep up")]
     Full,
+    /// The connection has failed or was closed.
     #[error("the connection is closed")]
     Closed,
 }
@@ -71,7 +74,7 @@ impl Outbox {
         Ok(())
     }
 
-    /// Drops the [perishable](Frame::perishable) frames that wait behind the one at the head.
+    /// Drops the queued [droppable](Frame::droppable) frames, except the next one to be written.
     pub fn abandon(&self) {
         let mut queue = self.0.queue.lock();
         let mut head = !queue.writing;
@@ -86,6 +89,7 @@ impl Outbox {
         queue.closed || (queue.frames.is_empty() && !queue.writing)
     }
 
+    /// Whether the connection has failed or was closed.
     pub fn is_closed(&self) -> bool {
         self.0.queue.lock().closed
     }

@@ -1,11 +1,12 @@
 //! Shares a node's link between its connections.
 //!
-//! The link is modelled by the instant at which it will have sent all that was admitted. Senders
-//! are admitted a millisecond's worth at a time, so a gradient never waits long behind bulk.
+//! The link is modelled by the instant at which it will have sent everything admitted so far. A
+//! sender is admitted for about a millisecond at a time, so a gradient never waits long behind bulk
+//! traffic.
 //!
-//! Bulk is free in the time between two exchanges, so it waits for that. But where exchanges leave
-//! little such time, a joiner's shares travel as gradients do: their bytes will cost the survivors
-//! the same whenever they go, and until they have gone a group is out.
+//! Bulk traffic costs nothing between two exchanges, so it waits for that gap. If the gaps are
+//! shorter than the exchanges, a joiner's chunks get the priority of gradients instead: they delay
+//! the survivors equally whenever they are sent, and a group is out until they have been.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -20,9 +21,10 @@ use tokio::{
 
 const QUANTUM_BYTES_MIN: usize = 1 << 10;
 const QUANTUM_BYTES_MAX: usize = 256 << 10;
-/// Timers fire late. A busy link may make up for this much, or it would fall short of its cap.
+/// Timers fire late, so a busy link may catch up by this much. Otherwise it would fall short of its
+/// cap.
 const CATCH_UP_MAX: Duration = Duration::from_millis(50);
-/// After this long without a sender the link was idle, and an idle link saves up nothing.
+/// A link without a sender for this long counts as idle, and earns no credit for the idle time.
 const IDLE: Duration = Duration::from_millis(2);
 /// Bulk that has to yield still gets a quantum this often, so that it never starves. That
 /// costs gradients about 4% of the link.
@@ -30,12 +32,13 @@ const TRICKLE: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Priority {
-    /// No part of the run: a drill reads the outcome so, which a slow link must not prevent.
+    /// Not paced at all. A drill reads the final state this way, also over a slow link.
     Exempt,
     /// Counts against the cap, but never waits.
     Control,
     Lane,
-    /// As [`Self::Lane`], but for exchanges that leave long gaps, to which it yields as bulk does.
+    /// Yields like [`Self::Bulk`] if the gaps between exchanges are long, and otherwise competes
+    /// like [`Self::Lane`].
     Resync,
     Bulk,
 }
@@ -61,7 +64,7 @@ struct Link {
 struct DutyCycle {
     is_exchanging: bool,
     since: Instant,
-    /// Sums in which each step counts half as much as the next.
+    /// Decaying sums of the time spent in each: every step halves the earlier ones.
     exchanges: Duration,
     gaps: Duration,
 }
@@ -78,10 +81,10 @@ impl DutyCycle {
         }
     }
 
-    /// Whether a joiner's shares have nothing to gain by waiting for the lane.
+    /// Whether a joiner's chunks would gain nothing by yielding to lane traffic.
     fn is_waiting_futile(&self, now: Instant) -> bool {
         // Early in a gap the lane still carries the end of the exchange. Later it carries only sums
-        // for followers, and those can fill the link of a lone group for good.
+        // for standbys, which can saturate a lone group's link indefinitely.
         let is_well_into_gap = !self.is_exchanging && now - self.since >= self.exchanges / 4;
         self.exchanges > self.gaps || is_well_into_gap
     }
@@ -101,7 +104,7 @@ impl Link {
         }
     }
 
-    /// Takes one quantum at most, of a link that is free.
+    /// Grants at most one quantum. The caller has checked that it may send now.
     fn grant(&mut self, now: Instant, wanted: usize) -> usize {
         if now.saturating_duration_since(self.free_at) > CATCH_UP_MAX {
             self.free_at = now - CATCH_UP_MAX;
@@ -184,7 +187,8 @@ impl Pacer {
 
     async fn admit_bulk(&self, wanted: usize) -> usize {
         let _turn = self.bulk_turn.lock().await;
-        // A socket that always has room would otherwise keep the thread from gradients.
+        // Without this yield, a socket that always has room would keep the thread from sending
+        // gradients.
         tokio::task::yield_now().await;
         let trickle_at = Instant::now() + TRICKLE;
         let mut yielded = true;
@@ -204,7 +208,8 @@ impl Pacer {
                         link.free_at.max(now + IDLE)
                     }
                 } else if contended || link.free_at <= now {
-                    // A trickle goes ahead of the lane, whose senders then wait that much longer.
+                    // Bulk that has yielded for `TRICKLE` goes ahead of the lane, which waits that
+                    // much longer.
                     return link.grant(now, wanted);
                 } else {
                     link.free_at

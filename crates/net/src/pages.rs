@@ -17,9 +17,10 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 
-/// A smaller frame is copied sooner than a file is made.
+/// Copying a smaller frame is faster than creating a file for it.
 const FRAME_BYTES_MIN: usize = 32 << 10;
-/// Each takes a descriptor and a second copy of its frame. Further frames are sent the usual way.
+/// Each file takes a descriptor and a second copy of its frame. Beyond this many, frames are sent
+/// with ordinary writes.
 const FILES_MAX: usize = 32;
 
 /// A frame's bytes, in a file that has no name and no disk.
@@ -37,7 +38,7 @@ impl PagesBudget {
         Self(Arc::new(Semaphore::new(FILES_MAX)))
     }
 
-    /// `None` if it would not pay, or cannot be done now.
+    /// Copies a frame into a file. Returns `None` if the frame is too small or no file can be had.
     pub fn copy(&self, head: &[u8], payload: &[u8]) -> Option<Pages> {
         if head.len() + payload.len() < FRAME_BYTES_MIN {
             return None;

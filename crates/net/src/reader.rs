@@ -11,9 +11,11 @@ use crate::{
     isolation::PartitionFilter,
 };
 
-/// Small, since a machine may have tens of thousands of connections. Long bodies bypass it.
+/// The read buffer is small, because a machine may have tens of thousands of connections. Long
+/// bodies bypass it.
 const BUFFER_BYTES: usize = 4 << 10;
-/// A body gets this much room at first, and more only as its bytes really arrive.
+/// A body's buffer starts at this size at most and grows only as bytes arrive, so a false length
+/// cannot exhaust memory.
 const ADVANCE_BYTES_MAX: usize = 4 << 20;
 
 /// Reads frames and checks them.
@@ -21,7 +23,7 @@ pub struct FrameReader {
     source: Box<dyn AsyncRead + Send + Sync + Unpin>,
     buffer: BytesMut,
     partial: Option<Partial>,
-    /// Why the source gave out. It is kept here while an isolation hides it.
+    /// The error that ended the stream. It is held back while a drill's partition is in force.
     ended: Option<io::Error>,
     pub(crate) limits: Limits,
     pub(crate) filter: PartitionFilter,

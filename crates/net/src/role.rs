@@ -2,21 +2,27 @@
 
 use std::fmt;
 
+/// What a process is allowed to do in a run. Each role has its own certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
+    /// A member of the Raft cluster.
     Coordinator,
+    /// A process that trains.
     Host,
+    /// A person or a monitoring system that uses the admin API.
     Operator,
 }
 
 impl Role {
+    /// Every role.
     pub const ALL: [Self; 3] = [Self::Coordinator, Self::Host, Self::Operator];
 
-    /// Certificates name a role where they would usually name a machine.
+    /// The DNS name in this role's certificate. It names the role, not a machine.
     pub(crate) fn certified_name(self) -> String {
         format!("{self}.spareline")
     }
 
+    /// The name of the file that holds this role's certificate and key.
     pub fn file_name(self) -> String {
         format!("{self}.pem")
     }

@@ -1,5 +1,5 @@
-//! TCP's options. Its defaults suit the open internet, where nobody waits for the slowest of
-//! thousands of connections every second.
+//! Socket options. TCP's defaults suit the internet, but a step waits for the slowest of thousands
+//! of connections.
 
 use std::{io, net::SocketAddr, time::Duration};
 

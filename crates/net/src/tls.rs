@@ -1,4 +1,5 @@
-//! Mutual TLS that trusts one run's authority, and neither DNS nor the clock.
+//! Mutual TLS that trusts only one run's certificate authority, and depends on neither DNS nor the
+//! clock.
 
 use std::{error::Error, sync::Arc, time::Duration};
 
@@ -20,7 +21,8 @@ use crate::Role;
 /// The first byte of every TLS connection, and of no greeting.
 pub(crate) const HANDSHAKE_RECORD: u8 = 0x16;
 
-/// Credentials last as long as their run, so a wrong clock need not lock a machine out.
+/// A constant time for checking certificates. Credentials do not expire, so a wrong clock must not
+/// lock a machine out.
 #[derive(Debug)]
 struct StoppedClock;
 
@@ -85,7 +87,8 @@ pub(crate) fn configure(
     Ok(Configs { client: Arc::new(client), server, http })
 }
 
-/// HTTP has no greeting in which to check a role, so its handshake does.
+/// Rejects a host's certificate in the TLS handshake, because HTTP has no greeting in which the
+/// role could be checked.
 #[derive(Debug)]
 struct NoHosts(Arc<dyn ClientCertVerifier>);
 

@@ -21,13 +21,14 @@ use crate::{
     pacer::{Pacer, Priority},
 };
 
-/// Sooner than a silent peer is evicted, after which the trainer wants its buffer back.
+/// A write that blocks this long makes its frames copy their payloads. That must happen before a
+/// silent peer is evicted, because the trainer then reuses its buffer.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
 
 type Stream = dyn AsyncWrite + Send + Sync + Unpin;
 
 pub(crate) enum Sink {
-    /// Only a bare socket can be lent [`Pages`](crate::pages::Pages).
+    /// A socket without TLS, which is the only kind that can send [`Pages`](crate::pages::Pages).
     Plain(OwnedWriteHalf),
     Other(Box<Stream>),
 }
@@ -41,7 +42,8 @@ impl Sink {
     }
 }
 
-/// A sink that is done with. Tokio would shut the socket down, although its reader may go on.
+/// Drops a sink without the shutdown that Tokio would do, because the reading half may still be in
+/// use.
 struct DroppedSink(Option<Sink>);
 
 impl Drop for DroppedSink {
@@ -65,10 +67,12 @@ impl FrameWriter {
         Self { sink, pacer, priority: Priority::Control, filter }
     }
 
+    /// Sends one frame that has no payload.
     pub async fn send(&mut self, header: &(impl Serialize + Sync)) -> io::Result<()> {
         self.send_frames(vec![Frame::new(header)]).await
     }
 
+    /// Sends one frame with a payload.
     pub async fn send_with_payload(
         &mut self,
         header: &(impl Serialize + Sync),
@@ -77,7 +81,7 @@ impl FrameWriter {
         self.send_frames(vec![Frame::with_payload(header, payload)]).await
     }
 
-    /// Sends ahead of the connection's own priority.
+    /// Sends one frame at the priority of control messages.
     pub(crate) async fn send_urgently(
         &mut self,
         header: &(impl Serialize + Sync),
@@ -106,7 +110,8 @@ impl FrameWriter {
         self.sink.stream().flush().await
     }
 
-    /// Writes from the first `count` frames. A frozen peer must not keep a whole gradient alive.
+    /// Writes from the first `count` frames. If the write stalls, droppable frames copy their
+    /// payloads, so that a frozen peer does not keep a whole gradient in memory.
     async fn write_or_detach(
         &mut self,
         frames: &mut [Frame],

@@ -15,20 +15,23 @@ use rustix::{
 use spareline_protocol::Refusal;
 
 const LOCK: &str = "spareline.lock";
-/// The owner is in the name of an empty file, which neither a crash nor a bad sector can garble.
+/// The owner is recorded in the name of an empty file, so a torn write cannot corrupt it.
 const OWNER_PREFIX: &str = "spareline-owner.";
 
 /// The folders that this process has open.
 ///
-/// We use a record lock because forked children, such as a data loader's workers, do not inherit
-/// it and so cannot keep a dead host's folder locked. But it does not exclude its own process.
+/// The folder is locked with a record lock because forked children, such as a data loader's
+/// workers, do not inherit one and so cannot keep a dead host's folder locked. A record lock does
+/// not exclude its own process, which this set does.
 static OPEN: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 /// Whom a folder belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Owner<'a> {
-    /// With its name: a coordinator on another's disk would take over the other's votes.
+    /// The coordinator of this name. One that used another's folder would take over that one's
+    /// votes.
     Coordinator(&'a str),
+    /// Any host.
     Host,
 }
 
@@ -108,7 +111,8 @@ impl Folder {
             return Ok(owner.to_owned());
         }
         File::create(self.path.join(format!("{OWNER_PREFIX}{claimant}")))?;
-        // Files synced later are of no use if a power cut takes the folder itself.
+        // Sync the folder and its parent, or a power cut could lose the folder with every file in
+        // it.
         for folder in self.path.ancestors().take(2) {
             File::open(folder)?.sync_all()?;
         }
@@ -118,7 +122,8 @@ impl Folder {
 
 impl Drop for Folder {
     fn drop(&mut self) {
-        // Closing our file later would release the lock of whoever opens the folder next.
+        // Close the file first. Closing it later would release the record lock of the next owner in
+        // this process.
         self.lock = None;
         OPEN.lock().remove(&self.path);
     }
@@ -132,7 +137,7 @@ fn file_names(folder: &Path) -> io::Result<Vec<String>> {
 fn is_foreign(folder: &Path) -> io::Result<bool> {
     let names = file_names(folder)?;
     let is_ours = names.iter().any(|name| name == LOCK || name.starts_with(OWNER_PREFIX));
-    // A freshly formatted volume is as good as empty.
+    // A freshly formatted volume has only `lost+found`, and counts as empty.
     Ok(!is_ours && names.iter().any(|name| name != "lost+found"))
 }
 

@@ -18,32 +18,23 @@ use spareline_protocol::{Digest, GroupId, GroupSet, Rank, Refusal, RestoreId, St
 /// A line of a history. `docs/DRILLS.md` says when each is written.
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are a file format, which `docs/DRILLS.md` describes")]
 pub enum Event<'a> {
+    /// A coordinator has applied the log entry that commits a step.
     Committed {
         step: Step,
         #[serde(serialize_with = "as_list")]
         groups: &'a GroupSet,
     },
     /// The checkpoint is complete on the hosts' disks.
-    Checkpoint {
-        step: Step,
-        shards: Vec<ShardCopies>,
-    },
+    Checkpoint { step: Step, shards: Vec<ShardCopies> },
     /// The checkpoint is whole in the durable store, manifest included.
-    Durable {
-        step: Step,
-    },
-    Restore {
-        id: RestoreId,
-        step: Step,
-    },
+    Durable { step: Step },
+    /// The run falls back to a checkpoint.
+    Restore { id: RestoreId, step: Step },
     /// The log records that this batch will never be used.
-    Skipped {
-        group: GroupId,
-        batch: u64,
-        step: Step,
-        why: String,
-    },
+    Skipped { group: GroupId, batch: u64, step: Step, why: String },
+    /// A host has applied a step's update.
     Applied {
         step: Step,
         group: GroupId,
@@ -52,6 +43,7 @@ pub enum Event<'a> {
         digest: Digest,
         contributed: bool,
     },
+    /// A host has received its slice from peers and verified it.
     Resynced {
         step: Step,
         group: GroupId,
@@ -60,6 +52,7 @@ pub enum Event<'a> {
         digest: Digest,
         bytes: u64,
     },
+    /// A host has loaded its slice from a checkpoint, or created the initial state.
     Restored {
         step: Step,
         group: GroupId,
@@ -68,36 +61,23 @@ pub enum Event<'a> {
         digest: Digest,
     },
     /// The host dropped its state, and must fetch it again.
-    Discarded {
-        step: Step,
-        why: &'a str,
-    },
-    Stored {
-        step: Step,
-        start: u64,
-        stop: u64,
-        path: &'a Path,
-    },
+    Discarded { step: Step, why: &'a str },
+    /// A host has a shard durably on its disk.
+    Stored { step: Step, start: u64, stop: u64, path: &'a Path },
     /// The host has written one of the `stripes` stripes of its lane's sum.
-    StoredSum {
-        step: Step,
-        rank: Rank,
-        stripe: u32,
-        stripes: u32,
-        path: &'a Path,
-    },
-    Rejected {
-        from: &'a str,
-        step: Step,
-        why: &'a str,
-    },
+    StoredSum { step: Step, rank: Rank, stripe: u32, stripes: u32, path: &'a Path },
+    /// A stale or fenced contribution or vote was refused.
+    Rejected { from: &'a str, step: Step, why: &'a str },
 }
 
 /// A shard's parameters, and the names of the hosts that store it.
 #[derive(Clone, Debug, Serialize)]
 pub struct ShardCopies {
+    /// The first parameter in the shard.
     pub start: u64,
+    /// One past its last parameter.
     pub stop: u64,
+    /// The hosts that store it.
     pub nodes: Vec<String>,
 }
 
@@ -108,7 +88,8 @@ pub struct History(Option<Arc<Appender>>);
 #[derive(Debug)]
 struct Appender {
     file: File,
-    /// The file may end in half a line: the last life was killed, or the last write failed.
+    /// Whether the file may end in half a line, because the previous process was killed or the last
+    /// write failed.
     torn: AtomicBool,
 }
 
@@ -167,7 +148,7 @@ impl History {
                 line.push(b'\n');
                 (&appender.file).write_all(&line)
             });
-        // A history is evidence, not state: a run is not stopped for the sake of it.
+        // Only the audit reads a history, so a failed write does not stop the run.
         if let Err(error) = written {
             appender.torn.store(true, Ordering::Relaxed);
             if !was_torn {

@@ -6,6 +6,8 @@
 //!
 //! [`local`] is for the commands that start such processes on their own machine.
 
+#![warn(missing_docs)]
+
 mod folder;
 mod history;
 pub mod hooks;

@@ -11,6 +11,7 @@ pub struct StopSignals {
 }
 
 impl StopSignals {
+    /// Installs the handlers. Must be called inside a Tokio runtime.
     pub fn listen() -> io::Result<Self> {
         let terminate = signal(SignalKind::terminate())?;
         Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The `[costs]` table of a plan: how long Spareline takes to detect and recover from faults.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Costs {
@@ -9,21 +10,22 @@ pub struct Costs {
     pub silence_s: f64,
     /// How long it may be silent before a spare takes its slot.
     pub grace_s: f64,
-    /// A host has hung once it is late by both of these: seconds, and a share of the step.
+    /// A host counts as hung once it is late by this long and by `hang_steps`.
     pub hang_s: f64,
+    /// The same limit as a fraction of the step time.
     pub hang_steps: f64,
-    /// How long a host waits for a peer before it complains, and a group that has just rejoined
-    /// is waited for.
+    /// How long a host waits for a peer before it reports the link, and how long the run waits for
+    /// a group that has just rejoined.
     pub link_timeout_s: f64,
-    /// A host that is slow by less than a hang is borne with for this many steps.
+    /// A slow host that stays under the limit for a hang is tolerated for this many steps.
     pub slow_steps: f64,
-    /// From the leader's falling silent until the next one commits.
+    /// The time from when the leader falls silent until the next leader commits.
     pub failover_s: f64,
-    /// From the start of a coordinator that makes up a majority again, until the next commit.
+    /// The time from the restart of a coordinator that restores the majority until the next commit.
     pub gate_s: f64,
     /// The steps that a group misses on top of its resync, the one in flight included.
     pub rejoin_steps: f64,
-    /// The share of a link or a disk that a resync or a restore achieves.
+    /// The fraction of a link's or a disk's bandwidth that a resync or a restore achieves.
     pub bulk_fraction: f64,
     /// The most state that one host takes in, in GB/s, however fast its link.
     pub bulk_gb_s: f64,

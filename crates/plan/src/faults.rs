@@ -12,57 +12,79 @@ use crate::{
 /// Bounds the time and the memory that a projection takes.
 const FAULTS_MAX: f64 = 1e6;
 
+/// One fault of a projected run.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Fault {
+    /// When it happens, in seconds from the start of the run.
     pub at_s: f64,
+    /// How it shows itself.
     pub kind: Kind,
+    /// The machines that it affects.
     pub targets: Vec<Target>,
-    /// Infinite if it is never repaired.
+    /// The time until it is repaired, which may be infinite.
     pub for_s: f64,
-    /// It strikes only in the middle of the first save after `at_s`.
+    /// Whether it is delayed until the middle of the first save after `at_s`.
     pub awaits_save: bool,
 }
 
 /// How a fault shows itself, which decides how soon it is noticed.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
+    /// The process dies, and its connections close.
     Crash,
+    /// The machine stops answering, but its connections stay open.
     Silence,
+    /// The host sends heartbeats, but its work does not finish.
     Hang,
     /// The leader hears the host, but a peer does not.
     BrokenLink,
-    /// The host computes this many times as long.
+    /// The host is a straggler.
     Slow {
+        /// Its compute takes this many times as long.
         factor: f64,
     },
 }
 
+/// The machines that a fault affects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
-    /// Machines are numbered domain by domain, each domain's spares last.
+    /// One machine. They are numbered domain by domain, with each domain's spares last.
     Machine(HostId),
+    /// The host that holds this slot.
     Slot(Slot),
+    /// All hosts of a group.
     Group(GroupId),
+    /// The hosts of one rank in all groups.
     Lane(Rank),
+    /// All machines of a failure domain.
     Domain(DomainId),
+    /// A random working host that holds a slot.
     AnySlot,
     /// The host whose resync will end last.
     Joiner,
+    /// A random idle spare.
     AnySpare,
+    /// All machines of a random failure domain.
     AnyDomain,
+    /// Every host, spares included.
     AllHosts,
     /// The checkpoints on the hosts' disks, which leaves those in the store.
     AllDisks,
+    /// The coordinator with this index.
     Coordinator(u32),
+    /// The coordinator that leads.
     Leader,
+    /// A random working coordinator that does not lead.
     Follower,
+    /// A random working coordinator.
     AnyCoordinator,
+    /// Every coordinator.
     AllCoordinators,
     /// All hosts lose their state and restart at once.
     Blackout,
 }
 
-/// Endless times with exponential gaps.
+/// The event times of a Poisson process.
 fn poisson_times(seed: u64, mean_gap_s: f64) -> impl Iterator<Item = f64> {
     let mut rng = StdRng::seed_from_u64(seed);
     let next = move |at_s: &f64| Some(at_s + exponential(&mut rng, mean_gap_s));
@@ -104,7 +126,7 @@ impl Rates {
 }
 
 impl Plan {
-    /// Draws faults at the plan's rates. Those of single hosts all strike hosts that have a slot.
+    /// Draws faults at the plan's rates. A fault of a single host always hits one that has a slot.
     pub fn draw_faults(&self) -> Result<Vec<Fault>, Refusal> {
         self.validate()?;
         let rates = &self.faults;

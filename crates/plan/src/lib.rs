@@ -1,8 +1,10 @@
 //! Projects the goodput of a run that is too large or too long to try.
 //!
-//! Faults are played against the coordinator's own placement. What each one costs comes from a
-//! table of [`Costs`], so the result is a projection and not a measurement. `docs/PLANNING.md`
-//! describes the model and how it compares with drills.
+//! Faults are simulated against the coordinator's real placement code. What each one costs comes
+//! from a table of [`Costs`], so the result is a projection and not a measurement.
+//! `docs/PLANNING.md` describes the model and how it compares with drills.
+
+#![warn(missing_docs)]
 
 mod costs;
 mod faults;

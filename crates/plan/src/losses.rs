@@ -4,19 +4,28 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+/// A cause of lost throughput.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Loss {
+    /// All groups wait for a host or a leader.
     Stalls,
+    /// A group is resyncing.
     Rejoining,
+    /// A group lacks a host, and no spare can be used.
     NoSpare,
+    /// The run has no quorum of groups or of coordinators.
     Paused,
+    /// The run is restarting from a checkpoint.
     Restores,
+    /// Training is blocked by a save. Only rollback has this loss.
     Saves,
+    /// The work since the last save is lost. Only rollback has this loss.
     LostWork,
 }
 
 impl Loss {
+    /// The cause in words, for a table.
     pub fn describe(self) -> &'static str {
         match self {
             Self::Stalls => "all groups wait for a host or a leader",
@@ -57,7 +66,7 @@ impl Series {
     }
 }
 
-/// Adds up lost throughput, as shares of a run without faults.
+/// Adds up lost throughput, as fractions of a run without faults.
 pub(crate) struct Meter {
     run_s: f64,
     pub losses: BTreeMap<Loss, f64>,
@@ -71,7 +80,7 @@ impl Meter {
         Self { run_s, losses: BTreeMap::new(), goodput }
     }
 
-    /// Books the loss of a share of the throughput between two times.
+    /// Records that a fraction of the throughput was lost between two times.
     pub fn lose(&mut self, loss: Loss, from_s: f64, to_s: f64, fraction: f64) {
         if fraction > 0.0 && to_s > from_s {
             *self.losses.entry(loss).or_default() += fraction * (to_s - from_s) / self.run_s;

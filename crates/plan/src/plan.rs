@@ -1,39 +1,55 @@
-//! The question: a cluster, how often it breaks, and for how long it must run.
+//! The input of a projection: a cluster, how often it fails, and how long the run lasts.
 
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{Refusal, RunSpec};
 
 use crate::Costs;
 
-/// A plan file. Whatever it leaves out is as at Kestrel.
+/// A plan file. Omitted keys default to the reference cluster, Kestrel, which has 3,456 hosts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Plan {
+    /// The title of the projection.
     pub name: String,
+    /// Fixes every random draw.
     pub seed: u64,
+    /// The length of the run.
     pub days: f64,
+    /// The machines and the model.
     pub cluster: Cluster,
+    /// How often they fail.
     pub faults: Rates,
+    /// What each fault costs under Spareline.
     pub costs: Costs,
+    /// What each fault costs under checkpoint-restart.
     pub rollback: Rollback,
 }
 
+/// The `[cluster]` table of a plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cluster {
+    /// The number of coordinators.
     pub coordinators: u32,
+    /// The number of data-parallel replicas.
     pub groups: u32,
+    /// The number of hosts that share one replica.
     pub hosts_per_group: u32,
+    /// The hosts of a failure domain, not counting its spares.
     pub hosts_per_domain: u32,
+    /// The idle hosts of a failure domain.
     pub spares_per_domain: u32,
+    /// Training pauses below this many groups.
     pub min_groups: u32,
+    /// Whether a spare may replace a host of another domain.
     pub borrow_spares: bool,
     /// Parameters and optimizer state of the whole model. A gradient is a third of this.
     pub state_gb: f64,
     /// A step without Spareline's overhead.
     pub step_s: f64,
+    /// The steps between checkpoints, or 0 for no periodic ones.
     pub checkpoint_every_steps: u64,
-    /// From power or a crash until the trainers' processes are up.
+    /// The time from power-on or a crash until the trainers' processes are up.
     pub start_s: f64,
     /// How long a host needs before it can compute in a new slot.
     pub spare_warmup_s: f64,
@@ -45,18 +61,23 @@ pub struct Cluster {
     pub store_gb_s: f64,
 }
 
+/// The `[faults]` table of a plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rates {
+    /// Faults of single hosts, in the whole cluster.
     pub hosts_per_day: f64,
-    /// Of the hosts' faults, the shares that are silent and that are hangs. The rest are crashes.
+    /// The fraction of host faults that are silences.
     pub silent_fraction: f64,
+    /// The fraction of host faults that are hangs. The rest are crashes.
     pub hung_fraction: f64,
+    /// Faults of a whole failure domain.
     pub domains_per_day: f64,
+    /// Faults of the leading coordinator.
     pub leaders_per_day: f64,
     /// Faults that lose every live copy of some slice, and so call for a restore.
     pub blackouts_per_day: f64,
-    /// The mean of an exponential distribution.
+    /// The mean time to repair a host or a domain. Repair times are exponentially distributed.
     pub repair_hours: f64,
     /// The same for a coordinator, for which any new machine will do.
     pub coordinator_repair_hours: f64,
@@ -68,6 +89,7 @@ pub struct Rates {
 pub struct Rollback {
     /// How long training stands still for a save.
     pub save_s: f64,
+    /// The time from a fault until training has restarted from the checkpoint.
     pub restart_s: f64,
 }
 
@@ -98,7 +120,7 @@ impl Default for Cluster {
             state_gb: 6000.0,
             step_s: 5.0,
             checkpoint_every_steps: 10,
-            // Kestrel's description gives none of the following; they are assumptions.
+            // The following values are assumptions.
             start_s: 60.0,
             spare_warmup_s: 0.0,
             link_gbit: 400.0,
@@ -132,6 +154,7 @@ impl Default for Rollback {
 }
 
 impl Cluster {
+    /// The run's settings, as placement needs them.
     pub fn spec(&self) -> RunSpec {
         RunSpec {
             groups: self.groups,
@@ -143,22 +166,27 @@ impl Cluster {
         }
     }
 
+    /// The number of hosts that train when all groups are whole.
     pub fn slots(&self) -> usize {
         self.groups as usize * self.hosts_per_group as usize
     }
 
+    /// The number of failure domains.
     pub fn domains(&self) -> usize {
         self.slots() / self.hosts_per_domain as usize
     }
 
+    /// The number of spares in the whole cluster.
     pub fn spares(&self) -> usize {
         self.domains() * self.spares_per_domain as usize
     }
 
+    /// The number of hosts, spares included.
     pub fn machines(&self) -> usize {
         self.slots() + self.spares()
     }
 
+    /// The size of one host's part of the state.
     pub fn slice_gb(&self) -> f64 {
         self.state_gb / f64::from(self.hosts_per_group)
     }
@@ -170,6 +198,7 @@ impl Plan {
     /// Keeps every time that is worked out from a plan finite.
     const FIGURES: std::ops::RangeInclusive<f64> = 1e-12..=1e12;
 
+    /// Parses and validates the text of a plan file.
     pub fn parse(text: &str) -> Result<Self, Refusal> {
         let plan: Self = toml::from_str(text).map_err(|error| {
             let hint = "`spareline plan --print-plan` prints every key";
@@ -178,6 +207,7 @@ impl Plan {
         plan.validate().map(|()| plan)
     }
 
+    /// The plan as a file, with every key.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a plan is made of plain tables")
     }
@@ -191,6 +221,7 @@ impl Plan {
         self.faults.domains_per_day *= f64::from(times);
     }
 
+    /// Refuses a plan whose cluster is impossible, or whose numbers are out of range.
     pub fn validate(&self) -> Result<(), Refusal> {
         let Self { cluster, faults, costs, rollback, .. } = self;
         cluster.spec().validate()?;

@@ -1,7 +1,7 @@
 //! The same faults, for a run that answers each by restarting from its last checkpoint.
 //!
-//! The comparison is kind to rollback: it saves at the best interval for the faults that it will
-//! meet, and it restarts without the groups that lack a host instead of waiting for them.
+//! The comparison favours rollback: it saves at the best interval for the faults that it will meet,
+//! and it restarts without the groups that lack a host instead of waiting for them.
 
 use crate::losses::Meter;
 use crate::{Loss, Plan, Rollback, units::DAY_S};

@@ -1,6 +1,6 @@
 //! Which checkpoint each tier has, and what it takes to go on from it.
 //!
-//! Times here are on the clock of training, which stands still whenever no step commits.
+//! Times here are on the training clock, which stops whenever no step commits.
 
 use serde::Serialize;
 
@@ -9,16 +9,22 @@ use crate::{Cluster, Plan, units::DAY_S};
 /// The time from a blackout to the next new step.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Restore {
+    /// The sum of the three times below.
     pub total_s: f64,
+    /// The time until the trainers' processes are up.
     pub start_s: f64,
+    /// The time to load the checkpoint.
     pub load_s: f64,
+    /// The time to redo the steps since the checkpoint.
     pub replay_s: f64,
 }
 
 /// A full restore from each tier, when the checkpoint is as old as it gets.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Restores {
+    /// A restore from the hosts' disks.
     pub from_disks: Restore,
+    /// A restore from the object store.
     pub from_store: Restore,
 }
 
@@ -36,7 +42,7 @@ pub(crate) struct Saves {
 impl Saves {
     pub fn new(plan: &Plan) -> Self {
         let Cluster { groups, disk_gb_s, checkpoint_every_steps, .. } = plan.cluster;
-        // A host reads its share once and serves it to the lane. It writes two shares a save.
+        // A host reads its chunk once and serves it to the lane. It writes two chunks in each save.
         let chunk_s =
             plan.cluster.slice_gb() / f64::from(groups) / (plan.costs.bulk_fraction * disk_gb_s);
         let gap_s = match checkpoint_every_steps {
@@ -63,8 +69,8 @@ impl Saves {
         ((trained_s - self.write_s) / self.gap_s).floor().max(0.0) * self.gap_s
     }
 
-    /// When the newest in the store was. An upload takes the newest on the disks, as soon as
-    /// there is a new one and the last upload has ended.
+    /// When the newest checkpoint in the store was taken. An upload of the newest one on the disks
+    /// starts as soon as there is a new one and the last upload has ended.
     pub fn in_store_s(&self, trained_s: f64) -> f64 {
         let (first_s, turn_s) = (self.gap_s + self.write_s, self.gap_s.max(self.transfer_s));
         let turns = ((trained_s - self.transfer_s - first_s) / turn_s).floor();

@@ -2,7 +2,7 @@
 
 use crate::{Costs, Kind, Plan};
 
-/// The leader takes no host for a straggler that stretches the step by less than this share.
+/// A host that lengthens the step by less than this fraction is never evicted as a straggler.
 const TOLERATED_STEPS: f64 = 0.25;
 
 /// Slots, and the seconds that a step took beyond the ideal one. Measured with every host on one
@@ -21,7 +21,7 @@ impl Plan {
         })
     }
 
-    /// From one commit to the next.
+    /// The time from one commit to the next.
     pub(crate) fn period_s(&self) -> f64 {
         self.cluster.step_s + self.step_overhead_s()
     }
@@ -48,7 +48,8 @@ impl Plan {
         self.slow_by_s(factor) <= (worth * self.period_s()).min(self.allowance_s())
     }
 
-    /// From a fault, with `left_s` of the step to go, until the leader has fenced the host for good.
+    /// The time from a fault until the leader has fenced the host, if `left_s` of the step
+    /// remained.
     fn detection_s(&self, kind: Kind, left_s: f64) -> f64 {
         let Costs { silence_s, grace_s, link_timeout_s, slow_steps, .. } = self.costs;
         let until_exchange_s = (left_s - self.exchange_s()).max(0.0);
@@ -56,7 +57,7 @@ impl Plan {
             Kind::Crash => 0.0,
             Kind::Silence => left_s.max(silence_s).min(grace_s),
             Kind::Hang => until_exchange_s + self.allowance_s(),
-            // After the first complaint, the leader waits a third as long for the other side's.
+            // After the first report, the leader waits a third as long for the other side's.
             Kind::BrokenLink => until_exchange_s + link_timeout_s * 4.0 / 3.0,
             Kind::Slow { factor } => match self.slow_by_s(factor) {
                 by_s if by_s <= self.allowance_s() => until_exchange_s + slow_steps * by_s,
@@ -69,14 +70,14 @@ impl Plan {
         }
     }
 
-    /// From a fault until the host may be replaced.
+    /// The time from a fault until the host may be replaced.
     pub(crate) fn replacement_s(&self, kind: Kind, left_s: f64) -> f64 {
         let grace_s = if kind == Kind::Silence { self.costs.grace_s } else { 0.0 };
         self.detection_s(kind, left_s).max(grace_s)
     }
 
-    /// What every other group loses. The exchange begins again at the fence, which costs nothing
-    /// if it had not yet begun.
+    /// The time that every other group loses. The exchange restarts at the fence, which costs
+    /// nothing if it had not yet begun.
     pub(crate) fn stall_s(&self, kind: Kind, left_s: f64) -> f64 {
         (self.detection_s(kind, left_s) + self.exchange_s() - left_s).max(0.0)
     }

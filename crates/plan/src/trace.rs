@@ -34,6 +34,7 @@ struct Outage {
     days: f64,
 }
 
+/// The faults that were recorded on a real cluster.
 #[derive(Clone, Debug)]
 pub struct Trace {
     /// The outages of each server that ever failed.
@@ -91,9 +92,9 @@ impl Trace {
 
     /// The plan's faults, with those of hosts and their repairs taken from this trace.
     ///
-    /// Machines are dealt at random into copies of the traced cluster, and each copy starts on a
-    /// random day of the trace, which repeats. That keeps the trace's bursts and its repeat
-    /// offenders. To reach `hosts_per_day`, machines may be in several copies, or in none.
+    /// Machines are assigned at random to copies of the traced cluster, and each copy starts on a
+    /// random day of the trace, which repeats. That keeps the trace's bursts and its servers that
+    /// fail repeatedly. To reach `hosts_per_day`, a machine may be in several copies, or in none.
     pub fn draw_faults(&self, plan: &Plan) -> Result<Vec<Fault>, Refusal> {
         let mut faults = plan.draw_faults()?;
         faults.retain(|fault| fault.targets != [Target::AnySlot]);
@@ -106,7 +107,7 @@ impl Trace {
         let mut machines = machines.into_iter().cycle();
         for dealt in (0..roles as usize).step_by(self.servers) {
             let first_day = rng.random_range(0.0..self.days);
-            // The last copy is only partly dealt.
+            // The last copy is only partly filled.
             let fraction = ((roles - dealt as f64) / self.servers as f64).min(1.0);
             for outages in &self.failed {
                 let Some(machine) = rng.random_bool(fraction).then(|| machines.next()).flatten()

@@ -21,6 +21,7 @@ use crate::{Piece, pieces};
 
 const PRIVATE_PREFIXES: [&str; 2] = ["optimizer.", "spareline."];
 
+/// Which tensors an export includes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Contents {
     /// What a plain model loads.
@@ -33,7 +34,8 @@ pub enum Contents {
 pub struct Export {
     path: PathBuf,
     contents: Contents,
-    /// The tensors in order of first sight, since the header is known only at the end.
+    /// Holds the tensors' bytes in the order in which they first appeared, because the header is
+    /// known only at the end.
     scratch: File,
     scratch_bytes: u64,
     tensors: BTreeMap<String, Tensor>,
@@ -66,7 +68,8 @@ impl Tensor {
 }
 
 impl Export {
-    /// Nothing appears at `path` before [`Self::finish`], and nothing there is ever replaced.
+    /// Begins an export. Nothing appears at `path` before [`Self::finish`], and an existing file is
+    /// never replaced.
     pub fn begin(path: &Path, contents: Contents) -> io::Result<Self> {
         if path.symlink_metadata().is_ok() {
             return Err(io::ErrorKind::AlreadyExists.into());
@@ -76,7 +79,7 @@ impl Export {
         Ok(Self { path, contents, scratch, scratch_bytes: 0, tensors: BTreeMap::new() })
     }
 
-    /// Of a piece that several shards have, the first counts.
+    /// Adds the pieces of one shard. If several shards have the same piece, the first is used.
     pub fn add(&mut self, shard: &[u8]) -> anyhow::Result<()> {
         for piece in pieces(shard)? {
             let private = PRIVATE_PREFIXES.iter().any(|prefix| piece.name.starts_with(prefix));

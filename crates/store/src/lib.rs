@@ -1,13 +1,15 @@
 //! Checkpoint shards, on a host's disk and in the object store.
 //!
-//! - The [`ShardStore`] is part of every host. It does what the leader's checkpoint manager tells it.
-//! - The [`SumStore`] is part of every host too. It keeps the reduced gradients that a replay applies.
+//! - The [`ShardStore`] is part of every host. The leader's checkpoint manager directs it.
+//! - The [`SumStore`] is part of every host too. It keeps the reduced gradients for a replay.
 //! - A [`Store`] is the durable tier: a shared folder or an S3 bucket.
 //! - A trainer writes a shard with [`snapshot`].
 //! - [`pieces`] reads a shard, and an [`Export`] joins shards into one plain file.
 //! - [`read_origin`] gives a trainer the checkpoint that its run starts from.
 //!
 //! `docs/CHECKPOINTS.md` describes the files.
+
+#![warn(missing_docs)]
 
 mod blocking;
 mod durable;

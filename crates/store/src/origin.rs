@@ -6,9 +6,10 @@ use spareline_protocol::{Manifest, Origin, Shard};
 
 use crate::{RateLimit, Store};
 
-/// Hands each `wanted` shard of the origin to `each`, verified, in order of rank and share.
+/// Downloads and verifies each `wanted` shard of the origin, and passes it to `each`, in order of
+/// rank and chunk.
 ///
-/// It blocks, and is meant for a trainer's own thread: not for one inside an async runtime.
+/// It blocks, so call it on a trainer's own thread and not inside an async runtime.
 pub fn read_origin(
     origin: &Origin,
     wanted: impl Fn(&Shard) -> bool,

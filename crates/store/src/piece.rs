@@ -13,7 +13,9 @@ pub const PIECES_KEY: &str = "spareline.pieces";
 /// The part of one tensor that one rank holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece<'a> {
+    /// The tensor's name.
     pub name: String,
+    /// The type of its elements.
     pub dtype: Dtype,
     /// The shape of the whole tensor.
     pub shape: Vec<usize>,
@@ -31,11 +33,12 @@ struct Place {
 }
 
 impl Piece<'_> {
+    /// The size of one element.
     pub fn element_bytes(&self) -> usize {
         self.dtype.bitsize() / 8
     }
 
-    /// The size of the whole tensor, or `None` if no machine could hold it.
+    /// The size of the whole tensor, or `None` if it overflows.
     pub fn whole_bytes(&self) -> Option<usize> {
         self.shape.iter().try_fold(self.element_bytes(), |bytes, &side| bytes.checked_mul(side))
     }
@@ -45,7 +48,8 @@ impl Piece<'_> {
         if self.data.is_empty() {
             return Vec::new();
         }
-        // Each turn refines ranges of indices into the dimensions so far by one more dimension.
+        // `runs` holds ranges of flat indices over the dimensions so far. Each iteration adds one
+        // dimension.
         let mut runs = Vec::from_iter(Some(0..1));
         for (&side, ranges) in self.shape.iter().zip(&self.ranges) {
             let within = |outer: usize| {

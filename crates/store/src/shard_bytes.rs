@@ -11,7 +11,8 @@ pub(crate) async fn is_sound(shard: &Shard, bytes: &Bytes) -> bool {
     blocking(move || blake3::hash(&bytes) == checksum).await
 }
 
-/// Room for a shard, without trusting a size that came from outside to fit in memory.
+/// Allocates a buffer for a shard. The size comes from outside, so failing to allocate is an error
+/// and not an abort.
 pub(crate) fn buffer_for(shard: &Shard) -> std::io::Result<Vec<u8>> {
     let mut buffer = Vec::new();
     buffer.try_reserve_exact(usize::try_from(shard.size_bytes).unwrap_or(usize::MAX))?;

@@ -1,6 +1,6 @@
 //! Writing a chunk of a trainer's state as a safetensors file, a block at a time.
 //!
-//! Whoever takes the file can so pass each block on, and need never hold all of it.
+//! The receiver can therefore pass each block on, and never needs to hold the whole file.
 
 use std::{collections::HashMap, io};
 
@@ -17,7 +17,7 @@ pub const BLOCK_BYTES: usize = 256 << 10;
 
 /// Where a snapshot goes: into memory for a joiner, or to the disk for a checkpoint.
 pub trait Sink {
-    /// Comes first, with the size of the whole file.
+    /// Is called first, with the size of the whole file.
     fn reserve(&mut self, _size_bytes: usize) -> io::Result<()> {
         Ok(())
     }
@@ -37,11 +37,14 @@ impl Sink for Vec<u8> {
     }
 }
 
-/// What is in a snapshot. [`Snapshot`] explains the fields.
+/// Describes the contents of a snapshot.
 #[derive(Clone, Copy, Debug)]
 pub struct Label {
+    /// See [`Snapshot::start`].
     pub start: u64,
+    /// See [`Snapshot::stop`].
     pub stop: u64,
+    /// See [`Snapshot::digest`].
     pub digest: Digest,
 }
 

@@ -10,12 +10,13 @@ use tokio::time::timeout;
 
 use crate::{blocking::blocking, shard_bytes::buffer_for};
 
-/// While another holder is left to try, one that is paused must not hold up a restore.
+/// The timeout while another holder is left to try, so that a paused holder does not delay a
+/// restore.
 const IDLE_TIMEOUT_SHORT: Duration = Duration::from_secs(2);
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-/// Frames are gathered up to this size, so that few of them cost a trip to another thread.
+/// Frames are batched up to this size, so that fewer hand-offs to the blocking pool are needed.
 const BATCH_BYTES: u64 = 2 << 20;
-/// The rate at which a shard store is at least expected to read a shard back.
+/// The slowest rate at which a holder is expected to verify a shard. It sets the timeout.
 const CHECK_BYTES_PER_S_MIN: u64 = 8 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ pub async fn fetch_remote(
     from_holders(holders, attempt).await
 }
 
-/// Tries each holder, and then those that were only slow once more, with more timeout.
+/// Tries each holder with a short timeout, and then those that timed out with a long one.
 pub(crate) async fn from_holders<T, F: Future<Output = io::Result<T>>>(
     holders: &[SocketAddr],
     attempt: impl Fn(SocketAddr, Duration) -> F,
@@ -66,7 +67,7 @@ pub(crate) async fn from_holders<T, F: Future<Output = io::Result<T>>>(
     Err(last_error)
 }
 
-/// Has a shard store read its copy back. Returns whether it has a sound one.
+/// Asks a holder to verify its copy of a shard. Returns whether it has an undamaged one.
 pub async fn check_remote(
     network: &Network,
     shard: &Shard,
@@ -154,7 +155,7 @@ impl Incoming {
         }
     }
 
-    /// The next frames, up to about [`BATCH_BYTES`]. None at all when the shard is whole.
+    /// The next frames, up to about [`BATCH_BYTES`]. The list is empty once the shard is complete.
     pub async fn frames(&mut self) -> io::Result<Vec<Bytes>> {
         let (mut frames, until) = (Vec::new(), self.received_bytes + BATCH_BYTES);
         while self.received_bytes < until
@@ -165,7 +166,8 @@ impl Incoming {
         Ok(frames)
     }
 
-    /// The holder does not hash what it sends. Unless it is told, it goes on listing the shard.
+    /// Asks the holder to verify its copy. It does not hash what it sends, so it would otherwise
+    /// keep listing the damaged shard.
     pub fn report_damage(self) -> io::Error {
         let Self { network, shard, holder, .. } = self;
         tokio::spawn(async move { check_remote(&network, &shard, holder).await });

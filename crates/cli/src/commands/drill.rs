@@ -49,7 +49,8 @@ impl ScenarioArgs {
     }
 }
 
-/// Without `dir`, the record goes to a temporary folder that is kept only if something is wrong.
+/// Runs a drill. Without `dir`, the record goes to a temporary folder that is kept only if the
+/// drill fails.
 pub fn perform(scenario: Scenario, dir: Option<&Path>) -> anyhow::Result<Report> {
     let program = crate::program()?;
     let drill = |dir: &Path| runtime::block_on(spareline_drill::run(scenario, dir, &program));
@@ -73,7 +74,7 @@ fn point_to(dir: &Path) {
     let _ = writeln!(stderr(), "\nThe record is in {}", dir.display());
 }
 
-/// Prints the report. The exit code is the verdict, whether or not anyone still reads.
+/// Prints the report, and returns the verdict as the exit code even if stdout is closed.
 pub fn print_report(report: &Report, last_lines: &str) -> Exit {
     let _ = write!(stdout(), "\n{report}{last_lines}");
     Exit::from_verdict(report.passed)

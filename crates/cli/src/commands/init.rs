@@ -8,17 +8,17 @@ use crate::{exit::Exit, options::Cluster, runtime};
 /// Begin a new run on coordinators that have empty folders
 ///
 /// Coordinators never begin a run by themselves, since an empty folder may be a volume that failed
-/// to mount. This waits until all of them answer, and refuses if the store already has a run of this
-/// name. It is safe to repeat: it changes nothing in a run that has begun. Never put it in a script
-/// that runs at every start.
+/// to mount. This waits until all of them answer, and refuses if the store already has a run of
+/// this name. It is safe to repeat: it changes nothing in a run that has begun. Never put it in a
+/// script that runs at every start.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  spareline init --config run.toml")]
 pub struct Args {
     /// How long to wait for the coordinators
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout_s: u64,
-    /// Begin even if no coordinator can read the store, and so rule out that it has this
-    /// run. The first host then writes the run's record, so mount the store on the hosts first
+    /// Begin even if no coordinator can read the store to check that it lacks this run. The first
+    /// host then writes the run's record, so mount the store on the hosts first
     #[arg(long)]
     skip_store_check: bool,
     #[command(flatten)]

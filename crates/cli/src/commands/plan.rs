@@ -15,13 +15,13 @@ use crate::exit::Exit;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  spareline plan                          Kestrel: 3,456 hosts for six weeks
+  spareline plan                          The reference cluster: 3,456 hosts for six weeks
   spareline plan --scale 10 --html plan.html
   spareline plan --print-plan > ours.toml && $EDITOR ours.toml && spareline plan ours.toml
   spareline plan --trace faults.json --trace-servers 400 --faults-per-day 40
   spareline plan --scenario scenarios/repack.toml")]
 pub struct Args {
-    /// A cluster, its faults and their costs. What it leaves out is as at Kestrel
+    /// A cluster, its faults and their costs. Omitted keys default to the reference cluster
     #[arg(value_name = "PLAN.toml")]
     file: Option<PathBuf>,
     /// Project a drill's scenario, to compare with what the drill measures
@@ -97,12 +97,12 @@ impl Args {
         }
         let mut plan = match &self.file {
             Some(path) => Plan::parse(&read(path)?)
-                .with_context(|| format!("{} is not a sound plan", path.display()))?,
+                .with_context(|| format!("{} is not a valid plan", path.display()))?,
             None => Plan::default(),
         };
         let trace = self.trace.as_deref().map(|path| {
             Trace::parse(read(path)?.as_bytes(), self.trace_servers as usize)
-                .with_context(|| format!("{} is not a sound trace", path.display()))
+                .with_context(|| format!("{} is not a valid trace", path.display()))
         });
         let trace = trace.transpose()?;
 

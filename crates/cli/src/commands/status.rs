@@ -53,7 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             }
             match outcome.map(|text| fit(text, screen)) {
                 Ok(text) => writeln!(io::stdout(), "{text}")?,
-                // A watcher outlasts a blackout.
+                // `--watch` keeps running while all coordinators are down.
                 Err(error @ Error::Unavailable(_)) => eprintln!("{error}"),
                 Err(error) => return Err(error.into()),
             }
@@ -73,7 +73,8 @@ impl Args {
     }
 }
 
-/// Drops the lines that would push the first, which matters most, off a screen of rows and columns.
+/// Cuts the text to a screen of these rows and columns, so that the first line, which has the
+/// state, stays visible.
 fn fit(text: String, screen: Option<(u16, u16)>) -> String {
     let Some((rows, columns)) = screen else { return text };
     let mut rows_used = 0;

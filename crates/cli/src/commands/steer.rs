@@ -11,7 +11,8 @@ use spareline_protocol::{PlanChange, PlanEvent, PlanEventKind, Refusal, Step};
 use crate::{exit::Exit, options::Cluster, runtime};
 
 const POLL_GAP: Duration = Duration::from_millis(200);
-/// `--wait` outlasts a restart of the coordinators, but not a job that has ended with them.
+/// How long `--wait` goes on without an answer. That is enough for the coordinators to restart, and
+/// it still ends if their job has ended.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
@@ -67,12 +68,12 @@ pub enum Command {
         #[command(flatten)]
         options: Options,
     },
-    /// Finish the step in flight, save a checkpoint, and send the hosts home
+    /// Finish the step in flight, save a checkpoint, and let the hosts exit
     ///
     /// With --wait it exits 1 unless the last step has reached the disks and the store.
     #[command(after_help = "Example:\n  spareline stop --config run.toml --wait")]
     Stop(Options),
-    /// Let coordinators go on although their log may have lost its end
+    /// Let coordinators go on although their log may have lost its last entries
     ///
     /// A majority that restarts with old or empty disks waits, since going on could commit a step
     /// number a second time. If no better disk will ever come back, this makes it go on from the

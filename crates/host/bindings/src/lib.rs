@@ -3,6 +3,8 @@
 //! The package in `python/` holds all that knows about PyTorch, and `_native.pyi` there lists what
 //! this crate gives it.
 
+#![warn(missing_docs)]
+
 #[cfg(feature = "bindings")]
 mod bindings;
 pub mod passes;

@@ -1,12 +1,13 @@
-//! One core reads a small part of what memory can deliver, so a long pass is spread over a few.
+//! Runs a long pass over memory on a few threads, because one core reaches only a small part of the
+//! memory bandwidth.
 
 use std::{sync::LazyLock, thread};
 
 use parking_lot::Mutex;
 
-/// Work is handed out in pieces of this size. A whole number of words of any width.
+/// Work is handed out in pieces of this size, which is a whole number of words of any width.
 pub const PIECE_BYTES: usize = 256 << 10;
-/// Starting a thread must cost little beside its work.
+/// Each thread gets at least this much, so that starting it costs little beside its work.
 const THREAD_BYTES_MIN: usize = 4 << 20;
 /// A machine has several hosts, and their loaders need cores too.
 const THREADS_MAX: usize = 4;

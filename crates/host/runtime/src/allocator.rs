@@ -1,7 +1,7 @@
 //! Every step allocates and frees a gradient's worth of blocks. By default glibc hands that
 //! memory back to the kernel each time, and every page of the next step then faults again.
 
-/// Must come before the host's threads start.
+/// Makes glibc keep freed blocks. Call it before the host's threads start.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 pub(crate) fn keep_freed_blocks(one_heap: bool) {
     use libc::{M_ARENA_MAX, M_MMAP_THRESHOLD, M_TOP_PAD, M_TRIM_THRESHOLD};

@@ -34,7 +34,7 @@ pub struct Host {
 }
 
 impl Host {
-    /// Takes the folder and the port, and starts looking for the leader in the background.
+    /// Locks the data folder, binds the port, and starts looking for the leader in the background.
     pub fn start(
         options: Options,
         model: Model,
@@ -88,10 +88,12 @@ impl Host {
         }
     }
 
+    /// The token through which the trainer learns that its task is cancelled.
     pub fn cancel_token(&self) -> Cancel {
         Cancel(self.task_queue.clone())
     }
 
+    /// The handle through which a trainer that does its own exchange learns of each round.
     pub fn plans(&self) -> Plans {
         Plans(self.task_queue.clone())
     }
@@ -101,7 +103,8 @@ impl Host {
         self.progress.clone()
     }
 
-    /// Asks the leader to replace this host. Tasks go on until it has, and then end with [`Ending::Drained`].
+    /// Asks the leader to replace this host. Tasks continue until it has, and then end with
+    /// [`Ending::Drained`].
     pub fn leave(&self) {
         self.tell(Local::Event(Event::Leave));
     }
@@ -116,8 +119,8 @@ impl Host {
         self.task_queue.ending()
     }
 
-    /// The group that the host is in, or will be in once it has taken over from another host.
-    /// It is never older than the task in hand.
+    /// The group that the host is in, or will be in once it has taken over from another host. It is
+    /// at least as recent as the current task.
     pub fn group(&self) -> Option<GroupMembers> {
         self.task_queue.group()
     }
@@ -149,7 +152,8 @@ impl Drop for Host {
 }
 
 fn network_thread(setup: Setup, started: &mpsc::SyncSender<Result<RuntimeHandle, Refusal>>) {
-    /// Ends the host when this thread stops for any reason, so that the trainer does not wait forever.
+    /// Ends the host when this thread stops for any reason, so that the trainer does not wait
+    /// forever.
     struct EndOnDrop(Arc<TaskQueue>);
     impl Drop for EndOnDrop {
         fn drop(&mut self) {

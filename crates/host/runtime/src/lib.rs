@@ -19,6 +19,8 @@
 //!
 //! All decisions are made by [`spareline_host_core::Host`]. This crate only carries them out.
 
+#![warn(missing_docs)]
+
 mod allocator;
 mod early_blocks;
 mod error;

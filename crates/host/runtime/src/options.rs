@@ -12,6 +12,7 @@ use spareline_protocol::{PlacementHint, Refusal, Step, is_valid_name};
 /// A scheduler may publish the coordinators' names only after it has started the hosts.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The settings of one host.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     /// Each coordinator's `host:port`.
@@ -24,6 +25,7 @@ pub struct Options {
     pub dir: PathBuf,
     /// If set, a run of another name refuses this host.
     pub run_name: Option<String>,
+    /// The slot that the host asks for when the run starts, or that it wants to be a spare.
     pub placement_hint: PlacementHint,
     /// The run stops cleanly after this step.
     pub last_step: Option<Step>,
@@ -33,13 +35,16 @@ pub struct Options {
     pub advertise: Option<IpAddr>,
     /// See [`Peer::trainer_port`](spareline_protocol::Peer::trainer_port).
     pub trainer_port: u16,
+    /// The folder with `ca.pem` and `host.pem`. If it is set, all connections use TLS.
     pub credentials: Option<PathBuf>,
     /// Listen beyond loopback without credentials.
     pub insecure_network: bool,
+    /// The file to which the host appends its events, for the audit.
     pub history: Option<PathBuf>,
     /// The socket of a drill.
     pub hooks: Option<PathBuf>,
-    /// Handle SIGTERM. The first signal calls [`leave`](crate::Host::leave), and the second ends the host.
+    /// Handle SIGTERM. The first signal calls [`leave`](crate::Host::leave), and the second ends
+    /// the host.
     pub leave_on_sigterm: bool,
     /// Have all threads of the process share one heap, so that what one frees another can use.
     /// It saves tens of megabytes, but suits only a trainer with few threads.
@@ -70,7 +75,7 @@ impl Options {
     pub fn addresses(&self) -> Result<(SocketAddr, IpAddr), Refusal> {
         let listening = self.listen.map(|address| address.ip()).filter(|ip| !ip.is_unspecified());
         let advertised = self.advertise.or(listening).map_or_else(|| self.outward_ip(), Ok)?;
-        // An address that was given may be a router's, which this machine cannot bind.
+        // An advertised address may belong to a NAT router, and this machine cannot bind it then.
         let is_local = self.advertise.is_none() || advertised.is_loopback();
         let ip = if is_local { advertised } else { unspecified_like(advertised) };
         Ok((self.listen.unwrap_or(SocketAddr::new(ip, 0)), advertised))
@@ -87,14 +92,15 @@ impl Options {
                     Err(error) => failure = Some((coordinator, error)),
                 }
             }
-            // One coordinator on this machine does not mean that all peers are.
+            // Prefer a non-loopback address, because a local coordinator does not mean that all
+            // peers are local.
             if let Some(ip) = local.into_iter().min_by_key(IpAddr::is_loopback) {
                 return Ok(ip);
             }
             let (coordinator, error) = failure.expect("there is at least one coordinator");
             if error.kind() == io::ErrorKind::InvalidInput || started.elapsed() > LOOKUP_TIMEOUT {
                 let cause =
-                    format!("cannot find the way to the coordinator {coordinator}: {error}");
+                    format!("cannot find a route to the coordinator {coordinator}: {error}");
                 return Err(Refusal::new(cause, "check the coordinators' addresses: HOST:PORT"));
             }
             tracing::warn!(coordinator, %error, "cannot find a coordinator yet");

@@ -1,4 +1,5 @@
-//! Where the runtime leaves things for the trainer's thread.
+//! The state that the network thread shares with the trainer's threads: the next task, its
+//! cancellation, the exchange plan and the ending.
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,7 +24,8 @@ use crate::early_blocks::EarlyBlocks;
 pub(crate) struct TaskQueue {
     shared: Mutex<Shared>,
     changed: Condvar,
-    /// Another thread waits for plans, and a task should not wake it.
+    /// Separate from `changed`, because another thread waits for plans and a task should not wake
+    /// it.
     has_plan: Condvar,
     pub early_blocks: EarlyBlocks,
 }
@@ -31,7 +33,7 @@ pub(crate) struct TaskQueue {
 #[derive(Default)]
 struct Shared {
     task: Option<Task>,
-    /// Of the latest task, whether or not the trainer has taken it.
+    /// Whether the latest task is cancelled, whether or not the trainer has taken it.
     cancelled: bool,
     ending: Option<Ending>,
     group: Option<GroupMembers>,
@@ -57,7 +59,7 @@ impl TaskQueue {
         self.change(|shared| shared.cancelled = true);
     }
 
-    /// The first ending stands.
+    /// Ends the host. If it has already ended, the first reason is kept.
     pub fn end(&self, ending: Ending) {
         self.change(|shared| shared.ending = shared.ending.take().or(Some(ending)));
         self.has_plan.notify_all();
@@ -107,7 +109,8 @@ impl TaskQueue {
     }
 }
 
-/// Where a trainer that exchanges gradients itself hears of each new round, on any one thread.
+/// Delivers each new round's plan to a trainer that does its own exchange. Only one thread may wait
+/// on it.
 #[derive(Clone)]
 pub struct Plans(pub(crate) Arc<TaskQueue>);
 
@@ -122,11 +125,12 @@ impl Plans {
     }
 }
 
-/// Says whether the task in hand is still wanted. One token serves for all tasks, on any thread.
+/// Says whether the current task is still wanted. One token serves for all tasks, on any thread.
 #[derive(Clone, Default)]
 pub struct Cancel(pub(crate) Arc<TaskQueue>);
 
 impl Cancel {
+    /// Whether the current task is cancelled, or the host has ended.
     pub fn is_cancelled(&self) -> bool {
         self.0.shared.lock().is_cancelled()
     }

@@ -1,4 +1,5 @@
-//! The node's end of a drill: faults that no signal can inflict, and moments to inflict them at.
+//! The node's end of a drill. It injects the faults that a signal cannot, and reports the points in
+//! the protocol at which the drill wants to inject one.
 //!
 //! Hooks are off unless the process was started with `--hooks SOCKET`. Nothing on the network can
 //! turn them on.
@@ -23,7 +24,8 @@ use tokio::{
 };
 pub use wire::{BadBatch, Call, Cut, Moment, OBSERVER, Switches, encode};
 
-/// A drill answers within a few milliseconds. This bounds the harm if it is itself stopped.
+/// How long a node waits for the drill's answer. That usually takes milliseconds, unless the drill
+/// itself is stopped.
 const HOLD_MAX: Duration = Duration::from_secs(2);
 
 /// A handle on the drill's switches. Clones share it, on any thread. The default one is off.
@@ -41,8 +43,9 @@ struct Shared {
 impl Hooks {
     /// Joins the drill that listens on `socket`, or gives hooks that are off if there is none.
     ///
-    /// A host passes its `peer`. From here on the process ends when the drill does. Call this on a
-    /// thread that lives as long as the node: Linux keeps the parent-death signal per thread.
+    /// A host passes its `peer`. From here on the process exits when the drill does. Call this on a
+    /// thread that lives as long as the node, because Linux keeps the parent-death signal per
+    /// thread.
     pub async fn connect(
         socket: Option<&Path>,
         name: &str,
@@ -111,7 +114,7 @@ impl Hooks {
         self.0.switches.borrow()
     }
 
-    /// For waiting until the switches change.
+    /// A receiver for waiting until the switches change.
     pub fn watch(&self) -> watch::Receiver<Switches> {
         self.0.switches.subscribe()
     }
@@ -148,20 +151,24 @@ impl Hooks {
         if self.switches().disk_full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 
+    /// Whether the drill wants this node to report `moment`.
     pub fn is_armed(&self, moment: Moment) -> bool {
         let switches = self.switches();
         switches.armed.contains(&moment)
             || switches.armed_from_t.get(&moment).is_some_and(|&t| crate::unix_seconds() >= t)
     }
 
-    /// If the drill waits for this moment, tells it and *blocks the thread* until it has struck.
+    /// If the drill waits for this moment, reports it and *blocks the thread* until the drill has
+    /// injected its fault.
     ///
-    /// The switches that it set are in force when this returns. Unarmed, this costs one lock.
+    /// The drill's new switches are in force when this returns. If the moment is not armed, this
+    /// costs one lock.
     pub fn reach(&self, moment: Moment) {
         self.report_and_wait(moment, None);
     }
 
-    /// [`Self::reach`] for [`Moment::Resync`], with the recovery source of the chunk that has just come.
+    /// [`Self::reach`] for [`Moment::Resync`], with the recovery source of the chunk that has just
+    /// arrived.
     pub fn reach_resync(&self, recovery_source: Incarnation) {
         self.report_and_wait(Moment::Resync, Some(recovery_source));
     }

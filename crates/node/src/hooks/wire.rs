@@ -1,7 +1,8 @@
 //! What a drill and its nodes say to each other: JSON lines on a Unix socket.
 //!
-//! A node opens one connection for life, says [`Call::Hello`], and gets [`Switches`] whenever they
-//! change. To report a moment it opens another, says [`Call::Reached`], and waits for one answer.
+//! A node keeps one connection open, sends [`Call::Hello`] on it, and receives [`Switches`]
+//! whenever they change. To report a moment it opens another, sends [`Call::Reached`], and waits
+//! for one answer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,17 +12,32 @@ use std::{
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{GroupId, Incarnation, Peer, Step};
 
-/// The name under which a drill connects to nodes. No cut applies to it, so that it sees it all.
+/// The name under which a drill connects to nodes. No cut applies to it, so the drill can always
+/// read their status.
 pub const OBSERVER: &str = "drill";
 
 /// From a node to the drill.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {
-    Hello { name: String, peer: Option<Peer> },
-    Reached { name: String, moment: Moment, recovery_source: Option<Incarnation> },
+    /// A new process of the node has started.
+    Hello {
+        /// The node's name.
+        name: String,
+        /// A host's address and incarnation.
+        peer: Option<Peer>,
+    },
+    /// The node has reached an armed moment, and waits for the answer.
+    Reached {
+        /// The node's name.
+        name: String,
+        /// The moment.
+        moment: Moment,
+        /// For [`Moment::Resync`], the host that sent the chunk.
+        recovery_source: Option<Incarnation>,
+    },
 }
 
-/// A delicate point in the protocol, at which a drill may want to strike.
+/// A point in the protocol at which a drill can inject a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Moment {
@@ -43,10 +59,11 @@ impl fmt::Display for Moment {
     }
 }
 
-/// Everything that a drill wants of one node. Each replaces the last.
+/// All the faults and armed moments of one node. Each message replaces the previous one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Switches {
-    /// Rises with each change. Switches come by two connections, so they can overtake each other.
+    /// Rises with each change. Switches arrive on two connections, so a node ignores older
+    /// versions.
     pub version: u64,
     /// Training work does not finish, even when it is cancelled.
     pub hang: bool,
@@ -58,19 +75,21 @@ pub struct Switches {
     pub miscompute: Option<f64>,
     /// The batches that are not finite. Every host gets all of them.
     pub bad_batches: Vec<BadBatch>,
-    /// One random number for each bit that is to flip in this life of the process.
+    /// One random number for each bit that the current process is to flip.
     pub flips: Vec<u64>,
     /// Writes to the data folder fail with ENOSPC.
     pub disk_full: bool,
+    /// The object store refuses requests.
     pub store_down: bool,
+    /// The network partitions that affect this node.
     pub cuts: Vec<Cut>,
     /// The moments that the node must report.
     pub armed: BTreeSet<Moment>,
     /// Moments that the node must report from a Unix time on. A resync or a restore may happen only
     /// once, and could be over before a switch that is sent at that time arrives.
     pub armed_from_t: BTreeMap<Moment, f64>,
-    /// The leader holds the run after the first step that commits later than this Unix time. A
-    /// command that was sent then could be outrun by short steps.
+    /// The leader holds the run after the first step that commits later than this Unix time. If the
+    /// drill sent a command at that time instead, short steps could commit before it arrived.
     pub time_up_t: Option<f64>,
 }
 
@@ -111,6 +130,7 @@ impl Switches {
         !self.cuts.iter().any(|cut| !cut.one_way && cut.separates(peer))
     }
 
+    /// Whether this node can reach the object store.
     pub fn can_reach_store(&self) -> bool {
         !self.store_down && self.cuts.iter().all(|cut| cut.from.is_some())
     }

@@ -16,10 +16,12 @@ use serde::Serialize;
 /// An element of `nodes.json`, by which people and auditors find the processes.
 #[derive(Clone, Debug, Serialize)]
 pub struct Listing {
+    /// The node's name.
     pub name: String,
     role: &'static str,
-    /// Of its latest life.
+    /// The ID of the node's latest process, which may have ended.
     pub pid: u32,
+    /// Whether that process is running.
     pub alive: bool,
     domain: Option<String>,
     dir: PathBuf,
@@ -28,16 +30,19 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// A coordinator that has not started yet.
     pub fn coordinator(name: &str, dir: PathBuf, http: String) -> Self {
         let (name, http) = (name.to_owned(), Some(http));
         Self { name, role: "coordinator", pid: 0, alive: false, domain: None, dir, http }
     }
 
+    /// A host that has not started yet.
     pub fn host(name: &str, dir: PathBuf, domain: String) -> Self {
         let (name, domain) = (name.to_owned(), Some(domain));
         Self { name, role: "host", pid: 0, alive: false, domain, dir, http: None }
     }
 
+    /// Whether the node is a host, and not a coordinator.
     pub fn is_host(&self) -> bool {
         self.domain.is_some()
     }
@@ -45,8 +50,8 @@ impl Listing {
 
 /// A command for a node that takes nothing from the user's shell but the settings of its log.
 ///
-/// The shell may point at a real run, which this node must never join. And in a process group of
-/// its own, the node does not hear the Ctrl-C that is meant for whoever started it.
+/// The shell's variables may point at a real run, which this node must never join. The node gets
+/// its own process group, so that it does not receive the Ctrl-C meant for its parent.
 pub fn node_command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
     for (name, _) in env::vars_os() {

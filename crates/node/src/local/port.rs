@@ -10,15 +10,15 @@ const ATTEMPTS_MAX: usize = 1000;
 
 /// A TCP port that stays free while its coordinator is dead.
 ///
-/// It lies below the range from which the kernel deals out ports. Against other reservations, in
-/// this process or another, it is held by the UDP port of the same number.
+/// It lies below the kernel's ephemeral range. Binding the UDP port of the same number keeps other
+/// reservations, in this process or another, from taking it.
 pub struct Port {
     address: SocketAddr,
     _reservation: UdpSocket,
 }
 
 impl Port {
-    /// Any free port on loopback.
+    /// Reserves any free port on loopback.
     pub fn reserve() -> io::Result<Self> {
         let range =
             fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
@@ -29,12 +29,13 @@ impl Port {
         port.ok_or_else(|| io::Error::other("cannot find a free port on 127.0.0.1"))
     }
 
-    /// This very port, if it is free.
+    /// Reserves the given port, if it is free.
     pub fn at(address: SocketAddr) -> Option<Self> {
         let _reservation = UdpSocket::bind(address).ok()?;
         TcpListener::bind(address).ok().map(|_| Self { address, _reservation })
     }
 
+    /// The address to listen on.
     pub fn address(&self) -> SocketAddr {
         self.address
     }

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use crate::Target;
 
 pub(super) struct Coordinators {
-    /// By coordinator, how many faults it is suffering from.
+    /// For each coordinator, the number of its faults that are not yet repaired.
     faults: Vec<u32>,
     leader: usize,
 }
@@ -31,7 +31,7 @@ impl Coordinators {
         drawn.into_iter().collect()
     }
 
-    /// Returns whether the leader was among them.
+    /// Fails these coordinators, and returns whether the leader was among them.
     pub fn inject(&mut self, failed: &[usize]) -> bool {
         failed.iter().for_each(|&nth| self.faults[nth] += 1);
         let was_leader = failed.contains(&self.leader);

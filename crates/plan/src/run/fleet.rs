@@ -10,7 +10,7 @@ use crate::{Cluster, Policy, Target};
 #[derive(Clone, Copy, Default)]
 pub(super) struct Machine {
     pub assignment: Option<Slot>,
-    /// How many faults it is suffering from.
+    /// The number of its faults that are not yet repaired.
     pub faults: u32,
     /// The rank whose state it has, or will have at `ready_s`.
     pub holds: Option<Rank>,
@@ -39,7 +39,8 @@ impl<'a> Fleet<'a> {
             },
             machines: vec![Machine::default(); cluster.machines()],
             machines_per_domain: cluster.hosts_per_domain + cluster.spares_per_domain,
-            // Placement never moves a doubtful host, which is all that it takes not to repack.
+            // Placement never moves a suspect host, so marking every host as suspect turns
+            // repacking off.
             working: if policy == Policy::OwnDomain { Health::Suspect } else { Health::Healthy },
         };
         let mut slots = spec.slots();

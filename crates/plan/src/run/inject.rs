@@ -40,7 +40,7 @@ impl Run<'_> {
     }
 
     fn fail_coordinators(&mut self, fault: &Fault, failed: Vec<usize>) {
-        // A leader that hangs up is replaced within milliseconds.
+        // A leader whose connections close is replaced within milliseconds.
         if self.coordinators.inject(&failed) && fault.kind != Kind::Crash {
             self.stall(Loss::Stalls, self.plan.costs.failover_s);
         }

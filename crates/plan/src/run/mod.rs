@@ -1,4 +1,4 @@
-//! One run under one spare policy, played from event to event.
+//! A discrete-event simulation of one run under one spare policy.
 
 mod coordinators;
 mod fleet;
@@ -25,7 +25,7 @@ pub(crate) struct Record {
 }
 
 enum Event<'a> {
-    /// With the seed of its draws, so that it strikes alike under every policy.
+    /// Injects a fault. The seed makes its random choices the same under every policy.
     Inject(&'a Fault, u64),
     /// The same, once a save is under way.
     AwaitSave(&'a Fault, u64),
@@ -33,7 +33,7 @@ enum Event<'a> {
     RepairHosts(Vec<HostId>),
     RepairCoordinators(Vec<usize>, Kind),
     Rejoin(GroupId),
-    /// A stall or a drag is over.
+    /// A stall or a slowdown is over.
     Resume,
 }
 
@@ -49,7 +49,8 @@ struct Run<'a> {
     disks_lost_s: f64,
     /// The number of groups in the last committed step.
     logged_groups: usize,
-    /// By the bits of the time, which sort as the time does, then in the order of scheduling.
+    /// Keyed by the bits of the time, which sort as the time does, and then by the order of
+    /// scheduling.
     event_queue: BTreeMap<(u64, u64), Event<'a>>,
     scheduled: u64,
     broken: GroupSet,
@@ -57,7 +58,7 @@ struct Run<'a> {
     rejoining: BTreeMap<GroupId, f64>,
     /// Until when all groups stand still, for each reason.
     stalls: BTreeMap<Loss, f64>,
-    /// Until when each slow host that is left among the participants stretches the step, and by how much.
+    /// For each slow host that is not evicted: until when it lengthens the step, and by how much.
     slowdowns: Vec<(f64, f64)>,
     restore_due: bool,
     record: Record,
@@ -111,7 +112,7 @@ impl<'a> Run<'a> {
         self.event_queue.insert((at_s.max(self.now_s).abs().to_bits(), self.scheduled), event);
     }
 
-    /// Books the time up to the next event, during which nothing changes.
+    /// Accounts for the time up to the next event, during which nothing changes.
     fn advance(&mut self, to_s: f64) {
         let (from_s, occupancy) = (self.now_s, &self.fleet.occupancy);
         let Record { meter, spares, spares_min, .. } = &mut self.record;
@@ -244,7 +245,8 @@ impl<'a> Run<'a> {
 
     /// Loads the newest checkpoint that is left, and redoes the steps since.
     fn restore(&mut self) {
-        // The parts of absent groups are dealt out to the others, and a step waits for the busiest.
+        // The batches of absent groups are spread over the others, and a step waits for the
+        // busiest.
         let rounds = self.logged_groups.div_ceil(self.whole_groups().max(1) as usize) as f64;
         let replay_s = |taken_s: f64| (self.trained_s - taken_s) * rounds;
         let restore = match self.saves.on_disks_s(self.trained_s) {

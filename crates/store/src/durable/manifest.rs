@@ -1,4 +1,4 @@
-//! A manifest as the store holds it: JSON that a person, or a program of theirs, can read.
+//! The JSON form of a manifest, which users and their programs can read.
 //!
 //! It begins with `{"checksum":"…",`, the BLAKE3 of every byte that follows.
 
@@ -8,7 +8,7 @@ use spareline_protocol::{
 };
 
 const FORMAT: u32 = 2;
-/// Of `{"checksum":"…",` with its 64 hex digits.
+/// The length of `{"checksum":"…",` with its 64 hex digits.
 const HEAD_BYTES: usize = 79;
 const GROUPS_MAX: u32 = 1 << 20;
 
@@ -47,7 +47,7 @@ struct Span {
     groups: Vec<GroupId>,
 }
 
-/// The checksum is part of it, so that an object of this name never changes.
+/// The name of a shard's object. It includes the checksum, so an object's contents never change.
 pub fn object_name(shard: &Shard) -> String {
     let ShardId { rank, chunk: Chunk { index, of }, .. } = shard.id;
     let checksum = blake3::Hash::from_bytes(shard.checksum).to_hex();

@@ -1,4 +1,4 @@
-//! From a store's location, as a user writes it, to a client.
+//! Opens a store from its location, as a user writes it.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -22,9 +22,9 @@ impl Store {
         Self::open_with(location, &[])
     }
 
-    /// Like [`Self::open`], for a run that is about to begin. It makes a missing folder only where
-    /// the folder above it holds something, because a volume that is not mounted looks like an
-    /// empty or a missing folder, and may well have this run's checkpoints.
+    /// Like [`Self::open`], for a run that is about to begin. It creates a missing folder only if
+    /// the parent folder is not empty. An unmounted volume looks like an empty or missing folder,
+    /// and may hold this run's checkpoints.
     pub fn open_for_new_run(location: &str) -> Result<Self, Refusal> {
         let missing = folder_of(location).filter(|folder| folder.symlink_metadata().is_err());
         if let Some(folder) = missing {
@@ -43,13 +43,15 @@ impl Store {
         Self::open(location)
     }
 
-    /// Like [`Self::open`], with settings that take the place of the variables of their names.
+    /// Like [`Self::open`], with settings that override the environment variables of the same
+    /// names.
     pub fn open_with(location: &str, settings: &[(&str, &str)]) -> Result<Self, Refusal> {
         if let Some(folder) = folder_of(location) {
             let folder = folder.canonicalize().map_err(|error| refuse(location, &error))?;
             let files = LocalFileSystem::new_with_prefix(&folder);
             let files = files.map_err(|error| refuse(location, &error))?.with_fsync(true);
-            // Each request takes a blocking thread. A slow mount must not get all that a host has.
+            // Each request takes a blocking thread, so only one runs at a time. Otherwise a slow
+            // mount could occupy all of the host's blocking threads.
             let objects = Arc::new(LimitStore::new(files, 1));
             return Ok(Self { objects, folder: Some(folder), hooks: Hooks::default() });
         }
@@ -59,7 +61,7 @@ impl Store {
         if bucket.is_empty() {
             return Err(refuse(location, &"it names no bucket"));
         }
-        // It fails only if a provider is installed already, which does as well.
+        // This fails only if a provider is already installed, and that one works too.
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let s3 = s3_builder(bucket, settings).and_then(AmazonS3Builder::build);
@@ -79,7 +81,7 @@ fn s3_builder(bucket: &str, settings: &[(&str, &str)]) -> object_store::Result<A
     for (name, value) in settings {
         builder = builder.with_config(name.to_ascii_lowercase().parse()?, *value);
     }
-    // Whoever writes `http://` in the endpoint means it, as with the AWS tools.
+    // As in the AWS tools, an `http://` endpoint is enough to allow unencrypted requests.
     let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
     let mut endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
     let is_plain = endpoints.any(|endpoint| endpoint.starts_with("http://"));

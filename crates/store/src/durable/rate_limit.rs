@@ -1,11 +1,11 @@
-//! Holding one transfer to its part of the cluster's budget.
+//! Limits one transfer to its part of the cluster's bandwidth to the store.
 
 use std::time::Duration;
 
 use spareline_net::Network;
 use tokio::time::{Instant, sleep_until};
 
-/// The rate of one transfer, counted from when this was made.
+/// The rate limit of one transfer. Time counts from when this value was created.
 pub struct RateLimit {
     began: Instant,
     /// 0: no limit.
@@ -14,10 +14,12 @@ pub struct RateLimit {
 }
 
 impl RateLimit {
+    /// No limit.
     pub fn unlimited() -> Self {
         Self::at(0)
     }
 
+    /// A limit of `bytes_per_s`, or none if that is 0.
     pub fn at(bytes_per_s: u64) -> Self {
         Self { began: Instant::now(), bytes_per_s, link: None }
     }
@@ -28,10 +30,11 @@ impl RateLimit {
         Self { link: Some(network), ..self }
     }
 
-    /// Waits until this range of the transfer may go: until the bytes before it are paid for.
+    /// Waits until this range may be sent, which is when the limit has allowed all bytes before it.
     ///
-    /// Paying first would leave the store idle while all transfers wait, and then hit it with all
-    /// of them at once. The checkpoint manager opens few enough that their first parts are a small burst.
+    /// Waiting for the range itself would leave the store idle while all transfers wait, and then
+    /// hit it with all of them at once. The checkpoint manager starts so few that their first parts
+    /// are only a small burst.
     pub(super) async fn admit(&self, range: &std::ops::Range<u64>) {
         if let Some(link) = &self.link {
             link.admit_bulk((range.end - range.start) as usize).await;
@@ -39,7 +42,8 @@ impl RateLimit {
         self.wait_for_bytes(range.start).await;
     }
 
-    /// A transfer ends with this, since its part of the budget then goes to the next.
+    /// Waits until the limit has allowed `bytes` in total. A transfer calls this before it ends,
+    /// because the next transfer then takes over its bandwidth.
     pub(super) async fn wait_for_bytes(&self, bytes: u64) {
         if self.bytes_per_s > 0 {
             let due_s = (bytes as f64 / self.bytes_per_s as f64).min(u32::MAX.into());

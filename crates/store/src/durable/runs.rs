@@ -11,14 +11,16 @@ use crate::blocking::blocking;
 /// A run of which the store has a complete checkpoint, or a record that it has begun.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredRun {
+    /// The run's ID.
     pub id: RunId,
+    /// The run's name.
     pub name: String,
     /// The run whose checkpoint this one started from.
     pub origin: Option<RunId>,
     /// The step of its latest checkpoint, if it has one.
     pub step: Option<Step>,
-    /// The log entries that its manifests show to be committed. The latest does not imply the
-    /// others: a log that lost its end and went on has written later entries than those it lost.
+    /// The log entries that its manifests prove to be committed. All are needed, not only the
+    /// latest: a log that lost entries and continued has newer entries than those it lost.
     pub log_ids: BTreeSet<LogId>,
 }
 
@@ -27,8 +29,8 @@ pub struct StoredRun {
 pub struct RunIndex(BTreeMap<(RunId, Step), StoredRun>);
 
 impl RunIndex {
-    /// What the store has of this run now. One that has only unreadable manifests is an error,
-    /// since it could be any run.
+    /// Reads what the store has of this run now. If all its manifests are unreadable that is an
+    /// error, because the run's name is then unknown.
     pub async fn read(
         &mut self,
         store: &Store,
@@ -87,13 +89,13 @@ impl Store {
 
     /// Writes or replaces a run's record. The caller must know that this is the run's store.
     pub async fn write_record(&self, record: &RunRecord) -> Result<(), StoreError> {
-        // A write would create a folder that has gone.
+        // A write would recreate the folder if it has disappeared, as on an unmounted volume.
         if let Some(folder) = self.folder.clone()
             && !blocking(move || folder.is_dir()).await
         {
             return Err(unavailable("its folder does not exist; is it mounted?"));
         }
-        // A job of a host that was paused may come after a newer one.
+        // A host that was paused may run an old job after a newer record has been written.
         let is_newer = |it: RunRecord| it.rewinds.0.len() > record.rewinds.0.len();
         if self.record(record.run).await.ok().flatten().is_some_and(is_newer) {
             return Ok(());

@@ -15,24 +15,28 @@ use crate::{
 };
 
 const MANIFEST: &str = "manifest.json";
-/// A folder takes parts of any size, and small ones make for an even pace.
+/// The part size for a folder. A folder accepts any size, and small parts keep the rate even.
 const FOLDER_PART_BYTES: u64 = 1 << 20;
-/// S3's limit.
+/// The most parts that S3 accepts in one upload.
 const PARTS_MAX: u64 = 10_000;
 const PARTS_IN_FLIGHT: usize = 4;
-/// Uploads run beside training, which leaves little memory.
+/// Fewer than for a download, because uploads run during training, when memory is scarce.
 const UPLOAD_PARTS_IN_FLIGHT: usize = 2;
 
+/// Why a request to the store failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     /// The store has the whole object, and its bytes are wrong.
     #[error("{0}")]
     Damaged(String),
-    /// The object is absent or too short. That proves no damage, because it may still be on its way.
+    /// The object is absent or too short. That does not prove damage, because it may still be being
+    /// copied.
     #[error("{0}")]
     Missing(String),
+    /// The store already has a different checkpoint of this step, which is not retired.
     #[error("the store has another checkpoint of step {0}")]
     Occupied(Step),
+    /// The store cannot be reached, or is not this run's store. Nothing is known about the object.
     #[error("{0}")]
     Unavailable(String),
 }
@@ -48,7 +52,8 @@ impl From<object_store::Error> for StoreError {
     }
 }
 
-/// For requests in which "not found" means the bucket or the folder, and not a checkpoint.
+/// Converts the error of a request for which "not found" refers to the bucket or the folder, and
+/// not to a checkpoint.
 pub(super) fn unavailable(error: impl ToString) -> StoreError {
     StoreError::Unavailable(error.to_string())
 }
@@ -77,12 +82,12 @@ impl Store {
         if self.folder.is_some() { FOLDER_PART_BYTES } else { STORE_PART_BYTES }
     }
 
-    /// Fails unless the store shows one of the checkpoints that the run's log lists in it, or
-    /// a newer one, as it does after that log has lost its end. If the log lists none, the store
-    /// must show the run's record or any of its checkpoints.
+    /// Checks that this is the run's store. It must have one of the checkpoints that the log has
+    /// `listed`, or a newer one, which happens if the log has lost its last entries. If the log
+    /// lists none, the store must have the run's record or any of its checkpoints.
     ///
-    /// A mount point without its file system, an emptied folder and a bucket that answers 404 all
-    /// look like a working store that has nothing. Only what the log knows tells them apart.
+    /// An unmounted mount point, an emptied folder and a bucket that answers 404 all look like a
+    /// working store that is empty. Only the log's knowledge tells them apart.
     pub async fn check_present(&self, run: RunId, listed: &[Step]) -> Result<(), StoreError> {
         for &step in listed.iter().rev() {
             if self.is_published(run, step).await? {
@@ -131,7 +136,8 @@ impl Store {
         self.folders(None, |name| manifest::hex(name).map(RunId)).await
     }
 
-    /// The steps of a run that have anything here, torn uploads included. Oldest first.
+    /// The steps for which a run has any object here, oldest first. Unfinished uploads are
+    /// included.
     pub async fn steps(&self, run: RunId) -> Result<Vec<Step>, StoreError> {
         let step_of = |name: &str| name.strip_prefix("step-")?.parse().ok().map(Step);
         self.folders(Some(&Path::from(run.to_string())), step_of).await
@@ -149,6 +155,7 @@ impl Store {
         Ok(parsed)
     }
 
+    /// Reads and verifies the manifest of a checkpoint.
     pub async fn manifest(&self, run: RunId, step: Step) -> Result<Manifest, StoreError> {
         let path = folder(run, step).join(MANIFEST);
         let bytes = self.client()?.get(&path).await?.bytes().await?;
@@ -163,11 +170,13 @@ impl Store {
         Ok(manifest)
     }
 
-    /// Whether the upload of this step was finished, however its manifest may have fared since.
+    /// Whether this step has a manifest, which means that its upload finished. The manifest may be
+    /// damaged.
     pub async fn is_published(&self, run: RunId, step: Step) -> Result<bool, StoreError> {
         Ok(self.size_of(&folder(run, step).join(MANIFEST)).await?.is_some())
     }
 
+    /// Whether the shard's object exists and has the right size. Its checksum is not verified.
     pub async fn has(&self, run: RunId, shard: &Shard) -> Result<bool, StoreError> {
         Ok(self.size_of(&object(run, shard)).await? == Some(shard.size_bytes))
     }
@@ -217,7 +226,7 @@ impl Store {
         Ok(())
     }
 
-    /// The verified bytes of a shard.
+    /// Downloads a shard and verifies its checksum.
     pub async fn download(
         &self,
         run: RunId,
@@ -249,8 +258,8 @@ impl Store {
         Ok(bytes)
     }
 
-    /// Writes the manifest, after seeing for itself that every shard is there. It replaces the
-    /// manifest of another checkpoint only if that is among the `retired`.
+    /// Checks that every shard is in the store, and then writes the manifest. It replaces the
+    /// manifest of another checkpoint only if that one is `retired`.
     pub async fn publish(
         &self,
         manifest: &Manifest,
@@ -275,10 +284,11 @@ impl Store {
         Ok(())
     }
 
-    /// Removes torn uploads and `retired` checkpoints, among the steps before the last of `keep`.
+    /// Removes unfinished uploads and `retired` checkpoints, among the steps before the last of
+    /// `keep`.
     ///
-    /// Later steps are spared, so an order that arrives late cannot take a newer checkpoint.
-    /// Nothing is removed unless the last of `keep` is really here.
+    /// Later steps are left alone, so a job that arrives late cannot remove a newer checkpoint.
+    /// Nothing is removed unless the last of `keep` is in the store.
     pub async fn sweep(
         &self,
         run: RunId,
@@ -331,7 +341,8 @@ impl Drop for AbortOnDrop {
     }
 }
 
-/// If the manifest cannot be read, the step alone decides.
+/// Whether the checkpoint that was `found` is retired. If its manifest is unreadable, any retired
+/// checkpoint of this step counts.
 fn is_retired(step: Step, found: Option<CheckpointId>, retired: &[CheckpointId]) -> bool {
     retired.iter().any(|&id| found.map_or(id.step == step, |found| found == id))
 }

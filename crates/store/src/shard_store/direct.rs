@@ -1,7 +1,7 @@
 //! A restore reads large shards that nobody else needs straight from the disk, past the page cache.
 //!
-//! Through the cache, each byte would take fresh memory twice. Where the system offers no direct
-//! transfers, all of this falls back to ordinary ones. Writes always go through the cache:
+//! Reading through the cache would fault in fresh memory twice for each byte. If the system has no
+//! direct I/O, this falls back to buffered reads. Writes always go through the cache:
 //! `journal/what-a-save-costs.md` says why.
 
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
@@ -9,7 +9,7 @@ use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 use bytes::{Buf, Bytes, BytesMut};
 use spareline_protocol::Shard;
 
-/// A smaller file costs the cache little, and is read from it without troubling the disk.
+/// A smaller file is always read through the cache, where it costs little and may already be.
 const FILE_BYTES_MIN: u64 = 16 << 20;
 /// What a direct transfer's address, offset and length must be multiples of, on nearly any disk.
 const ALIGNMENT: usize = 4096;
@@ -22,8 +22,8 @@ pub(super) enum Via {
 }
 
 impl Via {
-    /// For a restore's first reading. A slice in more shares than it has copies has hosts that
-    /// will ask for this one, and the disk must not have to give it twice.
+    /// How a restore first reads a shard. If the slice has more than two chunks, hosts without a
+    /// copy will fetch this one, so it is cached to avoid a second disk read.
     pub fn first_reading(shard: &Shard) -> Self {
         if shard.id.chunk.of > 2 { Self::Cache } else { Self::Disk }
     }
@@ -78,7 +78,8 @@ fn bypass_cache(file: &File, size_bytes: u64) -> bool {
     size_bytes >= FILE_BYTES_MIN && set_direct(file, true).is_ok()
 }
 
-/// Some file systems agree to direct transfers, and then refuse them.
+/// Runs one read. Some file systems accept `O_DIRECT` and then fail the read, so it is retried
+/// without.
 fn transfer(file: &File, mut attempt: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
     loop {
         return match attempt() {

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::blocking::blocking;
 
-/// The most that one reader takes before others get a turn. The allocator would map a larger
+/// The most that one reader reads before it releases the lock. The allocator would map a larger
 /// buffer afresh each time.
 const READ_BYTES_MAX: u64 = 1 << 20;
 const SCRUB_BYTES_PER_S: f64 = 32e6;
@@ -40,7 +40,7 @@ pub(super) enum Arrival {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum CheckMode {
     Now,
-    /// As `Now`, unless a load has checked the shard since the shard store started.
+    /// The check at start-up. It skips a shard that a load has verified in the meantime.
     Start,
     Scrub,
 }
@@ -50,7 +50,8 @@ impl ShardStore {
         self.0.folder.join(name::file_name(shard))
     }
 
-    /// The work runs to its end, and keeps the turn until then, even if the caller is cancelled.
+    /// Runs `work` on the blocking pool while holding the lock. If the caller is cancelled, the
+    /// work still finishes and holds the lock until then.
     async fn run_locked<T: Send + 'static>(
         &self,
         turn: &Arc<tokio::sync::Mutex<()>>,
@@ -64,7 +65,8 @@ impl ShardStore {
         .await
     }
 
-    /// Makes a file durable as this shard, and then lists it. An error is this disk's.
+    /// Makes a file durable as this shard, and adds it to the inventory. An error means that the
+    /// local disk failed.
     pub(super) async fn persist_shard(
         &self,
         shard: Shard,
@@ -103,7 +105,8 @@ impl ShardStore {
         self.0.config.history.record(self.0.log_index.load(Relaxed), event);
     }
 
-    /// Takes shards out of the inventory at once, and has `dispose` deal with their files later.
+    /// Removes shards from the inventory at once, and calls `dispose` on their files in the
+    /// background.
     pub(super) fn unlist(&self, ids: &[ShardId], dispose: fn(&Self, &Shard)) {
         let removed: Vec<_> =
             self.change(|state| ids.iter().filter_map(|id| state.shards.remove(id)).collect());
@@ -115,7 +118,7 @@ impl ShardStore {
         );
     }
 
-    /// Needs the writing turn. It spares a shard that was written again in the meantime.
+    /// The caller holds the `writing` lock. A shard that was written again in the meantime is kept.
     pub(super) fn set_aside(&self, shard: &Shard) {
         if self.has(shard) {
             return;
@@ -131,7 +134,7 @@ impl ShardStore {
         }
     }
 
-    /// Needs the writing turn. It spares a shard that was written again in the meantime.
+    /// The caller holds the `writing` lock. A shard that was written again in the meantime is kept.
     pub(super) fn unlink(&self, shard: &Shard) {
         if !self.has(shard)
             && let Err(error) = fs::remove_file(self.path_of(shard))
@@ -236,7 +239,8 @@ impl ShardStore {
         }
     }
 
-    /// Nobody gives work to a host with a full disk, so it has to find out for itself.
+    /// Clears the disk error if a test write succeeds. The leader gives no work to a host with a
+    /// full disk, so no other write would.
     fn try_writing(&self) {
         let path = self.0.folder.join("test.partial");
         let write = |()| write_atomically(&path, &vec![0; TEST_WRITE_BYTES]);
@@ -261,7 +265,7 @@ impl ShardStore {
             found
         });
         for shard in found.await {
-            // The last life may have ended between the rename and its line in the history.
+            // The previous process may have died between the rename and its line in the history.
             if self.check(shard, CheckMode::Start).await {
                 self.record_stored(&shard);
             }
@@ -282,12 +286,13 @@ fn scan(folder: &Path) -> io::Result<Vec<Shard>> {
     for entry in fs::read_dir(folder)? {
         shards.extend(entry?.file_name().to_str().and_then(name::parse));
     }
-    // The last life may also have ended between a rename and the sync of its folder.
+    // The previous process may have died between a rename and the sync of its folder.
     File::open(folder)?.sync_all()?;
     Ok(shards)
 }
 
-/// Running out of memory or of file handles says nothing about a shard, and must not cost one.
+/// Whether a read error shows that the file is damaged. Running out of memory or descriptors does
+/// not, and must not remove a shard.
 fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, IsADirectory, NotFound, PermissionDenied, UnexpectedEof};
     const EIO: i32 = 5;

@@ -24,24 +24,31 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{RunIndex, Store};
 
-/// Shards that a host has on their way in at once.
+/// The most shards that a host fetches at once.
 const FETCHES_MAX: usize = 4;
 
+/// What a shard store needs to start.
 pub struct Config {
+    /// The run whose shards are stored.
     pub run: RunId,
     /// The durable tier: a folder or an `s3://` URL.
     pub store: Option<String>,
     /// The host's folder. Shards go in `shards/RUN` under it.
     pub dir: PathBuf,
+    /// For fetching shards from other hosts.
     pub network: Network,
+    /// Where stored and damaged shards are recorded.
     pub history: History,
+    /// A drill's faults.
     pub hooks: Hooks,
 }
 
+/// What the shard store reports to the host.
 #[derive(Debug)]
 pub enum ShardStoreEvent {
     /// The verified bytes, or `None` if no holder gave them.
     Fetched(ShardId, Option<Bytes>),
+    /// The shard store's state has changed.
     Inventory(Inventory),
 }
 
@@ -58,12 +65,13 @@ pub(super) struct Shared {
     /// Built on first use: most hosts of a large run never touch the store.
     pub(super) store: OnceCell<Store>,
     pub(super) manifests: tokio::sync::Mutex<RunIndex>,
-    /// One thread changes files and one reads them, which bounds the threads that are used.
+    /// At most one thread changes files and one reads them, which bounds the number of threads.
     pub(super) writing: Arc<tokio::sync::Mutex<()>>,
     pub(super) reading: Arc<tokio::sync::Mutex<()>>,
-    /// The turn to load. It holds what has been loaded, and so checked, before the first inventory.
+    /// Locked while a shard is loaded. It lists the shards that were loaded, and so verified,
+    /// before the first inventory.
     pub(super) loaded: tokio::sync::Mutex<BTreeSet<Shard>>,
-    /// Whether the folder has been cleared of what the last life left half written.
+    /// Whether the half-written files of the previous process have been removed.
     pub(super) has_removed_partials: Mutex<bool>,
     pub(super) fetches: Semaphore,
     pub(super) write_buffer: Arc<WriteBuffer>,
@@ -71,13 +79,16 @@ pub(super) struct Shared {
 
 #[derive(Default)]
 pub(super) struct State {
-    /// Until the files of the last life are verified, an inventory would call them lost.
+    /// Whether the files found at start-up have been verified. No inventory is sent before that,
+    /// because the leader would take them for lost.
     pub(super) has_verified_existing: bool,
-    /// A second reading would itself be stale by the time it took, so for that long the first
-    /// one stands. After a blackout, this spares the restore a pass over every shard.
+    /// Until this time, a job to verify shards relies on the check at start-up. The period is as
+    /// long as that check took, so a second one would be no fresher. After a blackout this saves
+    /// the restore a pass over every shard.
     pub(super) trusted_until: Option<tokio::time::Instant>,
     pub(super) shards: BTreeMap<ShardId, Shard>,
-    /// Downloads that the disk did not take, all of one step. The leader has them freed.
+    /// Downloads that could not be written to disk, all of one step. The leader says when to free
+    /// them.
     pub(super) in_memory: BTreeMap<Shard, Bytes>,
     pub(super) jobs: BTreeMap<JobId, RunningJob>,
     /// The checkpoints that the log lists in the store.
@@ -99,12 +110,12 @@ impl RunningJob {
     }
 }
 
-/// The blocks of all of a host's drafts that wait for its disk.
+/// The blocks of this host's own shards that wait in memory to be written to disk.
 #[derive(Default)]
 pub(super) struct WriteBuffer {
     pub(super) waiting_bytes: Mutex<usize>,
     pub(super) shrunk: Condvar,
-    /// The tasks that write the drafts, oldest first.
+    /// The tasks that write those shards, oldest first.
     pub(super) writers: Mutex<Vec<AbortHandle>>,
 }
 
@@ -140,6 +151,7 @@ impl ShardStore {
         self.0.log_index.fetch_max(index, Relaxed);
     }
 
+    /// Carries out a task from the leader. The result shows in a later inventory.
     pub fn storage_task(&self, storage_task: StorageTask) {
         match storage_task {
             StorageTask::Jobs { jobs, in_store } => self.replace_jobs(jobs, in_store),

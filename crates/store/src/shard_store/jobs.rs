@@ -89,7 +89,7 @@ impl ShardStore {
         self.copy_in(&source).await.map_err(failed)
     }
 
-    /// What it finds shows in the inventory.
+    /// Verifies the shards of one step. Damaged ones drop out of the inventory.
     async fn verify(&self, step: Step) -> Result<(), Outcome> {
         if self.0.state.lock().trusted_until.is_some_and(|until| Instant::now() < until) {
             return Ok(());
@@ -103,8 +103,8 @@ impl ShardStore {
 
     async fn upload(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
         let (run, store) = (self.0.config.run, self.present_store().await?);
-        // An earlier leader may have got this far. But if there is a manifest, the checkpoint may
-        // have been retired because this very object is damaged.
+        // Skip a shard that was uploaded under an earlier leader. Do not skip it if there is a
+        // manifest, because that checkpoint may have been retired for damage to this object.
         if store.has(run, &shard).await? && !store.is_published(run, shard.id.step).await? {
             return Ok(());
         }
@@ -133,9 +133,9 @@ impl ShardStore {
         Ok(())
     }
 
-    /// The store, once its manifests' log ids have been reported. That comes before a manifest is
-    /// written or removed, and before a shard is called damaged, because the cause may be a log
-    /// that has lost its end. If a log ID shows that, the leader stops the run.
+    /// Returns the store after reporting the log IDs of its manifests. This comes before a manifest
+    /// is written or removed, and before a shard is called damaged, because the log may have lost
+    /// its last entries. If a log ID proves that, the leader stops the run.
     async fn reported_store(&self) -> Result<&Store, Outcome> {
         let store = self.present_store().await?;
         match self.0.manifests.lock().await.read(store, self.0.config.run).await {
@@ -149,7 +149,7 @@ impl ShardStore {
         Ok(store)
     }
 
-    /// The store, once it has shown that it is the one that the log knows.
+    /// Returns the store after checking that it is the one that the log knows.
     async fn present_store(&self) -> Result<&Store, Outcome> {
         let (store, listed) = (self.durable().await?, self.0.state.lock().in_store.clone());
         store.check_present(self.0.config.run, &listed).await?;
@@ -159,7 +159,8 @@ impl ShardStore {
     async fn durable(&self) -> Result<&Store, Outcome> {
         let open = async {
             let location = self.0.config.store.clone().ok_or("the run has no store")?;
-            // `spareline init` has made the folder, so one that is missing is absent and not new.
+            // `spareline init` created the folder, so a missing one is an error and is not created
+            // here.
             let store = blocking(move || Store::open(&location)).await;
             Ok(store.map_err(|refusal| refusal.cause)?.with_hooks(self.0.config.hooks.clone()))
         };

@@ -1,7 +1,7 @@
 //! Bringing a whole shard into memory, for a restore.
 //!
-//! A shard store that has just started is reading its shards back. A load makes the same check of the
-//! same bytes, so it takes the disk over, and its verdict stands for both.
+//! A shard store that has just started is verifying its shards. A load verifies the same bytes, so
+//! it goes first, and the check at start-up then skips that shard.
 
 use std::{io, sync::Arc};
 
@@ -16,7 +16,8 @@ use super::{
 };
 use crate::{blocking::blocking, fetch_remote};
 
-/// A thread is given up after this much, since other hosts are loading from this disk too.
+/// A blocking thread is released after this many bytes, because other hosts fetch from this disk
+/// too.
 const PART_BYTES: usize = 8 << 20;
 /// One part's pages are faulted in while the disk fills another's, and a third is hashed.
 const PARTS_IN_FLIGHT: usize = 3;
@@ -34,7 +35,9 @@ impl ShardStore {
                 None => fetch_remote(&shard_store.0.config.network, &shard, &holders).await,
             };
             let id = shard.id;
-            let bytes = fetched.inspect_err(|error| tracing::warn!(?id, %error, "no shard")).ok();
+            let bytes = fetched
+                .inspect_err(|error| tracing::warn!(?id, %error, "cannot fetch a shard"))
+                .ok();
             (shard_store.0.on_event)(ShardStoreEvent::Fetched(id, bytes));
         });
     }

@@ -1,8 +1,8 @@
 //! The part of a host that looks after the shards on its disk.
 //!
-//! The shard store decides nothing. It stores, copies, uploads and removes as it is told, and reports
-//! what it has. A shard enters the inventory only after its file and its folder are synced and
-//! the history says so, and leaves it as soon as any reading shows damage.
+//! The shard store makes no decisions. It stores, copies, uploads and removes as the leader tells
+//! it, and reports its inventory. A shard enters the inventory only after its file and its folder
+//! are synced and the history records it. It leaves the inventory as soon as any read shows damage.
 //!
 //! It runs as tasks on the host's runtime. Files and hashing go to the blocking pool.
 

@@ -1,7 +1,7 @@
 //! The name of a shard's file says all that the shard store must know about it.
 //!
-//! So one rename makes a shard and its checksum durable together, and there is no index that a
-//! crash could leave out of step with the files.
+//! One rename therefore makes a shard and its checksum durable together, and there is no index that
+//! a crash could leave inconsistent with the files.
 
 use spareline_protocol::{Chunk, Digest, Rank, Shard, ShardId, Step};
 

@@ -15,13 +15,14 @@ use super::ShardStore;
 
 /// A file that is removed when it is dropped, unless it has become a shard.
 pub(super) struct Partial {
-    /// `None` once it has.
+    /// `None` once the file has become a shard.
     file: Option<NamedTempFile>,
     hasher: blake3::Hasher,
 }
 
 impl ShardStore {
-    /// Removes the half-written files of the last life, before this one has begun any.
+    /// Removes the half-written files of the previous process. Only the first call does, which
+    /// comes before this process creates any.
     pub(super) fn remove_partials_once(&self) -> MutexGuard<'_, bool> {
         let mut has_removed_partials = self.0.has_removed_partials.lock();
         if !std::mem::replace(&mut *has_removed_partials, true) {
@@ -41,7 +42,7 @@ impl ShardStore {
         let _alone = self.remove_partials_once();
         if !self.0.folder.exists() {
             fs::create_dir_all(&self.0.folder)?;
-            // A power cut can take a new folder, and with it every synced file inside.
+            // A power cut can lose a new folder, and with it every synced file inside.
             for parent in self.0.folder.ancestors().skip(1).take(2) {
                 File::open(parent)?.sync_all()?;
             }
@@ -77,7 +78,7 @@ impl Partial {
         self.hasher.finalize().into()
     }
 
-    /// When this returns, the file is at `path` and outlives a power cut.
+    /// When this returns, the file is at `path` and survives a power cut.
     pub fn persist(mut self, path: &Path) -> io::Result<()> {
         let file = self.file.take().expect("it is not a shard yet");
         file.as_file().sync_all()?;
@@ -87,7 +88,8 @@ impl Partial {
 }
 
 impl Drop for Partial {
-    /// Removing a large file takes a while, and the network's thread may be the one that drops it.
+    /// Removes the file on the blocking pool, because that is slow and the network thread may be
+    /// the caller.
     fn drop(&mut self) {
         if let (Some(file), Ok(runtime)) = (self.file.take(), Handle::try_current()) {
             runtime.spawn_blocking(move || drop(file));

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use super::{ShardStore, direct::Via, disk::CheckMode};
 use crate::transfer::{Answer, IDLE_TIMEOUT, Request};
 
-/// Small enough that a slow link still shows the reader some progress every moment.
+/// Frames are small, so that the reader sees progress on a slow link and does not time out.
 const FRAME_BYTES: usize = 256 << 10;
 
 impl ShardStore {

@@ -1,11 +1,11 @@
-//! This host's own shard, from the trainer's state to the disk.
+//! Writes a shard of this host's own state to disk.
 //!
 //! ```text
 //! the snapshots' thread ──► blocks that wait in memory ──► a disk thread: checksum, write, sync
 //! ```
 //!
-//! The next update waits for the snapshot, and must never wait for a disk. So the snapshot lets
-//! the disk catch up only while it has time to spare, and from then on takes the memory it needs.
+//! The next update waits for the snapshot, and must never wait for a disk. So the snapshot waits
+//! for the disk only within its time budget, and after that buffers as much as it needs.
 
 use std::{
     io,
@@ -29,7 +29,7 @@ use crate::{
 /// Blocks go to the disk's thread this many at a time.
 const BATCH_BLOCKS_MAX: usize = 16;
 
-/// Counts as waiting for as long as it exists.
+/// A block that counts towards the write buffer's size until it is dropped.
 struct Block(Vec<u8>, Arc<WriteBuffer>);
 
 impl AsRef<[u8]> for Block {
@@ -51,11 +51,12 @@ enum Item {
     End(Label),
 }
 
-/// Takes a snapshot on any thread, and has it stored. If it is dropped unfinished, nothing is.
+/// A [`Sink`] that stores a snapshot as a shard. Any thread may use it. If it is dropped before
+/// [`Self::finish`], nothing is stored.
 pub struct ShardWriter {
     shard_store: ShardStore,
     id: ShardId,
-    /// It holds one snapshot at most.
+    /// Unbounded, because it holds one snapshot at most.
     items: UnboundedSender<Item>,
     /// The last block, which the trainer may still be reading for its digest.
     last: Option<Block>,
@@ -87,7 +88,8 @@ impl ShardStore {
 
     async fn write_own_shard(self, id: ShardId, queue: UnboundedReceiver<Item>) {
         match self.write_blocks(id, queue).await {
-            // A replay passes a step again whose save was torn. Its copies may be counted on.
+            // A replay saves a step again if its first save was incomplete. An equal shard from
+            // that save is kept, because the leader may count on its copies.
             Ok(Some((shard, _))) if self.find(id).is_some_and(|it| it.digest == shard.digest) => {}
             Ok(Some((shard, partial))) => {
                 drop(self.persist_shard(shard, Ok(partial), Arrival::Saved).await)
@@ -97,7 +99,7 @@ impl ShardStore {
         }
     }
 
-    /// `None` if the draft was not finished.
+    /// Returns `None` if the writer was dropped unfinished.
     async fn write_blocks(
         &self,
         id: ShardId,
@@ -128,6 +130,7 @@ impl ShardStore {
 }
 
 impl ShardWriter {
+    /// Ends the snapshot. The shard enters the inventory once it is durable.
     pub fn finish(mut self, label: Label) {
         let ShardStore(shard_store) = &self.shard_store;
         let fields = serde_json::json!({"step": self.id.step});
@@ -136,7 +139,8 @@ impl ShardWriter {
         self.send(Item::End(label));
     }
 
-    /// If the writer has gone, the inventory says why, or a newer draft has taken its place.
+    /// The send fails if the writing task has ended. Then the inventory reports the disk error, or
+    /// a newer save has replaced this one.
     fn send(&self, item: Item) {
         let _ = self.items.send(item);
     }
@@ -151,7 +155,8 @@ impl ShardWriter {
         let write_buffer = &self.shard_store.0.write_buffer;
         let is_full = |waiting_bytes: &mut usize| *waiting_bytes + size_bytes > self.room_bytes;
         if is_full(&mut write_buffer.waiting_bytes.lock()) {
-            // The leader asks for a newer save only when the last one is torn or overdue.
+            // Abort older saves. The leader asks for a new one only if the last has failed or is
+            // overdue.
             let writers = write_buffer.writers.lock();
             let own = writers.iter().position(|writer| writer.id() == self.writer.id());
             writers[..own.unwrap_or(0)].iter().for_each(AbortHandle::abort);

@@ -1,7 +1,7 @@
-//! Shards that only pass through: from a holder to this disk, and from this disk to the store.
+//! Streams a shard from a holder to this disk, or from this disk to the store.
 //!
-//! A shard can be as large as a gradient, which a host has no memory to spare for. So these move
-//! a part at a time, and are hashed on the way.
+//! A shard can be as large as a gradient, and a host cannot spare that much memory. So it moves one
+//! part at a time, and is hashed on the way.
 
 use std::{io, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
@@ -54,7 +54,8 @@ impl ShardStore {
         Ok(partial)
     }
 
-    /// Reads the next range of a shard. The last one comes only if the whole file is sound.
+    /// Reads the next range of a shard. The last range is returned only if the whole file's
+    /// checksum is right.
     pub(super) async fn read_out(
         &self,
         shard: Shard,

@@ -44,9 +44,9 @@ pub struct Found {
     pub ranks: u32,
     pub on_disks: bool,
     pub in_store: bool,
-    /// Only a live run knows that.
+    /// Whether it is pinned. Only a live run knows, so it is false when only a store is read.
     pub is_pinned: bool,
-    /// A rewind has left its weights behind.
+    /// Whether a rewind has abandoned this step.
     pub is_abandoned: bool,
     pub shards: Vec<(Shard, Vec<Holder>)>,
 }
@@ -83,7 +83,7 @@ impl Location {
         let location = spec.as_ref().and_then(|spec| spec.store.as_deref());
         match (Locator::of_run(&self.cluster).await, location) {
             (Ok(locator), location) => {
-                // The hosts' folder may not be mounted here, and the disks may be enough.
+                // The store may not be mounted on this machine, and the hosts' disks may be enough.
                 Ok(Locator { store: location.and_then(|at| Store::open(at).ok()), ..locator })
             }
             (Err(error), Some(location)) if error.downcast_ref::<Refusal>().is_none() => {
@@ -174,7 +174,8 @@ impl Locator {
         }
     }
 
-    /// The checkpoint of this step, or the newest that is not abandoned. It never guesses between runs.
+    /// The checkpoint of this step, or the newest that is not abandoned. It fails if there are
+    /// several runs to choose from.
     pub fn pick(&self, step: Option<u64>, run_flag: &str) -> Result<&Found, Refusal> {
         for why in &self.unreadable {
             eprintln!("warning: {why}");
@@ -216,5 +217,5 @@ impl Locator {
 
 pub fn describe(shard: &Shard) -> String {
     let (chunk, rank) = (shard.id.chunk, shard.id.rank);
-    format!("step {}, {rank}, share {} of {}", shard.id.step, chunk.index + 1, chunk.of)
+    format!("step {}, {rank}, chunk {} of {}", shard.id.step, chunk.index + 1, chunk.of)
 }

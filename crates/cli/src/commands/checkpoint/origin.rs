@@ -7,7 +7,8 @@ use spareline_protocol::{Origin, Refusal, RunSpec};
 
 use super::locator::Locator;
 
-/// In a coordinator's folder. The store moves on, and a restart must mean the same checkpoint.
+/// The file in a coordinator's folder that records the origin. The store may gain newer
+/// checkpoints, but a restart must use the same one.
 const REMEMBERED: &str = "origin.json";
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -25,7 +26,8 @@ pub struct FromStore {
 }
 
 impl FromStore {
-    /// Sets the spec's origin: the one that the coordinator in `dir` had before, or else by the flags.
+    /// Sets the spec's origin: the one that the coordinator in `dir` recorded, or else the one that
+    /// the flags select.
     pub async fn apply(&self, spec: &mut RunSpec, dir: &Path) -> anyhow::Result<()> {
         let Some(location) = &self.from_store else { return Ok(()) };
         let remembered = fs::read(dir.join(REMEMBERED)).ok();
@@ -36,7 +38,7 @@ impl FromStore {
         Ok(())
     }
 
-    /// To be called once the folder is the coordinator's.
+    /// Records the origin in `dir`. Call it after the coordinator has locked that folder.
     pub fn remember(origin: Option<&Origin>, dir: &Path) -> io::Result<()> {
         match origin {
             Some(origin) if !dir.join(REMEMBERED).exists() => spareline_node::write_atomically(

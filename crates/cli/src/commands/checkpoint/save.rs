@@ -72,7 +72,7 @@ async fn wait(
         if let Some(step) = if args.durable { in_store } else { on_disks.max(in_store) } {
             return Ok(step);
         }
-        // A request dies with its leader.
+        // A new leader does not know of the request, so it is repeated in each term.
         if current && asked_in_term.replace(term) != Some(term) {
             client.command(Command::Save).await?;
         }

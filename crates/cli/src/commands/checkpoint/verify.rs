@@ -10,7 +10,7 @@ use super::{
 };
 use crate::exit::Exit;
 
-/// Each may hold a whole shard from the store in memory.
+/// The number of shards that are checked at once. Each check may hold a whole shard in memory.
 const SHARDS_AT_ONCE: usize = 4;
 
 /// Read every copy of every shard and check it; exit 1 unless all are sound

@@ -21,7 +21,8 @@ use crate::config;
 
 const LOCK: &str = "run.lock";
 const CONFIG: &str = "run.toml";
-/// In a folder that `spareline run` has made, until its run has begun. No host starts before that.
+/// A marker file that exists from the folder's creation until its run has begun. No host starts
+/// while it exists.
 const UNINITIALIZED: &str = "uninitialized";
 
 pub struct RunFolder {
@@ -156,7 +157,7 @@ fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
     }
 }
 
-/// Refuses flags that the log of the run would silently overrule.
+/// Refuses flags that differ from the existing run's, because its log would silently override them.
 fn check_same_run(before: &RunSpec, now: &RunSpec) -> Result<(), Refusal> {
     let settings = |spec: &RunSpec| {
         [

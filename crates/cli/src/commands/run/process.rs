@@ -1,4 +1,4 @@
-//! One node of the run, through all the processes that it has been.
+//! One node of the run, and the process that currently runs it.
 
 use std::{
     env,
@@ -29,7 +29,7 @@ pub struct Node {
     state: ProcessState,
     /// Where a coordinator serves its status page.
     _page: Option<Port>,
-    /// How many processes it has had.
+    /// How many times it has been started.
     pub starts: u32,
     /// It was told to leave, because the run has been resized and no longer needs it.
     pub is_surplus: bool,
@@ -54,7 +54,7 @@ impl Node {
         Ok(node)
     }
 
-    /// Each host is a failure domain of its own: here it is processes that fail, one by one.
+    /// Each host is its own failure domain, because on one machine processes fail independently.
     pub fn host(
         folder: &RunFolder,
         args: &Args,
@@ -89,7 +89,7 @@ impl Node {
             ("MASTER_PORT", master.port().to_string()),
             ("TORCHELASTIC_RUN_ID", folder.spec.name.clone()),
         ]);
-        // The number of threads changes the order of a sum, so it must not follow the machine.
+        // The number of threads changes the order of a sum, so it must not depend on the machine.
         let defaults =
             [("OMP_NUM_THREADS", "1"), ("GLOO_SOCKET_IFNAME", "lo"), ("PYTHONUNBUFFERED", "1")];
         command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
@@ -137,7 +137,8 @@ impl Node {
         Ok(true)
     }
 
-    /// How its process has ended, if it just has. The node is then over until it is restarted.
+    /// Returns the exit status if the process has just ended. The node stays ended until it is
+    /// restarted.
     pub fn reap(&mut self) -> Option<ExitStatus> {
         let ProcessState::Running(child) = &mut self.state else { return None };
         let status = child.try_wait().ok()??;
@@ -168,7 +169,7 @@ impl Node {
         tail(&self.log, self.log_start)
     }
 
-    /// Whether its latest process ended with one of our errors, which say what must change first.
+    /// Whether its latest process ended with a Spareline error that a restart would only repeat.
     pub fn is_refused(&self, exit: ExitStatus) -> bool {
         // Python exits with 1 on every exception, so only the traceback can tell for a host.
         let final_errors = ["SparelineError: ", "BadInputError: ", "RunHaltedError: "];

@@ -15,7 +15,7 @@ pub struct Progress {
     reported_at: Option<Instant>,
     /// The number of the latest eviction seen, or `None` until the leader has been heard.
     last_eviction: Option<u64>,
-    /// The groups that were said to be out, and not yet to be back.
+    /// The groups that were reported as out, and not yet as back.
     absent: BTreeSet<GroupId>,
     /// How many batches had been skipped, or `None` until the leader has been heard.
     skipped: Option<u64>,
@@ -43,7 +43,7 @@ impl Progress {
     }
 
     fn report_evictions(&mut self, status: &Status, lines: &mut Vec<String>) {
-        // A run that is resumed brings along the evictions of its past, which are no news.
+        // A resumed run's status lists its old evictions too, which are not reported again.
         let latest = status.evictions.last().map_or(0, |eviction| eviction.number);
         let seen = self.last_eviction.replace(latest).unwrap_or(latest);
         for eviction in status.evictions.iter().filter(|eviction| eviction.number > seen) {

@@ -26,7 +26,8 @@ use crate::{commands::init, exit::Exit};
 
 const TICK: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-/// After the end, how long a host without the final weights has to notice. It may be hung.
+/// How long a host without the final weights has to exit after the run has stopped. It may be hung,
+/// so it is then killed.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
 const INIT_TIMEOUT: Duration = Duration::from_secs(120);
 const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
@@ -42,9 +43,9 @@ pub struct Supervisor<'a> {
     progress: Progress,
     /// The `MASTER_PORT` of each group and of each spare.
     master_ports: Vec<Port>,
-    /// Since the last new commit. A process that someone killed has not crashed.
+    /// The crashes since the last new commit. A process that someone killed does not count.
     crashes: usize,
-    /// When the first host came home from a run that had stopped.
+    /// When the first host exited after the run had stopped.
     ended_at: Option<Instant>,
 }
 
@@ -187,7 +188,8 @@ impl<'a> Supervisor<'a> {
     }
 
     async fn poll(&mut self) -> anyhow::Result<()> {
-        // Exits are gathered first, so that the status that explains them is no older than they.
+        // Collect exits before fetching the status, so that the status is recent enough to explain
+        // them.
         let exits = self.reap();
         if let Ok(status) =
             self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Hosts).await
@@ -215,7 +217,8 @@ impl<'a> Supervisor<'a> {
         }
         if self.ended_at.is_some_and(|at| at.elapsed() > STRAGGLER_GRACE) {
             let hosts = self.nodes.iter_mut().filter(|node| node.is_host() && !node.has_ended());
-            // The others are in the code after their loop, which may take as long as it likes.
+            // Hosts that applied the last step are running the script's code after the loop, which
+            // has no time limit.
             let stragglers = hosts.filter(|h| !self.folder.has_applied(h.name(), self.status.step));
             stragglers.for_each(Node::kill);
         }
@@ -297,7 +300,8 @@ impl<'a> Supervisor<'a> {
         let has_crashed = !(exit.success() || was_killed || exit.code() == Some(RESTART_REQUIRED));
         self.crashes += usize::from(has_crashed);
         let is_refused = has_crashed && node.is_refused(exit);
-        // Once more than there are hosts: a mishap that strikes them all gets its second chance.
+        // Allow one crash for each host, so that a transient error that hits all of them is retried
+        // once.
         let is_fatal = self.crashes > hosts
             || matches!(self.status.state, State::Stopped | State::Halted)
             || is_refused && node.starts == 1;
@@ -312,7 +316,7 @@ impl<'a> Supervisor<'a> {
             });
         }
         if is_refused && node.is_host() {
-            // The script may have been edited since the start. The run does not depend on this one.
+            // The script may have been edited since the start. The run continues without this host.
             eprintln!("{}{} is not restarted", node.stderr_tail(), node.name());
         } else if self.ended_at.is_none() || !node.is_host() {
             let log = self.folder.log(node.name());

@@ -19,13 +19,13 @@ create_exception!(
     spareline,
     RunHaltedError,
     SparelineError,
-    "The run has halted. Nothing trains until an operator has mended the cause."
+    "The run has halted. Nothing trains until an operator has fixed the cause."
 );
 create_exception!(
     spareline,
     UnavailableError,
     SparelineError,
-    "A node, the store or a resource is not to be had at present. A new process may succeed."
+    "A node, the store or a resource is unavailable at present. A new process may succeed."
 );
 create_exception!(spareline, InternalError, SparelineError, "Spareline has a bug.");
 

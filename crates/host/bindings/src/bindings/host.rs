@@ -45,7 +45,7 @@ impl Options {
             _ => parse("SLOT", slot, "g3r1, or spare")?
                 .map_or(PlacementHint::Any, PlacementHint::Slot),
         };
-        // The coordinators' own list has their names too, and the same variable serves both.
+        // An entry may be `NAME=HOST:PORT`, because coordinators read the same variable.
         let address = |entry: String| entry.rsplit('=').next().map(str::to_owned);
         Ok(Self(host::Options {
             coordinators: coordinators.into_iter().filter_map(address).collect(),
@@ -80,7 +80,8 @@ where
     })
 }
 
-/// The Python function that gives a chunk's [`View`]. It is locked before the GIL, never while holding it.
+/// The Python function that returns a chunk's [`View`]. The lock is taken before the GIL, never
+/// while holding it.
 #[derive(Default)]
 struct Snapshots(Mutex<Option<Py<PyAny>>>);
 
@@ -94,7 +95,8 @@ impl Snapshotter for Snapshots {
             view.inspect_err(|error| error.display(py)).ok().context("the trainer failed")
         })?;
         let label = view.get().write(sink);
-        // From a GPU it holds a copy, which should not wait for Python's next call into this crate.
+        // A view of GPU state holds a copy in host memory. Take the GIL to free that now, and not
+        // at Python's next call into this crate.
         Python::attach(|_| drop(view));
         label
     }
@@ -179,7 +181,7 @@ impl Host {
         self.running().map(|host| host.finish(done.into()))
     }
 
-    /// Whether the result of the task in hand is no longer wanted.
+    /// Whether the result of the current task is no longer wanted.
     fn cancelled(&self) -> bool {
         self.cancel.is_cancelled()
     }

@@ -1,4 +1,5 @@
-//! Snapshots of PyTorch's state. Python only points at the tensors; they are copied without the GIL.
+//! Snapshots of PyTorch's state. Python only points at the tensors, and they are copied without the
+//! GIL.
 
 use pyo3::prelude::*;
 use safetensors::tensor::TensorView;
@@ -13,7 +14,7 @@ use super::{
 };
 use crate::passes;
 
-/// One chunk of the live state. It is good only until the state next changes.
+/// One chunk of the live state. It is valid only until the state next changes.
 #[pyclass(frozen, module = "spareline._native")]
 pub struct View {
     tensors: Vec<Tensor<Memory>>,
@@ -21,7 +22,7 @@ pub struct View {
     /// them is a cache, which the state's digest does not cover.
     keys: Vec<Option<(u64, usize)>>,
     metadata: Metadata,
-    /// With the digest of the metadata alone.
+    /// Its digest covers only the metadata. `write` adds the tensors' digests.
     label: Label,
 }
 

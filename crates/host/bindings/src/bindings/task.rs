@@ -30,7 +30,8 @@ pub enum Task {
     Rendezvous {
         members: GroupMembers,
     },
-    /// After a resize, `dealt` is the batch's position in the data and the present number of groups.
+    /// After a resize, `dealt` is the batch's position in the data and the present number of
+    /// groups.
     #[pyo3(constructor = (step, group, batch, members, dealt = None, unused_steps = 0, is_check = false))]
     Compute {
         step: u64,
@@ -160,7 +161,8 @@ pub struct Origin(protocol::Origin);
 
 #[pymethods]
 impl Origin {
-    /// Calls `each` with every shard of every rank, since that run may have cut its model otherwise.
+    /// Calls `each` with every shard of every rank, because that run may have sharded its model
+    /// differently.
     fn read(&self, py: Python<'_>, each: Py<PyAny>) -> PyResult<()> {
         let pass_on =
             |_: &_, file| Ok(Python::attach(|py| each.call1(py, (Bytes(file),)).map(drop))?);

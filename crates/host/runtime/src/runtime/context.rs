@@ -32,13 +32,14 @@ impl Context {
 #[allow(clippy::large_enum_variant, reason = "nearly every value is an event")]
 pub(super) enum Input {
     Event(Event),
-    /// `serial` tells the route's current dialler from one that was stopped with news on the way.
+    /// `serial` identifies the dialler, so that late events from one that was stopped are ignored.
     Route {
         route: Route,
         serial: u64,
         event: RouteEvent,
     },
-    /// `serial` tells the loss of the current link from that of an earlier one to the same peer.
+    /// `serial` identifies the link, so that the loss of an earlier link to the same peer is
+    /// ignored.
     LinkLost {
         key: LinkKey,
         serial: u64,

@@ -18,7 +18,8 @@ use super::context::{Context, Input, LinkKey};
 
 /// A peer that could not be reached is dialled again after this long. Frames for it wait meanwhile.
 const REDIAL: Duration = Duration::from_millis(50);
-/// An idle link is closed after this long. No step takes as long, so only former peers are affected.
+/// An idle link is closed after this long, which mostly affects former peers. The next frame opens
+/// it again.
 const IDLE_MAX: Duration = Duration::from_secs(300);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// Room for small messages, beside the room for payloads.
@@ -45,7 +46,8 @@ pub(super) struct Peers {
     swept_at: Instant,
     layout: Layout,
     groups: usize,
-    /// A block of the sum is sent to all participants in a row, and this lets it be checksummed only once.
+    /// The last frame that was encoded. A block of the sum goes to all participants in a row, and
+    /// is checksummed only once.
     encoded: Option<(PeerMessage, Bytes, Frame)>,
 }
 
@@ -65,7 +67,8 @@ impl Peers {
         }
     }
 
-    /// Notes the number of groups. The highest counts, because a replay may go back before a resize.
+    /// Notes the number of groups. The highest counts, because a replay may go back to before a
+    /// resize.
     pub fn set_groups(&mut self, groups: usize) {
         self.groups = self.groups.max(groups);
     }
@@ -147,7 +150,8 @@ impl Peers {
         frame
     }
 
-    /// The most that can be queued for a healthy peer. Queued frames share the state machine's buffers.
+    /// The most that can be queued for a healthy peer. Queued frames share the state machine's
+    /// buffers.
     fn outbox_bytes_max(&self, bulk: bool) -> usize {
         // In a replay one host may send the parts of all groups, and a standby wants a few sums.
         let gradients = self.layout.gradient_bytes().saturating_mul(self.groups + 8);

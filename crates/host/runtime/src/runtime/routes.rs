@@ -68,7 +68,8 @@ impl Routes {
         self.reconcile().into_iter().map(Event::RouteClosed).collect()
     }
 
-    /// A route that cannot take the message is closed, because its stream would otherwise have a gap.
+    /// Sends a message. If the route's queue is full it is closed, because its stream would
+    /// otherwise have a gap.
     pub fn send(&mut self, route: Route, up: &Up) -> Option<Event> {
         let (_, outbox) = self.diallers.get(&route)?.open.as_ref()?;
         outbox.send(Frame::new(up)).err()?;

@@ -166,7 +166,7 @@ fn whole(state: &dyn Snapshotter, chunk: Chunk) -> Option<Snapshot> {
 fn copy(state: &dyn Snapshotter, chunk: Chunk, sink: &mut dyn Sink) -> anyhow::Result<Label> {
     // The chunk was named by a peer or an operator.
     ensure!(chunk.index < chunk.of, "there is no such chunk");
-    // A panic is caught, because an unanswered order would hold up the next update forever.
+    // A panic is caught, because an unanswered job would hold up the next update forever.
     let copied = catch_unwind(AssertUnwindSafe(|| state.snapshot(chunk, sink)));
     let copied = copied.unwrap_or_else(|_| bail!("the trainer panicked"));
     copied.inspect_err(|error| tracing::warn!(?chunk, "cannot copy the state: {error:#}"))
