@@ -100,7 +100,8 @@ class Cluster:
         return self.until("there was a leader", lambda: self.status().get("leader"))
 
     def pids(self) -> dict[str, int]:
-        return {n["name"]: n["pid"] for n in json.loads((self.dir / "nodes.json").read_text())}
+        nodes = json.loads((self.dir / "nodes.json").read_text())
+        return {node["name"]: node["pid"] for node in nodes if node["pid"] is not None}
 
     def send(self, number: signal.Signals, *names: str) -> None:
         pids = self.pids()

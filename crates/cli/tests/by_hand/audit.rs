@@ -1,4 +1,4 @@
-//! `spareline audit` over histories that come without a description of their run.
+//! `spareline audit` over records that no drill has made.
 
 use std::fs;
 
@@ -19,4 +19,27 @@ fn the_exit_code_tells_a_sound_run_from_a_broken_one_and_from_bad_input() {
     assert!(dir.join("report.json").exists() && dir.join("report.html").exists());
     assert!(output(dir, &format!("{audit} --seed 8"), 1).contains("BROKEN"));
     assert!(output(dir, "audit .", 2).contains("hint: "));
+}
+
+#[test]
+fn the_domains_of_hosts_that_a_resumed_run_lacks_are_still_known() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    let script = format!(
+        "exec {} host --dir $SPARELINE_DIR/$SPARELINE_NAME --parameters 1000 --compute-ms 5 \
+         --steps $1 $([ $SPARELINE_SLOT = spare ] && echo --spare || echo --slot $SPARELINE_SLOT)",
+        env!("CARGO_BIN_EXE_spareline")
+    );
+    fs::write(dir.join("host.sh"), script).unwrap();
+    // A lone host's second copy of each shard is on a spare.
+    let run = "run --dir run --coordinators 1 --groups 1 --python /bin/sh";
+    output(dir, &format!("{run} --spares 3 host.sh 5"), 0);
+    output(dir, &format!("{run} --spares 1 host.sh 10"), 0);
+
+    let nodes = fs::read(dir.join("run/nodes.json")).unwrap();
+    let nodes: Vec<serde_json::Value> = serde_json::from_slice(&nodes).unwrap();
+    let hosts = nodes.iter().filter(|node| node["role"] == "host");
+    let hosts = hosts.map(|it| (it["domain"].as_str().unwrap(), it["pid"].is_u64()));
+    assert_eq!(Vec::from_iter(hosts), [("d0", true), ("d1", true), ("d2", false), ("d3", false)]);
+    output(dir, "audit run", 0);
 }

@@ -20,6 +20,7 @@ use super::Args;
 use crate::config;
 
 const LOCK: &str = "run.lock";
+const NODES: &str = "nodes.json";
 const CONFIG: &str = "run.toml";
 /// A marker file that exists from the folder's creation until its run has begun. No host starts
 /// while it exists.
@@ -30,6 +31,8 @@ pub struct RunFolder {
     pub spec: RunSpec,
     /// Each coordinator's address, by name.
     pub coordinators: BTreeMap<String, String>,
+    /// The hosts that `nodes.json` listed before this command started, without their processes.
+    earlier_hosts: Vec<Value>,
     _ports: Vec<Port>,
     _lock: File,
 }
@@ -65,7 +68,8 @@ impl RunFolder {
             *address = port.address().to_string();
             ports.push(port);
         }
-        let folder = Self { path, spec, coordinators, _ports: ports, _lock: lock };
+        let earlier_hosts = earlier_hosts(&path);
+        let folder = Self { path, spec, coordinators, earlier_hosts, _ports: ports, _lock: lock };
         folder.describe().with_context(|| format!("cannot write to {}", folder.path.display()))?;
         Ok(folder)
     }
@@ -116,8 +120,13 @@ impl RunFolder {
         self.path.join(format!("logs/{node}.log"))
     }
 
+    /// Lists these nodes, and the hosts that only earlier starts of the run had. The histories
+    /// still name those hosts, so the audit needs their failure domains.
     pub fn write_nodes(&self, nodes: Vec<&Listing>) -> anyhow::Result<()> {
-        Ok(write_atomically(&self.path.join("nodes.json"), &serde_json::to_vec_pretty(&nodes)?)?)
+        let is_gone = |host: &&Value| nodes.iter().all(|node| host["name"] != node.name);
+        let mut listed = nodes.iter().map(serde_json::to_value).collect::<Result<Vec<_>, _>>()?;
+        listed.extend(self.earlier_hosts.iter().filter(is_gone).cloned());
+        Ok(write_atomically(&self.path.join(NODES), &serde_json::to_vec_pretty(&listed)?)?)
     }
 
     pub fn write_steps(&self, log: &[Span]) -> anyhow::Result<()> {
@@ -145,9 +154,21 @@ pub fn tail(path: &Path, start: u64) -> String {
     String::from_utf8_lossy(&read().unwrap_or_default()).into_owned()
 }
 
+/// The hosts in the folder's `nodes.json`. Their pids are removed, since other processes may have
+/// them by now.
+fn earlier_hosts(path: &Path) -> Vec<Value> {
+    let json = fs::read(path.join(NODES)).unwrap_or_default();
+    let mut nodes: Vec<Value> = serde_json::from_slice(&json).unwrap_or_default();
+    nodes.retain(|node| node["role"] == "host");
+    for host in &mut nodes {
+        (host["pid"], host["alive"]) = (Value::Null, false.into());
+    }
+    nodes
+}
+
 fn saved_config(path: &Path) -> Result<ConfigFile, Refusal> {
     let has = |name: &str| path.join(name).exists();
-    match [CONFIG, "run.json", "nodes.json", "steps.jsonl"].into_iter().find(|name| has(name)) {
+    match [CONFIG, "run.json", NODES, "steps.jsonl"].into_iter().find(|name| has(name)) {
         Some(name) if !has(LOCK) => Err(Refusal::new(
             format!("{} has a {name} that `spareline run` did not write", path.display()),
             "pass a new folder as --dir",
