@@ -1,4 +1,4 @@
-//! Why a record could not be judged at all.
+//! Why a record could not be audited at all.
 
 use std::{io, path::PathBuf};
 

@@ -11,8 +11,8 @@ use crate::{
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
-    /// The share of the ideal throughput that was reached; 0 if a promise broke, and `None`
-    /// without an ideal step, a second commit or clocks that agree.
+    /// The fraction of the ideal throughput that was reached. It is 0 if a promise broke, and
+    /// `None` without an ideal step, a second commit or clocks that agree.
     pub goodput: Option<f64>,
     /// The longest gap between commits, or from the last to the end, less the median gap.
     pub longest_stall_s: f64,
@@ -27,7 +27,7 @@ pub struct Figures {
     pub duration_s: f64,
     pub ideal_step_s: Option<f64>,
     pub median_gap_s: f64,
-    /// From launch.
+    /// The time from launch to the first commit.
     pub first_commit_s: Option<f64>,
     /// Stale or fenced contributions and votes that were refused.
     pub rejected: u64,

@@ -14,8 +14,9 @@ use crate::{
     timeline::{Timeline, median},
 };
 
-/// A group that had already voted is still in the commit after its fault, and a bit flipped just
-/// after a host's check of its state shows a step later again.
+/// How many commits may pass before a fault shows. A group that has already voted is still in the
+/// next commit, and a bit that flips just after a host's check of its state shows one step later
+/// still.
 const COMMITS_TO_NOTICE: usize = 3;
 
 /// One fault and its consequences.
@@ -34,14 +35,14 @@ pub struct Incident {
     pub diagnosis: Option<String>,
     /// The checkpoint that the run fell back to.
     pub restored_to: Option<Step>,
-    /// The longest stall between the fault and the run's going on without the group.
+    /// The longest stall between the fault and the first commit without the group.
     pub stall_s: f64,
-    /// In seconds of the whole cluster: stalls, and the struck groups' share of the steps that
-    /// they missed. Faults that overlap split the cost.
+    /// The cost in seconds of the whole cluster: stalls, plus the affected groups' fraction of the
+    /// steps that they missed. Faults that overlap split the cost.
     pub lost_s: f64,
     /// `None` if no group was struck, or one never came back.
     pub full_strength_s: Option<f64>,
-    /// The gaps in which the run dealt with it.
+    /// The gaps between commits in which the run reacted to the fault.
     #[serde(skip)]
     pub(crate) onset: Range<usize>,
     /// For each struck group, the commits that it missed.
@@ -101,7 +102,7 @@ pub fn incidents(run: &Run, record: &Record, log: &Log, timeline: &Timeline) -> 
     incidents
 }
 
-/// As the drill recorded them, or else as the struck hosts' histories have them.
+/// The slots that a fault hit, from the drill's record or else from the hosts' histories.
 fn struck_slots(record: &Record, fault: &Fault) -> BTreeSet<Slot> {
     if let Some(slots) = &fault.slots {
         return slots.iter().filter_map(|name| Slot::parse(name)).collect();
@@ -136,7 +137,8 @@ impl Incident {
         let first = timeline.first_after(fault.t);
         let mut noticed_by = first + COMMITS_TO_NOTICE;
         if fault.action == "slow" {
-            // A straggler is borne for a while, and may go at any time before it recovers.
+            // A straggler is tolerated for a while, and may be evicted at any time before it
+            // recovers.
             noticed_by +=
                 timeline.first_after(fault.undone_t.unwrap_or(f64::MAX)).saturating_sub(first);
         }
@@ -170,8 +172,8 @@ impl Incident {
     }
 }
 
-/// Whether the commit just after a fault was already under way, so that the stall came after it.
-/// A stall with another fault in it is put down to that one.
+/// Whether the commit just after a fault was already under way, so that the stall came after it. A
+/// stall that contains another fault is attributed to that one.
 fn was_in_flight(commit: usize, faults: &[Fault], timeline: &Timeline) -> bool {
     let stalled = |gap| timeline.stall_s(gap) > timeline.median_gap_s;
     commit < timeline.commits.len()

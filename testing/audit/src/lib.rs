@@ -29,7 +29,7 @@ pub use incidents::{Eviction, FaultKind, Incident, Spread};
 pub use report::Report;
 pub use run::{Expect, Pace, Run, Workload};
 
-/// Judges the record in `dir`. A broken promise is a finding of the report, not an error.
+/// Audits the record in `dir`. A broken promise is a finding in the report, not an error.
 pub fn audit(dir: &Path, run: &Run) -> Result<Report, Error> {
     run.validate()?;
     let record = record::Record::read(dir)?;

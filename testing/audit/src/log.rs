@@ -1,6 +1,7 @@
 //! The replicated log, pieced together from what the coordinators wrote.
 //!
-//! Where accounts differ the first one stands here, and the checks report the difference.
+//! Where coordinators disagree, the first one's entry is used here, and the checks report the
+//! difference.
 
 use std::collections::BTreeMap;
 
@@ -25,7 +26,7 @@ pub struct Log<'a> {
     pub skipped: BTreeMap<(Group, u64), Seen>,
 }
 
-/// The earliest account of an entry.
+/// When and at which index an entry was first recorded.
 #[derive(Clone, Copy)]
 pub struct Seen {
     pub index: Index,
@@ -59,7 +60,7 @@ impl Seen {
         }
     }
 
-    /// By index. Only a record without indices falls back on clocks.
+    /// Compares by log index. Only a record without indices falls back on clocks.
     pub fn precedes(self, other: Seen) -> bool {
         match (self.index.0, other.index.0) {
             (Some(this), Some(other)) => this < other,
@@ -159,7 +160,8 @@ impl<'a> Log<'a> {
         }
     }
 
-    /// The step whose update made the state after `step`. It is another only for a rewind.
+    /// The step whose update made the state after `step`. That is `step` itself, except for a
+    /// rewind.
     pub fn origin_of(&self, step: Step) -> Step {
         self.rewinds.get(&step).filter(|&&to| to < step).map_or(step, |&to| self.origin_of(to))
     }

@@ -79,8 +79,8 @@ fn replay_slice(keys: &Keys, slice: Range<u64>, claimed_bits: &[u32]) -> (Vec<u6
     })
 }
 
-/// Takes every step, and adds the block's share to the digest of each. Rust never fuses or reorders
-/// float operations, so wider vectors give the same bits.
+/// Replays every step on one block, and adds the block's part to each step's digest. Rust never
+/// fuses or reorders float operations, so wider vectors give the same bits.
 #[multiversion(targets("x86_64+avx2"))]
 fn replay_block(block: &mut Block, keys: &Keys, digests: &mut [u64]) {
     digests[0] = digests[0].wrapping_add(block.digest());

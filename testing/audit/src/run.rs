@@ -27,7 +27,7 @@ pub struct Run {
     pub partial: bool,
     /// The drill itself emptied every coordinator's disk, so `steps.jsonl` is rightly empty.
     pub is_log_erased: bool,
-    /// Draws of a storm that found no fit target.
+    /// The number of a storm's faults that were skipped for lack of a target.
     pub skipped_draws: u64,
     /// What went wrong with the drill itself, such as a fault whose moment never came.
     /// Each of these fails the run.
@@ -57,15 +57,15 @@ pub struct Pace {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Expect {
-    /// At most.
+    /// The longest stall that is allowed.
     pub longest_stall_s: Option<f64>,
-    /// At least.
+    /// The lowest goodput that is allowed.
     pub goodput: Option<f64>,
-    /// At most, in steps, for complete checkpoints.
+    /// The most steps by which the newest complete checkpoint may lag.
     pub checkpoint_age: Option<u64>,
-    /// Exactly.
+    /// The exact number of restores.
     pub restores: Option<u64>,
-    /// Exactly.
+    /// The exact number of groups in the last step.
     pub groups_at_end: Option<u32>,
     /// Exactly, in batches.
     pub skipped: Option<u64>,

@@ -24,7 +24,7 @@ pub const COORDINATORS: [&str; 3] = ["c0", "c1", "c2"];
 const WAIT_MAX: Duration = Duration::from_secs(120);
 const POLL_GAP: Duration = Duration::from_millis(20);
 
-/// Where clusters are put up.
+/// The executable and the folder with which clusters are started.
 pub struct Site {
     pub dir: PathBuf,
     pub keep: bool,
@@ -44,14 +44,15 @@ impl Drop for Process {
 pub struct Cluster {
     pub addresses: Vec<String>,
     pub client: Client,
-    /// Before `dir`, so that nothing writes there while it is removed.
+    /// Declared before `dir`, so that the processes are killed before their folder is removed.
     nodes: BTreeMap<String, Process>,
     dir: TempDir,
     keeps_histories: bool,
 }
 
 impl Cluster {
-    /// Starts the coordinators and begins the run. A store in `spec` is taken to be inside the cluster's folder.
+    /// Starts the coordinators and begins the run. A store in `spec` is relative to the cluster's
+    /// folder.
     pub fn start(site: &Site, mut spec: RunSpec, keeps_histories: bool) -> Result<Self> {
         let mut builder = tempfile::Builder::new();
         let dir = builder.prefix("spareline-bench-").disable_cleanup(site.keep);
@@ -150,7 +151,7 @@ impl Cluster {
     }
 }
 
-/// Looks again and again until there is something to be seen.
+/// Polls until `look` returns a value, or fails after a timeout.
 pub async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> Result<T> {
     let deadline = Instant::now() + WAIT_MAX;
     loop {

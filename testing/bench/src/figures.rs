@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-/// The sample that this share of all samples does not exceed. NaN if there are none.
+/// The sample that this fraction of all samples does not exceed. NaN if there are none.
 pub fn quantile(samples: &[f64], share: f64) -> f64 {
     let mut sorted = samples.to_vec();
     sorted.sort_by(f64::total_cmp);

@@ -15,7 +15,7 @@ pub struct Line {
     pub groups: Vec<u32>,
 }
 
-/// A file that is not there yet is empty, and half a line is none.
+/// Reads a history. A missing file is empty, and an unfinished line is ignored.
 pub fn read(path: &Path) -> Vec<Line> {
     let text = fs::read_to_string(path).unwrap_or_default();
     text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()

@@ -1,4 +1,4 @@
-//! A million commits, with a host dying every 430 steps: Kestrel's 40 faults a day, at 5 s a step.
+//! A million commits, with a host dying every 430 steps. That is 40 faults a day at 5 s a step.
 //!
 //! The hosts are a few stub hosts that compute in no time, so the log grows as fast as it can.
 
@@ -52,7 +52,7 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     let (took_s, faults) = (began.elapsed().as_secs_f64(), pool.faults);
     row("steps", format!("{} in {took_s:.0} s, with {faults} faults", args.steps));
     ensure!(faults * 2 >= args.steps / STEPS_PER_FAULT, "groups that failed did not come back");
-    // Two windows alone cannot tell a trend from the machine's moods.
+    // Two windows alone cannot tell a trend from noise.
     let medians_us = (0..WINDOWS).map(|nth| {
         let median_s = median(&latencies_s(&tally, nth * window + 1..=(nth + 1) * window));
         format!("{:.0}", median_s * 1e6)
@@ -94,7 +94,7 @@ fn latencies_s(tally: &SharedTally, steps: RangeInclusive<u64>) -> Vec<f64> {
     steps.filter_map(|step| tally.steps.get(&Step(step))).map(StepTimes::latency_s).collect()
 }
 
-/// Returns the seconds from its start until it votes again and has every step of before.
+/// Restarts a follower, and returns the seconds until it votes again and has every earlier step.
 async fn restart_a_follower(cluster: &mut Cluster, is_emptied: bool) -> Result<f64> {
     let leader = cluster.status().await?.coordinator;
     let nth = COORDINATORS.iter().position(|&name| name != leader).expect("there are three");
@@ -171,7 +171,7 @@ impl Pool {
         Ok(())
     }
 
-    /// Kills the host of each group in turn, once the last fault has been made good.
+    /// Kills the host of each group in turn, once the run has recovered from the last fault.
     async fn strike(&mut self, cluster: &Cluster) -> Result<()> {
         let status = cluster.client.status(Detail::Hosts).await?;
         let group = (self.faults % u64::from(GROUPS)) as u32;

@@ -1,4 +1,4 @@
-//! A blackout of a lane, and its way back from its own disks.
+//! A blackout of a lane, and its restore from its own disks.
 
 use std::{
     fs::File,
@@ -28,7 +28,7 @@ pub struct Args {
     /// The size of a slice. Twice as much is written, and each host needs twice as much memory
     #[arg(long, value_name = "MB", default_value_t = 6000)]
     slice_mb: u64,
-    /// With two, each has a copy of every shard. More must also fetch shards from each other
+    /// The hosts of the lane. With two, each has every shard; more must also fetch from each other
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(2..))]
     hosts: u32,
 }
@@ -102,7 +102,7 @@ fn read_plainly(shards: &[Vec<PathBuf>], is_direct: bool) -> Result<(u64, f64)> 
             if is_direct {
                 bypass_cache(&file)?;
             }
-            // A direct read may not begin at an odd end of the file.
+            // A direct read cannot begin at the unaligned end of the file.
             let end = bytes + file.metadata()?.len();
             while bytes < end
                 && let count @ 1.. = file.read(buffer)?

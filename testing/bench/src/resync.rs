@@ -106,7 +106,8 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
 }
 
 /// Times a new host until it has a verified slice: cold from the start of its process, and warm
-/// from its first share, by which time it has its memory. Also returns the seconds that that took.
+/// from its first chunk, by which time it has allocated its memory. Also returns the seconds that
+/// it took.
 async fn join(cluster: &mut Cluster, name: &str, args: &Args) -> Result<(Rates, f64)> {
     let started_t = unix_seconds();
     cluster.start_host(name, args.compute_ms)?;
@@ -114,7 +115,7 @@ async fn join(cluster: &mut Cluster, name: &str, args: &Args) -> Result<(Rates, 
     until("the joiner's memory", async || Usage::of(cluster.pid(name)).ok().filter(has_memory))
         .await?;
     let memory_s = unix_seconds() - started_t;
-    // A report can be a heartbeat old, so the last look that saw nothing is what counts.
+    // A report can be a heartbeat old, so the last poll that saw no progress marks the start.
     let reported_t =
         || started_t.max(unix_seconds() - RunSpec::default().heartbeat().as_secs_f64());
     let mut blank_t = reported_t();

@@ -25,13 +25,13 @@ pub struct Args {
     /// The state of each host
     #[arg(long, value_name = "MIB", default_value_t = 1024)]
     slice_mib: u64,
-    /// Of one host each. The fewer there are, the more each has to save
+    /// Groups of one host each. The fewer there are, the more each has to save
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(2..))]
     groups: u32,
-    /// The exchange and the update come on top
+    /// The compute time of a step, without the exchange and the update
     #[arg(long, value_name = "MS", default_value_t = 700)]
     compute_ms: u64,
-    /// In each run
+    /// The number of saves in each run
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
     saves: u64,
     /// Pairs of runs, one with saves and one without
@@ -62,7 +62,8 @@ struct Timings {
 pub async fn run(site: &Site, args: Args) -> Result<()> {
     row("load before", usage::load());
     let (mut without, mut with) = (Timings::default(), Timings::default());
-    // Each pair begins as the last one ended, so that a steady drift cancels out.
+    // Each pair begins with the kind of run that the last one ended with, so that a steady drift
+    // cancels out.
     for nth in 0..2 * args.pairs {
         match nth % 4 {
             0 | 3 => train(site, &args, 0, &mut without).await?,

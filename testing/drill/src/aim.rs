@@ -1,4 +1,4 @@
-//! Turns a fault's targets into machines, given how the cluster stands at that instant.
+//! Resolves a fault's targets to machines, given the cluster's current state.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +27,8 @@ pub struct ClusterView {
 pub enum Fitness {
     /// Nothing, as with a hang on a coordinator.
     Immune,
-    /// The machine is dead, but the fault would outlast that. It is struck along with others.
+    /// The machine is dead, but the fault would outlast its restart. It is included only together
+    /// with live machines.
     Dead,
     /// It is paused, or already has this fault. It is struck only if named.
     Ailing,
@@ -97,7 +98,7 @@ impl Aim<'_> {
         })
     }
 
-    /// A fault that met only dead machines would pass by doing nothing, so it waits instead.
+    /// A fault on dead machines only would pass without testing anything, so it waits instead.
     fn worth_striking(&self, nodes: Vec<NodeId>) -> Option<Vec<NodeId>> {
         let mut rated: Vec<_> =
             nodes.into_iter().map(|node| (node, (self.fitness)(node))).collect();
@@ -130,10 +131,12 @@ impl Aim<'_> {
         self.race(pool, dice).find(|&node| qualifies(node) && is_free(node) && is_fit(node))
     }
 
-    /// Every machine draws a time to fail, shorter for the frail, and they line up by it.
+    /// Orders the machines by a random time to failure, which is shorter for those that fail more
+    /// often.
     ///
-    /// The first fit one is then a weighted draw among the fit. And as the line depends on the
-    /// seed alone, two runs choose alike even if some other machine is down in one of them.
+    /// The first eligible machine is then a weighted draw among the eligible ones. The order
+    /// depends only on the seed, so two runs choose alike even if some other machine is down in one
+    /// of them.
     fn race(&self, pool: Nodes, dice: &mut Dice) -> impl Iterator<Item = NodeId> + use<> {
         let sturdiness = |node| (self.layout.machine(node).frailty as f64).powf(self.skew);
         let mut line: Vec<_> =

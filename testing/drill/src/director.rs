@@ -26,13 +26,13 @@ const BACKUP_GAP_MIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Director {
-    /// Those yet to strike, soonest first.
+    /// The faults that have yet to strike, soonest first.
     pending: VecDeque<Pending>,
-    /// Those that have struck and are not undone, by id.
+    /// The faults that have struck and are not undone, by id.
     in_force: BTreeMap<usize, Strike>,
     struck: usize,
     pub skipped_draws: u64,
-    /// Each storm whose draws have waited for a moment, and whether any has not waited in vain.
+    /// Each storm whose faults have waited for a moment, and whether that moment ever came.
     storms: Vec<(Rc<Fault>, bool)>,
     /// What has struck or been undone since the caller last emptied this.
     pub news: Vec<Strike>,
@@ -40,9 +40,9 @@ pub struct Director {
 
 struct Pending {
     blow: Blow,
-    /// The nodes whose report of the moment sets it off.
+    /// The nodes whose report of the moment triggers the fault.
     watchers: BTreeSet<NodeId>,
-    /// It has struck, or lacked a target, so its moment is not to blame.
+    /// Whether its moment has come, even if the fault then lacked a target.
     has_aimed: bool,
     backups: Backups,
 }
@@ -105,7 +105,7 @@ impl Director {
         })
     }
 
-    /// `node` is at `moment` and holds still. Strikes with every fault that waits for that.
+    /// `node` has reached `moment` and is blocked there. Injects every fault that waits for that.
     pub fn on_moment(
         &mut self,
         now: Duration,
@@ -206,7 +206,7 @@ impl Director {
         Ok(())
     }
 
-    /// Ends the striking. Returns a failure for each fault that never struck.
+    /// Stops injecting faults. Returns a failure for each fault that never struck.
     pub fn close(&mut self, now: Duration, stage: &mut Stage) -> Vec<String> {
         stage.arm(BTreeSet::new());
         let mut failures = Vec::new();
@@ -256,7 +256,7 @@ fn aim(blow: &Blow, stage: &Stage, cluster_view: &ClusterView) -> Option<Order> 
     })
 }
 
-/// The nodes that should report the moment for this blow.
+/// The nodes that should report the moment for this fault.
 fn watchers(
     blow: &Blow,
     moment: Moment,
@@ -264,8 +264,9 @@ fn watchers(
     cluster_view: &ClusterView,
 ) -> BTreeSet<NodeId> {
     let layout = &stage.layout;
-    // These two come in a rush of changes that the cluster view may not show yet, so they are always
-    // watched. The others recur, and would hold up every step while the target is missing.
+    // A resync or a restore comes with changes that the cluster view may not show yet, so every
+    // host reports it. The other moments recur, and reporting them would delay every step while the
+    // target is missing.
     if matches!(moment, Moment::Resync | Moment::Restore) {
         return layout.hosts().collect();
     }
@@ -273,7 +274,8 @@ fn watchers(
     match moment {
         Moment::Commit => layout.coordinators().collect(),
         Moment::Exchange => {
-            // Caught with its own frames unsent, a paused target sends them stale on waking.
+            // Prefer the target's own report: if it is paused with frames unsent, it sends stale
+            // ones on waking.
             let own: BTreeSet<_> = order
                 .nodes
                 .into_iter()

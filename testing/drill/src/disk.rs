@@ -146,7 +146,7 @@ pub fn corrupt(record: &Record, path: &Path, draw: u64) -> io::Result<()> {
     let half = bytes.len() / 2;
     let Some(offset) = (draw as usize).checked_rem(half) else { return Ok(()) };
     bytes[half + offset..].iter_mut().take(8).for_each(|byte| *byte = byte.wrapping_add(0x55));
-    // Not in place: a backup may share the file's inode.
+    // Write a new file, because a backup may share this one's inode.
     let scratch = record.scratch()?;
     fs::write(scratch.path().join("shard"), bytes)?;
     or_gone(fs::rename(scratch.path().join("shard"), path))

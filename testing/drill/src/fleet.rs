@@ -24,7 +24,7 @@ pub struct Fleet {
 
 #[derive(Default)]
 struct Process {
-    /// Until it is reaped. Signals go only through this, so none can hit a reused pid.
+    /// The process, until it is reaped. Signals go only through this, so none can hit a reused pid.
     child: Option<Child>,
     pid: Option<u32>,
     killed: bool,
@@ -48,7 +48,7 @@ impl Fleet {
         self.processes[node.0].child.is_none()
     }
 
-    /// Of its latest life.
+    /// The ID of the node's latest process.
     pub fn pid(&self, node: NodeId) -> Option<u32> {
         self.processes[node.0].pid
     }

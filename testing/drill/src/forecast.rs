@@ -1,4 +1,4 @@
-//! A scenario as a question for the planner, so that its answer can be held against a drill's.
+//! Converts a scenario to a plan, so that the planner's projection can be compared with the drill.
 
 use spareline_node::Moment;
 use spareline_plan::{Cluster, Fault, Kind, Plan, Rates, Target as Aim};
@@ -9,14 +9,14 @@ use crate::schedule::{Blow, blows};
 
 /// The link of a scenario without a cap: so fast that the host is the limit.
 const LOOPBACK_GBIT: f64 = 100.0;
-/// A simulated host starts at once. This is for the leader to be sure that it must restore.
+/// A simulated host starts at once. This is how long the leader takes to decide on a restore.
 const START_S: f64 = 1.2;
 
 impl Scenario {
-    /// The scenario's cluster, and its faults at the times at which a drill deals them.
+    /// The scenario's cluster, and its faults at the times at which a drill would inject them.
     ///
-    /// Whom a random target strikes is drawn afresh, and of the moments to wait for only a
-    /// checkpoint counts.
+    /// Random targets are drawn again. Of the moments that a fault can wait for, only a checkpoint
+    /// is modelled.
     pub fn to_plan(&self) -> (Plan, Vec<Fault>) {
         let (spec, base) = (self.spec(), Plan::default());
         let step_s = self.description().ideal_step_s().unwrap_or_default().max(1e-6);

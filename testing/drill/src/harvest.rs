@@ -1,4 +1,5 @@
-//! Takes the outcome of a run that is held: the step log, and the parameters after its last step.
+//! Reads the final state of a run that is held: the step log, and the parameters after its last
+//! step.
 
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use tokio::time::timeout;
 
 use crate::record::Record;
 
-/// A host copies a chunk in order to send it, so small ones keep its memory as it was.
+/// A host copies a chunk in order to send it, so chunks are small enough not to raise its peak
+/// memory.
 const CHUNK_PARAMETERS_MAX: u64 = 1 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 

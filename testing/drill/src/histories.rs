@@ -1,7 +1,7 @@
 //! Follows histories as they grow.
 //!
-//! The coordinators' give the exact time of each commit, which the drill's clock starts and ends
-//! by. And unlike a status they can be read while the leader is dead or paused.
+//! The coordinators' histories give the exact time of each commit, by which the drill's clock
+//! starts and ends. Unlike a status, they can be read while the leader is dead or paused.
 
 use std::{collections::BTreeSet, fs::File, io::Read, path::PathBuf};
 
@@ -31,7 +31,7 @@ pub struct Histories {
     /// The id of the latest restore.
     pub restore: Option<u64>,
     skipped: BTreeSet<(GroupId, u64)>,
-    /// The steps that zombies were refused for. The first refusal tells of all.
+    /// The steps for which a zombie was refused. Only the first refusal for each is reported.
     haunted: BTreeSet<Step>,
 }
 
@@ -59,7 +59,7 @@ impl Histories {
         self.latest.as_ref().map_or(Step(0), |commit| commit.step)
     }
 
-    /// What has happened since the last call, each once, as its first witness tells it.
+    /// The events since the last call. One that several nodes record is returned only once.
     pub fn read(&mut self) -> Vec<Entry> {
         let mut entries: Vec<_> = self.tails.iter_mut().flat_map(Tail::read).collect();
         let order = |entry: &Entry| match entry {

@@ -27,12 +27,12 @@ const SOCKET_PATH_BYTES_MAX: usize = 103;
 const CALL_BYTES_MAX: u64 = 4096;
 
 pub enum Incoming {
-    /// A new life of the node has its switches. A host says where it listens.
+    /// A new process of the node has received its switches. A host says where it listens.
     Hello(NodeId, Option<Peer>),
     Reached(Reached),
 }
 
-/// A node is at a moment, and holds still until this is dropped.
+/// A node has reached a moment, and is blocked until this is dropped.
 pub struct Reached {
     pub node: NodeId,
     pub moment: Moment,
@@ -77,7 +77,8 @@ impl HookServer {
         &self.path
     }
 
-    /// Sets a node's switches, for this life and later ones. The version is filled in here.
+    /// Sets a node's switches, for its current process and later ones. The version is filled in
+    /// here.
     pub fn set(&self, node: NodeId, switches: Switches) {
         self.exchange.switches[node.0].send_if_modified(|current| {
             let switches = Switches { version: current.version, ..switches };

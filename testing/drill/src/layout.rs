@@ -19,7 +19,7 @@ pub struct Machine {
     pub domain: Option<u32>,
     /// Where a host starts. `None` for a spare or a coordinator.
     pub first_slot: Option<Slot>,
-    /// 1 for the machine that a skewed storm likes best, 2 for the next, and so on.
+    /// 1 for the machine that a skewed storm picks most often, 2 for the next, and so on.
     pub frailty: usize,
 }
 

@@ -1,9 +1,9 @@
 //! Drills: a cluster of real processes on this machine, real faults, and a checked record.
 //!
-//! [`run`] takes a [`Scenario`] from launch to report. On the way, the `director` decides when
-//! each fault strikes and whom, and the `stage` makes it so: by signals through the `fleet`, by
-//! hooks through the `hook_server`, and on `disk`. The `status_poller` and the `histories` tell both
-//! what the run is doing. `docs/DRILLS.md` describes scenarios and records.
+//! [`run`] takes a [`Scenario`] from launch to report. The `director` decides when each fault
+//! strikes and whom, and the `stage` injects it: by signals through the `fleet`, by hooks through
+//! the `hook_server`, and on `disk`. The `status_poller` and the `histories` tell both what the run
+//! is doing. `docs/DRILLS.md` describes scenarios and records.
 
 mod aim;
 mod director;

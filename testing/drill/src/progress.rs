@@ -1,4 +1,4 @@
-//! Tells the story of a drill on standard error as it unfolds.
+//! Prints the progress of a drill on standard error.
 
 use std::{
     collections::BTreeMap,
@@ -16,7 +16,7 @@ use crate::histories::{Commit, Entry};
 
 /// Without a terminal, the state is printed this often.
 const PLAIN_GAP: Duration = Duration::from_secs(5);
-/// A shorter pause is an election, and is told as a change of leader.
+/// A shorter pause is an election, and is reported as a change of leader.
 const PAUSE_MIN: Duration = Duration::from_millis(1500);
 const NAMES_MAX: usize = 6;
 
@@ -132,7 +132,7 @@ impl Progress {
         }
     }
 
-    /// Shows how the run stands. `done` is the share of it that has passed.
+    /// Shows the run's state. `done` is the fraction of the drill that has passed.
     pub fn show(&mut self, status: &Status, done: f64) {
         if status.current && self.leader.as_ref() != Some(&status.coordinator) {
             let tone = if self.leader.is_some() { Tone::Recovery } else { Tone::Plain };

@@ -17,11 +17,11 @@ pub struct Blow {
     pub due: Duration,
     /// A storm's draw gives up waiting for its moment when the next draw is due.
     pub expires: Option<Duration>,
-    /// Seeds its random choices, so that they do not depend on what other blows have drawn.
+    /// Seeds its random choices, so that they do not depend on what other faults have drawn.
     pub seed: u64,
 }
 
-/// Every blow of the scenario, soonest first.
+/// Every fault of the scenario, soonest first.
 pub fn blows(scenario: &Scenario) -> Vec<Blow> {
     let mut blows = Vec::new();
     for (nth, fault) in scenario.faults.iter().enumerate() {

@@ -1,7 +1,8 @@
 //! Makes the nodes match the faults that are in force.
 //!
-//! Faults overlap: a host may be slowed, then killed twice over. So nothing is toggled. Each node
-//! has a list of *afflictions*, and its process and its switches are derived from that list.
+//! Faults overlap: a host may be slowed, and then killed by two faults at once. So nothing is
+//! toggled. Each node has a list of active faults, from which its process and its switches are
+//! derived.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -27,7 +28,7 @@ use crate::{
     scenario::Action,
 };
 
-/// One fault as it bears on each of its nodes.
+/// One fault that is in force on a node.
 #[derive(Clone, Debug)]
 pub struct Affliction {
     /// Numbers the faults in the order in which they struck.
@@ -60,7 +61,7 @@ struct Node {
     afflictions: Vec<Affliction>,
     /// It belongs in the run: it has been launched, and nobody but the drill has ended it.
     wanted: bool,
-    /// This life has called, and so will die with the drill even while it is stopped.
+    /// Its current process has connected, and so will die with the drill even while it is stopped.
     greeted: bool,
     /// A drain was asked for, which a restart does not call off. So one clean exit is expected.
     leaving: bool,
@@ -207,7 +208,7 @@ impl Stage {
     }
 
     /// Tells every host to report these moments, each from its Unix time on. Returns whether that
-    /// is news to them.
+    /// changed anything.
     pub fn arm_ahead(&mut self, armed_from_t: BTreeMap<Moment, f64>) -> bool {
         let is_news = self.armed_from_t != armed_from_t;
         if is_news {

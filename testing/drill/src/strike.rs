@@ -29,14 +29,15 @@ pub struct Order {
 pub struct Strike {
     /// When it is to be undone, from the first commit.
     pub until: Option<Duration>,
-    /// The latest that the record says of it.
+    /// Its latest line in `faults.jsonl`.
     pub line: FaultLine,
     nodes: Vec<NodeId>,
     affliction: Affliction,
 }
 
 impl Strike {
-    /// All but a drain is in force on return. That one the caller must ask of the leader.
+    /// Injects the fault. It is in force on return, except for a drain, which the caller must
+    /// request from the leader.
     pub fn inflict(
         id: usize,
         blow: &Blow,

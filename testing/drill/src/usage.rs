@@ -19,7 +19,7 @@ pub struct Sample {
     #[serde(skip)]
     is_host: bool,
     rss_bytes: u64,
-    /// In this life of the process.
+    /// The peak of the current process.
     peak_rss_bytes: u64,
     threads: u64,
     descriptors: u64,
@@ -28,7 +28,7 @@ pub struct Sample {
 }
 
 /// The time between two rounds of samples. It grows with the cluster, so that sampling takes
-/// about the same small share of one core at any size.
+/// about the same small fraction of one core at any size.
 pub fn gap(nodes: usize) -> Duration {
     Duration::from_secs(5).max(Duration::from_millis(15) * nodes as u32)
 }

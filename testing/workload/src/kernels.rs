@@ -88,7 +88,8 @@ pub fn summarize(run: &[Word]) -> Summary {
 }
 
 /// One step of the optimizer with the sum of `count` parts, on a run that begins at the parameter
-/// `first`. Returns the run's digests before and after, which cost little while memory is awaited.
+/// `first`. Returns the run's digests before and after, which are nearly free because the loop is
+/// bound by memory.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 pub fn update(
     p: &mut [f32],
@@ -112,7 +113,7 @@ pub fn update(
     (before.digest(first), after.digest(first))
 }
 
-/// Of a run of p, m and v that begins at the parameter `first`.
+/// The digest of a run of p, m and v that begins at the parameter `first`.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 pub fn digest(p: &[Word], m: &[Word], v: &[Word], first: u64) -> Digest {
     let mut tally = Tally::default();

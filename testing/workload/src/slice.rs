@@ -19,7 +19,7 @@ pub struct Slice {
     pub(crate) tensors: [Vec<f32>; 3],
 }
 
-/// What computing a part tells, beside the part itself.
+/// The results of computing a part, other than the gradient.
 pub struct Findings {
     pub summary: Summary,
     pub digest: Digest,
@@ -43,8 +43,8 @@ fn digest_of([p, m, v]: [&[Word]; 3], first: u64) -> Digest {
     runs.map(|(((p, m), v), first)| kernels::digest(p, m, v, first)).sum()
 }
 
-/// The kernel hands out a page when it is first touched; an accelerator's memory is there once it
-/// is allocated. Left to a joiner's first update, the faults can take so long that it falls behind.
+/// Touches every page. The kernel maps a page on first use, whereas an accelerator's memory exists
+/// once it is allocated. In a joiner's first update, the page faults could make it fall behind.
 fn take_pages(tensors: &mut [Vec<f32>; 3]) {
     const FLOATS_PER_PAGE: usize = 1024;
     const FLOATS_PER_THREAD_MIN: usize = 16 << 20;
@@ -147,7 +147,7 @@ impl Slice {
         (Digest(before), Digest(after))
     }
 
-    /// Acts out a fault of the memory. `choice` picks the bit.
+    /// Simulates a memory error. `choice` picks the bit.
     pub fn flip(&mut self, choice: u64) {
         if let Some(index) = (choice / 32).checked_rem(self.len() as u64) {
             let value = &mut self.tensors[0][index as usize];

@@ -1,4 +1,4 @@
-//! Shares of a slice as safetensors files, for resyncs and checkpoints alike.
+//! Chunks of a slice as safetensors files, for resyncs and checkpoints alike.
 
 use std::collections::HashMap;
 
@@ -26,7 +26,7 @@ impl Slice {
         in_memory(|sink| self.write(chunk, sink))
     }
 
-    /// Copies a chunk. It is empty if the slice has fewer parameters than there are shares.
+    /// Copies a chunk. It is empty if the slice has fewer parameters than there are chunks.
     pub(crate) fn write(&self, chunk: Chunk, sink: &mut dyn Sink) -> anyhow::Result<Label> {
         ensure!(chunk.index < chunk.of, "there is no share {} of {}", chunk.index, chunk.of);
         let range = piece(self.len() as u64, chunk.index, chunk.of);

@@ -156,8 +156,8 @@ impl Trainer {
         let is_bad = self.hooks.is_bad(part, (purpose == Purpose::Train).then_some(step));
         let started = Instant::now();
         let pace = self.pace(step, slot);
-        // Accelerators do not share cores, but simulated hosts do. If all began their arithmetic
-        // at once, they would hold up the ones that have yet to apply the last step.
+        // Simulated hosts share cores, which accelerators do not. If all began their arithmetic at
+        // once, they would delay the hosts that have yet to apply the last step.
         let slack = self.arithmetic.map_or(Duration::ZERO, |last| pace.saturating_sub(last * 8));
         self.cancel.sleep((slack / 8).min(LEAD_IN_MAX) * (1 + slot.group.0 % 4));
         let began = Instant::now();
@@ -212,7 +212,7 @@ impl Trainer {
         reused.unwrap_or_else(|| BytesMut::zeroed(self.state.slice.read().gradient_bytes()))
     }
 
-    /// Returns whether the drill had a bit flipped since the last look.
+    /// Applies the bit flips that the drill has asked for, and returns whether there were any.
     fn suffer_flips(&self) -> bool {
         let flips = std::iter::from_fn(|| self.hooks.take_flip());
         flips.map(|choice| self.state.slice.write().flip(choice)).count() > 0

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::{incidents::Incident, log::Log, record::Record, run::Run, timeline::Timeline};
 
-/// One cause tends to breach a check thousands of times, and the first few tell the story.
+/// One cause tends to breach a check thousands of times, and the first few are enough to find it.
 const BREACHES_SHOWN_MAX: usize = 5;
 
 pub(super) const NO_FAULTS: &str = "the record has no faults.jsonl";
@@ -27,7 +27,7 @@ pub struct Check {
     pub examined: u64,
     pub breaches: u64,
     pub first_breaches: Vec<String>,
-    /// Why it could not be made.
+    /// Why the check was skipped, if it was.
     pub skipped: Option<&'static str>,
 }
 

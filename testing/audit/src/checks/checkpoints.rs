@@ -1,4 +1,4 @@
-//! Checks that a checkpoint called complete was.
+//! Checks that every checkpoint that was announced as complete really was complete.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -77,7 +77,7 @@ pub fn in_two_lanes(&Evidence { run, record, .. }: &Evidence) -> Check {
         let ranks = copies.of(step, at.index, shard);
         let one_lane =
             ranks.len() >= 2 && ranks.iter().all(|rank| rank.is_some() && *rank == ranks[0]);
-        // Other lanes may have had no room, and a host that was struck may have lost its slot,
+        // Other lanes may have had full disks, and a host with a fault may have lost its slot,
         // which its history does not show.
         let excused = || {
             faults.iter().filter(|fault| fault.t <= at.t).any(|fault| {

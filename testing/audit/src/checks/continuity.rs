@@ -31,7 +31,8 @@ pub fn one_group(evidence @ &Evidence { record, log, timeline, .. }: &Evidence) 
     check
 }
 
-/// Whether the faults during `gap` took at most one working group, and left both quorums.
+/// Whether the faults during `gap` hit at most one working group and left both quorums, so that
+/// training had to continue.
 fn must_ride_out(evidence: &Evidence, faults: &[Fault], gap: usize) -> bool {
     let Evidence { run, record, timeline, incidents, .. } = evidence;
     let (from_t, to_t) = timeline.span(gap);
@@ -63,7 +64,7 @@ pub fn majority(&Evidence { record, timeline, .. }: &Evidence) -> Check {
     let stops = |name| faults.iter().filter(|fault| fault.stops() && fault.struck(name)).collect();
     let stops: Vec<Vec<&Fault>> = coordinators.iter().map(|name| stops(name)).collect();
     for commit in &timeline.commits {
-        // A fault's line is written a moment before or after the act, so both ends get slack.
+        // A fault is recorded a moment before or after it takes effect, so both ends get slack.
         let throughout = |fault: &&Fault| {
             fault.t < commit.t - IN_FLIGHT_MAX_S
                 && fault.undone_t.is_none_or(|undone_t| undone_t > commit.t + IN_FLIGHT_MAX_S)

@@ -85,13 +85,14 @@ pub fn contributions(&Evidence { run, record, log, .. }: &Evidence) -> Check {
             let replay = restore.filter(|restore| step <= restore.head).map(|restore| &restore.id);
             let listed = log.commits.get(&step).is_some_and(|commit| commit.lists(slot.group));
             if !contributed {
-                // A replacement follows a slot for which another host contributes.
+                // A replacement applies the steps of a slot for which another host still
+                // contributes.
                 let rivals = claims.get(&(slot, step.saturating_sub(1))).map_or(0, Vec::len) > 1;
                 check.require(!listed || replay.is_some() || rivals || run.partial, || {
                     format!("step {step} lists {slot}, but {name}, its only host, added nothing")
                 });
             } else if !listed && replay.is_none() {
-                // Only a replay deals the work of listed groups out to others.
+                // Only a replay gives the work of listed groups to other groups.
                 check.breach(format!("{name} contributed to step {step} as {slot}, unlisted"));
             } else {
                 let first = *contributors.entry((replay, step, slot)).or_insert(name);

@@ -25,7 +25,8 @@ pub fn newest(&Evidence { record, log, .. }: &Evidence) -> Check {
     for restore @ Restore { id, step, .. } in &log.restores {
         let is_owed =
             |saved, at: &Seen| at.precedes(restore.seen) && log.descends_from(restore.head, saved);
-        // Retention may have removed any other, so only each tier's newest is owed.
+        // Retention may have removed older checkpoints, so only each tier's newest must be
+        // restorable.
         let on_disks = log.checkpoints.iter().rfind(|(saved, (at, _))| is_owed(**saved, at));
         let on_disks = on_disks.filter(|(newest, _)| *newest > step);
         let in_store = log.durable.iter().rfind(|(saved, at)| is_owed(**saved, at));
@@ -83,7 +84,7 @@ pub fn unmixed(&Evidence { record, log, .. }: &Evidence) -> Check {
             }
             Kind::Restored(Holding { step, .. }) => {
                 let due = log.restore_at(event).map_or(0, |restore| restore.step);
-                // A replay that comes to a rewind goes on with the state that it has.
+                // A replay that reaches a rewind continues with the state that it has.
                 let is_after_replay =
                     log.rewinds.contains_key(step) && log.descends_from(*step, due);
                 check.require(*step == due || is_after_replay, || {

@@ -33,8 +33,8 @@ impl Fault {
                 faults.push(line);
                 continue;
             }
-            // A fault on many nodes may be undone node by node, and lasts until the last is.
-            // Of a storm's faults that look alike, the first to strike is the first to end.
+            // A fault on many nodes may be undone node by node, and lasts until the last one is.
+            // Among a storm's identical faults, the first to begin is the first to end.
             let undone = faults.iter_mut().filter(|fault| fault.is_undone_by(&line));
             let order = |fault: &&mut Fault| fault.undone_t.map_or(f64::MIN, |t| -t);
             if let Some(fault) = undone.min_by(|a, b| order(a).total_cmp(&order(b))) {
@@ -46,7 +46,8 @@ impl Fault {
     }
 
     fn is_undone_by(&self, line: &Fault) -> bool {
-        // The line omits nodes that another fault still holds, so its nodes may not tell which.
+        // The line omits nodes that another fault still affects, so its nodes may not identify the
+        // fault.
         self.action == line.action
             && line.nodes.iter().all(|node| self.struck(node))
             && (line.target.is_null() || line.target == self.target)

@@ -120,7 +120,7 @@ impl<'a> Charts<'a> {
             let (kind, lost) = (Escaped(&incident.kind), seconds(incident.lost_s));
             write!(f, "<g><title>{number}. {kind}: {lost} lost</title>")?;
             write!(f, "<path class=fault d='M{x:.1} 20V{bottom}'/>")?;
-            // Crowded badges step aside a little, and beyond that are left out.
+            // A badge that would overlap the previous one is shifted a little, or else left out.
             let badge_x = x.max(last_badge_x + BADGE_WIDTH);
             if badge_x - x <= BADGE_WIDTH && badge_x <= RIGHT {
                 write!(f, "<path class=fault d='M{x:.1} 20L{badge_x:.1} 10'/>")?;

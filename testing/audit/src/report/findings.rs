@@ -69,7 +69,7 @@ impl Report {
 
 fn failures(run: &Run, record: &Record, log: &Log) -> Vec<String> {
     let mut failures = run.failures.clone();
-    // Every promise holds of a run that did nothing.
+    // A run that committed nothing keeps every promise trivially, and must not pass.
     if log.commits.is_empty() {
         failures.push("no step was committed".to_owned());
     }

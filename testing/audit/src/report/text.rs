@@ -1,4 +1,4 @@
-//! The summary for a terminal. The verdict comes last, where the eye lands.
+//! The summary for a terminal. The verdict comes last, so that it stays on the screen.
 
 use std::fmt::{self, Display, Formatter};
 

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! steps 2, 4    checkpoints; the first reaches the store
-//! after step 5  h31 is killed. Steps 6 and 7 lack g3, while h30 follows and `spare` resyncs
+//! after step 5  h31 is killed. Steps 6 and 7 lack g3, while h30 stands by and `spare` resyncs
 //! after step 9  every host is killed. They restore step 4 and replay, which stalls the run 5 s
 //! step 12       the end
 //! ```
@@ -185,7 +185,7 @@ impl Story {
         self.find(node, event, step)["event"] = json!("erased");
     }
 
-    /// Doctors an entry in every coordinator's account alike.
+    /// Changes an entry in every coordinator's history in the same way.
     pub fn forge(&mut self, event: &str, step: u64, change: impl Fn(&mut Value)) {
         COORDINATORS.iter().for_each(|name| change(self.find(name, event, step)));
     }

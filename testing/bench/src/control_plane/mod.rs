@@ -1,5 +1,5 @@
-//! The control plane at up to ten times Kestrel's size: launch, steady steps, the death of a
-//! relay and the death of the leader.
+//! The control plane at up to ten times the reference cluster's size: launch, steady steps, the
+//! death of a relay and the death of the leader.
 
 mod plot;
 mod rig;
@@ -22,7 +22,7 @@ const SWEEP_GROUPS: [u32; 6] = [2, 6, 16, 48, 160, 480];
 /// Time commits, a relay's death and a failover, with many hosts and no gradients
 #[derive(clap::Args)]
 pub struct Args {
-    /// Of 64 hosts and 8 spares each. Kestrel has 48
+    /// Groups of 64 hosts and 8 spares each. The reference cluster has 48
     #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u32).range(2..=4096))]
     groups: u32,
     /// How many undisturbed steps to time

@@ -19,8 +19,8 @@ use crate::{
 const HOSTS_PER_PROCESS_MAX: u32 = 2_500;
 
 pub(super) struct Rig {
-    /// The last holds only the relay of group 0, and the one before it the rest of that group.
-    /// They show what a group sees that does not share its threads, and the relay can die alone.
+    /// The last pool holds only the relay of group 0, and the one before it the rest of that group.
+    /// They measure a group that does not share its threads, and let the relay be killed alone.
     pub(super) stub_pools: Vec<StubPool>,
     pub(super) cluster: Cluster,
     pub(super) groups: u32,
@@ -83,13 +83,14 @@ impl Rig {
             lines.find(|line| line.event == "committed" && line.step == step.0)
         };
         let line = until(&format!("step {step}"), async || find()).await?;
-        // The hosts are left alone while they hear of it.
+        // Do not poll the hosts while the commit is reaching them.
         sleep(self.compute / 2).await;
         let times = self.tally()?.steps.remove(&step).unwrap_or_default();
         Ok((times, line.groups.len() as u32))
     }
 
-    /// Sleeps until shortly before the last vote, when a fault has the least time to be hidden in.
+    /// Sleeps until shortly before the last vote. A fault at that moment cannot overlap with
+    /// compute, so it costs the most.
     pub(super) async fn await_votes(&mut self) -> Result<Tally> {
         let tally = self.tally()?;
         let slowest_s = self.compute.as_secs_f64() * (1.0 + JITTER);

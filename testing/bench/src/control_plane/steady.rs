@@ -18,7 +18,7 @@ pub(super) struct Steady {
     pub leader_peak_mb: f64,
 }
 
-/// The way of one commit, in seconds after the last vote.
+/// When one commit reached each stage, in seconds after the last vote.
 struct Way {
     logged_s: f64,
     relays_told_s: f64,

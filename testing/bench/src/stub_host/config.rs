@@ -21,8 +21,8 @@ pub struct Casting {
 pub struct Stage {
     pub coordinators: Vec<String>,
     pub compute: Duration,
-    /// How long a member waits between reading a commit and acting on it. On a shared thread, its
-    /// work would else stand between a thousand others and their sockets.
+    /// How long a member waits between reading a commit and acting on it. Hosts share a thread, so
+    /// its work would otherwise delay a thousand others in reading their sockets.
     pub courtesy: Duration,
     pub tally: SharedTally,
 }

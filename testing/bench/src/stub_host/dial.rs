@@ -1,4 +1,5 @@
-//! Dialling from a stub host's own address. All from 127.0.0.1, they would run out of ports.
+//! Dials from a stub host's own address. If all dialled from 127.0.0.1, they would run out of
+//! ports.
 
 use std::{io, net::IpAddr, time::Duration};
 
@@ -23,7 +24,8 @@ pub(super) async fn dial(
     timeout(DIAL_MAX, Box::pin(dialling)).await.map_err(io::Error::from)?
 }
 
-/// A port that `bind` has chosen is lost to every `connect` on the machine.
+/// Leaves the choice of the port to `connect`. A port that `bind` chooses is unavailable to every
+/// other connection on the machine.
 #[cfg(target_os = "linux")]
 fn choose_port_late(socket: &TcpSocket) {
     use std::os::fd::AsRawFd;

@@ -19,7 +19,7 @@ pub struct StepTimes {
     /// When the last host, spares included, read the commit from its socket.
     pub told_t: f64,
     pub told: u32,
-    /// When the last host with a connection of its own to the leader did.
+    /// When the last host with its own connection to the leader read the commit.
     pub relays_told_t: f64,
 }
 
@@ -30,7 +30,7 @@ pub struct Tally {
     pub state: Option<(Step, Digest)>,
     pub welcomes: u64,
     pub welcomed_t: f64,
-    /// Towards coordinators and relays.
+    /// The number of connections to coordinators and relays.
     pub connections: u64,
     pub failed_dials: u64,
 }

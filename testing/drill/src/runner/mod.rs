@@ -42,7 +42,7 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(20);
-/// Hosts' histories only add to the story that is told, so they are followed only if that is cheap.
+/// Hosts' histories only add to the progress output, so they are followed only in a small cluster.
 const FOLLOWED_HOSTS_MAX: usize = 64;
 
 /// The drill got a SIGINT or a SIGTERM, and has ended its nodes.
@@ -50,7 +50,7 @@ const FOLLOWED_HOSTS_MAX: usize = 64;
 #[error("the drill was interrupted")]
 pub struct Interrupted;
 
-/// Runs the scenario, leaves its record in `dir`, and judges it. No process outlives this call.
+/// Runs the scenario, leaves its record in `dir`, and audits it. No process outlives this call.
 ///
 /// `program` is the `spareline` executable. The nodes die with the thread that polls this future.
 pub async fn run(scenario: Scenario, dir: &Path, program: &Path) -> anyhow::Result<Report> {

@@ -9,7 +9,7 @@ use spareline_protocol::{Peer, Rank, Step};
 use super::Drill;
 use crate::harvest::{self, Parameters};
 
-/// How long the harvest is tried with the faults that are still in force.
+/// How long reading the outcome is tried before the remaining faults are undone.
 const HARVEST_WAIT: Duration = Duration::from_secs(10);
 const HARVEST_RETRY: Duration = Duration::from_millis(100);
 
@@ -71,7 +71,7 @@ impl Drill {
     }
 
     async fn gather(&mut self, last: Step, crop: &mut Crop) -> anyhow::Result<()> {
-        // Until the hold is logged, a leader could commit a step behind the drill's back.
+        // Until the hold is logged, a leader could commit another step without the drill noticing.
         if self.status_poller.view().status.current && !self.is_hold_settled() {
             bail!("the leader has not logged the hold");
         }
@@ -79,7 +79,8 @@ impl Drill {
         let step = log.last().map_or(Step(0), |span| span.last);
         self.read_histories();
         let is_short = step < last.max(self.histories.step());
-        // A leader's short log is a breach, for the checker to see. Another's is merely stale.
+        // A short log from the leader is a breach, which the checker must see. From a follower it
+        // is only stale.
         crop.log = Some(log).filter(|_| !is_short || self.status_poller.view().status.current);
         if is_short {
             bail!("the coordinators that answer know the log only up to step {step}");
@@ -106,8 +107,9 @@ impl Drill {
 
     /// The hosts that may hold a rank's slice, the most trustworthy first.
     ///
-    /// No vote has checked a bit that flipped after the last one, so hosts with faults come late.
-    /// Hosts without a slot come last: a run that halts lets go of every slot.
+    /// A bit that flipped after the last vote has not been checked, so hosts with faults come
+    /// later. Hosts without a slot come last, but are included because a halted run releases every
+    /// slot.
     fn holders(&self, rank: Rank) -> Vec<Peer> {
         let assigned_slots = self.cluster_view().assigned_slots;
         let participants = self.histories.latest.as_ref().map_or(&[][..], |commit| &commit.groups);
@@ -124,7 +126,7 @@ impl Drill {
     }
 }
 
-/// What the harvest has brought in so far.
+/// The parts of the outcome that have been read so far.
 #[derive(Default)]
 struct Crop {
     log: Option<Vec<Span>>,

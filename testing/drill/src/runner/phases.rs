@@ -1,4 +1,4 @@
-//! The course of a drill: launch, run, hold, harvest. Every wait here has an end.
+//! The phases of a drill: launch, run, hold, and read the outcome. Every wait here has a timeout.
 
 use std::time::{Duration, Instant};
 
@@ -54,7 +54,7 @@ impl Drill {
         TIMEOUT + TIMEOUT_PER_HOST * cluster.hosts() as u32 + Duration::from_secs_f64(own_s)
     }
 
-    /// Turns the event loop until `is_done` or the deadline, and says whether it was the former.
+    /// Runs the event loop until `is_done` or the deadline, and returns whether it was done.
     pub(super) async fn turn_until(
         &mut self,
         deadline: Instant,
@@ -109,7 +109,7 @@ impl Drill {
         self.stage.launch(layout.coordinators());
         self.initialize().await?;
         if let Some(steps) = self.scenario.run.steps {
-            // In the log before there is any host, so that no run can be too quick for it.
+            // Log the hold before any host starts, so that a fast run cannot pass that step first.
             self.ask_to_hold(Step(steps));
             self.turn_until(deadline, Self::is_hold_settled).await?;
         }

@@ -82,8 +82,9 @@ impl Fault {
         self.at_s.is_none()
     }
 
-    /// The moment to wait for. A resync can be over in a millisecond, so a single fault that aims
-    /// at one waits for it even without `when`. A storm's draw looks once, and is skipped.
+    /// The moment to wait for. A resync can be over in a millisecond, so a single fault that
+    /// targets one waits for it even without `when`. A storm's fault is skipped if there is none at
+    /// its time.
     pub fn moment(&self) -> Option<Moment> {
         let needs_resync = self.targets.iter().any(|target| target.is_in_a_resync());
         self.when.or((needs_resync && !self.is_storm()).then_some(Moment::Resync))
