@@ -98,6 +98,7 @@ pub struct Switches {
 pub struct BadBatch {
     /// Tells this fault from the drill's others.
     pub id: usize,
+    /// The group whose batch is affected.
     pub group: GroupId,
     /// Steps up to this one have committed, so their batches stay sound in a replay.
     pub after: Step,
