@@ -28,10 +28,13 @@ const BLOCK_BYTES_MAX: u32 = 1 << 20;
 /// sync that a vote waits for then has little left to write.
 const EARLY_SYNC_BYTES: usize = 1 << 20;
 
+/// What a sum store needs to start.
 pub struct Config {
     /// The folder of the files. It is made when the first file is.
     pub folder: PathBuf,
+    /// Where stored stripes are recorded.
     pub history: History,
+    /// A drill's faults.
     pub hooks: Hooks,
 }
 

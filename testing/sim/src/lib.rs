@@ -1,6 +1,6 @@
 //! A deterministic simulation of whole clusters.
 //!
-//! The coordinators and hosts are the real ones from `spareline-core`, with Raft and its gate.
+//! The coordinators and hosts are the real ones from the two core crates, with Raft and its gate.
 //! Around them stand models of what their runtimes provide: connections, disks, clocks and a tiny
 //! trainer. A seed decides the cluster's [`Shape`], every delay and every [`Fault`]. A judge that
 //! replays the log by itself checks the promises throughout; then the world is healed, and must
