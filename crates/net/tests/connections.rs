@@ -119,7 +119,7 @@ async fn without_credentials_a_node_listens_on_loopback_only() {
 }
 
 #[tokio::test]
-async fn strangers_neither_get_in_nor_lock_the_door() {
+async fn unauthenticated_callers_neither_get_in_nor_block_others() {
     spareline_node::raise_open_files_limit();
     let (address, mut accepted) = serve(&plain("c0"), Role::Coordinator);
     for garbage in [&b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"[..], &[0xff; 64], &[0; 64]] {

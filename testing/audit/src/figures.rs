@@ -110,11 +110,11 @@ impl Figures {
             ("skipped", EXACTLY, count(expect.skipped), self.skipped as f64),
             ("groups_at_end", EXACTLY, groups, f64::from(self.groups_at_end)),
         ];
-        let judged = rows.into_iter().filter_map(|(name, (relation, holds), expected, actual)| {
+        let checked = rows.into_iter().filter_map(|(name, (relation, holds), expected, actual)| {
             let expected = expected?;
             Some(Expectation { name, relation, expected, actual, met: holds(&actual, &expected) })
         });
-        judged.collect()
+        checked.collect()
     }
 }
 

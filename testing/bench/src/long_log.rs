@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     cluster::{COORDINATORS, Cluster, Site, files_under, until},
     figures::{latencies, median, row},
-    stub_host::{self, Casting, SharedTally, Stage, StepTimes},
+    stub_host::{self, HostConfig, PoolConfig, SharedStats, StepTimes},
     usage::{self, Usage},
 };
 
@@ -41,20 +41,20 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     let spec = RunSpec { groups: GROUPS, checkpoint_every_steps: 0, ..RunSpec::default() };
     let mut cluster = Cluster::start(site, spec, false)?;
     let mut pool = Pool::new(&cluster)?;
-    let tally = pool.stage.tally.clone();
+    let stats = pool.pool_config.stats.clone();
     let window = args.steps / WINDOWS;
 
     let began = Instant::now();
     pool.train_until(&cluster, Step(window)).await?;
-    let first = describe("first", &cluster, &tally, 1..=window).await?;
+    let first = describe("first", &cluster, &stats, 1..=window).await?;
     pool.train_until(&cluster, Step(args.steps)).await?;
-    let last = describe("last", &cluster, &tally, args.steps - window + 1..=args.steps).await?;
+    let last = describe("last", &cluster, &stats, args.steps - window + 1..=args.steps).await?;
     let (took_s, faults) = (began.elapsed().as_secs_f64(), pool.faults);
     row("steps", format!("{} in {took_s:.0} s, with {faults} faults", args.steps));
     ensure!(faults * 2 >= args.steps / STEPS_PER_FAULT, "groups that failed did not come back");
     // Two windows alone cannot tell a trend from noise.
     let medians_us = (0..WINDOWS).map(|nth| {
-        let median_s = median(&latencies_s(&tally, nth * window + 1..=(nth + 1) * window));
+        let median_s = median(&latencies_s(&stats, nth * window + 1..=(nth + 1) * window));
         format!("{:.0}", median_s * 1e6)
     });
     row("the median of each 5%, in µs", medians_us.collect::<Vec<_>>().join(" "));
@@ -65,7 +65,7 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
     let catch_up_s = restart_a_follower(&mut cluster, true).await?;
     cluster.client.command(Command::Hold { after: None }).await?;
     let log = cluster.client.log().await?;
-    tally.lock().check(&log)?;
+    stats.lock().check(&log)?;
     row("changes of membership in the log", log.len() - 1);
     row("a coordinator restarts in", format!("{restart_s:.2} s"));
     row("an empty coordinator catches up in", format!("{catch_up_s:.2} s"));
@@ -76,22 +76,22 @@ pub async fn run(site: &Site, args: Args) -> Result<()> {
 async fn describe(
     which: &str,
     cluster: &Cluster,
-    tally: &SharedTally,
+    stats: &SharedStats,
     steps: RangeInclusive<u64>,
 ) -> Result<f64> {
     let leader = cluster.status().await?.coordinator;
     let files = files_under(&cluster.folder(&leader));
     let disk_bytes: u64 = files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
     let (disk_mb, rss_mb) = (disk_bytes as f64 / 1e6, Usage::of(cluster.pid(&leader))?.rss_mb);
-    let latencies_s = latencies_s(tally, steps);
+    let latencies_s = latencies_s(stats, steps);
     row(&format!("commits, {which} 5%"), latencies(&latencies_s));
     row("  the leader then", format!("{disk_mb:.1} MB on disk, {rss_mb:.0} MB of memory"));
     Ok(median(&latencies_s))
 }
 
-fn latencies_s(tally: &SharedTally, steps: RangeInclusive<u64>) -> Vec<f64> {
-    let tally = tally.lock();
-    steps.filter_map(|step| tally.steps.get(&Step(step))).map(StepTimes::latency_s).collect()
+fn latencies_s(stats: &SharedStats, steps: RangeInclusive<u64>) -> Vec<f64> {
+    let stats = stats.lock();
+    steps.filter_map(|step| stats.steps.get(&Step(step))).map(StepTimes::latency_s).collect()
 }
 
 /// Restarts a follower, and returns the seconds until it votes again and has every earlier step.
@@ -122,7 +122,7 @@ async fn restart_a_follower(cluster: &mut Cluster, is_emptied: bool) -> Result<f
 
 /// The groups' hosts and one spare.
 struct Pool {
-    stage: Stage,
+    pool_config: PoolConfig,
     alive: BTreeMap<String, AbortOnDropHandle<()>>,
     in_repair: VecDeque<String>,
     faults: u64,
@@ -130,9 +130,14 @@ struct Pool {
 
 impl Pool {
     fn new(cluster: &Cluster) -> Result<Self> {
-        let (coordinators, tally) = (cluster.addresses.clone(), SharedTally::default());
+        let (coordinators, stats) = (cluster.addresses.clone(), SharedStats::default());
         let mut pool = Self {
-            stage: Stage { coordinators, compute: Duration::ZERO, courtesy: Duration::ZERO, tally },
+            pool_config: PoolConfig {
+                coordinators,
+                compute: Duration::ZERO,
+                commit_delay: Duration::ZERO,
+                stats,
+            },
             alive: BTreeMap::new(),
             in_repair: (0..MACHINES).map(|nth| format!("h{nth}")).collect(),
             faults: 0,
@@ -144,14 +149,14 @@ impl Pool {
     fn repair(&mut self) -> Result<()> {
         let name = self.in_repair.pop_front().context("no machine is in repair")?;
         let (domain, listen) = (name.clone(), ([127, 0, 0, 1], 0).into());
-        let casting = Casting {
+        let host_config = HostConfig {
             name: name.clone(),
             domain,
             placement_hint: PlacementHint::Any,
             listen,
             delay: Duration::ZERO,
         };
-        self.alive.insert(name, stub_host::start(casting, &self.stage)?);
+        self.alive.insert(name, stub_host::start(host_config, &self.pool_config)?);
         Ok(())
     }
 
@@ -159,20 +164,20 @@ impl Pool {
         let (mut step, mut moved_at) = (Step(0), Instant::now());
         while step <= last {
             tokio::time::sleep(Duration::from_millis(5)).await;
-            let reached = self.stage.tally.lock().state.unwrap_or_default().0;
+            let reached = self.pool_config.stats.lock().state.unwrap_or_default().0;
             if reached > step {
                 (step, moved_at) = (reached, Instant::now());
             }
             ensure!(moved_at.elapsed() < STALL_MAX, "the run is stuck at step {step}");
             if step.0 >= (self.faults + 1) * STEPS_PER_FAULT {
-                self.strike(cluster).await?;
+                self.kill_next(cluster).await?;
             }
         }
         Ok(())
     }
 
     /// Kills the host of each group in turn, once the run has recovered from the last fault.
-    async fn strike(&mut self, cluster: &Cluster) -> Result<()> {
+    async fn kill_next(&mut self, cluster: &Cluster) -> Result<()> {
         let status = cluster.client.status(Detail::Hosts).await?;
         let group = (self.faults % u64::from(GROUPS)) as u32;
         let mut hosts = status.hosts.into_iter();

@@ -53,7 +53,7 @@ struct Timings {
     /// The steps that began when no save was under way.
     calm_steps_s: Vec<f64>,
     /// From the end of each snapshot until the next commit. If it is negative, the update waited.
-    leeways_s: Vec<f64>,
+    slacks_s: Vec<f64>,
     /// From the commit of a step until its checkpoint is complete.
     saves_s: Vec<f64>,
     peak_rss_mb: f64,
@@ -93,10 +93,10 @@ fn report(saves: u64, without: &Timings, with: &Timings) {
     let peaks = format!("{:.0} MB, {:.0} without saves", with.peak_rss_mb, without.peak_rss_mb);
     row("a host's peak memory", peaks);
 
-    let least_ms = with.leeways_s.iter().copied().fold(f64::INFINITY, f64::min) * 1e3;
-    let leeway = format!("{:.0} ms, at least {least_ms:.0}", median(&with.leeways_s) * 1e3);
+    let least_ms = with.slacks_s.iter().copied().fold(f64::INFINITY, f64::min) * 1e3;
+    let leeway = format!("{:.0} ms, at least {least_ms:.0}", median(&with.slacks_s) * 1e3);
     row("a snapshot ends before the next commit by", leeway);
-    let blocked = format!("{:.1} ms, in {} saves", (-least_ms).max(0.0), with.leeways_s.len());
+    let blocked = format!("{:.1} ms, in {} saves", (-least_ms).max(0.0), with.slacks_s.len());
     row("a save blocks training for at most", blocked);
 
     let cost = |calm_s| format!("{:.2}%", (1.0 - mean(calm_s) / mean(&with.steps_s)) * 100.0);
@@ -148,7 +148,7 @@ async fn train(site: &Site, args: &Args, every_steps: u64, timings: &mut Timings
     for (step, complete_t) in saves.range(..last) {
         let ended_t = snapshots.iter().filter_map(|it| it.get(step)).copied().fold(0.0, f64::max);
         ensure!(ended_t > 0.0, "no host noted its snapshot of step {step}");
-        timings.leeways_s.push(commits[&(step + 1)] - ended_t);
+        timings.slacks_s.push(commits[&(step + 1)] - ended_t);
         timings.saves_s.push(complete_t - commits[step]);
     }
     Ok(())

@@ -8,7 +8,7 @@ use spareline_protocol::Slot;
 use crate::{
     layout::{Layout, NodeId, Nodes},
     scenario::Target,
-    schedule::{Dice, exponential},
+    schedule::{SeededRng, exponential},
 };
 
 /// Who does what in the run, as far as the drill knows.
@@ -31,7 +31,7 @@ pub enum Fitness {
     /// with live machines.
     Dead,
     /// It is paused, or already has this fault. It is struck only if named.
-    Ailing,
+    AlreadyFaulty,
     Fit,
 }
 
@@ -49,7 +49,7 @@ impl Aim<'_> {
     ///
     /// Random choices avoid `taken` and each other, so `["any-host", "any-host"]` makes two.
     pub fn at(&self, targets: &[Target], taken: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
-        let mut dice = Dice::seed_from_u64(self.seed);
+        let mut rng = SeededRng::seed_from_u64(self.seed);
         let mut chosen = BTreeSet::new();
         // Named machines go first, so that no random choice falls on one of them.
         let mut drawn = Vec::new();
@@ -61,7 +61,7 @@ impl Aim<'_> {
         }
         for target in drawn {
             let is_free = |node| !chosen.contains(&node) && !taken.contains(&node);
-            let node = self.draw(target, &is_free, &mut dice)?;
+            let node = self.draw(target, &is_free, &mut rng)?;
             match (target, self.layout.machine(node).domain) {
                 (Target::AnyDomain, Some(domain)) => {
                     chosen.extend(self.worth_striking(self.layout.domain(domain).collect())?);
@@ -111,7 +111,7 @@ impl Aim<'_> {
         &self,
         target: Target,
         is_free: &dyn Fn(NodeId) -> bool,
-        dice: &mut Dice,
+        rng: &mut SeededRng,
     ) -> Option<NodeId> {
         let cluster_view = self.cluster_view;
         let qualifies = |node: NodeId| match target {
@@ -128,7 +128,7 @@ impl Aim<'_> {
         let pool =
             if target.can_be_host() { self.layout.hosts() } else { self.layout.coordinators() };
         let is_fit = |node| (self.fitness)(node) == Fitness::Fit;
-        self.race(pool, dice).find(|&node| qualifies(node) && is_free(node) && is_fit(node))
+        self.race(pool, rng).find(|&node| qualifies(node) && is_free(node) && is_fit(node))
     }
 
     /// Orders the machines by a random time to failure, which is shorter for those that fail more
@@ -137,10 +137,10 @@ impl Aim<'_> {
     /// The first eligible machine is then a weighted draw among the eligible ones. The order
     /// depends only on the seed, so two runs choose alike even if some other machine is down in one
     /// of them.
-    fn race(&self, pool: Nodes, dice: &mut Dice) -> impl Iterator<Item = NodeId> + use<> {
-        let sturdiness = |node| (self.layout.machine(node).frailty as f64).powf(self.skew);
+    fn race(&self, pool: Nodes, rng: &mut SeededRng) -> impl Iterator<Item = NodeId> + use<> {
+        let sturdiness = |node| (self.layout.machine(node).failure_rank as f64).powf(self.skew);
         let mut line: Vec<_> =
-            pool.map(|node| (exponential(dice) * sturdiness(node), node)).collect();
+            pool.map(|node| (exponential(rng) * sturdiness(node), node)).collect();
         line.sort_by(|a, b| a.0.total_cmp(&b.0));
         line.into_iter().map(|(_, node)| node)
     }

@@ -13,11 +13,11 @@ use spareline_node::Moment;
 use crate::{
     aim::{Aim, ClusterView},
     disk::Backups,
+    inject::{FaultTargets, InjectedFault},
     layout::NodeId,
     scenario::{Action, Fault, Target},
-    schedule::Blow,
+    schedule::ScheduledFault,
     stage::Stage,
-    strike::{Order, Strike},
 };
 
 /// When a fault's targets exchange no gradients themselves, this many other hosts are watched.
@@ -29,17 +29,17 @@ pub struct Director {
     /// The faults that have yet to strike, soonest first.
     pending: VecDeque<Pending>,
     /// The faults that have struck and are not undone, by id.
-    in_force: BTreeMap<usize, Strike>,
+    in_force: BTreeMap<usize, InjectedFault>,
     struck: usize,
     pub skipped_draws: u64,
     /// Each storm whose faults have waited for a moment, and whether that moment ever came.
     storms: Vec<(Rc<Fault>, bool)>,
     /// What has struck or been undone since the caller last emptied this.
-    pub news: Vec<Strike>,
+    pub news: Vec<InjectedFault>,
 }
 
 struct Pending {
-    blow: Blow,
+    scheduled: ScheduledFault,
     /// The nodes whose report of the moment triggers the fault.
     watchers: BTreeSet<NodeId>,
     /// Whether its moment has come, even if the fault then lacked a target.
@@ -48,26 +48,27 @@ struct Pending {
 }
 
 impl Director {
-    pub fn new(blows: Vec<Blow>) -> Self {
-        let pending = |blow| Pending {
-            blow,
+    pub fn new(scheduled_faults: Vec<ScheduledFault>) -> Self {
+        let pending = |scheduled| Pending {
+            scheduled,
             watchers: BTreeSet::new(),
             has_aimed: false,
             backups: Backups::default(),
         };
-        Self { pending: blows.into_iter().map(pending).collect(), ..Self::default() }
+        Self { pending: scheduled_faults.into_iter().map(pending).collect(), ..Self::default() }
     }
 
     /// The first time after `now` at which a fault is due or is to be undone.
     pub fn next_after(&self, now: Duration) -> Option<Duration> {
-        let due = self.pending.iter().map(|pending| pending.blow.due).find(|&due| due > now);
+        let due = self.pending.iter().map(|pending| pending.scheduled.due).find(|&due| due > now);
         self.in_force.values().filter_map(|strike| strike.until).chain(due).min()
     }
 
     /// From when on some fault waits for a resync, and from when on for a restore.
     pub fn awaited_recoveries(&self) -> BTreeMap<Moment, Duration> {
-        let latest_first = self.pending.iter().rev().map(|pending| &pending.blow);
-        let awaited = latest_first.filter_map(|blow| Some((blow.fault.moment()?, blow.due)));
+        let latest_first = self.pending.iter().rev().map(|pending| &pending.scheduled);
+        let awaited =
+            latest_first.filter_map(|scheduled| Some((scheduled.fault.moment()?, scheduled.due)));
         awaited.filter(|(moment, _)| matches!(moment, Moment::Resync | Moment::Restore)).collect()
     }
 
@@ -77,7 +78,7 @@ impl Director {
 
     /// Whether some fault has come due after `since`, by `now`.
     pub fn comes_due(&self, since: Option<Duration>, now: Duration) -> bool {
-        let due = self.pending.iter().map(|pending| pending.blow.due);
+        let due = self.pending.iter().map(|pending| pending.scheduled.due);
         due.take_while(|&due| due <= now).any(|due| Some(due) > since)
     }
 
@@ -91,15 +92,16 @@ impl Director {
         self.undo(stage, |strike| strike.until.is_some_and(|until| until <= now))?;
         self.back_up(now, stage)?;
         self.visit_due(now, stage, |pending, stage| {
-            let fault = &pending.blow.fault;
+            let fault = &pending.scheduled.fault;
             let Some(moment) = fault.moment() else {
                 let miss = if fault.is_storm() { Verdict::Skip } else { Verdict::Wait };
-                return aim(&pending.blow, stage, cluster_view).map_or(miss, Verdict::Strike);
+                return aim(&pending.scheduled, stage, cluster_view)
+                    .map_or(miss, Verdict::InjectedFault);
             };
-            if pending.blow.expires.is_some_and(|expires| expires < now) {
+            if pending.scheduled.expires.is_some_and(|expires| expires < now) {
                 return Verdict::Skip;
             }
-            pending.watchers = watchers(&pending.blow, moment, stage, cluster_view);
+            pending.watchers = watchers(&pending.scheduled, moment, stage, cluster_view);
             pending.has_aimed |= pending.watchers.is_empty();
             Verdict::Wait
         })
@@ -114,11 +116,11 @@ impl Director {
         cluster_view: &ClusterView,
     ) -> anyhow::Result<()> {
         self.visit_due(now, stage, |pending, stage| {
-            let is_awaited =
-                pending.blow.fault.moment() == Some(moment) && pending.watchers.contains(&node);
+            let is_awaited = pending.scheduled.fault.moment() == Some(moment)
+                && pending.watchers.contains(&node);
             pending.has_aimed |= is_awaited;
-            let order = is_awaited.then(|| aim(&pending.blow, stage, cluster_view)).flatten();
-            order.map_or(Verdict::Wait, Verdict::Strike)
+            let order = is_awaited.then(|| aim(&pending.scheduled, stage, cluster_view)).flatten();
+            order.map_or(Verdict::Wait, Verdict::InjectedFault)
         })
     }
 
@@ -130,8 +132,8 @@ impl Director {
     ) -> anyhow::Result<()> {
         let mut armed = BTreeSet::new();
         let mut nth = 0;
-        while let Some(pending) = self.pending.get_mut(nth).filter(|it| it.blow.due <= now) {
-            let (verdict, fault) = (judge(pending, stage), Rc::clone(&pending.blow.fault));
+        while let Some(pending) = self.pending.get_mut(nth).filter(|it| it.scheduled.due <= now) {
+            let (verdict, fault) = (judge(pending, stage), Rc::clone(&pending.scheduled.fault));
             let has_aimed = pending.has_aimed;
             match verdict {
                 Verdict::Wait => {
@@ -141,9 +143,10 @@ impl Director {
                     continue;
                 }
                 Verdict::Skip => self.skipped_draws += 1,
-                Verdict::Strike(order) => {
-                    let Pending { blow, backups, .. } = pending;
-                    let strike = Strike::inflict(self.struck, blow, order, backups, now, stage)?;
+                Verdict::InjectedFault(order) => {
+                    let Pending { scheduled, backups, .. } = pending;
+                    let strike =
+                        InjectedFault::inflict(self.struck, scheduled, order, backups, now, stage)?;
                     if fault.action.can_be_undone() {
                         self.in_force.insert(self.struck, strike.clone());
                     }
@@ -171,11 +174,11 @@ impl Director {
     /// The schedule says when an old disk is needed, so folders are copied only then. A fault
     /// that waits for a moment may strike at any time, and gets a fresh copy every so often.
     fn back_up(&mut self, now: Duration, stage: &Stage) -> anyhow::Result<()> {
-        for Pending { blow, backups, .. } in &mut self.pending {
-            let Some(age) = blow.fault.disk_age() else { continue };
+        for Pending { scheduled, backups, .. } in &mut self.pending {
+            let Some(age) = scheduled.fault.disk_age() else { continue };
             let next = match backups.latest() {
-                None => blow.due.saturating_sub(age),
-                Some(latest) if blow.fault.moment().is_some() => {
+                None => scheduled.due.saturating_sub(age),
+                Some(latest) if scheduled.fault.moment().is_some() => {
                     latest + BACKUP_GAP_MIN.max(age / 8)
                 }
                 Some(_) => continue,
@@ -187,7 +190,7 @@ impl Director {
                     false => target.can_be_coordinator(),
                 };
                 let at_risk =
-                    |&node: &NodeId| blow.fault.targets.iter().any(|it| may_strike(node, it));
+                    |&node: &NodeId| scheduled.fault.targets.iter().any(|it| may_strike(node, it));
                 let names = layout.nodes().filter(at_risk).map(|node| layout.name(node));
                 backups.take(&stage.record, names, now, age)?;
             }
@@ -198,7 +201,7 @@ impl Director {
     pub fn undo(
         &mut self,
         stage: &mut Stage,
-        is_over: impl Fn(&Strike) -> bool,
+        is_over: impl Fn(&InjectedFault) -> bool,
     ) -> anyhow::Result<()> {
         for (_, strike) in self.in_force.extract_if(.., |_, strike| is_over(strike)) {
             self.news.push(strike.undo(stage)?);
@@ -210,7 +213,7 @@ impl Director {
     pub fn close(&mut self, now: Duration, stage: &mut Stage) -> Vec<String> {
         stage.arm(BTreeSet::new());
         let mut failures = Vec::new();
-        for Pending { blow: Blow { fault, due, .. }, has_aimed, .. } in
+        for Pending { scheduled: ScheduledFault { fault, due, .. }, has_aimed, .. } in
             std::mem::take(&mut self.pending)
         {
             if !fault.is_storm() {
@@ -233,20 +236,24 @@ impl Director {
 }
 
 enum Verdict {
-    Strike(Order),
+    InjectedFault(FaultTargets),
     Wait,
     Skip,
 }
 
-fn aim(blow: &Blow, stage: &Stage, cluster_view: &ClusterView) -> Option<Order> {
-    let (fault, layout) = (&blow.fault, &*stage.layout);
+fn aim(
+    scheduled: &ScheduledFault,
+    stage: &Stage,
+    cluster_view: &ClusterView,
+) -> Option<FaultTargets> {
+    let (fault, layout) = (&scheduled.fault, &*stage.layout);
     let fitness = |node| stage.fitness(node, fault.action);
     let skew = fault.skew.unwrap_or(0.0);
-    let aim = Aim { layout, cluster_view, fitness: &fitness, seed: blow.seed, skew };
+    let aim = Aim { layout, cluster_view, fitness: &fitness, seed: scheduled.seed, skew };
     let nodes = aim.at(&fault.targets, &BTreeSet::new())?;
     let fitness = |node| stage.fitness(node, Action::StoreDown);
     let others = Aim { fitness: &fitness, skew: 0.0, ..aim }.at(&fault.from, &nodes)?;
-    Some(Order {
+    Some(FaultTargets {
         slots: nodes
             .iter()
             .filter_map(|node| cluster_view.assigned_slots.get(node).copied())
@@ -258,7 +265,7 @@ fn aim(blow: &Blow, stage: &Stage, cluster_view: &ClusterView) -> Option<Order> 
 
 /// The nodes that should report the moment for this fault.
 fn watchers(
-    blow: &Blow,
+    scheduled: &ScheduledFault,
     moment: Moment,
     stage: &Stage,
     cluster_view: &ClusterView,
@@ -270,7 +277,7 @@ fn watchers(
     if matches!(moment, Moment::Resync | Moment::Restore) {
         return layout.hosts().collect();
     }
-    let Some(order) = aim(blow, stage, cluster_view) else { return BTreeSet::new() };
+    let Some(order) = aim(scheduled, stage, cluster_view) else { return BTreeSet::new() };
     match moment {
         Moment::Commit => layout.coordinators().collect(),
         Moment::Exchange => {

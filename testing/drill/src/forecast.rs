@@ -5,7 +5,7 @@ use spareline_plan::{Cluster, Fault, Kind, Plan, Rates, Target as Aim};
 use spareline_protocol::DomainId;
 
 use crate::scenario::{Action, Disk, Scenario, Target};
-use crate::schedule::{Blow, blows};
+use crate::schedule::{ScheduledFault, scheduled_faults};
 
 /// The link of a scenario without a cap: so fast that the host is the limit.
 const LOOPBACK_GBIT: f64 = 100.0;
@@ -44,12 +44,12 @@ impl Scenario {
         let (name, days) = (self.name.clone(), seconds.unwrap_or_default() / 86_400.0);
         let plan =
             Plan { name, seed: self.seed, days, cluster, costs, faults: Rates::NONE, ..base };
-        (plan, blows(self).iter().filter_map(fault).collect())
+        (plan, scheduled_faults(self).iter().filter_map(fault).collect())
     }
 }
 
 /// `None` for what is meant to cost no throughput.
-fn fault(Blow { fault, due, .. }: &Blow) -> Option<Fault> {
+fn fault(ScheduledFault { fault, due, .. }: &ScheduledFault) -> Option<Fault> {
     let is_among_hosts =
         !fault.from.is_empty() && !fault.from.iter().any(|side| side.can_be_coordinator());
     let kind = match fault.action {

@@ -32,7 +32,7 @@ pub struct Histories {
     pub restore: Option<u64>,
     skipped: BTreeSet<(GroupId, u64)>,
     /// The steps for which a zombie was refused. Only the first refusal for each is reported.
-    haunted: BTreeSet<Step>,
+    zombie_steps: BTreeSet<Step>,
 }
 
 struct Tail {
@@ -51,7 +51,7 @@ impl Histories {
             latest: None,
             restore: None,
             skipped: BTreeSet::new(),
-            haunted: BTreeSet::new(),
+            zombie_steps: BTreeSet::new(),
         }
     }
 
@@ -79,7 +79,9 @@ impl Histories {
                 true
             }
             // Frames of an aborted round are refused after every fence. A zombie's are older.
-            Entry::Rejected { step, .. } if step.next() < self.step() => self.haunted.insert(*step),
+            Entry::Rejected { step, .. } if step.next() < self.step() => {
+                self.zombie_steps.insert(*step)
+            }
             Entry::Skipped { group, batch, .. } => self.skipped.insert((*group, *batch)),
             _ => false,
         });

@@ -5,7 +5,7 @@ use std::{collections::HashMap, ops::Range};
 use rand::seq::SliceRandom;
 use spareline_protocol::{GroupId, Rank, Slot};
 
-use crate::{scenario::Scenario, schedule::dice};
+use crate::{scenario::Scenario, schedule::rng_for};
 
 /// A machine's place in the [`Layout`]. Coordinators come first, then the hosts, by domain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,7 +20,7 @@ pub struct Machine {
     /// Where a host starts. `None` for a spare or a coordinator.
     pub first_slot: Option<Slot>,
     /// 1 for the machine that a skewed storm picks most often, 2 for the next, and so on.
-    pub frailty: usize,
+    pub failure_rank: usize,
 }
 
 #[derive(Debug)]
@@ -34,7 +34,8 @@ pub struct Layout {
 impl Layout {
     pub fn new(scenario: &Scenario) -> Self {
         let cluster = &scenario.cluster;
-        let machine = |name, domain, first_slot| Machine { name, domain, first_slot, frailty: 0 };
+        let machine =
+            |name, domain, first_slot| Machine { name, domain, first_slot, failure_rank: 0 };
         let mut machines: Vec<_> =
             (0..cluster.coordinators).map(|nth| machine(format!("c{nth}"), None, None)).collect();
         let machines_per_domain = cluster.hosts_per_domain + cluster.spares_per_domain;
@@ -52,8 +53,8 @@ impl Layout {
         let (first, hosts) = machines.split_at_mut(coordinators);
         for kind in [first, hosts] {
             let mut order: Vec<_> = kind.iter_mut().collect();
-            order.shuffle(&mut dice(scenario.seed, "frailty"));
-            order.into_iter().zip(1..).for_each(|(machine, place)| machine.frailty = place);
+            order.shuffle(&mut rng_for(scenario.seed, "frailty"));
+            order.into_iter().zip(1..).for_each(|(machine, place)| machine.failure_rank = place);
         }
         let names = machines.iter().map(|machine| machine.name.clone());
         let by_name = names.zip((0..).map(NodeId)).collect();

@@ -8,11 +8,12 @@
 mod aim;
 mod director;
 mod disk;
+mod final_state;
 mod fleet;
 mod forecast;
-mod harvest;
 mod histories;
 mod hook_server;
+mod inject;
 mod launch;
 mod layout;
 mod progress;
@@ -22,7 +23,6 @@ mod scenario;
 mod schedule;
 mod stage;
 mod status_poller;
-mod strike;
 mod usage;
 
 pub use runner::{Interrupted, run};

@@ -21,7 +21,7 @@ const PAUSE_MIN: Duration = Duration::from_millis(1500);
 const NAMES_MAX: usize = 6;
 
 #[derive(Clone, Copy)]
-pub enum Tone {
+pub enum Severity {
     Plain,
     Fault,
     Setback,
@@ -63,13 +63,13 @@ impl Progress {
         self.now = now;
     }
 
-    pub fn say(&self, tone: Tone, text: impl Display) {
+    pub fn say(&self, severity: Severity, text: impl Display) {
         let text = style(text).for_stderr();
-        let text = match tone {
-            Tone::Plain => text,
-            Tone::Fault => text.fg(Color::Red),
-            Tone::Setback => text.fg(Color::Yellow),
-            Tone::Recovery => text.fg(Color::Green),
+        let text = match severity {
+            Severity::Plain => text,
+            Severity::Fault => text.fg(Color::Red),
+            Severity::Setback => text.fg(Color::Yellow),
+            Severity::Recovery => text.fg(Color::Green),
         };
         // If nobody reads this any more, the drill still has its record to write.
         let _ = self.bar.suspend(|| writeln!(stderr(), "{:>8} {text}", self.clock()));
@@ -83,13 +83,19 @@ impl Progress {
         match entry {
             Entry::Committed(commit) => self.tell_commit(commit),
             Entry::Restore { step, .. } => {
-                self.say(Tone::Setback, format!("the run falls back to step {step}, and replays"));
+                self.say(
+                    Severity::Setback,
+                    format!("the run falls back to step {step}, and replays"),
+                );
             }
             Entry::Skipped { group, batch, why } => {
-                self.say(Tone::Setback, format!("batch {batch} of {group} is skipped: {why}"));
+                self.say(Severity::Setback, format!("batch {batch} of {group} is skipped: {why}"));
             }
             Entry::Rejected { from, step } => {
-                self.say(Tone::Recovery, format!("what {from} sent for step {step} is refused"));
+                self.say(
+                    Severity::Recovery,
+                    format!("what {from} sent for step {step} is refused"),
+                );
             }
         }
     }
@@ -105,7 +111,7 @@ impl Progress {
         let strength = format!("{} of {} groups", groups.len(), self.groups);
         if !gone.is_empty() {
             self.say(
-                Tone::Setback,
+                Severity::Setback,
                 format!("step {step} commits without {}: {strength}", list(&gone)),
             );
         }
@@ -113,7 +119,7 @@ impl Progress {
             let back = list(&back.iter().map(|&(group, _)| group).collect::<Vec<_>>());
             let text =
                 format!("step {step} has {back} again, after {:.1} s: {strength}", t - since_t);
-            self.say(Tone::Recovery, text);
+            self.say(Severity::Recovery, text);
         }
     }
 
@@ -121,13 +127,16 @@ impl Progress {
         if is_at_work {
             self.worked = Instant::now();
             if std::mem::take(&mut self.is_pause_told) {
-                self.say(Tone::Recovery, format!("training goes on after step {}", status.step));
+                self.say(
+                    Severity::Recovery,
+                    format!("training goes on after step {}", status.step),
+                );
             }
         } else if matches!(status.state, State::Paused | State::Halted)
             && self.worked.elapsed() > PAUSE_MIN
             && !std::mem::replace(&mut self.is_pause_told, true)
         {
-            self.say(Tone::Setback, &status.summary);
+            self.say(Severity::Setback, &status.summary);
             self.printed = Instant::now();
         }
     }
@@ -135,8 +144,8 @@ impl Progress {
     /// Shows the run's state. `done` is the fraction of the drill that has passed.
     pub fn show(&mut self, status: &Status, done: f64) {
         if status.current && self.leader.as_ref() != Some(&status.coordinator) {
-            let tone = if self.leader.is_some() { Tone::Recovery } else { Tone::Plain };
-            self.say(tone, format!("{} leads", status.coordinator));
+            let severity = if self.leader.is_some() { Severity::Recovery } else { Severity::Plain };
+            self.say(severity, format!("{} leads", status.coordinator));
             self.leader = Some(status.coordinator.clone());
         }
         let is_at_work = matches!(status.state, State::Training | State::Reduced);
@@ -161,7 +170,7 @@ impl Progress {
             self.bar.set_message(line);
         } else if self.printed.elapsed() >= PLAIN_GAP {
             self.printed = Instant::now();
-            self.say(Tone::Plain, line);
+            self.say(Severity::Plain, line);
         }
     }
 }

@@ -7,11 +7,11 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use crate::scenario::{Fault, Scenario};
 
 /// A generator whose output does not change with the version of `rand`.
-pub type Dice = Xoshiro256PlusPlus;
+pub type SeededRng = Xoshiro256PlusPlus;
 
 /// One `[[fault]]`, or one draw of a `[[storm]]`.
 #[derive(Clone, Debug)]
-pub struct Blow {
+pub struct ScheduledFault {
     pub fault: Rc<Fault>,
     /// From the first commit.
     pub due: Duration,
@@ -22,36 +22,36 @@ pub struct Blow {
 }
 
 /// Every fault of the scenario, soonest first.
-pub fn blows(scenario: &Scenario) -> Vec<Blow> {
-    let mut blows = Vec::new();
+pub fn scheduled_faults(scenario: &Scenario) -> Vec<ScheduledFault> {
+    let mut scheduled_faults = Vec::new();
     for (nth, fault) in scenario.faults.iter().enumerate() {
-        blows.push(Blow {
+        scheduled_faults.push(ScheduledFault {
             fault: Rc::new(fault.clone()),
             due: Duration::from_secs_f64(fault.at_s.unwrap_or_default()),
             expires: None,
-            seed: dice(scenario.seed, &format!("fault {nth}")).random(),
+            seed: rng_for(scenario.seed, &format!("fault {nth}")).random(),
         });
     }
     for (nth, storm) in scenario.storms.iter().enumerate() {
-        let mut dice = dice(scenario.seed, &format!("storm {nth}"));
-        blows.extend(draws(&Rc::new(storm.clone()), scenario.run.seconds, &mut dice));
+        let mut rng = rng_for(scenario.seed, &format!("storm {nth}"));
+        scheduled_faults.extend(draws(&Rc::new(storm.clone()), scenario.run.seconds, &mut rng));
     }
-    blows.sort_by_key(|blow| blow.due);
-    blows
+    scheduled_faults.sort_by_key(|scheduled| scheduled.due);
+    scheduled_faults
 }
 
-fn draws(storm: &Rc<Fault>, run_s: Option<f64>, dice: &mut Dice) -> Vec<Blow> {
+fn draws(storm: &Rc<Fault>, run_s: Option<f64>, rng: &mut SeededRng) -> Vec<ScheduledFault> {
     let to_s = storm.to_s.unwrap_or_default().min(run_s.unwrap_or(f64::INFINITY));
-    let gap_s = |dice: &mut Dice| storm.mean_gap_s.unwrap_or(f64::INFINITY) * exponential(dice);
+    let gap_s = |rng: &mut SeededRng| storm.mean_gap_s.unwrap_or(f64::INFINITY) * exponential(rng);
     let mut draws = Vec::new();
-    let mut due_s = storm.from_s.unwrap_or_default() + gap_s(dice);
+    let mut due_s = storm.from_s.unwrap_or_default() + gap_s(rng);
     while due_s < to_s {
-        let next_s = due_s + gap_s(dice);
-        draws.push(Blow {
+        let next_s = due_s + gap_s(rng);
+        draws.push(ScheduledFault {
             fault: Rc::clone(storm),
             due: Duration::from_secs_f64(due_s),
             expires: (next_s < to_s).then(|| Duration::from_secs_f64(next_s)),
-            seed: dice.random(),
+            seed: rng.random(),
         });
         due_s = next_s;
     }
@@ -59,13 +59,13 @@ fn draws(storm: &Rc<Fault>, run_s: Option<f64>, dice: &mut Dice) -> Vec<Blow> {
 }
 
 /// An independent stream of random numbers for one purpose.
-pub fn dice(seed: u64, purpose: &str) -> Dice {
-    Dice::from_seed(*blake3::hash(format!("{seed} {purpose}").as_bytes()).as_bytes())
+pub fn rng_for(seed: u64, purpose: &str) -> SeededRng {
+    SeededRng::from_seed(*blake3::hash(format!("{seed} {purpose}").as_bytes()).as_bytes())
 }
 
 /// A draw from the exponential distribution with mean 1.
-pub fn exponential(dice: &mut Dice) -> f64 {
-    -(1.0 - dice.random::<f64>()).ln()
+pub fn exponential(rng: &mut SeededRng) -> f64 {
+    -(1.0 - rng.random::<f64>()).ln()
 }
 
 #[cfg(test)]
@@ -78,7 +78,7 @@ mod tests {
         let storm = "[[storm]]\nfrom_s = 500\nto_s = 9000\nmean_gap_s = 1\ndo = 'store-down'";
         let mut scenario = with(storm);
         let times = |scenario: &Scenario| -> Vec<_> {
-            blows(scenario).iter().map(|blow| blow.due.as_secs_f64()).collect()
+            scheduled_faults(scenario).iter().map(|scheduled| scheduled.due.as_secs_f64()).collect()
         };
         let first = times(&scenario);
         assert!((400..600).contains(&first.len()), "{} draws", first.len());

@@ -30,7 +30,7 @@ use crate::{
 
 /// One fault that is in force on a node.
 #[derive(Clone, Debug)]
-pub struct Affliction {
+pub struct ActiveFault {
     /// Numbers the faults in the order in which they struck.
     pub id: usize,
     pub action: Action,
@@ -58,7 +58,7 @@ pub struct Stage {
 
 #[derive(Default)]
 struct Node {
-    afflictions: Vec<Affliction>,
+    active_faults: Vec<ActiveFault>,
     /// It belongs in the run: it has been launched, and nobody but the drill has ended it.
     wanted: bool,
     /// Its current process has connected, and so will die with the drill even while it is stopped.
@@ -73,7 +73,7 @@ struct Node {
 
 impl Node {
     fn has(&self, action: Action) -> bool {
-        self.afflictions.iter().any(|affliction| affliction.action == action)
+        self.active_faults.iter().any(|active_fault| active_fault.action == action)
     }
 
     fn should_run(&self) -> bool {
@@ -81,13 +81,13 @@ impl Node {
     }
 
     /// A pause and a flipped bit end with the process. All else belongs to the machine.
-    fn end_life(&mut self) {
-        self.afflictions.retain(|it| !matches!(it.action, Action::Pause | Action::Flip));
+    fn on_process_exit(&mut self) {
+        self.active_faults.retain(|it| !matches!(it.action, Action::Pause | Action::Flip));
         (self.greeted, self.peer) = (false, None);
     }
 
     fn switches(&self) -> Switches {
-        let all = || self.afflictions.iter();
+        let all = || self.active_faults.iter();
         let factor =
             |action| all().filter(move |it| it.action == action).filter_map(|it| it.factor);
         Switches {
@@ -145,22 +145,22 @@ impl Stage {
         } else if !is_alive {
             Fitness::Dead
         } else if state.has(Action::Pause) || state.has(action) && action != Action::Flip {
-            Fitness::Ailing
+            Fitness::AlreadyFaulty
         } else {
             Fitness::Fit
         }
     }
 
-    pub fn afflict(&mut self, nodes: &[NodeId], affliction: &Affliction) {
-        if affliction.action == Action::Kill {
+    pub fn apply_fault(&mut self, nodes: &[NodeId], active_fault: &ActiveFault) {
+        if active_fault.action == Action::Kill {
             self.fleet.kill(nodes);
             self.is_published = false;
         }
         for &node in nodes {
             let state = &mut self.nodes[node.0];
-            state.afflictions.push(affliction.clone());
-            match affliction.action {
-                Action::Kill => state.end_life(),
+            state.active_faults.push(active_fault.clone());
+            match active_fault.action {
+                Action::Kill => state.on_process_exit(),
                 Action::Drain => state.leaving = true,
                 _ => {}
             }
@@ -178,12 +178,12 @@ impl Stage {
     }
 
     /// Lifts a fault. Returns the nodes that are now free of every fault of its kind.
-    pub fn relieve(&mut self, nodes: &[NodeId], affliction: &Affliction) -> Vec<NodeId> {
+    pub fn lift_fault(&mut self, nodes: &[NodeId], active_fault: &ActiveFault) -> Vec<NodeId> {
         let mut freed = Vec::new();
         for &node in nodes {
             let state = &mut self.nodes[node.0];
-            state.afflictions.retain(|it| it.id != affliction.id);
-            if !state.has(affliction.action) {
+            state.active_faults.retain(|it| it.id != active_fault.id);
+            if !state.has(active_fault.action) {
                 freed.push(node);
             }
             self.settle(node);
@@ -248,7 +248,7 @@ impl Stage {
                 }
                 None => {}
             }
-            state.end_life();
+            state.on_process_exit();
             self.is_published = false;
             self.settle(node);
         }
@@ -327,9 +327,9 @@ impl Stage {
     }
 
     /// Where to read a host's state, if it can answer; with the number of faults that it has.
-    pub fn witness(&self, node: NodeId) -> Option<(usize, Peer)> {
+    pub fn state_source(&self, node: NodeId) -> Option<(usize, Peer)> {
         let state = &self.nodes[node.0];
         let can_answer = self.fleet.is_alive(node) && !state.has(Action::Pause);
-        state.peer.filter(|_| can_answer).map(|peer| (state.afflictions.len(), peer))
+        state.peer.filter(|_| can_answer).map(|peer| (state.active_faults.len(), peer))
     }
 }

@@ -31,11 +31,11 @@ pub struct View {
 }
 
 pub struct StatusPoller {
-    eye: Arc<Eye>,
+    poller: Arc<Poller>,
     _poller: JoinSet<()>,
 }
 
-struct Eye {
+struct Poller {
     client: Client,
     layout: Arc<Layout>,
     view: watch::Sender<View>,
@@ -43,28 +43,31 @@ struct Eye {
 
 impl StatusPoller {
     pub fn start(client: Client, layout: Arc<Layout>) -> Self {
-        let eye = Arc::new(Eye { client, layout, view: watch::Sender::default() });
+        let poller = Arc::new(Poller { client, layout, view: watch::Sender::default() });
         let mut _poller = JoinSet::new();
-        _poller.spawn(Arc::clone(&eye).poll());
-        Self { eye, _poller }
+        _poller.spawn(Arc::clone(&poller).poll());
+        Self { poller, _poller }
     }
 
     pub fn client(&self) -> &Client {
-        &self.eye.client
+        &self.poller.client
     }
 
     pub fn view(&self) -> watch::Ref<'_, View> {
-        self.eye.view.borrow()
+        self.poller.view.borrow()
     }
 
     /// Learns who holds which slot right now, if a leader says so promptly.
     pub async fn refresh(&self) {
-        let _too_slow = timeout(REFRESH_TIMEOUT, self.eye.look(Detail::Hosts)).await;
+        let _too_slow = timeout(REFRESH_TIMEOUT, self.poller.look(Detail::Hosts)).await;
     }
 
     /// Repeats a command until some leader has logged it or refused it.
-    pub fn insist(&self, command: Command) -> impl Future<Output = Result<(), Refusal>> + use<> {
-        let client = self.eye.client.clone();
+    pub fn command_with_retries(
+        &self,
+        command: Command,
+    ) -> impl Future<Output = Result<(), Refusal>> + use<> {
+        let client = self.poller.client.clone();
         async move {
             loop {
                 match client.command(command.clone()).await {
@@ -77,7 +80,7 @@ impl StatusPoller {
     }
 }
 
-impl Eye {
+impl Poller {
     async fn poll(self: Arc<Self>) {
         let list_gap = LIST_GAP_PER_HOST * self.layout.hosts().len() as u32;
         loop {

@@ -11,8 +11,8 @@ use std::{
 };
 
 use crate::{
-    dice::Dice,
     record::verdict::{Breach, Counts, Rule},
+    rng::SimRng,
     shape::Shape,
     state::trace::{Detail, Line},
     world::World,
@@ -48,9 +48,9 @@ pub fn simulate(seed: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line
 }
 
 fn play(seed: u64, wall_clocks: u64, detail: Detail) -> (Result<Counts, Failure>, Vec<Line>) {
-    let mut dice = Dice::new(seed);
-    let mut world = World::new(Shape::draw(&mut dice), dice.any(), detail);
-    world.wall_clock_dice = Dice::new(dice.any() ^ wall_clocks);
+    let mut rng = SimRng::new(seed);
+    let mut world = World::new(Shape::draw(&mut rng), rng.any(), detail);
+    world.wall_clock_dice = SimRng::new(rng.any() ^ wall_clocks);
     world.trace_event(|world| format!("{:?}", world.shape));
     let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);

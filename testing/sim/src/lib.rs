@@ -13,23 +13,23 @@
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | `campaign`, `plot`, `nemesis` | What happens in a seed, and which faults it draws. |
+//! | `campaign`, `scenario`, `nemesis` | What happens in a seed, and which faults it draws. |
 //! | `runtime`, `checker` | How the cluster behaves, and the checks of what it does. |
 //! | `world` | The cluster and its event loop. |
 //! | `state`, `record` | The data of the cluster, and of the judge. |
-//! | `shape`, `model`, `agenda`, `dice`, `time` | Configuration, arithmetic, scheduling and randomness. |
+//! | `shape`, `model`, `event_queue`, `rng`, `time` | Configuration, arithmetic, scheduling and randomness. |
 //!
 //! A module imports only from its own row and from the rows below.
 
-mod agenda;
 mod campaign;
 mod checker;
-mod dice;
+mod event_queue;
 mod model;
 mod nemesis;
-mod plot;
 mod record;
+mod rng;
 mod runtime;
+mod scenario;
 mod shape;
 mod state;
 mod time;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use spareline_protocol::{Command, GroupId, LogId, PlanChange, Rank, Slot, Step};
 
 use crate::{
-    dice::Dice,
+    rng::SimRng,
     state::{
         fault::{Disk, Fault, Flaw},
         node::Node,
@@ -30,21 +30,21 @@ const AGAINST_TRAINING: &[Kind] = &[
     World::split,
     |world| [world.any_host()].map(|node| world.cut_from_lane(node)).into(),
     World::cut_from_coordinator,
-    |world| vec![Fault::Lag(world.any_node(), world.dice.between(ms(20), secs(2)))],
+    |world| vec![Fault::Lag(world.any_node(), world.rng.between(ms(20), secs(2)))],
     |world| vec![Fault::Reset(world.any_node())],
     |world| {
-        let ahead = world.dice.between(ms(1), secs(600));
-        vec![Fault::Clock { node: world.any_node(), ahead, percent: world.dice.within(50..=200) }]
+        let ahead = world.rng.between(ms(1), secs(600));
+        vec![Fault::Clock { node: world.any_node(), ahead, percent: world.rng.within(50..=200) }]
     },
-    |world| vec![Fault::Hang { node: world.any_host(), is_deaf: world.dice.chance(0.5) }],
-    |world| vec![Fault::Slow(world.any_node(), world.dice.within(2..=20))],
+    |world| vec![Fault::Hang { node: world.any_host(), is_deaf: world.rng.chance(0.5) }],
+    |world| vec![Fault::Slow(world.any_node(), world.rng.within(2..=20))],
     |world| vec![Fault::Flaky(world.any_host())],
     |world| vec![Fault::Flip(world.any_host())],
     |world| vec![Fault::Drain(world.any_host())],
     |world| vec![Fault::Terminate(world.any_node())],
     |world| world.any_hosts().into_iter().map(Fault::Terminate).collect(),
     |world| vec![Fault::StopInScript(world.any_host())],
-    |world| vec![world.dice.pick(&[Fault::Hold, Fault::Hold, Fault::Stop])],
+    |world| vec![world.rng.pick(&[Fault::Hold, Fault::Hold, Fault::Stop])],
 ];
 
 const AGAINST_GRADIENTS: &[Kind] = &[
@@ -78,7 +78,7 @@ const AGAINST_CHECKPOINTS: &[Kind] = &[
     World::wipe_hosts,
     |world| world.any_hosts().into_iter().map(Fault::Rot).collect(),
     |world| world.any_hosts().into_iter().map(Fault::DiskFull).collect(),
-    |world| vec![world.dice.pick(&[Fault::StoreDown, Fault::StoreRot, Fault::StoreEmptied])],
+    |world| vec![world.rng.pick(&[Fault::StoreDown, Fault::StoreRot, Fault::StoreEmptied])],
     |_| vec![Fault::StoreAbsent],
 ];
 
@@ -97,29 +97,29 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn draw(dice: &mut Dice, step_time: Duration) -> Self {
+    pub fn draw(rng: &mut SimRng, step_time: Duration) -> Self {
         let all =
             [AGAINST_TRAINING, AGAINST_GRADIENTS, AGAINST_THE_LOG, AGAINST_CHECKPOINTS].concat();
         let list =
-            dice.pick(&[&all, &all, &all, AGAINST_THE_LOG, AGAINST_THE_LOG, AGAINST_CHECKPOINTS]);
-        let count = dice.pick(&[1, 2, 3, 4, 6, 12]);
-        let mut kinds: Vec<_> = (0..count).map(|_| dice.pick(list)).collect();
+            rng.pick(&[&all, &all, &all, AGAINST_THE_LOG, AGAINST_THE_LOG, AGAINST_CHECKPOINTS]);
+        let count = rng.pick(&[1, 2, 3, 4, 6, 12]);
+        let mut kinds: Vec<_> = (0..count).map(|_| rng.pick(list)).collect();
         // Checks and retries take several rounds, which any other fault may interrupt.
-        if dice.chance(0.15) {
-            kinds.extend([(); 2].map(|()| dice.pick(AGAINST_GRADIENTS)));
+        if rng.chance(0.15) {
+            kinds.extend([(); 2].map(|()| rng.pick(AGAINST_GRADIENTS)));
         }
-        if dice.chance(0.3) {
-            kinds.extend((0..dice.within(1..=3)).map(|_| dice.pick(CHANGES_OF_PLAN)));
+        if rng.chance(0.3) {
+            kinds.extend((0..rng.within(1..=3)).map(|_| rng.pick(CHANGES_OF_PLAN)));
         }
-        Self { kinds, lasting_max: dice.pick(&[secs(2), secs(8), secs(40)]) + step_time * 2 }
+        Self { kinds, lasting_max: rng.pick(&[secs(2), secs(8), secs(40)]) + step_time * 2 }
     }
 
     pub fn strike(&self, world: &mut World) {
-        let faults = world.dice.pick(&self.kinds)(world);
-        let lasting = world.dice.between(self.lasting_max / 100, self.lasting_max);
-        let spread = world.dice.between(ms(1), secs(3));
+        let faults = world.rng.pick(&self.kinds)(world);
+        let lasting = world.rng.between(self.lasting_max / 100, self.lasting_max);
+        let spread = world.rng.between(ms(1), secs(3));
         for fault in faults {
-            let lasting = lasting + world.dice.up_to(spread);
+            let lasting = lasting + world.rng.up_to(spread);
             world.inflict_within_budget(fault, lasting);
         }
     }
@@ -127,14 +127,14 @@ impl Nemesis {
 
 impl World {
     pub(crate) fn any_slot(&mut self) -> Slot {
-        let group = GroupId(self.dice.within(0..=self.shape.spec.groups - 1));
-        Slot { group, rank: Rank(self.dice.within(0..=self.shape.spec.hosts_per_group - 1)) }
+        let group = GroupId(self.rng.within(0..=self.shape.spec.groups - 1));
+        Slot { group, rank: Rank(self.rng.within(0..=self.shape.spec.hosts_per_group - 1)) }
     }
 
     /// Picks a host. It prefers assigned hosts, and the host that the log mentioned last.
     fn any_host(&mut self) -> Node {
-        let (slot, any) = (self.any_slot(), Node(self.dice.index(self.hosts.len())));
-        match self.dice.within(1..=4) {
+        let (slot, any) = (self.any_slot(), Node(self.rng.index(self.hosts.len())));
+        match self.rng.within(1..=4) {
             1 => self.checker.last_mentioned.unwrap_or(any),
             2 => any,
             _ => self.holder(slot).unwrap_or(any),
@@ -153,28 +153,28 @@ impl World {
     fn any_hosts(&mut self) -> Vec<Node> {
         let (one, group) = (self.any_host(), self.any_slot().group);
         let domain = self.hosts[one.0].domain;
-        match self.dice.within(1..=8) {
+        match self.rng.within(1..=8) {
             1..=2 => vec![one],
             3..=4 => self.host_nodes().filter(|node| self.hosts[node.0].domain == domain).collect(),
             5 => self.members_of(group),
             6 => self.any_lane(),
-            7 => self.host_nodes().filter(|_| self.dice.chance(0.4)).collect(),
+            7 => self.host_nodes().filter(|_| self.rng.chance(0.4)).collect(),
             _ => self.host_nodes().collect(),
         }
     }
 
     fn any_coordinator(&mut self) -> Node {
-        let any = Node(self.hosts.len() + self.dice.index(self.coordinators.len()));
-        self.leader().filter(|_| self.dice.chance(0.5)).unwrap_or(any)
+        let any = Node(self.hosts.len() + self.rng.index(self.coordinators.len()));
+        self.leader().filter(|_| self.rng.chance(0.5)).unwrap_or(any)
     }
 
     fn any_node(&mut self) -> Node {
-        if self.dice.chance(0.3) { self.any_coordinator() } else { self.any_host() }
+        if self.rng.chance(0.3) { self.any_coordinator() } else { self.any_host() }
     }
 
     pub(crate) fn crash(&mut self, node: Node) -> Fault {
-        let disk = if self.dice.chance(0.5) { Disk::Kept } else { self.any_bad_disk() };
-        Fault::Crash { node, disk, loses_power: self.dice.chance(0.3) }
+        let disk = if self.rng.chance(0.5) { Disk::Kept } else { self.any_bad_disk() };
+        Fault::Crash { node, disk, loses_power: self.rng.chance(0.3) }
     }
 
     /// A wrong gradient can be caught only if the step has a second group, and an earlier step.
@@ -186,11 +186,11 @@ impl World {
     }
 
     fn bad_batch(&mut self, group: GroupId) -> Fault {
-        Fault::BadBatch(group, self.dice.pick(&[Flaw::NotFinite, Flaw::Raises, Flaw::LossSpike]))
+        Fault::BadBatch(group, self.rng.pick(&[Flaw::NotFinite, Flaw::Raises, Flaw::LossSpike]))
     }
 
     fn any_bad_disk(&mut self) -> Disk {
-        self.dice.pick(&[Disk::Empty, Disk::Empty, Disk::Old, Disk::Old, Disk::Damaged])
+        self.rng.pick(&[Disk::Empty, Disk::Empty, Disk::Old, Disk::Old, Disk::Damaged])
     }
 
     /// Lets a crashed coordinator keep its disk if the budget has no room for another bad one.
@@ -208,13 +208,13 @@ impl World {
     /// Restarts a coordinator quickly, with a bad disk if the budget allows it. Sometimes it dies
     /// again while it catches up, just after the first entries have reached that disk.
     fn restart_with_bad_disk(&mut self, node: Node) {
-        let (disk, lasting) = (self.any_bad_disk(), self.dice.between(ms(10), secs(2)));
+        let (disk, lasting) = (self.any_bad_disk(), self.rng.between(ms(10), secs(2)));
         self.inflict_within_budget(Fault::Crash { node, disk, loses_power: false }, lasting);
-        if self.dice.chance(0.4) {
+        if self.rng.chance(0.4) {
             let last = |world: &Self| world.coordinators[node.0 - world.hosts.len()].disk.last();
             let before = last(self);
             self.wait_until(secs(4), |world| last(world) != before);
-            let lasting = self.dice.between(ms(10), secs(1));
+            let lasting = self.rng.between(ms(10), secs(1));
             self.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, lasting);
         }
     }
@@ -232,8 +232,8 @@ impl World {
 
     /// Coordinators and hosts die together, as they do when they share racks.
     fn crash_many(&mut self) -> Vec<Fault> {
-        let mut nodes = if self.dice.chance(0.7) { self.any_hosts() } else { Vec::new() };
-        nodes.extend(self.coordinator_nodes().filter(|_| self.dice.chance(0.6)));
+        let mut nodes = if self.rng.chance(0.7) { self.any_hosts() } else { Vec::new() };
+        nodes.extend(self.coordinator_nodes().filter(|_| self.rng.chance(0.6)));
         nodes.into_iter().map(|node| self.crash(node)).collect()
     }
 
@@ -245,22 +245,22 @@ impl World {
             self.wait_for_steps(4);
         }
         for node in self.host_nodes() {
-            let lasting = self.dice.between(ms(100), secs(2));
+            let lasting = self.rng.between(ms(100), secs(2));
             self.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: false }, lasting);
         }
-        if self.dice.chance(0.3) {
+        if self.rng.chance(0.3) {
             self.host_nodes().for_each(|node| self.inflict(Fault::DiskFull(node), secs(40)));
         }
-        Vec::from_iter(self.dice.chance(0.3).then_some(Fault::StoreAbsent))
+        Vec::from_iter(self.rng.chance(0.3).then_some(Fault::StoreAbsent))
     }
 
     /// Gives the command. Before it has taken full effect, the leader or every node may then crash.
     fn change_plan(&mut self, change: PlanChange) -> Vec<Fault> {
         self.checker.changes_plan = true;
         self.command(Command::Plan(change));
-        let delay = self.dice.between(Duration::from_micros(10), self.shape.step_time() * 4);
+        let delay = self.rng.between(Duration::from_micros(10), self.shape.step_time() * 4);
         self.wait_until(delay, |_| false);
-        match self.dice.within(1..=6) {
+        match self.rng.within(1..=6) {
             1 => self.blackout(),
             2 => self.leader().map(|leader| self.crash(leader)).into_iter().collect(),
             3 => self.wipe_hosts(),
@@ -271,14 +271,14 @@ impl World {
     /// Mostly the step of a checkpoint, after the run has trained a little and saved.
     fn any_checkpoint(&mut self) -> Step {
         self.command(Command::Save);
-        let steps = self.dice.within(0..=5);
+        let steps = self.rng.within(0..=5);
         self.wait_for_steps(steps);
         let listed = self.run_state().into_iter().flat_map(|it| it.catalog().iter());
         let steps: Vec<_> = listed.map(|it| it.step).collect();
-        if steps.is_empty() || self.dice.chance(0.1) {
+        if steps.is_empty() || self.rng.chance(0.1) {
             self.committed()
         } else {
-            self.dice.pick(&steps)
+            self.rng.pick(&steps)
         }
     }
 
@@ -290,11 +290,8 @@ impl World {
 
     fn pin(&mut self) -> Vec<Fault> {
         let step = self.any_checkpoint();
-        let change = self.dice.pick(&[
-            PlanChange::Pin(step),
-            PlanChange::Pin(step),
-            PlanChange::Unpin(step),
-        ]);
+        let change =
+            self.rng.pick(&[PlanChange::Pin(step), PlanChange::Pin(step), PlanChange::Unpin(step)]);
         self.change_plan(change)
     }
 
@@ -306,7 +303,7 @@ impl World {
         } else {
             spec.groups
         };
-        let groups = self.dice.within(spec.min_groups..=most);
+        let groups = self.rng.within(spec.min_groups..=most);
         self.change_plan(PlanChange::Resize(groups))
     }
 
@@ -318,17 +315,17 @@ impl World {
     }
 
     pub(crate) fn stray(&mut self, node: Node) -> Fault {
-        let term = self.dice.any() >> self.dice.pick(&[4, 32, 44, 60]);
-        Fault::Stray(node, LogId { term: term + 1, index: self.dice.within(1..=40).into() })
+        let term = self.rng.any() >> self.rng.pick(&[4, 32, 44, 60]);
+        Fault::Stray(node, LogId { term: term + 1, index: self.rng.within(1..=40).into() })
     }
 
     /// Some hosts go down, and machines of another run turn up under a few of their names.
     fn replace_hosts_by_strays(&mut self) -> Vec<Fault> {
         let hosts =
-            if self.dice.chance(0.5) { self.any_hosts() } else { self.host_nodes().collect() };
+            if self.rng.chance(0.5) { self.any_hosts() } else { self.host_nodes().collect() };
         let mut faults = Vec::new();
         for (nth, node) in hosts.into_iter().enumerate() {
-            let is_stray = nth == 0 || self.dice.chance(0.2);
+            let is_stray = nth == 0 || self.rng.chance(0.2);
             faults.push(if is_stray { self.stray(node) } else { self.crash(node) });
         }
         faults
@@ -338,28 +335,28 @@ impl World {
     /// the majority assigns its spares and trains on. Then one coordinator changes sides, and takes
     /// the majority with it.
     fn shift_partition(&mut self) -> Vec<Fault> {
-        let domains = Vec::from_iter((0..self.shape.domains()).filter(|_| self.dice.chance(0.5)));
+        let domains = Vec::from_iter((0..self.shape.domains()).filter(|_| self.rng.chance(0.5)));
         let hosts = self.host_nodes().filter(|node| domains.contains(&self.hosts[node.0].domain));
         let mut side: Vec<_> = hosts.collect();
         let mut majority: Vec<_> = self.coordinator_nodes().collect();
         for _ in 0..self.coordinators.len() / 2 {
-            side.push(majority.remove(self.dice.index(majority.len())));
+            side.push(majority.remove(self.rng.index(majority.len())));
         }
-        let severs = self.dice.chance(0.5);
+        let severs = self.rng.chance(0.5);
         let partition = |world: &Self, from: Vec<Node>| {
             let to = world.nodes().filter(|node| !from.contains(node)).collect();
             Fault::Cut { from, to, is_one_way: false, severs }
         };
         self.inflict(partition(self, side.clone()), secs(60));
         let first = self.checker.counts.faults;
-        let steps = self.dice.within(1..=5);
+        let steps = self.rng.within(1..=5);
         self.wait_for_steps(steps);
-        let defector = self.dice.pick(&majority);
+        let defector = self.rng.pick(&majority);
         side.push(defector);
-        if self.dice.chance(0.8) {
+        if self.rng.chance(0.8) {
             self.restart_with_bad_disk(defector);
         }
-        let lasting = self.dice.between(secs(1), secs(12));
+        let lasting = self.rng.between(secs(1), secs(12));
         self.inflict(partition(self, side), lasting);
         self.undo(first);
         Vec::new()
@@ -375,12 +372,12 @@ impl World {
         let Some(leader) = self.leader() else { return Vec::new() };
         let followers = self.coordinator_nodes().filter(|&node| node != leader);
         let to = self.host_nodes().chain(followers.take(self.coordinators.len() / 2)).collect();
-        vec![Fault::Cut { from: vec![leader], to, is_one_way: true, severs: self.dice.chance(0.5) }]
+        vec![Fault::Cut { from: vec![leader], to, is_one_way: true, severs: self.rng.chance(0.5) }]
     }
 
     fn blackout(&mut self) -> Vec<Fault> {
-        let loses_power = self.dice.chance(0.7);
-        let spares_hosts = self.dice.chance(0.3);
+        let loses_power = self.rng.chance(0.7);
+        let spares_hosts = self.rng.chance(0.3);
         let nodes = self.nodes().filter(|&node| !(spares_hosts && self.is_host(node)));
         nodes.map(|node| Fault::Crash { node, disk: Disk::Kept, loses_power }).collect()
     }
@@ -393,25 +390,25 @@ impl World {
         let mut behind: Vec<_> = self.coordinator_nodes().filter(|&node| node != leader).collect();
         let ahead = behind.split_off(behind.len() / 2);
         let from = [&ahead[ahead.len().min(1)..], &[leader]].concat();
-        let lasting = self.dice.between(secs(4), secs(20));
+        let lasting = self.rng.between(secs(4), secs(20));
         self.inflict(Fault::Cut { from, to: behind, is_one_way: false, severs: false }, lasting);
-        let steps = self.dice.within(1..=4);
+        let steps = self.rng.within(1..=4);
         self.wait_for_steps(steps);
-        let host_faults = match self.dice.within(1..=4) {
+        let host_faults = match self.rng.within(1..=4) {
             1 => self.replace_hosts_by_strays(),
             2 => self.any_hosts().into_iter().map(|node| self.crash(node)).collect(),
             3 => self.host_nodes().map(|node| self.crash(node)).collect(),
             _ => Vec::new(),
         };
-        let lasting = self.dice.between(ms(500), secs(8));
+        let lasting = self.rng.between(ms(500), secs(8));
         host_faults.into_iter().for_each(|fault| self.inflict(fault, lasting));
         ahead.into_iter().take(1).for_each(|node| self.restart_with_bad_disk(node));
-        Vec::from_iter(self.dice.chance(0.6).then(|| self.crash(leader)))
+        Vec::from_iter(self.rng.chance(0.6).then(|| self.crash(leader)))
     }
 
     fn cut(&mut self, one: Vec<Node>, other: Vec<Node>) -> Fault {
-        let (from, to) = if self.dice.chance(0.5) { (one, other) } else { (other, one) };
-        Fault::Cut { from, to, is_one_way: self.dice.chance(0.4), severs: self.dice.chance(0.5) }
+        let (from, to) = if self.rng.chance(0.5) { (one, other) } else { (other, one) };
+        Fault::Cut { from, to, is_one_way: self.rng.chance(0.4), severs: self.rng.chance(0.5) }
     }
 
     pub(crate) fn isolate(&mut self, side: Vec<Node>) -> Fault {
@@ -420,14 +417,14 @@ impl World {
     }
 
     fn split(&mut self) -> Vec<Fault> {
-        let side = self.nodes().filter(|_| self.dice.chance(0.5)).collect();
+        let side = self.nodes().filter(|_| self.rng.chance(0.5)).collect();
         vec![self.isolate(side)]
     }
 
     /// Cuts a host off from some of the other hosts, but from no coordinator.
     pub(crate) fn cut_from_lane(&mut self, node: Node) -> Fault {
-        let share = self.dice.pick(&[0.3, 1.0]);
-        let others = self.host_nodes().filter(|&other| other != node && self.dice.chance(share));
+        let share = self.rng.pick(&[0.3, 1.0]);
+        let others = self.host_nodes().filter(|&other| other != node && self.rng.chance(share));
         let others = others.collect();
         self.cut(vec![node], others)
     }
@@ -443,15 +440,15 @@ impl World {
         if members.is_empty() {
             return Vec::new();
         }
-        let node = self.dice.pick(&members);
-        vec![match self.dice.within(1..=16) {
+        let node = self.rng.pick(&members);
+        vec![match self.rng.within(1..=16) {
             1 => return members.into_iter().map(|node| self.crash(node)).collect(),
             2 => self.crash(node),
             3 => Fault::Pause(node),
             4 => self.isolate(vec![node]),
             5 => self.isolate(members),
-            6 => Fault::Hang { node, is_deaf: self.dice.chance(0.5) },
-            7 => Fault::Slow(node, self.dice.within(2..=20)),
+            6 => Fault::Hang { node, is_deaf: self.rng.chance(0.5) },
+            7 => Fault::Slow(node, self.rng.within(2..=20)),
             8 => Fault::Flip(node),
             9 => Fault::Nan(node),
             10 => Fault::Reset(node),
@@ -466,7 +463,7 @@ impl World {
     /// Draws a fault that affects only one coordinator.
     pub(crate) fn fault_of_coordinator(&mut self) -> Fault {
         let node = self.any_coordinator();
-        match self.dice.within(1..=4) {
+        match self.rng.within(1..=4) {
             1 => self.crash(node),
             2 => Fault::Pause(node),
             3 => self.isolate(vec![node]),

@@ -9,7 +9,7 @@ use spareline_protocol::{
 };
 
 use crate::{
-    dice::Dice,
+    rng::SimRng,
     time::{ms, secs},
 };
 
@@ -109,77 +109,77 @@ impl Shape {
         }
     }
 
-    pub(crate) fn draw(dice: &mut Dice) -> Self {
-        let compute_time = match dice.within(1..=100) {
-            1..=2 => dice.between(ms(5), ms(40)),
-            3..=4 => dice.between(secs(2), secs(20)),
-            _ => dice.between(ms(80), ms(1200)),
+    pub(crate) fn draw(rng: &mut SimRng) -> Self {
+        let compute_time = match rng.within(1..=100) {
+            1..=2 => rng.between(ms(5), ms(40)),
+            3..=4 => rng.between(secs(2), secs(20)),
+            _ => rng.between(ms(80), ms(1200)),
         };
         // Very short and very long steps both cost many events, so their clusters are small.
         let slots_max = if (ms(80)..secs(2)).contains(&compute_time) { 32 } else { 6 };
-        let spec = draw_spec(dice, slots_max);
+        let spec = draw_spec(rng, slots_max);
         let ranks = spec.hosts_per_group as usize;
-        let has_ballast = spec.link_mbit == 0 && dice.chance(0.5);
+        let has_ballast = spec.link_mbit == 0 && rng.chance(0.5);
         let mut shape = Self {
-            coordinators: dice.pick(&[1, 3, 3, 3, 3, 5, 5]),
+            coordinators: rng.pick(&[1, 3, 3, 3, 3, 5, 5]),
             link_bytes_per_s: None,
-            spares_per_domain: dice.pick(&[0, 1, 1, if spec.slot_count() > 8 { 0 } else { 2 }]),
-            has_placement_hints: dice.chance(0.5),
-            coordinators_see_store: dice.chance(0.7),
-            last_step: dice.chance(0.06).then(|| Step(dice.within(1..=40).into())),
-            snapshot_every_entries: dice.pick(&[3, 20, 200]),
+            spares_per_domain: rng.pick(&[0, 1, 1, if spec.slot_count() > 8 { 0 } else { 2 }]),
+            has_placement_hints: rng.chance(0.5),
+            coordinators_see_store: rng.chance(0.7),
+            last_step: rng.chance(0.06).then(|| Step(rng.within(1..=40).into())),
+            snapshot_every_entries: rng.pick(&[3, 20, 200]),
             compute_time,
-            jitter: dice.pick(&[0.0, 0.05, 0.15]),
-            latency: dice.between(Duration::from_micros(100), ms(25)),
-            sync_time: dice.between(Duration::from_micros(100), ms(15)),
-            chunk_time: dice.between(ms(1), ms(200)),
-            warm_time: dice.between(ms(1), ms(1500)),
-            floats: dice.pick(&[1, 7, 24, 24, 140 * ranks, 270 * ranks]),
-            carried_words: dice.pick(&[0, 0, 1, 3]),
+            jitter: rng.pick(&[0.0, 0.05, 0.15]),
+            latency: rng.between(Duration::from_micros(100), ms(25)),
+            sync_time: rng.between(Duration::from_micros(100), ms(15)),
+            chunk_time: rng.between(ms(1), ms(200)),
+            warm_time: rng.between(ms(1), ms(1500)),
+            floats: rng.pick(&[1, 7, 24, 24, 140 * ranks, 270 * ranks]),
+            carried_words: rng.pick(&[0, 0, 1, 3]),
             ballast_bytes: if has_ballast {
-                dice.pick(&[1_100_000, 1_100_000, 3_200_000])
+                rng.pick(&[1_100_000, 1_100_000, 3_200_000])
             } else {
                 0
             },
-            parameters: dice.pick(&[1000, 50_000 * ranks as u64, 1 << 30]),
-            chunks_max: dice.pick(&[1, 2, 5, 24]),
-            own_exchange: dice.chance(0.15) | dice.chance(0.25),
-            has_collectives: dice.chance(0.35),
+            parameters: rng.pick(&[1000, 50_000 * ranks as u64, 1 << 30]),
+            chunks_max: rng.pick(&[1, 2, 5, 24]),
+            own_exchange: rng.chance(0.15) | rng.chance(0.25),
+            has_collectives: rng.chance(0.35),
             needs_group: None,
-            meeting_time: dice.between(ms(100), secs(3)) * u32::from(dice.chance(0.1)),
-            sum_sync_time: match dice.within(1..=10) {
-                1 => dice.between(compute_time / 10, compute_time * 2),
-                _ => dice.between(Duration::from_micros(100), ms(15)),
+            meeting_time: rng.between(ms(100), secs(3)) * u32::from(rng.chance(0.1)),
+            sum_sync_time: match rng.within(1..=10) {
+                1 => rng.between(compute_time / 10, compute_time * 2),
+                _ => rng.between(Duration::from_micros(100), ms(15)),
             },
-            determinism: dice.pick(&[Determinism::Always, Determinism::AsLastResort]),
+            determinism: rng.pick(&[Determinism::Always, Determinism::AsLastResort]),
             spec,
         };
         if shape.has_collectives && ranks > 1 {
             use NeedsGroup::*;
-            shape.needs_group = dice.pick(&[None, Some(ToCompute), Some(ToBuild), Some(ToUpdate)]);
+            shape.needs_group = rng.pick(&[None, Some(ToCompute), Some(ToBuild), Some(ToUpdate)]);
         }
         // In this mode a slow disk slows every step, and the checker's limits do not allow for that.
         if shape.spec.stored_sums == StoredSumsMode::Sync {
             shape.sum_sync_time = shape.sum_sync_time.min(shape.sync_time);
         }
         if shape.coordinators == 5 {
-            shape.spec.bad_coordinator_disks = dice.pick(&[None, Some(2)]);
+            shape.spec.bad_coordinator_disks = rng.pick(&[None, Some(2)]);
         }
         // Only gradients with ballast are large enough to fill a link.
-        if has_ballast && dice.chance(0.6) {
-            shape.limit_links(dice);
+        if has_ballast && rng.chance(0.6) {
+            shape.limit_links(rng);
         }
         shape
     }
 
     /// Makes an exchange last from a twentieth of the computation to as long as that.
-    fn limit_links(&mut self, dice: &mut Dice) {
-        let exchange_time = dice.between(self.compute_time / 20, self.compute_time);
+    fn limit_links(&mut self, rng: &mut SimRng) {
+        let exchange_time = rng.between(self.compute_time / 20, self.compute_time);
         let mbit = (self.exchange_bytes() * 8).div_ceil(exchange_time.as_micros() as u64);
         self.link_bytes_per_s = Some(mbit * 125_000);
         // Unless told the rate, hosts send blocks of 256 KiB. On a link that needs about half a
         // second for one to each group, a healthy host looks cut off, so its user must declare it.
-        let is_declared = mbit < 16 + 4 * u64::from(self.spec.groups) || dice.chance(0.5);
+        let is_declared = mbit < 16 + 4 * u64::from(self.spec.groups) || rng.chance(0.5);
         self.spec.link_mbit = if is_declared { mbit } else { 0 };
     }
 
@@ -249,37 +249,37 @@ impl Shape {
     }
 }
 
-fn draw_spec(dice: &mut Dice, slots_max: u32) -> RunSpec {
+fn draw_spec(rng: &mut SimRng, slots_max: u32) -> RunSpec {
     use StoredSumsMode::{Auto, Off, Sync};
 
-    let ranks = dice.pick(&[1, 1, 2, 2, 2, 3, 4]);
-    let groups = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 3, 4, 4, 5, 8]).min(slots_max / ranks);
+    let ranks = rng.pick(&[1, 1, 2, 2, 2, 3, 4]);
+    let groups = rng.pick(&[1, 2, 2, 2, 3, 3, 3, 3, 4, 4, 5, 8]).min(slots_max / ranks);
     let divisors: Vec<_> = (1..=ranks).filter(|&size| ranks.is_multiple_of(size)).collect();
     RunSpec {
-        seed: dice.any(),
+        seed: rng.any(),
         groups,
         hosts_per_group: ranks,
-        hosts_per_domain: if groups * ranks > 12 { ranks } else { dice.pick(&divisors) },
-        min_groups: dice.pick(&[1, 1, groups / 2 + 1, (groups - 1).max(1), groups]),
-        borrow_spares: dice.chance(0.6),
-        checkpoint_every_steps: dice.pick(&[0, 1, 3, 5, 5, 10, 25]),
-        keep_last_checkpoints: dice.pick(&[2, 2, 3]),
-        pin_checkpoint_every_steps: dice.pick(&[0, 0, 0, 12]),
-        store: dice.chance(0.5).then(|| "store".into()),
-        link_mbit: dice.pick(&[0, 1]),
-        resync_mbit: dice.pick(&[0, 0, 100]),
-        store_mbit: dice.pick(&[0, 10]),
-        relays: Some(dice.chance(0.4)),
+        hosts_per_domain: if groups * ranks > 12 { ranks } else { rng.pick(&divisors) },
+        min_groups: rng.pick(&[1, 1, groups / 2 + 1, (groups - 1).max(1), groups]),
+        borrow_spares: rng.chance(0.6),
+        checkpoint_every_steps: rng.pick(&[0, 1, 3, 5, 5, 10, 25]),
+        keep_last_checkpoints: rng.pick(&[2, 2, 3]),
+        pin_checkpoint_every_steps: rng.pick(&[0, 0, 0, 12]),
+        store: rng.chance(0.5).then(|| "store".into()),
+        link_mbit: rng.pick(&[0, 1]),
+        resync_mbit: rng.pick(&[0, 0, 100]),
+        store_mbit: rng.pick(&[0, 10]),
+        relays: Some(rng.chance(0.4)),
         checks: CheckPolicy {
             // The norm of a model with a single float varies widely.
-            outlier_factor: dice.pick(&[10.0, 1000.0]),
-            sample_share: dice.pick(&[0.002, 0.002, 0.002, 0.1]),
+            outlier_factor: rng.pick(&[10.0, 1000.0]),
+            sample_share: rng.pick(&[0.002, 0.002, 0.002, 0.1]),
             max_loss: Some(10.0),
             ..CheckPolicy::default()
         },
         // Faults last less than a minute, so steps would otherwise never be retried to the end.
         timeouts: Timeouts { step_retry: secs(5), ..Timeouts::default() },
-        stored_sums: dice.pick(&[Off, Auto, Auto, Auto, Sync]),
+        stored_sums: rng.pick(&[Off, Auto, Auto, Auto, Sync]),
         ..RunSpec::default()
     }
 }

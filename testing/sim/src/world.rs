@@ -11,15 +11,15 @@ use spareline_coordinator_core::{
 use spareline_protocol::{Command, Shard, Slot};
 
 use crate::{
-    agenda::Agenda,
-    dice::Dice,
+    event_queue::EventQueue,
     model::mix,
     record::{Checker, verdict::Breach},
+    rng::SimRng,
     shape::Shape,
     state::{
         connection::Connection,
         coordinator::CoordinatorNode,
-        event::{Happening, Local},
+        event::{Local, SimEvent},
         fault::Fault,
         host::HostNode,
         node::Node,
@@ -31,11 +31,11 @@ use crate::{
 
 pub struct World {
     pub(crate) shape: Shape,
-    pub(crate) dice: Dice,
+    pub(crate) rng: SimRng,
     /// Draws nothing but the errors of wall clocks, so that those can be varied alone.
-    pub(crate) wall_clock_dice: Dice,
+    pub(crate) wall_clock_dice: SimRng,
     pub(crate) now: Time,
-    pub(crate) agenda: Agenda<Happening>,
+    pub(crate) event_queue: EventQueue<SimEvent>,
     pub(crate) processes: Vec<Process>,
     pub(crate) hosts: Vec<HostNode>,
     pub(crate) coordinators: Vec<CoordinatorNode>,
@@ -56,10 +56,10 @@ impl World {
         let host_names = hosts.iter().map(|host| host.name.clone());
         let names = host_names.chain((0..shape.coordinators).map(|index| format!("c{index}")));
         let mut world = Self {
-            dice: Dice::new(seed),
-            wall_clock_dice: Dice::new(!seed),
+            rng: SimRng::new(seed),
+            wall_clock_dice: SimRng::new(!seed),
             now: Time::ZERO,
-            agenda: Agenda::new(),
+            event_queue: EventQueue::new(),
             processes: names.map(Process::named).collect(),
             coordinators: (0..shape.coordinators).map(|_| CoordinatorNode::default()).collect(),
             hosts,
@@ -71,9 +71,9 @@ impl World {
             trace: Trace::new(detail),
             shape,
         };
-        let spread = world.dice.between(ms(10), ms(1500));
+        let spread = world.rng.between(ms(10), ms(1500));
         for node in world.nodes() {
-            world.agenda.add(world.dice.up_to(spread), Happening::Start(node));
+            world.event_queue.add(world.rng.up_to(spread), SimEvent::Start(node));
         }
         world
     }
@@ -86,7 +86,7 @@ impl World {
     ) -> Result<bool, Breach> {
         let end = self.now + limit;
         while !is_done(self) {
-            let Some((at, happening)) = self.agenda.next_by(end) else {
+            let Some((at, sim_event)) = self.event_queue.next_by(end) else {
                 self.now = end;
                 return Ok(false);
             };
@@ -94,10 +94,10 @@ impl World {
             self.checker.counts.events += 1;
             self.checker.counts.fingerprint =
                 mix(self.checker.counts.fingerprint ^ at.as_nanos() as u64);
-            match happening {
-                Happening::Local { node, life, local } => self.happen(node, life, local),
-                Happening::Start(node) => self.start(node),
-                Happening::Undo(number) => self.undo(number),
+            match sim_event {
+                SimEvent::Local { node, life, local } => self.dispatch(node, life, local),
+                SimEvent::Start(node) => self.start(node),
+                SimEvent::Undo(number) => self.undo(number),
             }
             self.verdict()?;
         }
@@ -108,7 +108,7 @@ impl World {
         self.run_until(time, |_| false).map(drop)
     }
 
-    fn happen(&mut self, node: Node, life: u64, local: Local) {
+    fn dispatch(&mut self, node: Node, life: u64, local: Local) {
         let process = &mut self.processes[node.0];
         if process.life != Some(life) {
             return;
@@ -125,7 +125,7 @@ impl World {
             Local::Synced => self.on_synced(node),
             Local::ReadStore => self.read_store(node),
             Local::Transmitted => self.on_transmitted(node),
-            Local::Host(errand) => self.run_errand(node, errand),
+            Local::Host(background_work) => self.finish_background_work(node, background_work),
             Local::Exit => self.exit(node),
         }
     }
@@ -134,8 +134,8 @@ impl World {
     pub(crate) fn exit(&mut self, node: Node) {
         self.kill(node, false);
         if self.checker.restarts_exits {
-            let delay = self.dice.between(ms(200), ms(3000));
-            self.agenda.add(self.now + delay, Happening::Start(node));
+            let delay = self.rng.between(ms(200), ms(3000));
+            self.event_queue.add(self.now + delay, SimEvent::Start(node));
         }
     }
 

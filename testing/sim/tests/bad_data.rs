@@ -20,7 +20,7 @@ fn shape() -> Shape {
 }
 
 fn start(shape: Shape) -> World {
-    let mut world = World::new(shape, 0, Detail::Story);
+    let mut world = World::new(shape, 0, Detail::Summary);
     commit(&mut world, 3);
     world
 }
@@ -30,8 +30,8 @@ fn start(shape: Shape) -> World {
 fn commit(world: &mut World, steps: u64) -> Vec<Change> {
     let goal = Step(world.committed().0 + steps);
     let verdict = world.run_until(LIMIT, |world| world.committed() >= goal);
-    let story: Vec<_> = world.take_trace().iter().map(ToString::to_string).collect();
-    assert_eq!(verdict, Ok(true), "{story:#?}");
+    let summary: Vec<_> = world.take_trace().iter().map(ToString::to_string).collect();
+    assert_eq!(verdict, Ok(true), "{summary:#?}");
     world.take_changes()
 }
 

@@ -11,7 +11,7 @@ const LIMIT: Duration = Duration::from_secs(30);
 const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 fn at_step(shape: Shape, seed: u64, step: u64) -> World {
-    let mut world = World::new(shape, seed, Detail::Story);
+    let mut world = World::new(shape, seed, Detail::Summary);
     assert_eq!(world.run_until(FOR_GOOD, |world| world.committed() >= Step(step)), Ok(true));
     world.take_trace();
     world.take_changes();
@@ -29,13 +29,13 @@ fn kill(world: &mut World, node: Node, lasting: Duration) {
 #[track_caller]
 fn assert_reaches(world: &mut World, step: u64, limit: Duration) {
     let verdict = world.run_until(limit, |world| world.committed() >= Step(step));
-    assert_eq!(verdict, Ok(true), "{:#?}", story(world));
+    assert_eq!(verdict, Ok(true), "{:#?}", summary(world));
 }
 
 #[track_caller]
 fn assert_never(world: &mut World, is_forbidden: impl Fn(&Change) -> bool) {
     let found = world.take_changes().into_iter().find(is_forbidden);
-    assert!(found.is_none(), "{found:?} in {:#?}", story(world));
+    assert!(found.is_none(), "{found:?} in {:#?}", summary(world));
 }
 
 fn is_restore(change: &Change) -> bool {
@@ -50,7 +50,7 @@ fn is_blame_for_hanging(change: &Change) -> bool {
     matches!(change, Change::Fault { fault, .. } if fault.cause == Cause::Hung)
 }
 
-fn story(world: &mut World) -> Vec<String> {
+fn summary(world: &mut World) -> Vec<String> {
     world.take_trace().iter().map(ToString::to_string).collect()
 }
 
@@ -170,7 +170,7 @@ fn a_group_that_takes_many_steps_to_meet_comes_back() {
     kill(&mut world, dead, FOR_GOOD);
     assert_reaches(&mut world, 4, LIMIT);
     let is_back = |world: &World| world.run_state().is_some_and(|it| it.participants().len() == 3);
-    assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
+    assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", summary(&mut world));
 }
 
 #[test]
@@ -183,7 +183,7 @@ fn a_spare_that_hangs_in_building_a_slow_model_is_outrun_by_another() {
     assert_eq!(world.run_until(LIMIT, |world| holder(world, "g1r0") != dead), Ok(true));
     world.inflict(Fault::Hang { node: holder(&world, "g1r0"), is_deaf: true }, FOR_GOOD);
     let is_back = |world: &World| world.run_state().is_some_and(|it| it.participants().len() == 3);
-    assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
+    assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", summary(&mut world));
 }
 
 #[test]
@@ -213,7 +213,7 @@ fn a_joiner_that_cannot_reach_one_recovery_source_keeps_up_with_short_steps() {
         world.inflict(Fault::Cut { from, to, is_one_way: true, severs: false }, FOR_GOOD);
         let is_back =
             |world: &World| world.run_state().is_some_and(|it| it.participants().len() == 3);
-        assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", story(&mut world));
+        assert_eq!(world.run_until(LIMIT, is_back), Ok(true), "{:#?}", summary(&mut world));
     }
 }
 
@@ -244,7 +244,7 @@ fn a_commit_that_no_host_heard_and_an_old_disk_forgot_is_waited_for() {
         assert_eq!(world.leader(), None);
         assert_reaches(&mut world, 6, LIMIT);
         let groups = world.run_state().and_then(|run_state| run_state.steps().groups(Step(4)));
-        assert_eq!(groups.map(|groups| groups.len()), Some(3), "{:#?}", story(&mut world));
+        assert_eq!(groups.map(|groups| groups.len()), Some(3), "{:#?}", summary(&mut world));
     }
 }
 
@@ -341,18 +341,18 @@ fn a_last_copy_that_hangs_short_of_the_last_step_is_given_up() {
 }
 
 #[test]
-fn a_lone_group_whose_update_fails_still_gives_its_followers_the_sum() {
+fn a_lone_group_whose_update_fails_still_gives_its_standbys_the_sum() {
     for seed in 0..20 {
         let mut shape = Shape::plain(2, 1);
         (shape.spec.min_groups, shape.spares_per_domain) = (1, 0);
         let mut world = at_step(shape, seed, 3);
-        let [lone, follower] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+        let [lone, standby] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
         // The hang takes g1 out of step 4, so only g0 has that step's sum.
-        world.inflict(Fault::Hang { node: follower, is_deaf: false }, FOR_GOOD);
+        world.inflict(Fault::Hang { node: standby, is_deaf: false }, FOR_GOOD);
         assert_reaches(&mut world, 4, LIMIT);
         world.heal();
         // It asks for the sum only after g0's update has failed, in about half of the seeds.
-        world.inflict(Fault::Pause(follower), Duration::from_millis(60));
+        world.inflict(Fault::Pause(standby), Duration::from_millis(60));
         world.inflict(Fault::Flaky(lone), Duration::from_millis(100));
         assert_reaches(&mut world, 7, LIMIT);
         assert_never(&mut world, is_restore);

@@ -17,7 +17,7 @@ fn sharded(groups: u32, ranks: u32, compute_ms: u64) -> Shape {
 }
 
 fn at_step(shape: Shape, seed: u64, step: u64) -> World {
-    let mut world = World::new(shape, seed, Detail::Story);
+    let mut world = World::new(shape, seed, Detail::Summary);
     assert_eq!(world.run_until(FOR_GOOD, |world| world.committed() >= Step(step)), Ok(true));
     world.take_trace();
     world.take_changes();
@@ -40,8 +40,8 @@ fn cut_from_all_hosts(world: &mut World, node: Node, is_one_way: bool) {
 #[track_caller]
 fn assert_comes(world: &mut World, is_done: impl FnMut(&World) -> bool) {
     let verdict = world.run_until(LIMIT, is_done);
-    let story: Vec<_> = world.take_trace().iter().map(ToString::to_string).collect();
-    assert_eq!(verdict, Ok(true), "{story:#?}");
+    let summary: Vec<_> = world.take_trace().iter().map(ToString::to_string).collect();
+    assert_eq!(verdict, Ok(true), "{summary:#?}");
 }
 
 #[track_caller]

@@ -9,7 +9,7 @@ const LIMIT: Duration = Duration::from_secs(60);
 
 /// Sixteen groups with steps of 1 s, just after the commit of step 10, and one of their hosts.
 fn settled() -> (World, Node) {
-    let mut world = World::new(Shape::plain(16, 2), 0, Detail::Story);
+    let mut world = World::new(Shape::plain(16, 2), 0, Detail::Summary);
     assert_eq!(world.run_until(LIMIT, |world| world.committed() >= Step(10)), Ok(true));
     let host = world.holder("g5r1".parse().unwrap()).unwrap();
     (world, host)

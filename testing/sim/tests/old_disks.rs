@@ -11,7 +11,7 @@ const LIMIT: Duration = Duration::from_secs(60);
 /// The judge fails the run if a committed entry is overwritten before the log has been copied.
 #[test]
 fn a_lost_commit_is_set_aside_though_its_last_holder_does_not_know_that_it_was_committed() {
-    let mut world = World::new(Shape { coordinators: 5, ..Shape::plain(2, 1) }, 0, Detail::Story);
+    let mut world = World::new(Shape { coordinators: 5, ..Shape::plain(2, 1) }, 0, Detail::Summary);
     assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(3)), Ok(true));
     assert_eq!(world.run_for(Duration::from_millis(500)), Ok(()));
     world.back_up();
@@ -37,7 +37,7 @@ fn a_lost_checkpoint_is_not_taken_for_an_identical_one_that_the_log_has_retired(
         let mut shape = Shape { coordinators: 1, ..Shape::plain(2, 1) };
         (shape.spec.checkpoint_every_steps, shape.spec.store) = (1, Some("store".into()));
         shape.compute_time = Duration::from_millis(200);
-        let mut world = World::new(shape, seed, Detail::Story);
+        let mut world = World::new(shape, seed, Detail::Summary);
         assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(1)), Ok(true));
         world.back_up();
         assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(6)), Ok(true));
@@ -66,7 +66,7 @@ fn command(world: &mut World, command: Command) {
 /// The lost leaders commit nothing that a host hears of, so no host vetoes the old log.
 #[test]
 fn hosts_that_remember_a_lost_term_follow_the_next_leader() {
-    let mut world = World::new(Shape { coordinators: 1, ..Shape::plain(2, 1) }, 0, Detail::Story);
+    let mut world = World::new(Shape { coordinators: 1, ..Shape::plain(2, 1) }, 0, Detail::Summary);
     assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(3)), Ok(true));
     command(&mut world, Command::Hold { after: None });
     world.back_up();
@@ -84,7 +84,7 @@ fn hosts_that_remember_a_lost_term_follow_the_next_leader() {
 fn a_manifest_that_may_be_swept_proves_no_loss() {
     let mut shape = Shape { coordinators: 1, coordinators_see_store: false, ..Shape::plain(2, 1) };
     shape.spec.store = Some("store".into());
-    let mut world = World::new(shape, 0, Detail::Story);
+    let mut world = World::new(shape, 0, Detail::Summary);
     assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(3)), Ok(true));
     world.inflict(Fault::StoreDown, Duration::from_secs(8));
     command(&mut world, Command::Save);
@@ -107,7 +107,7 @@ fn a_manifest_that_may_be_swept_proves_no_loss() {
 fn a_lost_checkpoint_pauses_the_run_though_only_the_hosts_see_the_store() {
     let mut shape = Shape { coordinators: 1, coordinators_see_store: false, ..Shape::plain(2, 1) };
     (shape.spec.checkpoint_every_steps, shape.spec.store) = (2, Some("store".into()));
-    let mut world = World::new(shape, 0, Detail::Story);
+    let mut world = World::new(shape, 0, Detail::Summary);
     assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(1)), Ok(true));
     world.back_up();
     assert_eq!(world.run_until(LIMIT, |world| world.committed() == Step(8)), Ok(true));

@@ -21,7 +21,7 @@ impl Transcript {
     fn start(shape: Shape) -> Self {
         let (groups, ranks) = (shape.spec.groups, shape.spec.hosts_per_group);
         let mut transcript =
-            Self { world: World::new(shape, 0, Detail::Story), text: String::new() };
+            Self { world: World::new(shape, 0, Detail::Summary), text: String::new() };
         transcript.run_to(2);
         transcript.text = format!("start groups={groups} ranks={ranks} committed=2\n");
         transcript

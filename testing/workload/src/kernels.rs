@@ -101,7 +101,7 @@ pub fn update(
 ) -> (Digest, Digest) {
     const RATE: f32 = 1.0 / (1 << 9) as f32;
     const EPSILON: f32 = 1.0 / (1 << 20) as f32;
-    let (mut before, mut after) = (Tally::default(), Tally::default());
+    let (mut before, mut after) = (PartialDigest::default(), PartialDigest::default());
     for ((((p, m), v), sum), &weight) in p.iter_mut().zip(m).zip(v).zip(sum).zip(&WEIGHTS) {
         before.add([*p, *m, *v].map(f32::to_bits), weight);
         let g = f32::from_le_bytes(*sum) / count;
@@ -116,21 +116,21 @@ pub fn update(
 /// The digest of a run of p, m and v that begins at the parameter `first`.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 pub fn digest(p: &[Word], m: &[Word], v: &[Word], first: u64) -> Digest {
-    let mut tally = Tally::default();
+    let mut partial = PartialDigest::default();
     for (((p, m), v), &weight) in p.iter().zip(m).zip(v).zip(&WEIGHTS) {
-        tally.add([*p, *m, *v].map(u32::from_le_bytes), weight);
+        partial.add([*p, *m, *v].map(u32::from_le_bytes), weight);
     }
-    tally.digest(first)
+    partial.digest(first)
 }
 
 /// What the `nth` of p, m and v adds to [`digest`].
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 pub fn digest_of_tensor(nth: usize, words: &[Word], first: u64) -> Digest {
-    let mut tally = Tally::default();
+    let mut partial = PartialDigest::default();
     for (word, &weight) in words.iter().zip(&WEIGHTS) {
-        tally.add([u32::from_le_bytes(*word), 0, 0], weight.wrapping_add(2 * nth as u32));
+        partial.add([u32::from_le_bytes(*word), 0, 0], weight.wrapping_add(2 * nth as u32));
     }
-    tally.digest(first)
+    partial.digest(first)
 }
 
 /// 6j + 1 for each place j in a run. Read from a table, the weights are known to have 32 bits,
@@ -146,12 +146,12 @@ static WEIGHTS: [u32; RUN] = {
 
 /// The digest of a run as if it began at parameter 0, and what it takes to move it elsewhere.
 #[derive(Default)]
-struct Tally {
+struct PartialDigest {
     weighted: u64,
     plain: u64,
 }
 
-impl Tally {
+impl PartialDigest {
     #[inline(always)]
     fn add(&mut self, [p, m, v]: [u32; 3], weight: u32) {
         let term = |bits: u32, more| u64::from(bits) * u64::from(weight.wrapping_add(more));

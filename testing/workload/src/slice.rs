@@ -20,7 +20,7 @@ pub struct Slice {
 }
 
 /// The results of computing a part, other than the gradient.
-pub struct Findings {
+pub struct ComputeResult {
     pub summary: Summary,
     pub digest: Digest,
     pub loss: Option<f32>,
@@ -115,7 +115,7 @@ impl Slice {
     }
 
     /// Writes a group's part to `gradient`, which has [`Self::gradient_bytes`] bytes.
-    pub fn compute(&self, part: Part, gradient: &mut [u8]) -> Findings {
+    pub fn compute(&self, part: Part, gradient: &mut [u8]) -> ComputeResult {
         assert_eq!(gradient.len(), self.gradient_bytes());
         let (target, batch) =
             (Noise::target(self.seed), Noise::batch(self.seed, part.group.0, part.batch));
@@ -128,7 +128,7 @@ impl Slice {
             digest = digest.wrapping_add(self.digest_in(run).0);
         }
         let loss = (self.len() > 0).then(|| (squares / 2.0 / self.len() as f64) as f32);
-        Findings { summary, digest: Digest(digest), loss }
+        ComputeResult { summary, digest: Digest(digest), loss }
     }
 
     /// Applies a step in one pass over memory. Returns the digests before and after it.

@@ -86,7 +86,7 @@ impl Trainer {
     }
 
     fn perform(&mut self, task: Task) -> anyhow::Result<Done> {
-        self.suffer_flips();
+        self.apply_flips();
         let done = match task {
             Task::Prepare { slot, spec, .. } => Done::Prepared(self.prepare(slot, *spec)?),
             Task::Seed => self.seed()?,
@@ -165,7 +165,7 @@ impl Trainer {
         let mut found = self.state.slice.read().compute(part, &mut gradient);
         self.arithmetic = Some(began.elapsed());
         let is_cancelled = self.cancel.sleep(pace.saturating_sub(started.elapsed()));
-        if self.suffer_flips() {
+        if self.apply_flips() {
             // Damage during the computation reaches the gradient, as it would on an accelerator.
             found = self.state.slice.read().compute(part, &mut gradient);
         }
@@ -213,7 +213,7 @@ impl Trainer {
     }
 
     /// Applies the bit flips that the drill has asked for, and returns whether there were any.
-    fn suffer_flips(&self) -> bool {
+    fn apply_flips(&self) -> bool {
         let flips = std::iter::from_fn(|| self.hooks.take_flip());
         flips.map(|choice| self.state.slice.write().flip(choice)).count() > 0
     }

@@ -165,7 +165,7 @@ async fn a_snapshot_with_time_to_spare_keeps_pace_with_the_disk() {
 }
 
 #[tokio::test]
-async fn a_draft_that_is_dropped_is_not_listed() {
+async fn an_unfinished_shard_is_not_listed() {
     let dir = tempdir().unwrap();
     let mut host = Host::start(dir.path(), None);
     let (torn, snapshot) = shard(5, 1000);

@@ -20,7 +20,7 @@ pub fn one_group(evidence @ &Evidence { record, log, timeline, .. }: &Evidence) 
     }
     let incidents = evidence.incidents.iter().filter(|incident| incident.groups.len() == 1);
     let gaps: BTreeSet<_> = incidents.flat_map(|incident| incident.onset.clone()).collect();
-    for gap in gaps.into_iter().filter(|&gap| must_ride_out(evidence, faults, gap)) {
+    for gap in gaps.into_iter().filter(|&gap| must_keep_training(evidence, faults, gap)) {
         let (step, stall_s) = (timeline.commits[gap].step, timeline.stall_s(gap));
         let restored = log.restores.iter().any(|restore| restore.head == step);
         check.require(stall_s < STALL_MAX_S && !restored, || {
@@ -33,7 +33,7 @@ pub fn one_group(evidence @ &Evidence { record, log, timeline, .. }: &Evidence) 
 
 /// Whether the faults during `gap` hit at most one working group and left both quorums, so that
 /// training had to continue.
-fn must_ride_out(evidence: &Evidence, faults: &[Fault], gap: usize) -> bool {
+fn must_keep_training(evidence: &Evidence, faults: &[Fault], gap: usize) -> bool {
     let Evidence { run, record, timeline, incidents, .. } = evidence;
     let (from_t, to_t) = timeline.span(gap);
     let participants = &timeline.commits[gap].groups;

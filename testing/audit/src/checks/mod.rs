@@ -43,7 +43,7 @@ impl Promise {
     }
 }
 
-pub(crate) fn judge(evidence: &Evidence) -> Vec<Promise> {
+pub(crate) fn check_promises(evidence: &Evidence) -> Vec<Promise> {
     let (digests, final_parameters) = state::equals_the_replay(evidence);
     vec![
         Promise::new(

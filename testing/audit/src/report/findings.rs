@@ -42,7 +42,7 @@ impl Report {
         let incidents = incidents::incidents(run, record, &log, &timeline);
         let evidence =
             Evidence { run, record, log: &log, timeline: &timeline, incidents: &incidents };
-        let promises = checks::judge(&evidence);
+        let promises = checks::check_promises(&evidence);
         let sound = promises.iter().all(|promise| promise.verdict != Verdict::Broken);
         let figures = Figures::new(&evidence, sound);
         let expectations = figures.against(&run.expect);

@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use proptest::{prelude::*, sample::Index};
 use serde_json::{Value, json};
 
-use super::story::Story;
+use super::fixture::Fixture;
 use crate::Error;
 
 fn prepend(dir: &Path, line: &[u8]) {
@@ -15,28 +15,29 @@ fn prepend(dir: &Path, line: &[u8]) {
 
 #[test]
 fn a_torn_line_is_tolerated_but_a_malformed_one_is_not() {
-    let story = Story::new();
-    let report = story.audit_after(|dir| prepend(dir, b"{\"t\":1.5,\"event\":\"appl\xff")).unwrap();
+    let fixture = Fixture::new();
+    let report =
+        fixture.audit_after(|dir| prepend(dir, b"{\"t\":1.5,\"event\":\"appl\xff")).unwrap();
     assert!(report.passed);
     assert_eq!(report.notes, ["torn lines ignored: 1"]);
 
-    let report = story.audit_after(|dir| prepend(dir, br#"{"t":1,"event":"applied"}"#)).unwrap();
+    let report = fixture.audit_after(|dir| prepend(dir, br#"{"t":1,"event":"applied"}"#)).unwrap();
     assert!(!report.passed && report.failures[0].starts_with("line 1 of h00.jsonl is malformed"));
 }
 
 #[test]
 fn a_run_that_did_nothing_does_not_pass() {
-    let mut story = Story::new();
-    story.histories.values_mut().for_each(Vec::clear);
-    story.steps.clear();
-    let report = story.audit();
+    let mut fixture = Fixture::new();
+    fixture.histories.values_mut().for_each(Vec::clear);
+    fixture.steps.clear();
+    let report = fixture.audit();
     assert_eq!(report.failures, ["no step was committed"]);
     assert!(report.to_html().contains("no step was committed"));
 
-    story.histories.clear();
-    assert!(matches!(story.audit_after(|_| {}), Err(Error::NoHistories { .. })));
-    story.run.ranks = 0;
-    assert!(matches!(story.audit_after(|_| {}), Err(Error::Description { .. })));
+    fixture.histories.clear();
+    assert!(matches!(fixture.audit_after(|_| {}), Err(Error::NoHistories { .. })));
+    fixture.run.ranks = 0;
+    assert!(matches!(fixture.audit_after(|_| {}), Err(Error::Description { .. })));
 }
 
 fn odd_value() -> impl Strategy<Value = Value> {
@@ -53,15 +54,15 @@ proptest! {
     fn odd_fields_never_cause_a_panic(
         changes in prop::collection::vec((any::<Index>(), any::<Index>(), odd_value()), 1..40),
     ) {
-        let mut story = Story::new();
-        let events = story.histories.values_mut().flatten();
-        let mut lines: Vec<_> = events.chain(&mut story.faults).chain(&mut story.steps).collect();
+        let mut fixture = Fixture::new();
+        let events = fixture.histories.values_mut().flatten();
+        let mut lines: Vec<_> = events.chain(&mut fixture.faults).chain(&mut fixture.steps).collect();
         for (line, field, value) in changes {
             let fields = line.get_mut(&mut lines).as_object_mut().unwrap();
             let field = field.index(fields.len());
             *fields.values_mut().nth(field).unwrap() = value;
         }
-        let report = story.audit();
+        let report = fixture.audit();
         drop((report.to_string(), report.to_json(), report.to_html()));
     }
 
@@ -73,7 +74,7 @@ proptest! {
         at in any::<Index>(),
         garbage in prop::collection::vec(any::<u8>(), 0..64),
     ) {
-        let _ = Story::new().audit_after(|dir| {
+        let _ = Fixture::new().audit_after(|dir| {
             let mut bytes = fs::read(dir.join(file)).unwrap();
             let at = at.index(bytes.len());
             bytes.splice(at..bytes.len().min(at + garbage.len()), garbage);

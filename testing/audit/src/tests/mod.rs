@@ -2,5 +2,5 @@
 
 mod breaches;
 mod damage;
+mod fixture;
 mod sound;
-mod story;

@@ -4,12 +4,12 @@ use std::fs;
 
 use serde_json::json;
 
-use super::story::Story;
+use super::fixture::Fixture;
 use crate::{CheckpointAge, Expect, Run, Verdict};
 
 #[test]
 fn a_sound_record_passes_and_every_check_had_something_to_look_at() {
-    let report = Story::new().audit();
+    let report = Fixture::new().audit();
     assert!(report.passed, "{report}");
     for check in report.promises.iter().flat_map(|promise| &promise.checks) {
         assert!(check.examined > 0 && check.skipped.is_none(), "{check:?}");
@@ -19,8 +19,8 @@ fn a_sound_record_passes_and_every_check_had_something_to_look_at() {
 
 #[test]
 fn the_figures_are_those_worked_out_by_hand() {
-    let mut story = Story::new();
-    let report = story.audit();
+    let mut fixture = Fixture::new();
+    let report = fixture.audit();
     // Steps 2 to 12 have 42 groups between them, over 16 s.
     assert_eq!(report.figures.goodput, Some(42.0 / (4.0 * 16.0)));
     assert_eq!(report.figures.longest_stall_s, 5.0);
@@ -30,32 +30,32 @@ fn the_figures_are_those_worked_out_by_hand() {
     assert_eq!(report.incidents[0].diagnosis.as_deref(), Some("h31: it is gone"));
     assert_eq!(report.incidents[1].restored_to, Some(4));
 
-    story.run.ended_t = Some(1027.0);
-    let figures = story.audit().figures;
+    fixture.run.ended_t = Some(1027.0);
+    let figures = fixture.audit().figures;
     assert_eq!((figures.goodput, figures.longest_stall_s), (Some(42.0 / (4.0 * 26.0)), 9.0));
 }
 
 #[test]
 fn a_commit_that_was_in_flight_is_not_taken_for_the_recovery() {
-    let mut story = Story::new();
-    (story.faults[0]["t"], story.faults[1]["t"]) = (json!(1004.75), json!(1008.75));
-    let report = story.audit();
+    let mut fixture = Fixture::new();
+    (fixture.faults[0]["t"], fixture.faults[1]["t"]) = (json!(1004.75), json!(1008.75));
+    let report = fixture.audit();
     let costs = report.incidents.iter().map(|it| (it.stall_s, it.full_strength_s));
     assert_eq!(costs.collect::<Vec<_>>(), [(0.0, Some(3.25)), (5.0, Some(6.25))]);
 }
 
 #[test]
 fn a_fault_is_not_charged_for_the_stall_of_the_next() {
-    let mut story = Story::new();
-    story.faults.push(json!({"t": 1008.5, "do": "kill", "nodes": ["c1"], "target": "follower"}));
-    let incident = story.audit().incidents.pop().unwrap();
+    let mut fixture = Fixture::new();
+    fixture.faults.push(json!({"t": 1008.5, "do": "kill", "nodes": ["c1"], "target": "follower"}));
+    let incident = fixture.audit().incidents.pop().unwrap();
     assert_eq!((incident.kind.as_str(), incident.lost_s), ("kill follower", 0.0));
 }
 
 #[test]
 fn each_expectation_can_fail_the_run() {
-    let mut story = Story::new();
-    story.run.expect = Expect {
+    let mut fixture = Fixture::new();
+    fixture.run.expect = Expect {
         skipped: None,
         longest_stall_s: Some(5.0),
         goodput: Some(0.65),
@@ -63,8 +63,8 @@ fn each_expectation_can_fail_the_run() {
         restores: Some(1),
         groups_at_end: Some(4),
     };
-    assert!(story.audit().passed);
-    story.run.expect = Expect {
+    assert!(fixture.audit().passed);
+    fixture.run.expect = Expect {
         skipped: None,
         longest_stall_s: Some(4.9),
         goodput: Some(0.66),
@@ -72,23 +72,23 @@ fn each_expectation_can_fail_the_run() {
         restores: Some(2),
         groups_at_end: Some(3),
     };
-    let report = story.audit();
+    let report = fixture.audit();
     assert!(!report.passed);
     assert_eq!(report.expectations.iter().filter(|it| !it.met).count(), 5);
 }
 
 #[test]
 fn an_eviction_without_a_fault_is_reported() {
-    let mut story = Story::new();
-    story.faults.remove(0);
-    let evictions = story.audit().unexplained_evictions;
+    let mut fixture = Fixture::new();
+    fixture.faults.remove(0);
+    let evictions = fixture.audit().unexplained_evictions;
     assert_eq!(evictions.iter().map(|it| (it.group, it.step)).collect::<Vec<_>>(), [(3, 6)]);
 }
 
 #[test]
 fn histories_alone_suffice_whatever_their_clocks_said() {
-    let mut story = Story::new();
-    for (skew, event) in (0..).zip(story.histories.values_mut().flatten()) {
+    let mut fixture = Fixture::new();
+    for (skew, event) in (0..).zip(fixture.histories.values_mut().flatten()) {
         event["t"] = json!(skew * 7919 % 1009);
     }
     let remove = |dir: &std::path::Path| {
@@ -96,7 +96,7 @@ fn histories_alone_suffice_whatever_their_clocks_said() {
             fs::remove_file(dir.join(file)).unwrap();
         }
     };
-    let report = story.audit_after(remove).unwrap();
+    let report = fixture.audit_after(remove).unwrap();
     assert!(report.passed, "{report}");
     assert_eq!(report.promises[2].verdict, Verdict::Unchecked);
     assert_eq!(report.figures.goodput, None);
@@ -105,30 +105,35 @@ fn histories_alone_suffice_whatever_their_clocks_said() {
 
 #[test]
 fn a_lost_history_must_be_declared() {
-    let mut story = Story::new();
-    story.histories.remove("h11");
-    assert!(!story.audit().passed);
-    story.run.partial = true;
-    assert!(story.audit().passed);
+    let mut fixture = Fixture::new();
+    fixture.histories.remove("h11");
+    assert!(!fixture.audit().passed);
+    fixture.run.partial = true;
+    assert!(fixture.audit().passed);
 }
 
 #[test]
 fn a_replacement_may_follow_a_slot_that_another_host_works() {
-    let mut story = Story::new();
-    story.hold("h31", (0, 1), (1016.1, 110), json!({"event": "resynced", "step": 11, "bytes": 9}));
+    let mut fixture = Fixture::new();
+    fixture.hold(
+        "h31",
+        (0, 1),
+        (1016.1, 110),
+        json!({"event": "resynced", "step": 11, "bytes": 9}),
+    );
     let applied = json!({"event": "applied", "step": 12, "contributed": false});
-    story.hold("h31", (0, 1), (1017.0, 120), applied);
-    assert!(story.audit().passed);
+    fixture.hold("h31", (0, 1), (1017.0, 120), applied);
+    assert!(fixture.audit().passed);
 }
 
 #[test]
 fn the_report_and_the_description_are_saved() {
-    let (mut story, dir) = (Story::new(), tempfile::tempdir().unwrap());
-    story.run.name = "<script>".to_owned();
-    story.run.save(dir.path()).unwrap();
-    assert_eq!(Run::load(dir.path()).unwrap(), Some(story.run.clone()));
+    let (mut fixture, dir) = (Fixture::new(), tempfile::tempdir().unwrap());
+    fixture.run.name = "<script>".to_owned();
+    fixture.run.save(dir.path()).unwrap();
+    assert_eq!(Run::load(dir.path()).unwrap(), Some(fixture.run.clone()));
 
-    story.audit().save(dir.path()).unwrap();
+    fixture.audit().save(dir.path()).unwrap();
     let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
     let report: serde_json::Value = serde_json::from_str(&read("report.json")).unwrap();
     assert_eq!(

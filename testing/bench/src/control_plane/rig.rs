@@ -11,7 +11,7 @@ use super::stub_pool::{HOSTS_PER_DOMAIN, HOSTS_PER_GROUP, HOSTS_PER_GROUP_WITH_S
 use crate::{
     cluster::{COORDINATORS, Cluster, Site, until},
     figures::row,
-    stub_host::{StepTimes, Tally, trainer::JITTER},
+    stub_host::{Stats, StepTimes, trainer::JITTER},
     usage::Usage,
 };
 
@@ -66,12 +66,12 @@ impl Rig {
         Ok(rig)
     }
 
-    pub(super) fn tally(&mut self) -> Result<Tally> {
-        let mut tally = Tally::default();
+    pub(super) fn stats(&mut self) -> Result<Stats> {
+        let mut stats = Stats::default();
         for stub_pool in &mut self.stub_pools {
-            tally.add(stub_pool.tally()?);
+            stats.add(stub_pool.stats()?);
         }
-        Ok(tally)
+        Ok(stats)
     }
 
     /// Waits for the next step, and returns its times and the number of groups in it.
@@ -85,18 +85,18 @@ impl Rig {
         let line = until(&format!("step {step}"), async || find()).await?;
         // Do not poll the hosts while the commit is reaching them.
         sleep(self.compute / 2).await;
-        let times = self.tally()?.steps.remove(&step).unwrap_or_default();
+        let times = self.stats()?.steps.remove(&step).unwrap_or_default();
         Ok((times, line.groups.len() as u32))
     }
 
     /// Sleeps until shortly before the last vote. A fault at that moment cannot overlap with
     /// compute, so it costs the most.
-    pub(super) async fn await_votes(&mut self) -> Result<Tally> {
-        let tally = self.tally()?;
+    pub(super) async fn await_votes(&mut self) -> Result<Stats> {
+        let stats = self.stats()?;
         let slowest_s = self.compute.as_secs_f64() * (1.0 + JITTER);
-        let left_s = tally.steps[&self.step].told_t + slowest_s - 0.05 - unix_seconds();
+        let left_s = stats.steps[&self.step].told_t + slowest_s - 0.05 - unix_seconds();
         sleep(Duration::from_secs_f64(left_s.max(0.0))).await;
-        Ok(tally)
+        Ok(stats)
     }
 
     pub(super) async fn kill_a_relay(&mut self) -> Result<()> {
@@ -112,7 +112,7 @@ impl Rig {
         }
         row("a relay's death to the next commit", format_ms(times.told_t - killed_t));
         row("  steps without its group", steps_without);
-        row("  new connections", self.tally()?.connections - before.connections);
+        row("  new connections", self.stats()?.connections - before.connections);
         Ok(())
     }
 
@@ -122,7 +122,7 @@ impl Rig {
         let killed_t = unix_seconds();
         self.cluster.kill(&leader);
         let (times, _) = self.next_commit().await?;
-        let after = self.tally()?;
+        let after = self.stats()?;
         let since_s = unix_seconds() - killed_t;
         let welcomes = after.welcomes - before.welcomes;
         ensure!(welcomes >= self.hosts.into(), "the new leader welcomed only {welcomes} hosts");
@@ -141,7 +141,7 @@ impl Rig {
         let fenced = self.cluster.history(&leader).into_iter().filter(|it| it.event == "fenced");
         let evicted = fenced.count().saturating_sub(self.killed_hosts);
         row("healthy hosts evicted", evicted);
-        self.tally()?.check(&self.cluster.client.log().await?)?;
+        self.stats()?.check(&self.cluster.client.log().await?)?;
         ensure!(evicted == 0, "healthy hosts were evicted");
         Ok(())
     }

@@ -19,7 +19,7 @@ pub(super) struct Steady {
 }
 
 /// When one commit reached each stage, in seconds after the last vote.
-struct Way {
+struct CommitPath {
     logged_s: f64,
     relays_told_s: f64,
     hosts_told_s: f64,
@@ -51,7 +51,7 @@ impl Rig {
         Ok(Steady { hosts: self.hosts, latencies_s, leader_cores, leader_peak_mb: peak_rss_mb })
     }
 
-    async fn follow_commit(&mut self, leader: &str) -> Result<Way> {
+    async fn follow_commit(&mut self, leader: &str) -> Result<CommitPath> {
         let ((times, size), step) = (self.next_commit().await?, self.step);
         ensure!(size == self.groups, "step {step} had only {size} groups");
         ensure!(times.told >= self.hosts, "only {} heard of step {step}", times.told);
@@ -60,25 +60,25 @@ impl Rig {
         let [.., members, relay] = &mut self.stub_pools[..] else {
             unreachable!("both are started")
         };
-        Ok(Way {
+        Ok(CommitPath {
             logged_s: logged_t - times.voted_t,
             relays_told_s: times.relays_told_t - times.voted_t,
             hosts_told_s: times.latency_s(),
-            lone_relay_told_s: relay.tally()?.steps[&step].told_t - times.voted_t,
-            lone_group_told_s: members.tally()?.steps[&step].told_t - times.voted_t,
+            lone_relay_told_s: relay.stats()?.steps[&step].told_t - times.voted_t,
+            lone_group_told_s: members.stats()?.steps[&step].told_t - times.voted_t,
         })
     }
 }
 
-fn describe(mut ways: Vec<Way>) {
-    let stage = |label, of: fn(&Way) -> f64| {
+fn describe(mut ways: Vec<CommitPath>) {
+    let pool_config = |label, of: fn(&CommitPath) -> f64| {
         row(label, latencies(&ways.iter().map(of).collect::<Vec<_>>()));
     };
-    stage("last vote to the commit", |way| way.logged_s);
-    stage("  to the last relay told", |way| way.relays_told_s);
-    stage("  to the last host told", |way| way.hosts_told_s);
-    stage("  to a group with threads of its own", |way| way.lone_group_told_s);
-    stage("    of that, after its relay heard", |way| {
+    pool_config("last vote to the commit", |way| way.logged_s);
+    pool_config("  to the last relay told", |way| way.relays_told_s);
+    pool_config("  to the last host told", |way| way.hosts_told_s);
+    pool_config("  to a group with threads of its own", |way| way.lone_group_told_s);
+    pool_config("    of that, after its relay heard", |way| {
         way.lone_group_told_s - way.lone_relay_told_s
     });
     ways.sort_by(|a, b| b.hosts_told_s.total_cmp(&a.hosts_told_s));

@@ -14,7 +14,7 @@ use spareline_protocol::{GroupId, PlacementHint, Rank, Slot};
 
 use crate::{
     cluster::Process,
-    stub_host::{self, Casting, SharedTally, Stage, Tally},
+    stub_host::{self, HostConfig, PoolConfig, SharedStats, Stats},
 };
 
 pub(super) const HOSTS_PER_GROUP: u32 = 64;
@@ -23,7 +23,7 @@ pub(super) const HOSTS_PER_GROUP_WITH_SPARES: u32 =
     HOSTS_PER_GROUP + HOSTS_PER_GROUP / HOSTS_PER_DOMAIN;
 /// Below the ephemeral range. Tens of thousands of listeners inside it would use it up.
 const FIRST_PORT: u16 = 20_000;
-const COURTESY: Duration = Duration::from_millis(100);
+const COMMIT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,19 +35,19 @@ pub struct Args {
 
 pub async fn serve(args: Args) -> Result<()> {
     let Args { first, end, compute_ms, coordinators } = args;
-    let tally = SharedTally::default();
-    let stage = Stage {
+    let stats = SharedStats::default();
+    let pool_config = PoolConfig {
         coordinators,
         compute: Duration::from_millis(compute_ms),
-        courtesy: COURTESY,
-        tally,
+        commit_delay: COMMIT_DELAY,
+        stats,
     };
-    let stub_hosts = (first..end).map(|host| stub_host::start(cast(host), &stage));
+    let stub_hosts = (first..end).map(|host| stub_host::start(config_of(host), &pool_config));
     let _stub_hosts = stub_hosts.collect::<Result<Vec<_>, _>>()?;
     let answer = move || {
         for _ in io::stdin().lines() {
-            let tally = stage.tally.lock().clone();
-            writeln!(io::stdout(), "{}", serde_json::to_string(&tally)?)?;
+            let stats = pool_config.stats.lock().clone();
+            writeln!(io::stdout(), "{}", serde_json::to_string(&stats)?)?;
         }
         Ok(())
     };
@@ -55,7 +55,7 @@ pub async fn serve(args: Args) -> Result<()> {
 }
 
 /// Hosts are numbered group by group: first the group, then a spare for each of its domains.
-fn cast(host: u32) -> Casting {
+fn config_of(host: u32) -> HostConfig {
     let (group, nth) = (host / HOSTS_PER_GROUP_WITH_SPARES, host % HOSTS_PER_GROUP_WITH_SPARES);
     let (placement_hint, domain) = match nth.checked_sub(HOSTS_PER_GROUP) {
         Some(domain) => (PlacementHint::Spare, domain),
@@ -65,7 +65,7 @@ fn cast(host: u32) -> Casting {
         ),
     };
     let ip = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 1).to_bits() + group);
-    Casting {
+    HostConfig {
         name: format!("h{host}"),
         domain: format!("d{group}.{domain}"),
         placement_hint,
@@ -94,7 +94,7 @@ impl StubPool {
         self.process.0.id()
     }
 
-    pub fn tally(&mut self) -> Result<Tally> {
+    pub fn stats(&mut self) -> Result<Stats> {
         let mut line = String::new();
         writeln!(self.process.0.stdin.as_ref().expect("it is piped"))?;
         self.answers.read_line(&mut line)?;

@@ -4,10 +4,10 @@ use std::{net::SocketAddr, time::Duration};
 
 use spareline_protocol::PlacementHint;
 
-use super::tally::SharedTally;
+use super::stats::SharedStats;
 
 /// What tells one stub host from another.
-pub struct Casting {
+pub struct HostConfig {
     pub name: String,
     pub domain: String,
     pub placement_hint: PlacementHint,
@@ -18,11 +18,11 @@ pub struct Casting {
 
 /// What the stub hosts of one process share.
 #[derive(Clone)]
-pub struct Stage {
+pub struct PoolConfig {
     pub coordinators: Vec<String>,
     pub compute: Duration,
     /// How long a member waits between reading a commit and acting on it. Hosts share a thread, so
     /// its work would otherwise delay a thousand others in reading their sockets.
-    pub courtesy: Duration,
-    pub tally: SharedTally,
+    pub commit_delay: Duration,
+    pub stats: SharedStats,
 }

@@ -4,10 +4,10 @@
 //! trainer is a stand-in.
 
 mod config;
+mod connections;
 mod dial;
-mod tally;
+mod stats;
 pub mod trainer;
-mod wires;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -21,10 +21,10 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::{
-    config::{Casting, Stage},
-    tally::{SharedTally, StepTimes, Tally},
+    config::{HostConfig, PoolConfig},
+    stats::{SharedStats, Stats, StepTimes},
 };
-use self::{trainer::Trainer, wires::Wires};
+use self::{connections::Connections, trainer::Trainer};
 
 const INBOX_MAX: usize = 64;
 
@@ -32,17 +32,20 @@ struct StubHost {
     host: Host,
     started: Instant,
     pending: VecDeque<Event>,
-    wires: Wires,
+    connections: Connections,
     trainer: Trainer,
     /// The answer to the running task, and when it is due.
     answer: Option<(Instant, Done)>,
-    tally: SharedTally,
+    stats: SharedStats,
     me: Incarnation,
     delay: Duration,
 }
 
-pub fn start(casting: Casting, stage: &Stage) -> Result<AbortOnDropHandle<()>, Refusal> {
-    let Casting { name, domain, placement_hint, listen, delay } = casting;
+pub fn start(
+    host_config: HostConfig,
+    pool_config: &PoolConfig,
+) -> Result<AbortOnDropHandle<()>, Refusal> {
+    let HostConfig { name, domain, placement_hint, listen, delay } = host_config;
     let network = Network::new(&name, Security::Loopback);
     let listener = network.listen(listen, Role::Host, |_| Ok(()))?;
     let (me, address) = (Incarnation(rand::random()), listener.local_address());
@@ -53,10 +56,10 @@ pub fn start(casting: Casting, stage: &Stage) -> Result<AbortOnDropHandle<()>, R
         host: Host::new(Config { identity, model: Model::default(), remembered: None }),
         started: Instant::now(),
         pending: VecDeque::new(),
-        wires: Wires::new(network, peer, stage.clone(), inputs),
-        trainer: Trainer::new(stage.compute),
+        connections: Connections::new(network, peer, pool_config.clone(), inputs),
+        trainer: Trainer::new(pool_config.compute),
         answer: None,
-        tally: stage.tally.clone(),
+        stats: pool_config.stats.clone(),
         me,
         delay,
     };
@@ -64,19 +67,19 @@ pub fn start(casting: Casting, stage: &Stage) -> Result<AbortOnDropHandle<()>, R
 }
 
 impl StubHost {
-    async fn run(mut self, mut listener: Listener, mut inbox: mpsc::Receiver<wires::Input>) {
+    async fn run(mut self, mut listener: Listener, mut inbox: mpsc::Receiver<connections::Input>) {
         tokio::time::sleep(self.delay).await;
         let mut alarm = std::pin::pin!(sleep_until(self.started));
         loop {
             let event = tokio::select! {
                 biased;
-                Some(input) = inbox.recv() => self.wires.hear(input),
+                Some(input) = inbox.recv() => self.connections.hear(input),
                 () = &mut alarm => {
                     let answer = self.answer.take_if(|(due, _)| *due <= Instant::now());
                     Some(answer.map_or(Event::Wake, |(_, done)| Event::Done(done)))
                 }
                 connection = listener.accept() => {
-                    self.wires.admit(connection);
+                    self.connections.admit(connection);
                     None
                 }
             };
@@ -96,18 +99,18 @@ impl StubHost {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Dial { coordinators, relay } => self.wires.keep(coordinators, relay),
+            Effect::Dial { coordinators, relay } => self.connections.keep(coordinators, relay),
             Effect::Up(route, up) => {
-                self.tally.lock().note_sent(self.me, &up);
-                self.wires.send_up(route, &up);
+                self.stats.lock().note_sent(self.me, &up);
+                self.connections.send_up(route, &up);
             }
-            Effect::ToMembers(members, down) => self.wires.send_down(&members, &down),
-            Effect::CloseMember(member) => self.wires.close_member(member),
+            Effect::ToMembers(members, down) => self.connections.send_down(&members, &down),
+            Effect::CloseMember(member) => self.connections.close_member(member),
             Effect::ToPeer { peer, message, payload } => {
-                self.wires.send_across(peer, &message, payload);
+                self.connections.send_across(peer, &message, payload);
             }
             Effect::Joined(run, _) => {
-                self.wires.run = run;
+                self.connections.run = run;
                 self.pending.push_back(Event::Inventory(Inventory::default()));
             }
             Effect::Task(task) => match self.trainer.perform(task) {
@@ -121,7 +124,7 @@ impl StubHost {
                 self.pending.push_back(Event::Snapshot(id, Some(self.trainer.snapshot())));
             }
             Effect::Save(id, ..) => self.pending.push_back(Event::Saved(id, true)),
-            Effect::Record(_, record) => self.tally.lock().note_record(&record),
+            Effect::Record(_, record) => self.stats.lock().note_record(&record),
             // A stub host has no disk and no gradients, and lives until it is dropped.
             _ => {}
         }

@@ -13,15 +13,15 @@ impl Drill {
         for (node, status) in self.stage.reap() {
             let name = self.stage.layout.name(node);
             let what = format!("{name} ended by no doing of the drill's ({status})");
-            let last_words = || last_words(&self.stage.record.log(name));
+            let log_tail = || log_tail(&self.stage.record.log(name));
             if self.began.is_none() && status.code().is_some_and(|code| code != 0) {
-                let what = format!("{name} could not start: {}", last_words());
+                let what = format!("{name} could not start: {}", log_tail());
                 return Err(match status.code() {
                     Some(2) => Refusal::new(what, "check the scenario's [cluster] table").into(),
                     _ => anyhow::Error::msg(what),
                 });
             } else if is_crash(status) {
-                self.fail(format!("{name} crashed ({status}): {}", last_words()));
+                self.fail(format!("{name} crashed ({status}): {}", log_tail()));
             } else {
                 self.note(format!("{what}, and stays dead"));
             }
@@ -37,7 +37,7 @@ fn is_crash(status: ExitStatus) -> bool {
 }
 
 /// The end of a node's log, from its last error or panic on.
-fn last_words(log: &Path) -> String {
+fn log_tail(log: &Path) -> String {
     const LINES_MAX: usize = 8;
     let text = fs::read_to_string(log).unwrap_or_default();
     let lines: Vec<_> = text.lines().filter(|line| !line.is_empty()).collect();

@@ -32,7 +32,7 @@ use crate::{
     hook_server::{HookServer, Incoming, Reached},
     launch::{self, Launcher},
     layout::{Layout, NodeId},
-    progress::{Progress, Tone},
+    progress::{Progress, Severity},
     record::Record,
     scenario::{Action, Scenario},
     schedule,
@@ -101,7 +101,7 @@ struct Drill {
     /// How far the director has been advanced.
     directed: Option<Duration>,
     /// The last time that anything happened which could lead to a commit.
-    stirred: Instant,
+    last_activity: Instant,
     next_tick: Instant,
     child_ended: unix::Signal,
     /// Commands on their way to the leader.
@@ -127,7 +127,7 @@ impl Drill {
         let followed = if is_small { layout.nodes() } else { layout.coordinators() };
         let histories = followed.map(|node| record.history(layout.name(node)));
         Ok(Self {
-            director: Director::new(schedule::blows(&scenario)),
+            director: Director::new(schedule::scheduled_faults(&scenario)),
             status_poller: StatusPoller::start(client, Arc::clone(&layout)),
             histories: Histories::new(histories),
             progress: Progress::new(scenario.cluster.groups),
@@ -135,7 +135,7 @@ impl Drill {
             description: scenario.description(),
             began: None,
             directed: None,
-            stirred: Instant::now(),
+            last_activity: Instant::now(),
             next_tick: Instant::now(),
             child_ended: unix::signal(SignalKind::child())?,
             drains: JoinSet::new(),
@@ -225,12 +225,12 @@ impl Drill {
             let took_s = first_t - self.description.launched_t.unwrap_or(first_t);
             self.progress.set_time(self.now());
             self.progress
-                .say(Tone::Plain, format!("step 1 commits, {took_s:.1} s after the launch"));
+                .say(Severity::Plain, format!("step 1 commits, {took_s:.1} s after the launch"));
         }
         self.progress.set_time(self.now());
         for entry in entries {
             self.progress.tell(&entry);
-            self.stirred = Instant::now();
+            self.last_activity = Instant::now();
         }
     }
 
@@ -280,11 +280,13 @@ impl Drill {
 
     fn pass_on_news(&mut self) {
         for strike in std::mem::take(&mut self.director.news) {
-            self.progress.say(if strike.line.undo { Tone::Plain } else { Tone::Fault }, &strike);
-            self.stirred = Instant::now();
+            self.progress
+                .say(if strike.line.undo { Severity::Plain } else { Severity::Fault }, &strike);
+            self.last_activity = Instant::now();
             if strike.line.action == Action::Drain && !strike.line.undo {
                 for host in strike.line.nodes {
-                    self.drains.spawn(self.status_poller.insist(Command::Drain { host }));
+                    self.drains
+                        .spawn(self.status_poller.command_with_retries(Command::Drain { host }));
                 }
             }
         }
@@ -308,12 +310,12 @@ impl Drill {
     }
 
     fn fail(&mut self, failure: String) {
-        self.progress.say(Tone::Fault, &failure);
+        self.progress.say(Severity::Fault, &failure);
         self.description.failures.push(failure);
     }
 
     fn note(&mut self, note: String) {
-        self.progress.say(Tone::Setback, &note);
+        self.progress.say(Severity::Setback, &note);
         self.description.notes.push(note);
     }
 }

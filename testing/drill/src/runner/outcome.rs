@@ -7,38 +7,38 @@ use spareline_coordinator::admin::Span;
 use spareline_protocol::{Peer, Rank, Step};
 
 use super::Drill;
-use crate::harvest::{self, Parameters};
+use crate::final_state::{self, Parameters};
 
 /// How long reading the outcome is tried before the remaining faults are undone.
-const HARVEST_WAIT: Duration = Duration::from_secs(10);
-const HARVEST_RETRY: Duration = Duration::from_millis(100);
+const OUTCOME_WAIT: Duration = Duration::from_secs(10);
+const OUTCOME_RETRY: Duration = Duration::from_millis(100);
 
 impl Drill {
     /// Writes `steps.jsonl` and `final.safetensors`.
     ///
     /// A scenario may end with every coordinator, or every copy of a slice, dead or paused. Only
     /// then are its remaining faults undone, as there is no other way to read the outcome.
-    pub(super) async fn harvest(&mut self, last: Step) -> anyhow::Result<()> {
+    pub(super) async fn read_outcome(&mut self, last: Step) -> anyhow::Result<()> {
         if self.has_erased_the_log() {
             self.note(
                 "the faults emptied every coordinator's disk, so no final log can be read".into(),
             );
             self.description.is_log_erased = true;
-            return harvest::write_steps(&self.stage.record, &[]);
+            return final_state::write_steps(&self.stage.record, &[]);
         }
-        let mut crop = Crop::default();
-        if !self.gather_for(HARVEST_WAIT, last, &mut crop).await? {
+        let mut outcome = PartialOutcome::default();
+        if !self.gather_for(OUTCOME_WAIT, last, &mut outcome).await? {
             if self.director.has_faults_in_force() {
                 self.note("faults were undone after the end, in order to read the outcome".into());
                 self.director.undo(&mut self.stage, |_| true)?;
             }
-            self.gather_for(self.timeout(), last, &mut crop).await?;
+            self.gather_for(self.timeout(), last, &mut outcome).await?;
         }
         let record = self.stage.record.clone();
-        crop.log.map(|log| harvest::write_steps(&record, &log)).transpose()?;
-        match crop.parameters.filter(|parameters| parameters.missing().is_empty()) {
+        outcome.log.map(|log| final_state::write_steps(&record, &log)).transpose()?;
+        match outcome.parameters.filter(|parameters| parameters.missing().is_empty()) {
             Some(parameters) => parameters.write(&record)?,
-            None => self.fail(format!("the outcome could not be read: {}", crop.obstacle)),
+            None => self.fail(format!("the outcome could not be read: {}", outcome.last_error)),
         }
         let latest_t = self.histories.latest.as_ref().map(|commit| commit.t);
         self.description.ended_t = self.description.ended_t.filter(|&t| Some(t) > latest_t);
@@ -55,22 +55,22 @@ impl Drill {
         &mut self,
         wait: Duration,
         last: Step,
-        crop: &mut Crop,
+        outcome: &mut PartialOutcome,
     ) -> anyhow::Result<bool> {
         let deadline = Instant::now() + wait;
         loop {
-            match self.gather(last, crop).await {
+            match self.gather(last, outcome).await {
                 Ok(()) => return Ok(true),
-                Err(obstacle) => crop.obstacle = format!("{obstacle:#}"),
+                Err(last_error) => outcome.last_error = format!("{last_error:#}"),
             }
-            self.turn_until(Instant::now() + HARVEST_RETRY, |_| false).await?;
+            self.turn_until(Instant::now() + OUTCOME_RETRY, |_| false).await?;
             if Instant::now() > deadline {
                 return Ok(false);
             }
         }
     }
 
-    async fn gather(&mut self, last: Step, crop: &mut Crop) -> anyhow::Result<()> {
+    async fn gather(&mut self, last: Step, outcome: &mut PartialOutcome) -> anyhow::Result<()> {
         // Until the hold is logged, a leader could commit another step without the drill noticing.
         if self.status_poller.view().status.current && !self.is_hold_settled() {
             bail!("the leader has not logged the hold");
@@ -81,7 +81,7 @@ impl Drill {
         let is_short = step < last.max(self.histories.step());
         // A short log from the leader is a breach, which the checker must see. From a follower it
         // is only stale.
-        crop.log = Some(log).filter(|_| !is_short || self.status_poller.view().status.current);
+        outcome.log = Some(log).filter(|_| !is_short || self.status_poller.view().status.current);
         if is_short {
             bail!("the coordinators that answer know the log only up to step {step}");
         }
@@ -89,8 +89,9 @@ impl Drill {
         self.status_poller.refresh().await;
         let (count, ranks) =
             (self.scenario.model.parameters, self.scenario.cluster.hosts_per_group);
-        crop.parameters.take_if(|parameters| parameters.step != step);
-        let parameters = crop.parameters.get_or_insert_with(|| Parameters::new(step, count, ranks));
+        outcome.parameters.take_if(|parameters| parameters.step != step);
+        let parameters =
+            outcome.parameters.get_or_insert_with(|| Parameters::new(step, count, ranks));
         for rank in parameters.missing() {
             let mut outcome = Err(anyhow::anyhow!("none is alive"));
             for host in self.holders(rank) {
@@ -114,7 +115,7 @@ impl Drill {
         let assigned_slots = self.cluster_view().assigned_slots;
         let participants = self.histories.latest.as_ref().map_or(&[][..], |commit| &commit.groups);
         let rate = |node| {
-            let (faults, peer) = self.stage.witness(node)?;
+            let (faults, peer) = self.stage.state_source(node)?;
             let slot = assigned_slots.get(&node);
             let is_out = slot.is_none_or(|slot| !participants.contains(&slot.group));
             let order = (slot.is_none(), faults, is_out);
@@ -128,9 +129,9 @@ impl Drill {
 
 /// The parts of the outcome that have been read so far.
 #[derive(Default)]
-struct Crop {
+struct PartialOutcome {
     log: Option<Vec<Span>>,
     parameters: Option<Parameters>,
     /// Why the latest attempt failed.
-    obstacle: String,
+    last_error: String,
 }

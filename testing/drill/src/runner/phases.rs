@@ -8,7 +8,7 @@ use spareline_node::unix_seconds;
 use spareline_protocol::{Command, Step};
 
 use super::Drill;
-use crate::progress::Tone;
+use crate::progress::Severity;
 
 /// A run whose time is up waits this long for one more commit.
 const LAST_COMMIT_WAIT: Duration = Duration::from_secs(30);
@@ -26,7 +26,8 @@ impl Drill {
         let now = self.now().unwrap_or_default();
         self.director.close(now, &mut self.stage).into_iter().for_each(|it| self.fail(it));
         self.description.skipped_draws = self.director.skipped_draws;
-        self.progress.say(Tone::Plain, format!("the run ends at step {}", self.histories.step()));
+        self.progress
+            .say(Severity::Plain, format!("the run ends at step {}", self.histories.step()));
 
         let status = self.status_poller.view().status.clone();
         if !matches!(status.state, State::Training | State::Reduced | State::Held) {
@@ -38,7 +39,7 @@ impl Drill {
         while !self.sampling.is_empty() {
             self.turn().await?;
         }
-        self.harvest(last).await
+        self.read_outcome(last).await
     }
 
     pub(super) fn share_done(&self) -> f64 {
@@ -71,7 +72,8 @@ impl Drill {
 
     fn ask_to_hold(&mut self, after: Step) {
         self.hold = tokio::task::JoinSet::new();
-        self.hold.spawn(self.status_poller.insist(Command::Hold { after: Some(after) }));
+        self.hold
+            .spawn(self.status_poller.command_with_retries(Command::Hold { after: Some(after) }));
     }
 
     /// Whether the leader has answered the hold. It refuses one only if the run is over anyway.
@@ -100,7 +102,7 @@ impl Drill {
         let shape = format!("{} groups of {} hosts", cluster.groups, cluster.hosts_per_group);
         let coordinators = cluster.coordinators;
         self.progress.say(
-            Tone::Plain,
+            Severity::Plain,
             format!("{name}: starting {coordinators} coordinators, {shape} and {spares} spares"),
         );
         self.description.launched_t = Some(unix_seconds());
@@ -154,9 +156,9 @@ impl Drill {
             let now_restoring = self.status_poller.view().status.restore;
             let has_more = self.now().is_some_and(|now| self.director.next_after(now).is_some());
             if std::mem::replace(&mut restore, now_restoring) != now_restoring || has_more {
-                self.stirred = Instant::now();
+                self.last_activity = Instant::now();
             }
-            if self.stirred.elapsed() > self.timeout() {
+            if self.last_activity.elapsed() > self.timeout() {
                 let (step, why) =
                     (self.histories.step(), self.status_poller.view().status.summary.clone());
                 self.fail(format!("the run got to step {step} of {last}, and no further: {why}"));

@@ -48,7 +48,7 @@ impl World {
     }
 
     pub(crate) fn check_ending(&mut self, node: Node, ending: &Ending) {
-        self.trace_story(|world| format!("{} ends: {ending:?}", world.name(node)));
+        self.trace_summary(|world| format!("{} ends: {ending:?}", world.name(node)));
         let Ending::Failed(refusal) = ending else { return };
         let is_excused = match refusal.kind {
             RefusalKind::BadData => {

@@ -125,7 +125,7 @@ impl World {
     fn check_loss(&mut self, fork: LogId, tip: LogId, next: LogId) {
         let lost = format!("committed entries {} to {} are lost", fork.index + 1, tip.index);
         let steps = self.checker.switch_to_branch_of(next);
-        self.trace_story(|_| format!("{lost}, with {steps} steps"));
+        self.trace_summary(|_| format!("{lost}, with {steps} steps"));
         if self.checker.log.exposed_up_to.is_some_and(|index| fork.index <= index) {
             self.checker.counts.losses_over_budget += 1;
         } else {

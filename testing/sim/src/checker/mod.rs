@@ -52,7 +52,7 @@ impl World {
     }
 
     pub(crate) fn check_election(&mut self, node: Node) {
-        self.trace_story(|_| "a new leader takes office".into());
+        self.trace_summary(|_| "a new leader takes office".into());
         self.trace_event(|world| format!("{} leads", world.name(node)));
         self.checker.elected_at = self.now;
         self.checker.counts.elections += 1;

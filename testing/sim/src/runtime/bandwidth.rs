@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 use crate::{
     state::{
         event::Local,
-        link::{Cargo, Flow},
+        link::{Flow, OnSent},
         node::Node,
     },
     world::World,
@@ -23,9 +23,9 @@ const TURNS_PER_S_MIN: u64 = 20;
 
 impl World {
     /// Returns how many transfers the flow now has waiting.
-    pub(crate) fn enqueue(&mut self, node: Node, flow: Flow, bytes: u64, cargo: Cargo) -> usize {
+    pub(crate) fn enqueue(&mut self, node: Node, flow: Flow, bytes: u64, on_sent: OnSent) -> usize {
         let queue = self.hosts[node.0].link.flows.entry(flow).or_default();
-        queue.push_back((bytes, cargo));
+        queue.push_back((bytes, on_sent));
         let waiting = queue.len();
         self.transmit(node);
         waiting
@@ -56,8 +56,8 @@ impl World {
         link.flows.retain(|_, queue| !queue.is_empty());
         link.is_busy = false;
         match sent {
-            Some((_, Cargo::Packet(id, packet))) => self.propagate(id.dialler(), packet),
-            Some((_, Cargo::Checkpoint(work))) => self.keep_after(Duration::ZERO, node, work),
+            Some((_, OnSent::Packet(id, packet))) => self.propagate(id.dialler(), packet),
+            Some((_, OnSent::Checkpoint(work))) => self.keep_after(Duration::ZERO, node, work),
             None => {}
         }
         self.transmit(node);

@@ -34,7 +34,7 @@ impl World {
     pub(crate) fn start_coordinator(&mut self, node: Node) {
         let (me, count) = (node.0 - self.hosts.len(), self.coordinators.len());
         let mut replica =
-            consensus::Config::new(ReplicaId(me as u32), count as u32, self.dice.any());
+            consensus::Config::new(ReplicaId(me as u32), count as u32, self.rng.any());
         replica.bad_disks_max = self.shape.bad_disks_max() as u32;
         #[cfg(feature = "sabotage")]
         {
@@ -44,12 +44,12 @@ impl World {
         // Operators edit the configuration between restarts, which the leader then amends.
         let mut spec = self.shape.spec.clone();
         if matches!(spec.checkpoint_every_steps, 3 | 5) {
-            spec.checkpoint_every_steps = self.dice.pick(&[3, 5]);
+            spec.checkpoint_every_steps = self.rng.pick(&[3, 5]);
         }
         if self.checker.changes_plan && self.checker.log.has_begun() {
             // A group that trained alone could commit a wrong gradient, which the checker allows nowhere.
             let least = if self.checker.arithmetic_faults > 0 { spec.min_groups.min(2) } else { 1 };
-            spec.min_groups = self.dice.within(least..=spec.min_groups);
+            spec.min_groups = self.rng.within(least..=spec.min_groups);
             self.checker.has_lowered_quorum = true;
         }
         let wall_clock = self.now + self.wall_clock_dice.between(ms(1), WALL_CLOCK_ERROR_MAX);
@@ -160,7 +160,7 @@ impl World {
                 Effect::Persist(_) => {
                     self.coordinator_mut(node).effects.push_front(effect);
                     self.processes[node.0].is_syncing = true;
-                    let delay = self.dice.up_to(self.shape.sync_time * self.slowdown(node));
+                    let delay = self.rng.up_to(self.shape.sync_time * self.slowdown(node));
                     return self.after(delay, node, Local::Synced);
                 }
                 Effect::ToReplica(to, message) => self.send_to_replica(node, to, message),
@@ -173,7 +173,7 @@ impl World {
                     }
                 }
                 Effect::Changed { log_id, change, .. } => self.check_change(node, log_id, &change),
-                Effect::Rejected { from, step, why, .. } => self.trace_story(|world| {
+                Effect::Rejected { from, step, why, .. } => self.trace_summary(|world| {
                     let from = world.host_name(node, from);
                     format!("the leader rejects the vote of {from} for step {step}: {why}")
                 }),
@@ -197,14 +197,14 @@ impl World {
     fn send_to_replica(&mut self, node: Node, to: usize, message: ReplicaMessage) {
         let (from, to) = (node.0 - self.hosts.len(), Node(self.hosts.len() + to));
         let is_noisy = self.is_raft_noisy();
-        if self.is_cut(node, to) || is_noisy && self.dice.chance(0.2) {
+        if self.is_cut(node, to) || is_noisy && self.rng.chance(0.2) {
             return;
         }
-        let repeat = (is_noisy && self.dice.chance(0.2)).then(|| message.clone());
+        let repeat = (is_noisy && self.rng.chance(0.2)).then(|| message.clone());
         for message in [Some(message), repeat].into_iter().flatten() {
             let mut delay = self.latency(node, to);
-            if is_noisy && self.dice.chance(0.3) {
-                delay += self.dice.between(ms(1), ms(4000));
+            if is_noisy && self.rng.chance(0.3) {
+                delay += self.rng.between(ms(1), ms(4000));
             }
             self.after(delay, to, Local::Coordinator(Box::new(Event::FromReplica(from, message))));
         }

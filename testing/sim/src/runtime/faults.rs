@@ -9,7 +9,7 @@ use spareline_protocol::{Command, LogId, RunId};
 
 use crate::{
     state::{
-        event::{Errand, Happening, Local, ShardStoreWork},
+        event::{BackgroundWork, Local, ShardStoreWork, SimEvent},
         fault::Fault,
         node::Node,
         trainer::Stop,
@@ -26,7 +26,7 @@ impl World {
             format!("FAULT {number}: {} for {lasting:?}", world.describe(&fault))
         });
         self.faults.push((number, fault.clone()));
-        self.agenda.add(self.now + lasting, Happening::Undo(number));
+        self.event_queue.add(self.now + lasting, SimEvent::Undo(number));
         self.check_fault(&fault);
         match fault {
             Fault::Crash { node, disk, loses_power } => {
@@ -53,7 +53,7 @@ impl World {
             }
             Fault::Flip(node) if !self.hosts[node.0].trainer.is_unchecked => {
                 let trainer = &mut self.hosts[node.0].trainer;
-                trainer.slice.flip(self.dice.any());
+                trainer.slice.flip(self.rng.any());
                 trainer.was_flipped = true;
             }
             // After a loss of log entries, the checker may not know which batches have committed.
@@ -66,7 +66,7 @@ impl World {
                 self.rot_sum(node);
             }
             Fault::StoreRot if !self.store.shards.is_empty() => {
-                let shard = self.dice.pick(&Vec::from_iter(self.store.shards.iter().copied()));
+                let shard = self.rng.pick(&Vec::from_iter(self.store.shards.iter().copied()));
                 self.store.shards.remove(&shard);
                 // It is gone or has the wrong bytes.
                 self.store.damaged.extend(shard.checksum[0].is_multiple_of(2).then_some(shard));
@@ -139,15 +139,15 @@ impl World {
         if !shard_store.shards.is_empty() {
             shard_store
                 .rotten
-                .insert(self.dice.pick(&Vec::from_iter(shard_store.shards.keys().copied())));
-            let found_after = self.dice.between(secs(1), secs(30));
+                .insert(self.rng.pick(&Vec::from_iter(shard_store.shards.keys().copied())));
+            let found_after = self.rng.between(secs(1), secs(30));
             self.keep_after(found_after, node, ShardStoreWork::Scrub);
         }
     }
 
     fn terminate(&mut self, node: Node) {
         if self.is_host(node) {
-            let leave = Errand::Event(Box::new(host::Event::Leave));
+            let leave = BackgroundWork::Event(Box::new(host::Event::Leave));
             self.after(Duration::ZERO, node, Local::Host(leave));
         } else {
             let hand_over = Box::new(machine::Event::HandOver);
@@ -217,7 +217,7 @@ impl World {
     }
 
     pub(crate) fn gives_up(&mut self, node: Node) -> bool {
-        self.has(|fault| *fault == Fault::Flaky(node)) && self.dice.chance(0.5)
+        self.has(|fault| *fault == Fault::Flaky(node)) && self.rng.chance(0.5)
     }
 
     pub(crate) fn gives_nans(&self, node: Node) -> bool {

@@ -10,7 +10,7 @@ use crate::{
     record::verdict::Rule,
     state::{
         connection::{ConnectionId, Packet, Purpose, Side},
-        event::{Errand, Local},
+        event::{BackgroundWork, Local},
         node::Node,
     },
     time::ms,
@@ -64,18 +64,18 @@ impl World {
         self.hosts[node.0].machine.as_ref().map(Host::wake_at)
     }
 
-    pub(crate) fn run_errand(&mut self, node: Node, errand: Errand) {
-        match errand {
-            Errand::Task(number) => self.go_on_with_task(node, number),
-            Errand::Snapshot(id, chunk) => {
+    pub(crate) fn finish_background_work(&mut self, node: Node, background_work: BackgroundWork) {
+        match background_work {
+            BackgroundWork::Task(number) => self.go_on_with_task(node, number),
+            BackgroundWork::Snapshot(id, chunk) => {
                 let snapshot = self.take_snapshot(node, chunk);
                 self.tell_host(node, Event::Snapshot(id, snapshot));
             }
-            Errand::Save(id, shard) => self.save(node, id, shard),
-            Errand::ShardStore(work) => self.keep(node, *work),
-            Errand::SumTask(task) => self.on_sum_task_due(node, *task),
-            Errand::SumSynced(file) => self.on_sum_synced(node, file),
-            Errand::Event(event) => self.tell_host(node, *event),
+            BackgroundWork::Save(id, shard) => self.save(node, id, shard),
+            BackgroundWork::ShardStore(work) => self.keep(node, *work),
+            BackgroundWork::SumTask(task) => self.on_sum_task_due(node, *task),
+            BackgroundWork::SumSynced(file) => self.on_sum_synced(node, file),
+            BackgroundWork::Event(event) => self.tell_host(node, *event),
         }
     }
 
@@ -94,7 +94,7 @@ impl World {
             (Packet::Down(down), Purpose::Route(route)) => Event::Down(route, down),
             (_, Purpose::Route(route)) if side.has_dialled => {
                 let (least, most) = if was_established { (10, 30) } else { (100, 700) };
-                let pause = self.dice.between(ms(least), ms(most));
+                let pause = self.rng.between(ms(least), ms(most));
                 let id = self.dial(node, purpose, pause);
                 self.hosts[node.0].dialled.insert(purpose, Some(id));
                 if !was_established {
@@ -157,8 +157,12 @@ impl World {
             }
             Effect::Task(task) => self.begin_task(node, task),
             Effect::Cancel => self.cancel_task(node),
-            Effect::Snapshot(id, chunk) => self.begin_snapshot(node, Errand::Snapshot(id, chunk)),
-            Effect::Save(id, shard, _) => self.begin_snapshot(node, Errand::Save(id, shard)),
+            Effect::Snapshot(id, chunk) => {
+                self.begin_snapshot(node, BackgroundWork::Snapshot(id, chunk))
+            }
+            Effect::Save(id, shard, _) => {
+                self.begin_snapshot(node, BackgroundWork::Save(id, shard))
+            }
             Effect::SumDisk(task) => self.queue_sum_task(node, task),
             Effect::Fetch(source) => self.begin_fetch(node, source),
             Effect::StorageTask(storage_task) => self.do_storage_task(node, storage_task),
@@ -183,7 +187,7 @@ impl World {
             Effect::Record(log_id, record) => self.check_record(node, log_id, &record),
             Effect::End(ending) => {
                 self.check_ending(node, &ending);
-                let delay = self.dice.between(ms(1), ms(300));
+                let delay = self.rng.between(ms(1), ms(300));
                 self.after(delay, node, Local::Exit);
             }
             Effect::Coordinators(_) | Effect::Exchanging(_) => {}

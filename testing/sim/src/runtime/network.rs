@@ -11,7 +11,7 @@ use crate::{
     state::{
         connection::{Connection, ConnectionId, End, Packet, Purpose, Side},
         event::Local,
-        link::{Cargo, Flow},
+        link::{Flow, OnSent},
         node::Node,
     },
     time::{ms, secs},
@@ -44,7 +44,7 @@ impl World {
     }
 
     pub(crate) fn latency(&mut self, from: Node, to: Node) -> Duration {
-        self.dice.up_to(self.shape.latency + self.lag(from, to))
+        self.rng.up_to(self.shape.latency + self.lag(from, to))
     }
 
     /// Opens a connection. Frames may be sent on it at once, and are queued until it is
@@ -84,7 +84,7 @@ impl World {
         } else if answers || self.now > dial_until {
             self.hand_over(id.dialler(), Packet::Close);
         } else {
-            let delay = self.dice.between(ms(100), ms(400));
+            let delay = self.rng.between(ms(100), ms(400));
             self.after(delay, from, Local::Connect(id));
         }
     }
@@ -110,7 +110,7 @@ impl World {
         let flow = Flow::Peer(side.id);
         if self.is_closed(side) || bytes == 0 && !self.hosts[from.0].link.has_queued(flow) {
             self.propagate(side, packet);
-        } else if self.enqueue(from, flow, bytes, Cargo::Packet(side.id, packet)) > QUEUED_MAX {
+        } else if self.enqueue(from, flow, bytes, OnSent::Packet(side.id, packet)) > QUEUED_MAX {
             self.breach(Rule::Bounds, format!("{} floods {}", self.name(from), self.name(to)));
         }
     }
@@ -125,7 +125,7 @@ impl World {
         // The delay is drawn once for each chunk. Its other pieces follow the first.
         if matches!(&packet, Packet::Peer(_, PeerMessage::State { piece, .. }, _) if piece.index == 0)
         {
-            arrival += self.dice.up_to(self.shape.chunk_time);
+            arrival += self.rng.up_to(self.shape.chunk_time);
         }
         let coming = &mut self.end(side.other()).coming;
         coming.push_back((arrival, packet));
@@ -190,7 +190,7 @@ impl World {
 
     /// Forgets the frames of a round that have not left yet.
     pub(crate) fn abandon(&mut self, id: ConnectionId) {
-        let left_by = self.now + self.dice.up_to(self.shape.latency);
+        let left_by = self.now + self.rng.up_to(self.shape.latency);
         let is_of_round = |packet: &Packet| matches!(packet, Packet::Peer(_, message, _) if message.is_of_round());
         let coming = &mut self.end(id.listener()).coming;
         coming.retain(|(arrival, packet)| !is_of_round(packet) || *arrival < left_by);
@@ -207,7 +207,7 @@ impl World {
                 self.end(side).is_closed = true;
                 self.end(side.other()).coming.clear();
                 self.arm_time_out(side.other());
-            } else if self.dice.chance(0.5) {
+            } else if self.rng.chance(0.5) {
                 self.abort(side);
             } else {
                 self.close(side);
@@ -218,10 +218,9 @@ impl World {
     /// Breaks some of a node's connections, as a firewall that forgets them would.
     pub(crate) fn reset_connections(&mut self, node: Node) {
         for side in self.open_sides() {
-            if self.node_at(side) == node && !self.is_closed(side.other()) && self.dice.chance(0.6)
-            {
+            if self.node_at(side) == node && !self.is_closed(side.other()) && self.rng.chance(0.6) {
                 for side in [side, side.other()] {
-                    let arrival = self.now + self.dice.between(ms(1), ms(300));
+                    let arrival = self.now + self.rng.between(ms(1), ms(300));
                     self.end(side).coming = [(arrival, Packet::Close)].into();
                     self.expect(side);
                 }
@@ -238,7 +237,7 @@ impl World {
             }
             // TCP backs off during a cut, so the first packet comes only after a random delay.
             if !self.end(side).is_receiving {
-                let retry_at = self.now + self.dice.up_to(ms(300));
+                let retry_at = self.now + self.rng.up_to(ms(300));
                 self.end(side).coming.iter_mut().take(1).for_each(|next| next.0 = retry_at);
                 self.expect(side);
             }
@@ -247,7 +246,7 @@ impl World {
 
     fn arm_time_out(&mut self, side: Side) {
         if !self.is_closed(side) {
-            let delay = self.dice.between(secs(2), secs(6));
+            let delay = self.rng.between(secs(2), secs(6));
             self.after(delay, self.node_at(side), Local::TimeOut(side));
         }
     }

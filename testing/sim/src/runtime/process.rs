@@ -7,7 +7,7 @@ use spareline_protocol::Now;
 use crate::{
     record::verdict::Rule,
     state::{
-        event::{Happening, Local},
+        event::{Local, SimEvent},
         node::Node,
         process::{Clock, Process},
     },
@@ -37,7 +37,7 @@ impl World {
     /// Schedules an event for the node's current process. It is dropped if that process dies first.
     pub(crate) fn after(&mut self, delay: Duration, node: Node, local: Local) {
         if let Some(life) = self.process(node).life {
-            self.agenda.add(self.now + delay, Happening::Local { node, life, local });
+            self.event_queue.add(self.now + delay, SimEvent::Local { node, life, local });
         }
     }
 
@@ -48,8 +48,8 @@ impl World {
         let process = &mut self.processes[node.0];
         *process = Process {
             name: std::mem::take(&mut process.name),
-            life: Some(self.dice.any()),
-            clock: Clock::new(self.now, Now::ZERO, self.dice.within(99..=101)),
+            life: Some(self.rng.any()),
+            clock: Clock::new(self.now, Now::ZERO, self.rng.within(99..=101)),
             calm_since: self.now,
             ..Process::default()
         };
@@ -110,7 +110,7 @@ impl World {
     /// Delivers the events that arrived while the process was paused or syncing, in random order.
     pub(crate) fn catch_up(&mut self, node: Node) {
         for local in std::mem::take(&mut self.processes[node.0].backlog) {
-            let delay = self.dice.up_to(WAKE_DELAY);
+            let delay = self.rng.up_to(WAKE_DELAY);
             self.after(delay, node, local);
         }
     }

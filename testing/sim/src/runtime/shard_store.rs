@@ -7,8 +7,8 @@ use spareline_protocol::{Job, Shard, ShardId, Source, StorageTask};
 
 use crate::{
     state::{
-        event::{Errand, Local, ShardStoreWork},
-        link::{Cargo, Flow},
+        event::{BackgroundWork, Local, ShardStoreWork},
+        link::{Flow, OnSent},
         node::Node,
     },
     time::secs,
@@ -21,15 +21,15 @@ const FETCH_TIME_MAX: Duration = secs(3);
 impl World {
     pub(crate) fn keep_after(&mut self, delay: Duration, node: Node, work: ShardStoreWork) {
         if self.hosts[node.0].has_shard_store {
-            let delay = delay + self.dice.up_to(self.shape.chunk_time * self.slowdown(node));
-            self.after(delay, node, Local::Host(Errand::ShardStore(Box::new(work))));
+            let delay = delay + self.rng.up_to(self.shape.chunk_time * self.slowdown(node));
+            self.after(delay, node, Local::Host(BackgroundWork::ShardStore(Box::new(work))));
         }
     }
 
     /// Like [`Self::keep_after`], for work that must first move a shard over the host's link.
     fn transfer(&mut self, delay: Duration, node: Node, shard: &Shard, work: ShardStoreWork) {
         if delay.is_zero() && self.shape.link_bytes_per_s.is_some() {
-            self.enqueue(node, Flow::Checkpoints, shard.size_bytes, Cargo::Checkpoint(work));
+            self.enqueue(node, Flow::Checkpoints, shard.size_bytes, OnSent::Checkpoint(work));
         } else {
             self.keep_after(delay, node, work);
         }

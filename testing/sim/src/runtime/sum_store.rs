@@ -9,7 +9,7 @@ use crate::{
     model::mix,
     runtime::buffer::WORDS_BYTES_MAX,
     state::{
-        event::{Errand, Local},
+        event::{BackgroundWork, Local},
         node::Node,
         sum_disk::SumFileContent,
     },
@@ -26,8 +26,9 @@ fn checksum(file: SumFile, block: u32, bytes: &[u8]) -> u32 {
 impl World {
     pub(super) fn start_sum_store(&mut self, node: Node) {
         let files = self.hosts[node.0].disk.sums.files.keys().copied().collect();
-        let errand = Errand::Event(Box::new(Event::SumDisk(SumDiskEvent::Listed(files))));
-        self.after_sum_disk(node, self.shape.sum_sync_time, errand);
+        let background_work =
+            BackgroundWork::Event(Box::new(Event::SumDisk(SumDiskEvent::Listed(files))));
+        self.after_sum_disk(node, self.shape.sum_sync_time, background_work);
     }
 
     pub(super) fn queue_sum_task(&mut self, node: Node, task: SumDiskTask) {
@@ -36,32 +37,36 @@ impl World {
             && let Some((block, _)) = blocks.first().filter(|_| self.shape.own_exchange)
         {
             let guess = Event::EarlyBlock(*file, *block, "a wrong guess".into());
-            self.after(self.shape.compute_time, node, Local::Host(Errand::Event(Box::new(guess))));
+            self.after(
+                self.shape.compute_time,
+                node,
+                Local::Host(BackgroundWork::Event(Box::new(guess))),
+            );
         }
         let sync_time = self.shape.sum_sync_time;
         let is_idle = self.hosts[node.0].sum_tasks_queued == 0;
         match task {
             SumDiskTask::Finish(file) => {
-                self.after_sum_disk(node, sync_time / 8, Errand::SumTask(Box::new(task)));
-                self.after_sum_disk(node, sync_time, Errand::SumSynced(file));
+                self.after_sum_disk(node, sync_time / 8, BackgroundWork::SumTask(Box::new(task)));
+                self.after_sum_disk(node, sync_time, BackgroundWork::SumSynced(file));
             }
             SumDiskTask::Read { .. } => {
-                self.after_sum_disk(node, sync_time / 64, Errand::SumTask(Box::new(task)));
+                self.after_sum_disk(node, sync_time / 64, BackgroundWork::SumTask(Box::new(task)));
             }
             // These take no time, so an idle disk needs no event for them.
             _ if is_idle => self.perform_sum_task(node, task),
-            _ => self.after_sum_disk(node, Duration::ZERO, Errand::SumTask(Box::new(task))),
+            _ => self.after_sum_disk(node, Duration::ZERO, BackgroundWork::SumTask(Box::new(task))),
         }
     }
 
     /// Runs the errand once the disk has done all earlier work, and has then worked for `takes`.
-    fn after_sum_disk(&mut self, node: Node, takes: Duration, errand: Errand) {
+    fn after_sum_disk(&mut self, node: Node, takes: Duration, background_work: BackgroundWork) {
         let takes = takes * self.slowdown(node) + Duration::from_nanos(1);
         let host = &mut self.hosts[node.0];
         host.sum_disk_busy_until = host.sum_disk_busy_until.max(self.now) + takes;
-        host.sum_tasks_queued += u32::from(matches!(errand, Errand::SumTask(_)));
+        host.sum_tasks_queued += u32::from(matches!(background_work, BackgroundWork::SumTask(_)));
         let delay = host.sum_disk_busy_until - self.now;
-        self.after(delay, node, Local::Host(errand));
+        self.after(delay, node, Local::Host(background_work));
     }
 
     pub(super) fn on_sum_task_due(&mut self, node: Node, task: SumDiskTask) {
@@ -103,14 +108,14 @@ impl World {
                 SumDiskEvent::Read { file, reader, blocks: blocks.iter().map(read).collect() }
             }
         };
-        let errand = Errand::Event(Box::new(Event::SumDisk(event)));
-        self.after(Duration::ZERO, node, Local::Host(errand));
+        let background_work = BackgroundWork::Event(Box::new(Event::SumDisk(event)));
+        self.after(Duration::ZERO, node, Local::Host(background_work));
     }
 
     /// Damages one block of one of the host's stored sums.
     pub(super) fn rot_sum(&mut self, node: Node) {
         let files = &mut self.hosts[node.0].disk.sums.files;
-        let nth = (self.dice.any() as usize).checked_rem(files.len()).unwrap_or(0);
+        let nth = (self.rng.any() as usize).checked_rem(files.len()).unwrap_or(0);
         files.values_mut().rev().nth(nth).map(|content| content.blocks.pop_first());
     }
 }

@@ -51,8 +51,8 @@ impl World {
         }
     }
 
-    pub(crate) fn trace_story(&mut self, text: impl FnOnce(&Self) -> String) {
-        self.note(Detail::Story, text);
+    pub(crate) fn trace_summary(&mut self, text: impl FnOnce(&Self) -> String) {
+        self.note(Detail::Summary, text);
     }
 
     pub(crate) fn trace_event(&mut self, text: impl FnOnce(&Self) -> String) {
@@ -120,7 +120,7 @@ impl World {
 
     pub(crate) fn trace_record(&mut self, node: Node, record: &Record) {
         let is_routine = matches!(record, Record::Applied { .. });
-        self.note(if is_routine { Detail::Messages } else { Detail::Story }, |world| {
+        self.note(if is_routine { Detail::Messages } else { Detail::Summary }, |world| {
             let name = world.name(node);
             match *record {
                 Record::Applied { step, slot, .. } => {

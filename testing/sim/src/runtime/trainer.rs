@@ -12,7 +12,7 @@ use crate::{
     runtime::buffer::pack,
     shape::Determinism,
     state::{
-        event::{Errand, Local},
+        event::{BackgroundWork, Local},
         fault::{Fault, Flaw},
         host::HostNode,
         node::Node,
@@ -54,14 +54,14 @@ impl World {
         let shape = &self.shape;
         let takes = match &task {
             Task::Compute { .. } => {
-                shape.compute_time.mul_f64(1.0 + shape.jitter * self.dice.fraction())
+                shape.compute_time.mul_f64(1.0 + shape.jitter * self.rng.fraction())
             }
             Task::Rendezvous(members) if !members.peers.is_empty() => {
-                shape.meeting_time + self.dice.up_to(shape.warm_time / 20)
+                shape.meeting_time + self.rng.up_to(shape.warm_time / 20)
             }
-            Task::Prepare { .. } | Task::Rendezvous(_) => self.dice.up_to(shape.warm_time),
-            Task::Exchange { .. } => self.dice.up_to(shape.latency * 2),
-            _ => self.dice.up_to(shape.compute_time / 25),
+            Task::Prepare { .. } | Task::Rendezvous(_) => self.rng.up_to(shape.warm_time),
+            Task::Exchange { .. } => self.rng.up_to(shape.latency * 2),
+            _ => self.rng.up_to(shape.compute_time / 25),
         } * self.slowdown(node);
         let trainer = &mut self.hosts[node.0].trainer;
         let overlaps =
@@ -79,13 +79,17 @@ impl World {
     }
 
     fn look_again(&mut self, delay: Duration, node: Node) {
-        self.after(delay, node, Local::Host(Errand::Task(self.hosts[node.0].trainer.tasks_begun)));
+        self.after(
+            delay,
+            node,
+            Local::Host(BackgroundWork::Task(self.hosts[node.0].trainer.tasks_begun)),
+        );
     }
 
     pub(super) fn cancel_task(&mut self, node: Node) {
         if let Some(running) = &mut self.hosts[node.0].trainer.running {
             running.is_cancelled = true;
-            let delay = self.dice.up_to(ms(30));
+            let delay = self.rng.up_to(ms(30));
             self.look_again(delay, node);
         }
     }
@@ -102,7 +106,7 @@ impl World {
     }
 
     /// The hosts that must all have entered this collective before any of them can leave it.
-    fn company(&self, task: &Task) -> Vec<Peer> {
+    fn collective_peers(&self, task: &Task) -> Vec<Peer> {
         match task {
             Task::Rendezvous(members) | Task::Compute { members, .. }
                 if self.shape.has_collectives =>
@@ -132,28 +136,29 @@ impl World {
         if matches!(running.task, Task::Apply { .. }) && self.shape.update_needs_group() {
             return self.go_on_with_group_update(node);
         }
-        let company = self.company(&running.task);
-        let is_broken = company.iter().any(|&peer| !self.is_running(peer));
-        let is_linked =
-            |a: &Peer| company.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)));
+        let collective_peers = self.collective_peers(&running.task);
+        let is_broken = collective_peers.iter().any(|&peer| !self.is_running(peer));
+        let is_linked = |a: &Peer| {
+            collective_peers.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)))
+        };
         let has_met = !is_broken
-            && company.iter().all(|&peer| self.is_in_call(peer, node))
-            && company.iter().all(is_linked);
-        if running.is_cancelled || is_broken && self.dice.chance(0.3) || self.gives_up(node) {
+            && collective_peers.iter().all(|&peer| self.is_in_call(peer, node))
+            && collective_peers.iter().all(is_linked);
+        if running.is_cancelled || is_broken && self.rng.chance(0.3) || self.gives_up(node) {
             self.answer(node, Done::Failed);
         } else if !has_met {
             self.report_collective(node, true);
             self.look_again(POLL, node);
-        } else if company.is_empty() {
+        } else if collective_peers.is_empty() {
             let done = self.perform(node, &[]);
             self.answer(node, done);
         } else {
-            self.finish_together(company);
+            self.finish_together(collective_peers);
         }
     }
 
-    fn finish_together(&mut self, company: Vec<Peer>) {
-        let nodes: Vec<_> = company.into_iter().map(Self::node_of).collect();
+    fn finish_together(&mut self, collective_peers: Vec<Peer>) {
+        let nodes: Vec<_> = collective_peers.into_iter().map(Self::node_of).collect();
         nodes.iter().for_each(|&node| self.report_collective(node, false));
         let results: Vec<_> = nodes.iter().map(|&node| self.perform(node, &nodes)).collect();
         nodes.into_iter().zip(results).for_each(|(node, done)| self.answer(node, done));
@@ -169,15 +174,17 @@ impl World {
             return;
         };
         let version_of = |trainer: &Trainer| trainer.members.as_ref().map(|it| it.version);
-        let company = trainer.members.as_ref().map_or(Vec::new(), |it| it.peers.clone());
-        let trainers = || company.iter().map(|&peer| &self.hosts[Self::node_of(peer).0].trainer);
-        let is_broken = company.is_empty()
-            || company.iter().any(|&peer| !self.is_running(peer))
+        let collective_peers = trainer.members.as_ref().map_or(Vec::new(), |it| it.peers.clone());
+        let trainers =
+            || collective_peers.iter().map(|&peer| &self.hosts[Self::node_of(peer).0].trainer);
+        let is_broken = collective_peers.is_empty()
+            || collective_peers.iter().any(|&peer| !self.is_running(peer))
             || trainers().any(|other| version_of(other) != version_of(trainer));
         let is_outdated =
             machine.as_ref().and_then(|it| Some(it.group()?.version)) != version_of(trainer);
-        let is_linked =
-            |a: &Peer| company.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)));
+        let is_linked = |a: &Peer| {
+            collective_peers.iter().all(|&b| self.can_talk(Self::node_of(*a), Self::node_of(b)))
+        };
         let is_standby = role == StepRole::Standby;
         let is_apart = trainers()
             .any(|other| other.given_up == step || other.applying().is_some_and(|it| it != step));
@@ -191,9 +198,9 @@ impl World {
             self.hosts[node.0].trainer.given_up = step;
             self.answer(node, Done::OutOfStep);
         } else if !is_broken
-            && company.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer))
+            && collective_peers.iter().all(|peer| self.is_in_call(*peer, node) && is_linked(peer))
         {
-            self.finish_together(company);
+            self.finish_together(collective_peers);
         } else if is_broken || is_outdated && self.now > done_at + STANDSTILL {
             // An update that is broken off may have changed some of the state, which is then lost.
             (self.hosts[node.0].trainer.members, self.checker.steps_since_loss) = (None, 0);
@@ -215,7 +222,7 @@ impl World {
                 is_blocked,
                 ..TaskProgress::default()
             });
-            self.after(Duration::ZERO, node, Local::Host(Errand::Event(Box::new(event))));
+            self.after(Duration::ZERO, node, Local::Host(BackgroundWork::Event(Box::new(event))));
         }
     }
 
@@ -232,10 +239,14 @@ impl World {
 
     fn answer(&mut self, node: Node, done: Done) {
         self.hosts[node.0].trainer.running = None;
-        self.after(Duration::ZERO, node, Local::Host(Errand::Event(Box::new(Event::Done(done)))));
+        self.after(
+            Duration::ZERO,
+            node,
+            Local::Host(BackgroundWork::Event(Box::new(Event::Done(done)))),
+        );
     }
 
-    fn perform(&mut self, node: Node, company: &[Node]) -> Done {
+    fn perform(&mut self, node: Node, collective_peers: &[Node]) -> Done {
         let running = self.hosts[node.0].trainer.running.as_ref();
         let Some(task) = running.map(|running| running.task.clone()) else { return Done::Failed };
         let (shape, trainer) = (&self.shape, &mut self.hosts[node.0].trainer);
@@ -248,7 +259,11 @@ impl World {
                 let settings = Box::new(Settings { values, fixed_data_source: None });
                 let (layout, event) =
                     (shape.layout(slot.rank), Event::Settings(slot.rank, settings));
-                self.after(Duration::ZERO, node, Local::Host(Errand::Event(Box::new(event))));
+                self.after(
+                    Duration::ZERO,
+                    node,
+                    Local::Host(BackgroundWork::Event(Box::new(event))),
+                );
                 Done::Prepared(layout)
             }
             Task::Seed => {
@@ -268,7 +283,7 @@ impl World {
                 let is_alone = members.peers.is_empty();
                 (trainer.members, trainer.given_up) =
                     (Some(members).filter(|_| !is_alone), Step(0));
-                Done::Rendezvous { after: self.dice.up_to(shape.warm_time * u32::from(is_alone)) }
+                Done::Rendezvous { after: self.rng.up_to(shape.warm_time * u32::from(is_alone)) }
             }
             Task::Compute { step, part, .. } => {
                 let stop_asked_in = trainer.stop.on_pass(step);
@@ -276,7 +291,7 @@ impl World {
                 self.compute(node, part, differs, stop_asked_in)
             }
             Task::Exchange { .. } => {
-                let words = self.exchanged(node, company);
+                let words = self.exchanged(node, collective_peers);
                 let slice = &self.hosts[node.0].trainer.slice;
                 Done::Exchanged(Reduced {
                     sum: pack(&words, self.shape.ballast_bytes),
@@ -347,9 +362,10 @@ impl World {
         differs
     }
 
-    fn exchanged(&self, node: Node, company: &[Node]) -> Vec<u32> {
+    fn exchanged(&self, node: Node, collective_peers: &[Node]) -> Vec<u32> {
         let mut all = Vec::new();
-        for running in company.iter().flat_map(|node| &self.hosts[node.0].trainer.running) {
+        for running in collective_peers.iter().flat_map(|node| &self.hosts[node.0].trainer.running)
+        {
             if let Task::Exchange { parts, .. } = &running.task {
                 all.extend(parts.iter().cloned());
             }
@@ -359,14 +375,14 @@ impl World {
         slice.add_up(all.into_iter().map(|(_, gradient)| slice.unpack(&[gradient])))
     }
 
-    pub(super) fn begin_snapshot(&mut self, node: Node, errand: Errand) {
+    pub(super) fn begin_snapshot(&mut self, node: Node, background_work: BackgroundWork) {
         let trainer = &mut self.hosts[node.0].trainer;
         trainer.snapshots_open += 1;
         if trainer.running.as_ref().is_some_and(|running| changes_state(&running.task)) {
             self.breach(Rule::Trainer, format!("{} copies a changing state", self.name(node)));
         }
-        let delay = self.dice.up_to(self.shape.chunk_time.min(self.shape.compute_time / 2));
-        self.after(delay, node, Local::Host(errand));
+        let delay = self.rng.up_to(self.shape.chunk_time.min(self.shape.compute_time / 2));
+        self.after(delay, node, Local::Host(background_work));
     }
 
     pub(super) fn take_snapshot(&mut self, node: Node, chunk: Chunk) -> Option<Snapshot> {

@@ -12,7 +12,7 @@ use crate::{
     time::Time,
 };
 
-pub enum Happening {
+pub enum SimEvent {
     Local {
         node: Node,
         life: u64,
@@ -36,12 +36,12 @@ pub enum Local {
     ReadStore,
     /// A host's link has finished a flow's turn.
     Transmitted,
-    Host(Errand),
+    Host(BackgroundWork),
     Exit,
 }
 
 /// Work on one of a host's other threads that has come due.
-pub enum Errand {
+pub enum BackgroundWork {
     /// The task with this number.
     Task(u64),
     Snapshot(SnapshotId, Chunk),

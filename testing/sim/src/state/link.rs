@@ -16,7 +16,7 @@ pub enum Flow {
 }
 
 /// What happens once a transfer's last byte has been sent.
-pub enum Cargo {
+pub enum OnSent {
     Packet(ConnectionId, Packet),
     Checkpoint(ShardStoreWork),
 }
@@ -24,7 +24,7 @@ pub enum Cargo {
 #[derive(Default)]
 pub struct Link {
     /// Each transfer has the number of bytes that it has yet to send.
-    pub flows: BTreeMap<Flow, VecDeque<(u64, Cargo)>>,
+    pub flows: BTreeMap<Flow, VecDeque<(u64, OnSent)>>,
     pub last_served: Option<Flow>,
     pub is_busy: bool,
 }
@@ -37,8 +37,8 @@ impl Link {
     /// Drops the transfers of the jobs that the leader has cancelled.
     pub fn retain_jobs(&mut self, is_open: impl Fn(JobId) -> bool) {
         if let Some(queue) = self.flows.get_mut(&Flow::Checkpoints) {
-            queue.retain(|(_, cargo)| {
-                !matches!(cargo, Cargo::Checkpoint(ShardStoreWork::Job(id)) if !is_open(*id))
+            queue.retain(|(_, on_sent)| {
+                !matches!(on_sent, OnSent::Checkpoint(ShardStoreWork::Job(id)) if !is_open(*id))
             });
         }
         self.flows.retain(|_, queue| !queue.is_empty());
@@ -48,7 +48,7 @@ impl Link {
     pub fn retain(&mut self, id: ConnectionId, is_wanted: impl Fn(&Packet) -> bool) {
         if let Some(queue) = self.flows.get_mut(&Flow::Peer(id)) {
             queue.retain(
-                |(_, cargo)| matches!(cargo, Cargo::Packet(_, packet) if is_wanted(packet)),
+                |(_, on_sent)| matches!(on_sent, OnSent::Packet(_, packet) if is_wanted(packet)),
             );
         }
         self.flows.retain(|_, queue| !queue.is_empty());

@@ -13,7 +13,7 @@ pub enum Detail {
     /// Changes in the log.
     Log,
     /// Elections, resyncs, discarded state and rejected messages.
-    Story,
+    Summary,
     /// Faults, commands and starts.
     Events,
     /// Every event that any state machine receives.

@@ -46,7 +46,7 @@ impl World {
         let has_spares = self.shape.spares_per_domain > 0
             && (spec.borrow_spares || self.shape.has_placement_hints);
         let can_prepare_alone = self.shape.needs_group.unwrap_or_default() == NeedsGroup::ToCompute;
-        match self.dice.within(1..=10) {
+        match self.rng.within(1..=10) {
             1..=3 if can_lose_group => self.play_single_faults()?,
             4 if has_spares && !has_end && can_prepare_alone => self.play_drains()?,
             _ => self.play_storm()?,
@@ -65,7 +65,7 @@ impl World {
         self.heal();
         self.recover(Goal::NewCheckpoint)?;
         self.check_bounds()?;
-        match self.dice.within(1..=8) {
+        match self.rng.within(1..=8) {
             _ if has_end => Ok(()),
             1 => self.end_in_quiet(),
             2 => self.end_with_stop(),
@@ -101,35 +101,35 @@ impl World {
     /// Inflicts any faults at any time. Half of them are timed just after an election, a resync or
     /// a change in the log.
     fn play_storm(&mut self) -> Result<(), Breach> {
-        let nemesis = Nemesis::draw(&mut self.dice, self.shape.step_time());
+        let nemesis = Nemesis::draw(&mut self.rng, self.shape.step_time());
         self.checker.expect = Expect::Anything;
-        if self.dice.chance(0.8) {
+        if self.rng.chance(0.8) {
             self.demand("the first step", self.recovery_time(), |w| {
                 w.checker.committed() > Step(0)
             })?;
         }
-        self.checker.may_exceed_budget = self.checker.log.has_begun() && self.dice.chance(0.08);
+        self.checker.may_exceed_budget = self.checker.log.has_begun() && self.rng.chance(0.08);
         self.back_up();
-        let backup_chance = self.dice.pick(&[0.0, 0.2, 0.5]);
-        let gap_max = self.dice.pick(&[ms(100), ms(500), secs(2), secs(5)])
-            + self.shape.step_time() * self.dice.within(0..=2);
-        let strikes_max = self.dice.pick(&[4, 14, 14, 14, 60]);
-        for _ in 0..self.dice.within(1..=strikes_max) {
-            let (gap, lies_in_wait) = (self.dice.up_to(gap_max), self.dice.chance(0.5));
-            let moments = self.checker.moments + u64::from(self.dice.within(1..=4));
+        let backup_chance = self.rng.pick(&[0.0, 0.2, 0.5]);
+        let gap_max = self.rng.pick(&[ms(100), ms(500), secs(2), secs(5)])
+            + self.shape.step_time() * self.rng.within(0..=2);
+        let strikes_max = self.rng.pick(&[4, 14, 14, 14, 60]);
+        for _ in 0..self.rng.within(1..=strikes_max) {
+            let (gap, lies_in_wait) = (self.rng.up_to(gap_max), self.rng.chance(0.5));
+            let moments = self.checker.moments + u64::from(self.rng.within(1..=4));
             if self.run_until(gap, |world| lies_in_wait && world.checker.moments >= moments)? {
-                let delay = self.dice.between(Duration::from_micros(10), ms(300));
+                let delay = self.rng.between(Duration::from_micros(10), ms(300));
                 self.run_for(delay)?;
             }
-            if self.dice.chance(backup_chance) {
+            if self.rng.chance(backup_chance) {
                 self.back_up();
             }
-            if self.dice.chance(0.1) {
+            if self.rng.chance(0.1) {
                 self.command(Command::Save);
             }
             nemesis.strike(self);
         }
-        let rest = self.dice.between(ms(100), secs(25));
+        let rest = self.rng.between(ms(100), secs(25));
         self.run_until(rest, |world| world.faults.is_empty()).map(drop)
     }
 
@@ -139,22 +139,21 @@ impl World {
         self.demand_full_strength()?;
         self.checker.expect = Expect::NoRollback;
         let count =
-            self.dice.within(1..=(self.shape.spec.groups - self.shape.spec.min_groups).min(3));
-        let coordinator_fails_with = self.dice.within(0..=count * 3);
+            self.rng.within(1..=(self.shape.spec.groups - self.shape.spec.min_groups).min(3));
+        let coordinator_fails_with = self.rng.within(0..=count * 3);
         for nth in 0..count {
-            let (delay, group) = (self.dice.up_to(self.shape.step_time()), self.any_slot().group);
+            let (delay, group) = (self.rng.up_to(self.shape.step_time()), self.any_slot().group);
             self.run_for(delay)?;
             let mut faults = self.fault_of_group(group);
             if nth == coordinator_fails_with && self.coordinators.len() > 1 {
                 faults.push(self.fault_of_coordinator());
             }
-            let lasting =
-                if self.dice.chance(0.7) { UNTIL_HEALED } else { self.dice.up_to(secs(3)) };
+            let lasting = if self.rng.chance(0.7) { UNTIL_HEALED } else { self.rng.up_to(secs(3)) };
             faults.into_iter().for_each(|fault| self.inflict_within_budget(fault, lasting));
-            let steps = if nth + 1 < count { self.dice.within(0..=4) } else { 6 };
+            let steps = if nth + 1 < count { self.rng.within(0..=4) } else { 6 };
             (0..steps).try_for_each(|_| self.demand_step())?;
         }
-        if self.has_spares_for_faults() && !self.is_state_marooned() {
+        if self.has_spares_for_faults() && !self.is_state_unreachable() {
             self.demand_full_strength()?;
         }
         Ok(())
@@ -184,7 +183,7 @@ impl World {
 
     /// With one broken link between the last two groups, nothing tells which end is at fault. If
     /// the wrong one is kept, it trains on alone, and nobody can copy its state.
-    fn is_state_marooned(&self) -> bool {
+    fn is_state_unreachable(&self) -> bool {
         let participants =
             self.run_state().map(|run_state| run_state.participants().clone()).unwrap_or_default();
         let workers: Vec<_> =
@@ -200,12 +199,12 @@ impl World {
     fn play_drains(&mut self) -> Result<(), Breach> {
         self.demand_full_strength()?;
         self.checker.expect = Expect::NoLoss;
-        for _ in 0..self.dice.within(1..=3) {
+        for _ in 0..self.rng.within(1..=3) {
             self.demand("every host", self.recovery_time(), Self::has_every_host)?;
-            let (delay, slot) = (self.dice.up_to(self.shape.step_time()), self.any_slot());
+            let (delay, slot) = (self.rng.up_to(self.shape.step_time()), self.any_slot());
             self.run_for(delay)?;
             let Some(node) = self.holder(slot) else { continue };
-            let fault = self.dice.pick(&[Fault::Drain(node), Fault::Terminate(node)]);
+            let fault = self.rng.pick(&[Fault::Drain(node), Fault::Terminate(node)]);
             self.inflict(fault, Duration::ZERO);
             self.demand("a drained host's exit", self.recovery_time(), |w| !w.is_up(node))?;
         }
@@ -333,7 +332,7 @@ impl World {
         (self.checker.expect, self.checker.restarts_exits) = (Expect::Anything, false);
         let working = self.shape.spec.slots().filter_map(|slot| self.holder(slot));
         let working: Vec<_> = working.map(|node| (node, self.process(node).life)).collect();
-        let faults = match self.dice.within(1..=3) {
+        let faults = match self.rng.within(1..=3) {
             1 => vec![Fault::Stop],
             2 => working.iter().map(|&(node, _)| Fault::StopInScript(node)).collect(),
             _ => self.host_nodes().map(Fault::Terminate).collect(),
@@ -360,7 +359,7 @@ impl World {
     /// The backup may be one that was taken after a clean stop.
     fn end_with_old_disks(&mut self) -> Result<(), Breach> {
         self.checker.expect = Expect::Anything;
-        if self.dice.chance(0.3) {
+        if self.rng.chance(0.3) {
             self.inflict(Fault::Stop, Duration::ZERO);
             let has_ended =
                 |world: &Self| world.run_state().is_some_and(|it| it.ending().is_some());
@@ -368,28 +367,28 @@ impl World {
             self.run_for(ms(200))?;
         }
         self.back_up();
-        let target = self.committed().0 + u64::from(self.dice.within(0..=6));
+        let target = self.committed().0 + u64::from(self.rng.within(0..=6));
         self.run_until(self.recovery_time(), |world| world.committed().0 >= target)?;
-        let delay = self.dice.up_to(self.shape.step_time());
+        let delay = self.rng.up_to(self.shape.step_time());
         self.run_for(delay)?;
-        let disks: &[Disk] = self.dice.pick(&[
+        let disks: &[Disk] = self.rng.pick(&[
             &[Disk::Old],
             &[Disk::Empty],
             &[Disk::Old, Disk::Old, Disk::Empty, Disk::Damaged, Disk::Kept],
         ]);
         for node in self.coordinator_nodes() {
-            let (disk, lasting) = (self.dice.pick(disks), self.dice.between(ms(10), secs(4)));
+            let (disk, lasting) = (self.rng.pick(disks), self.rng.between(ms(10), secs(4)));
             self.inflict(Fault::Crash { node, disk, loses_power: false }, lasting);
         }
-        let restart_chance = self.dice.pick(&[0.0, 0.5, 1.0]);
+        let restart_chance = self.rng.pick(&[0.0, 0.5, 1.0]);
         for node in self.host_nodes() {
-            if self.dice.chance(restart_chance) {
-                let (fault, lasting) = (self.crash(node), self.dice.between(ms(100), secs(6)));
+            if self.rng.chance(restart_chance) {
+                let (fault, lasting) = (self.crash(node), self.rng.between(ms(100), secs(6)));
                 self.inflict(fault, lasting);
             }
         }
-        if self.dice.chance(0.3) {
-            let lasting = self.dice.between(secs(1), secs(8));
+        if self.rng.chance(0.3) {
+            let lasting = self.rng.between(secs(1), secs(8));
             self.inflict(Fault::StoreAbsent, lasting);
         }
         self.run_until(secs(8), |world| world.faults.is_empty())?;

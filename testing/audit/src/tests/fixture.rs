@@ -23,7 +23,7 @@ const WORKLOAD: Workload = Workload { seed: 7, parameters: 101 };
 const LAST_STEP: u64 = 12;
 pub const COORDINATORS: [&str; 3] = ["c0", "c1", "c2"];
 
-pub struct Story {
+pub struct Fixture {
     pub run: Run,
     pub histories: BTreeMap<String, Vec<Value>>,
     pub nodes: Vec<Value>,
@@ -51,30 +51,30 @@ fn assigned_slots(step: u64) -> impl Iterator<Item = (String, (u32, u32))> {
     })
 }
 
-impl Story {
-    pub fn new() -> Story {
-        let mut story = Story::blank();
+impl Fixture {
+    pub fn new() -> Fixture {
+        let mut fixture = Fixture::blank();
         for (host, slot) in assigned_slots(0) {
-            story.hold(&host, slot, (1000.0, 1), json!({"event": "restored", "step": 0}));
+            fixture.hold(&host, slot, (1000.0, 1), json!({"event": "restored", "step": 0}));
         }
         for step in 1..=LAST_STEP {
-            story.commit(step);
+            fixture.commit(step);
             match step {
-                2 | 4 => story.checkpoint(step),
-                3 => story.coordinators((1003.5, 35), json!({"event": "durable", "step": 2})),
-                5 => story.kill_one(),
+                2 | 4 => fixture.checkpoint(step),
+                3 => fixture.coordinators((1003.5, 35), json!({"event": "durable", "step": 2})),
+                5 => fixture.kill_one(),
                 7 => {
                     let resynced = json!({"event": "resynced", "step": 7, "bytes": 612});
-                    story.hold("spare", (3, 1), (1007.2, 70), resynced);
+                    fixture.hold("spare", (3, 1), (1007.2, 70), resynced);
                 }
-                9 => story.kill_all(),
+                9 => fixture.kill_all(),
                 _ => {}
             }
         }
-        story
+        fixture
     }
 
-    fn blank() -> Story {
+    fn blank() -> Fixture {
         let log: Vec<_> = (1..=LAST_STEP).map(groups).collect();
         let log = crate::log::number_batches(log.into_iter(), |_| false);
         let hosts =
@@ -82,7 +82,7 @@ impl Story {
         let hosts = hosts
             .map(|(name, at)| json!({"name": name, "role": "host", "domain": format!("d{at}")}));
         let coordinators = COORDINATORS.map(|name| json!({"name": name, "role": "coordinator"}));
-        Story {
+        Fixture {
             run: Run {
                 name: "story".to_owned(),
                 groups: 4,

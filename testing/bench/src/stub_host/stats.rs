@@ -24,7 +24,7 @@ pub struct StepTimes {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Tally {
+pub struct Stats {
     pub steps: BTreeMap<Step, StepTimes>,
     /// The newest state that any stub host has.
     pub state: Option<(Step, Digest)>,
@@ -35,7 +35,7 @@ pub struct Tally {
     pub failed_dials: u64,
 }
 
-pub type SharedTally = Arc<Mutex<Tally>>;
+pub type SharedStats = Arc<Mutex<Stats>>;
 
 impl StepTimes {
     pub fn latency_s(&self) -> f64 {
@@ -43,7 +43,7 @@ impl StepTimes {
     }
 }
 
-impl Tally {
+impl Stats {
     pub(super) fn note_sent(&mut self, me: Incarnation, up: &Up) {
         let Up::Requests(requests) = up else { return };
         for (from, request) in requests {

@@ -4,9 +4,9 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
-pub struct Dice(Xoshiro256PlusPlus);
+pub struct SimRng(Xoshiro256PlusPlus);
 
-impl Dice {
+impl SimRng {
     pub fn new(seed: u64) -> Self {
         Self(Xoshiro256PlusPlus::seed_from_u64(seed))
     }

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 use crate::time::Time;
 
 /// Things due at one time happen in the order in which they were added.
-pub struct Agenda<T> {
+pub struct EventQueue<T> {
     /// Each event's time in nanoseconds, its serial number, and its index in `items`.
     due: BinaryHeap<Reverse<(u64, u64, usize)>>,
     items: Vec<Option<T>>,
@@ -13,7 +13,7 @@ pub struct Agenda<T> {
     serial: u64,
 }
 
-impl<T> Agenda<T> {
+impl<T> EventQueue<T> {
     pub fn new() -> Self {
         Self { due: BinaryHeap::new(), items: Vec::new(), free: Vec::new(), serial: 0 }
     }

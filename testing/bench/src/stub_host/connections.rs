@@ -9,7 +9,7 @@ use spareline_protocol::{Down, Incarnation, Notice, Peer, PeerMessage, RunId, Up
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Stage, dial::dial};
+use super::{PoolConfig, dial::dial};
 
 const OUTBOX_BYTES_MAX: usize = 16 << 20;
 
@@ -19,7 +19,7 @@ pub(super) enum Input {
     Event(Event),
 }
 
-pub(super) struct Wires {
+pub(super) struct Connections {
     pub run: RunId,
     context: Context,
     routes: BTreeMap<Route, (Option<Outbox>, AbortOnDropHandle<()>)>,
@@ -32,13 +32,18 @@ pub(super) struct Wires {
 struct Context {
     network: Network,
     me: Peer,
-    stage: Stage,
+    pool_config: PoolConfig,
     inputs: mpsc::Sender<Input>,
 }
 
-impl Wires {
-    pub fn new(network: Network, me: Peer, stage: Stage, inputs: mpsc::Sender<Input>) -> Self {
-        let context = Context { network, me, stage, inputs };
+impl Connections {
+    pub fn new(
+        network: Network,
+        me: Peer,
+        pool_config: PoolConfig,
+        inputs: mpsc::Sender<Input>,
+    ) -> Self {
+        let context = Context { network, me, pool_config, inputs };
         let (routes, members, peers) = Default::default();
         Self { run: RunId::default(), context, routes, members, member_ids: 0, peers }
     }
@@ -64,7 +69,7 @@ impl Wires {
     }
 
     pub fn keep(&mut self, coordinators: bool, relay: Option<Peer>) {
-        let addresses = self.context.stage.coordinators.iter().filter(|_| coordinators);
+        let addresses = self.context.pool_config.coordinators.iter().filter(|_| coordinators);
         let direct = addresses
             .enumerate()
             .map(|(nth, address)| (Route::Coordinator(nth), (address.clone(), Purpose::Control)));
@@ -155,17 +160,17 @@ impl Wires {
 
 impl Context {
     async fn keep_open(self, route: Route, address: String, purpose: Purpose) {
-        let (mut redial, tally) = (Redial::default(), &self.stage.tally);
+        let (mut redial, stats) = (Redial::default(), &self.pool_config.stats);
         loop {
             match dial(&self.network, self.me.address.ip(), &address, purpose).await {
                 Ok(connection) => {
-                    tally.lock().connections += 1;
+                    stats.lock().connections += 1;
                     let opened = Instant::now();
                     self.carry(route, connection).await;
                     redial.note_open_for(opened.elapsed());
                 }
                 Err(error) => {
-                    tally.lock().failed_dials += 1;
+                    stats.lock().failed_dials += 1;
                     redial.note_failure(&error);
                 }
             }
@@ -177,9 +182,9 @@ impl Context {
         let Connection { mut reader, writer, .. } = connection;
         let _ = self.inputs.send(Input::Opened(route, writer.spawn(OUTBOX_BYTES_MAX))).await;
         while let Ok(down) = reader.recv().await {
-            self.stage.tally.lock().note_heard(self.me.incarnation, route, &down);
+            self.pool_config.stats.lock().note_heard(self.me.incarnation, route, &down);
             if let (Route::Relay(_), Down::All(Notice::Advance { .. })) = (route, &down) {
-                tokio::time::sleep(self.stage.courtesy).await;
+                tokio::time::sleep(self.pool_config.commit_delay).await;
             }
             self.tell(Event::Down(route, down)).await;
         }

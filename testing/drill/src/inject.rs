@@ -11,12 +11,12 @@ use crate::{
     layout::NodeId,
     record::FaultLine,
     scenario::{Action, Disk},
-    schedule::Blow,
-    stage::{Affliction, Stage},
+    schedule::ScheduledFault,
+    stage::{ActiveFault, Stage},
 };
 
 /// Whom a fault is to strike.
-pub struct Order {
+pub struct FaultTargets {
     pub nodes: Vec<NodeId>,
     /// The slots that they hold.
     pub slots: Vec<Slot>,
@@ -26,27 +26,27 @@ pub struct Order {
 
 /// A fault that has struck.
 #[derive(Clone)]
-pub struct Strike {
+pub struct InjectedFault {
     /// When it is to be undone, from the first commit.
     pub until: Option<Duration>,
     /// Its latest line in `faults.jsonl`.
     pub line: FaultLine,
     nodes: Vec<NodeId>,
-    affliction: Affliction,
+    active_fault: ActiveFault,
 }
 
-impl Strike {
+impl InjectedFault {
     /// Injects the fault. It is in force on return, except for a drain, which the caller must
     /// request from the leader.
     pub fn inflict(
         id: usize,
-        blow: &Blow,
-        order: Order,
+        scheduled: &ScheduledFault,
+        order: FaultTargets,
         backups: &Backups,
         now: Duration,
         stage: &mut Stage,
     ) -> anyhow::Result<Self> {
-        let fault = &blow.fault;
+        let fault = &scheduled.fault;
         let (action, layout) = (fault.action, &stage.layout);
         let name = |&node: &NodeId| layout.name(node).to_owned();
         let from = order.from.map(|others| others.iter().map(name).collect());
@@ -66,26 +66,27 @@ impl Strike {
         };
         let nodes =
             if action == Action::StoreDown { layout.nodes().collect() } else { order.nodes };
-        let affliction = Affliction { id, action, factor: fault.factor, cut, draw: blow.seed };
+        let active_fault =
+            ActiveFault { id, action, factor: fault.factor, cut, draw: scheduled.seed };
 
         if action == Action::BadBatch {
             stage.spoil_next_batches(order.slots.iter().map(|slot| slot.group).collect());
         } else {
-            stage.afflict(&nodes, &affliction);
+            stage.apply_fault(&nodes, &active_fault);
         }
         stage.record.append("faults.jsonl", [&line])?;
         for &node in &nodes {
-            harm_disk(node, blow, backups, now, stage)
+            harm_disk(node, scheduled, backups, now, stage)
                 .with_context(|| format!("cannot reach the disk of {}", stage.layout.name(node)))?;
         }
         let until = fault.for_s.map(|for_s| now + Duration::from_secs_f64(for_s));
-        Ok(Self { until, line, nodes, affliction })
+        Ok(Self { until, line, nodes, active_fault })
     }
 
     /// The record then lists only the nodes that no other fault of this kind still holds.
     pub fn undo(mut self, stage: &mut Stage) -> anyhow::Result<Self> {
         (self.line.t, self.line.undo) = (unix_seconds(), true);
-        let freed = stage.relieve(&self.nodes, &self.affliction);
+        let freed = stage.lift_fault(&self.nodes, &self.active_fault);
         let is_freed = |node| freed.binary_search(&node).is_ok();
         self.line.nodes.retain(|name| stage.layout.named(name).is_some_and(is_freed));
         stage.record.append("faults.jsonl", [&self.line])?;
@@ -95,27 +96,27 @@ impl Strike {
 
 fn harm_disk(
     node: NodeId,
-    blow: &Blow,
+    scheduled: &ScheduledFault,
     backups: &Backups,
     now: Duration,
     stage: &mut Stage,
 ) -> std::io::Result<()> {
     let (record, name) = (&stage.record, stage.layout.name(node));
-    if blow.fault.action == Action::Corrupt
+    if scheduled.fault.action == Action::Corrupt
         && let Some(shard) = disk::newest_shard(record, name)
     {
-        return disk::corrupt(record, &shard, blow.seed);
+        return disk::corrupt(record, &shard, scheduled.seed);
     }
-    let replacement = match blow.fault.disk_age() {
+    let replacement = match scheduled.fault.disk_age() {
         Some(age) => backups.as_of(record, name, now.saturating_sub(age))?,
-        None if blow.fault.disk == Some(Disk::Empty) => Replacement::empty(record)?,
+        None if scheduled.fault.disk == Some(Disk::Empty) => Replacement::empty(record)?,
         None => return Ok(()),
     };
     stage.replace_disk(node, replacement);
     Ok(())
 }
 
-impl fmt::Display for Strike {
+impl fmt::Display for InjectedFault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let FaultLine { action, nodes, undo, target, slots, when, disk, .. } = &self.line;
         let whom = match (&nodes[..], &slots[..]) {
