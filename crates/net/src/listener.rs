@@ -50,7 +50,8 @@ struct Acceptor {
 }
 
 impl Network {
-    /// Listens as a node of this role. `check_greeting` may refuse a greeting that is otherwise in order.
+    /// Listens as a node of this role. `check_greeting` may refuse a greeting that is otherwise in
+    /// order.
     ///
     /// Must be called inside a Tokio runtime.
     pub fn listen(

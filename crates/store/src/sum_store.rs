@@ -3,9 +3,9 @@
 //! The sum store decides nothing. It carries out the host's [`SumDiskTask`]s in order, on a thread
 //! of its own, so that a sum never queues behind a checkpoint shard.
 //!
-//! A file is a row of equal slots, one for each block of the stripe. A slot holds the block's length
-//! and checksum, and then its bytes. The checksum also covers the file's name and the block's
-//! number, so a slot that was never written, or that belongs elsewhere, reads as damaged.
+//! A file is a row of equal slots, one for each block of the stripe. A slot holds the block's
+//! length and checksum, and then its bytes. The checksum also covers the file's name and the
+//! block's number, so a slot that was never written, or that belongs elsewhere, reads as damaged.
 
 use std::{
     collections::BTreeMap,

@@ -2,7 +2,7 @@
 //!
 //! The coordinators and hosts are the real ones from the two core crates, with Raft and its gate.
 //! Around them stand models of what their runtimes provide: connections, disks, clocks and a tiny
-//! trainer. A seed decides the cluster's [`Shape`], every delay and every [`Fault`]. A judge that
+//! trainer. A seed decides the cluster's [`Shape`], every delay and every [`Fault`]. A checker that
 //! replays the log by itself checks the promises throughout; then the world is healed, and must
 //! return to full strength.
 //!
@@ -16,7 +16,7 @@
 //! | `campaign`, `scenario`, `nemesis` | What happens in a seed, and which faults it draws. |
 //! | `runtime`, `checker` | How the cluster behaves, and the checks of what it does. |
 //! | `world` | The cluster and its event loop. |
-//! | `state`, `record` | The data of the cluster, and of the judge. |
+//! | `state`, `record` | The data of the cluster, and of the checker. |
 //! | `shape`, `model`, `event_queue`, `rng`, `time` | Configuration, arithmetic, scheduling and randomness. |
 //!
 //! A module imports only from its own row and from the rows below.

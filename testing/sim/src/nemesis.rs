@@ -219,7 +219,7 @@ impl World {
         }
     }
 
-    /// Lets the world run between two faults. The judge keeps a breach for the plot to find.
+    /// Lets the world run between two faults. The checker keeps a breach for the scenario to find.
     fn wait_until(&mut self, limit: Duration, is_done: impl FnMut(&Self) -> bool) {
         let _ = self.run_until(limit, is_done);
     }

@@ -238,7 +238,7 @@ impl World {
                     .shape
                     .last_step
                     .is_some_and(|last| run_state.step_of_update(last) == run_state.committed());
-                // One host cannot make two copies, and the judge accepts no fewer.
+                // One host cannot make two copies, and the checker accepts no fewer.
                 let is_alone = self.hosts.len() == 1;
                 let is_saved = goal == Goal::FullStrength
                     || is_alone
@@ -259,8 +259,8 @@ impl World {
         self.demand(&format!("after the healing, {what}"), Duration::ZERO, |_| false)
     }
 
-    /// Gives the command that a halted, finished or held run, or one with an emptied store, is waiting for.
-    /// A stop that has no disks for its last checkpoint gets them.
+    /// Gives the command that a halted, finished or held run, or one with an emptied store, is
+    /// waiting for. A stop that has no disks for its last checkpoint gets them.
     fn help_as_operator(&mut self) {
         let Some(run_state) = self.leader().and_then(|leader| self.run_state_of(leader)) else {
             return;
@@ -299,7 +299,8 @@ impl World {
         run_state.spec().groups != self.shape.spec.groups || run_state.wanted_groups().is_some()
     }
 
-    /// Whether a restore waits for a shard that a fault has deleted for good, with only step 0 left.
+    /// Whether a restore waits for a shard that a fault has deleted for good, with only step 0
+    /// left.
     fn waits_for_deleted_shard(&self) -> bool {
         let machine = self
             .leader()
@@ -319,7 +320,7 @@ impl World {
             && listed.all(|checkpoint| !self.store.manifests.contains(&checkpoint.step))
     }
 
-    /// Runs without faults for long enough that the judge would see a healthy host being blamed.
+    /// Runs without faults for long enough that the checker would see a healthy host being blamed.
     fn end_in_quiet(&mut self) -> Result<(), Breach> {
         self.run_for(self.settling_time() + secs(3))
     }
@@ -423,7 +424,8 @@ impl World {
             if gated.is_some_and(|why| why.can_be_overridden()) {
                 self.trace_event(|world| format!("operator: accept-loss at {}", world.name(node)));
                 self.checker.log.is_loss_accepted = true;
-                // The outage lasts until now, so only the next leader can blame the hosts that died.
+                // The outage lasts until now, so only the next leader can blame the hosts that
+                // died.
                 self.checker.troubled_at = Some(self.now);
                 self.after(Duration::ZERO, node, Local::Coordinator(Box::new(Event::AcceptLoss)));
             }

@@ -158,7 +158,8 @@ impl Shape {
             use NeedsGroup::*;
             shape.needs_group = rng.pick(&[None, Some(ToCompute), Some(ToBuild), Some(ToUpdate)]);
         }
-        // In this mode a slow disk slows every step, and the checker's limits do not allow for that.
+        // In this mode a slow disk slows every step, and the checker's limits do not allow for
+        // that.
         if shape.spec.stored_sums == StoredSumsMode::Sync {
             shape.sum_sync_time = shape.sum_sync_time.min(shape.sync_time);
         }

@@ -99,7 +99,8 @@ fn a_group_that_must_begin_a_replayed_step_again_gets_the_time_again() {
         (shape.compute_time, shape.jitter) = (step, 0.15);
         let mut world = at_step(shape, seed, 3);
         let hosts = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
-        // One comes back late. The other begins the replay alone, so slowly that it is given a peer.
+        // One comes back late. The other begins the replay alone, so slowly that it is given a
+        // peer.
         kill(&mut world, hosts[0], Duration::from_secs(1));
         kill(&mut world, hosts[1], step);
         world.inflict(Fault::Slow(hosts[0], 3), step);

@@ -8,7 +8,7 @@ use spareline_sim::{Detail, Disk, Fault, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(60);
 
-/// The judge fails the run if a committed entry is overwritten before the log has been copied.
+/// The checker fails the run if a committed entry is overwritten before the log has been copied.
 #[test]
 fn a_lost_commit_is_set_aside_though_its_last_holder_does_not_know_that_it_was_committed() {
     let mut world = World::new(Shape { coordinators: 5, ..Shape::plain(2, 1) }, 0, Detail::Summary);

@@ -1,4 +1,4 @@
-//! The protocol, one story at a time. After a change, read the diff with `cargo insta review`.
+//! The protocol, one scenario at a time. After a change, read the diff with `cargo insta review`.
 //!
 //! Below each `----` comes what the log brought about, in its order; then, marked `*` and sorted,
 //! what the nodes did of their own. Steps take a second, and faults strike in the middle of one.

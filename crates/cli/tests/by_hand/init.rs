@@ -1,4 +1,5 @@
-//! A run begins only on `spareline init`, and the store can veto both that and a log that is behind.
+//! A run begins only on `spareline init`, and the store can veto both that and a log that is
+//! behind.
 
 use std::{fs, process::Stdio};
 

@@ -1,8 +1,9 @@
 //! Lets the disk store a sum while the trainer is still reducing the rest of it.
 //!
-//! The trainer offers each bucket as soon as it is reduced, and this module copies out the blocks of
-//! this host's stripe. They are only guesses: the host writes the final sum again, and the sum store
-//! skips each block that has not changed. So a wrong or missing offer costs time, and nothing else.
+//! The trainer offers each bucket as soon as it is reduced, and this module copies out the blocks
+//! of this host's stripe. They are only guesses: the host writes the final sum again, and the sum
+//! store skips each block that has not changed. So a wrong or missing offer costs time, and nothing
+//! else.
 
 use std::ops::Range;
 
@@ -34,7 +35,8 @@ impl EarlyBlocks {
         *self.0.lock() = Some((file, blocks.iter().map(partial).collect()));
     }
 
-    /// Takes the bytes of a round's sum from `offset` on, and returns the blocks that they complete.
+    /// Takes the bytes of a round's sum from `offset` on, and returns the blocks that they
+    /// complete.
     pub fn offer(
         &self,
         round: (Generation, Step),

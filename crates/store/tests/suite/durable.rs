@@ -173,7 +173,8 @@ fn ranges_of(bytes: Bytes) -> impl Fn(Range<u64>) -> Ready<Result<Bytes, StoreEr
 async fn a_later_manifest_does_not_hide_the_log_id_of_a_lost_one() {
     let dir = tempdir().unwrap();
     let store = Store::open(dir.path().to_str().unwrap()).unwrap();
-    // The log went back from the first mark, and went on in a new term while the store was absent.
+    // The log went back from the first log ID, and went on in a new term while the store was
+    // absent.
     let log_ids = [LogId { term: 1, index: 90 }, LogId { term: 2, index: 40 }];
     for (step, log_id) in [50, 20].into_iter().zip(log_ids) {
         let (shard, snapshot) = shard(step, 1000);

@@ -1,4 +1,5 @@
-//! A shard store that is killed at any point of a save or a clean-up comes back with only sound shards.
+//! A shard store that is killed at any point of a save or a clean-up comes back with only sound
+//! shards.
 
 use std::{
     env, fs,
@@ -16,7 +17,7 @@ use crate::{shard, shard_store::Host};
 const DIR_VARIABLE: &str = "SPARELINE_TEST_VICTIM_DIR";
 const SHARD_BYTES: usize = 300_000;
 
-/// The first inventory of a new life, after checking that the folder holds nothing else.
+/// The first inventory of a new process, after checking that the folder holds nothing else.
 fn restart(dir: &Path) -> Inventory {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let mut host = Host::start(dir, None);

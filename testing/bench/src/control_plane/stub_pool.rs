@@ -1,5 +1,5 @@
-//! A process full of stub hosts. It answers each line on its input with their tally, and ends when
-//! that input does.
+//! A process full of stub hosts. It answers each line on its input with their statistics, and ends
+//! when that input does.
 
 use std::{
     io::{self, BufRead, BufReader, Write},

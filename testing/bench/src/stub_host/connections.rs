@@ -122,7 +122,8 @@ impl Connections {
         self.members.remove(&member);
     }
 
-    // In the three below, an outbox fails only when its connection has, and the reader reports that.
+    // In the three below, an outbox fails only when its connection has, and the reader reports
+    // that.
 
     pub fn send_up(&self, route: Route, up: &Up) {
         if let Some((Some(outbox), _)) = self.routes.get(&route) {

@@ -45,7 +45,8 @@ impl Drill {
         Ok(())
     }
 
-    /// Whether the scenario has itself destroyed every copy of the log. The run must then stay paused.
+    /// Whether the scenario has itself destroyed every copy of the log. The run must then stay
+    /// paused.
     fn has_erased_the_log(&self) -> bool {
         self.status_poller.view().status.has_no_log
             && self.stage.layout.coordinators().all(|node| self.stage.was_emptied(node))

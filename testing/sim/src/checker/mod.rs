@@ -1,4 +1,4 @@
-//! Checks what the nodes do against the promises. The judge replays the log by itself to know the
+//! Checks what the nodes do against the promises. The checker replays the log by itself to know the
 //! right state.
 
 mod checkpoints;

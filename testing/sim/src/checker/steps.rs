@@ -62,7 +62,8 @@ impl World {
         }
     }
 
-    /// A step is settled only if every slot of the participants voted in this round, from the right state.
+    /// A step is settled only if every slot of the participants voted in this round, from the right
+    /// state.
     pub(super) fn check_round(&mut self, by: Node, log_id: LogId, step: Step) {
         let is_replay = self.checker.replay.entry(step).is_some_and(|(first, _)| *first != log_id);
         self.checker.counts.replayed_steps += u64::from(is_replay);

@@ -1,4 +1,4 @@
-//! What the judge remembers of a run. The checks that use it are in `checker`.
+//! What the checker remembers of a run. The checks that use it are in `checker`.
 
 pub mod branches;
 pub mod log;
@@ -77,8 +77,8 @@ pub struct Checker {
     pub flaws: BTreeMap<(GroupId, u64), Flaw>,
     /// The latest entry with which the leader reviewed the gradients of a step.
     pub reviewed_by: LogId,
-    /// The steps that a nondeterministic trainer has computed again, with another result. A host may
-    /// hold the wrong state after such a step, but no further step may be settled on top of it.
+    /// The steps that a nondeterministic trainer has computed again, with another result. A host
+    /// may hold the wrong state after such a step, but no further step may be settled on top of it.
     pub miscomputed_steps: BTreeSet<Step>,
 
     /// How many of the last steps have had every group.

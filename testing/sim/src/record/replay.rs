@@ -1,4 +1,4 @@
-//! The judge's own replay of the committed steps.
+//! The checker's own replay of the committed steps.
 
 use std::collections::BTreeSet;
 

@@ -28,7 +28,8 @@ pub enum Rule {
     NeedlessBlame,
     /// A drain with a spare at hand costs no step and no group.
     Drain,
-    /// `run.stop()` ends the run at the first step whose votes carry the request, and nothing else does.
+    /// `run.stop()` ends the run at the first step whose votes carry the request, and nothing else
+    /// does.
     Stop,
     /// A healed cluster returns to full strength, and saves.
     Progress,

@@ -47,7 +47,8 @@ impl World {
             spec.checkpoint_every_steps = self.rng.pick(&[3, 5]);
         }
         if self.checker.changes_plan && self.checker.log.has_begun() {
-            // A group that trained alone could commit a wrong gradient, which the checker allows nowhere.
+            // A group that trained alone could commit a wrong gradient, which the checker allows
+            // nowhere.
             let least = if self.checker.arithmetic_faults > 0 { spec.min_groups.min(2) } else { 1 };
             spec.min_groups = self.rng.within(least..=spec.min_groups);
             self.checker.has_lowered_quorum = true;

@@ -24,7 +24,8 @@ use crate::{
 
 /// A task that is blocked checks this often whether it can finish.
 const POLL: Duration = ms(100);
-/// A trainer aborts the collectives of a group that has changed once they stand still for this long.
+/// A trainer aborts the collectives of a group that has changed once they stand still for this
+/// long.
 const STANDSTILL: Duration = ms(500);
 
 fn changes_state(task: &Task) -> bool {

@@ -8,8 +8,8 @@ use crate::commands::checkpoint::FromStore;
 
 /// Train a PyTorch script on this machine, and restart whatever dies.
 ///
-/// It begins a new run only if the folder does not exist yet, and the store lacks a run of that name.
-/// Running it again on the same folder resumes the run, with the settings that it had. Ctrl-C
+/// It begins a new run only if the folder does not exist yet, and the store lacks a run of that
+/// name. Running it again on the same folder resumes the run, with the settings that it had. Ctrl-C
 /// finishes the step and saves; a second one stops at once.
 #[derive(clap::Args)]
 #[command(after_help = "\
