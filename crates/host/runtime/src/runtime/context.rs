@@ -48,6 +48,7 @@ pub(super) enum Input {
 }
 
 /// What has happened to a connection towards the leader.
+#[allow(clippy::large_enum_variant, reason = "nearly every value is a message")]
 pub(super) enum RouteEvent {
     Opened { name: String, outbox: Outbox },
     Down(Down),
