@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
 from queue import SimpleQueue
@@ -228,12 +229,32 @@ def test_a_wrong_guess_on_one_host_is_corrected_and_explained(lane_of, surprise,
     lane.run_step(lambda host: host.backward(2))
 
 
-def test_a_gradient_that_was_computed_again_replaces_what_was_sent(lane_of):
+def test_a_gradient_that_was_computed_again_replaces_what_was_sent(lane_of, caplog):
     lane = lane_of(1)
     lane.run_step()
     plans, host = lane.announce(), lane.hosts[0]
     host.compute(lane.step, 0, lambda host: (host.backward(), host.wait_for_guesses()))
     lane.check(lane.exchange(plans))
+    assert not caplog.messages
+
+
+def test_the_communicator_for_a_groups_return_is_connected_in_advance(lane_of, peer):
+    lane = lane_of(3)
+    for rank, host in enumerate(lane.hosts):
+        participants = ([peer] * 2, rank) if rank < 2 else None
+        host.plans.put(Plan((0, 0, 1), participants, ([peer] * 3, rank), [0, 1], []))
+    deadline, in_advance = time.monotonic() + PATIENCE_S, []
+    for host in lane.hosts:
+        opened = host.gradients._exchange._lanes._open
+        while not (found := [each for key, each in list(opened.items()) if key[1] == 1]):
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+        with found[0].use() as group:
+            assert group.size() == 3
+        in_advance += found
+    lane.step, lane.generation = 2, 1
+    lane.run_step()
+    assert [host.gradients._exchange._attempt.lane for host in lane.hosts] == in_advance
 
 
 def test_a_replay_survives_a_loop_that_reuses_the_memory_of_its_gradients(lane_of):

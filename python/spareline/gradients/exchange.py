@@ -196,9 +196,12 @@ class Exchange:
             self._host.count_collective()
 
     def _reduce(self, attempt: _Attempt, all_reduce: AllReduce) -> Report:
+        guesses: dict[int, Offer] = {}
         for index in attempt.lane.order:
             offers, is_guess = self._wait_for_bucket(attempt, index)
             all_reduce.send(index, offers, is_guess=is_guess)
+            if is_guess:
+                guesses[index] = offers[0]
         with self._changed:
             while (gradients := self._confirmed(attempt)) is None:
                 self._changed.wait()
@@ -209,7 +212,10 @@ class Exchange:
             if not report.stale:
                 attempt.lane.order = bucket_order(report.ready_at)
                 return report
-            attempt.wrong_guesses += report.own_stale
+            # What was sent from a pass that has since been redone says nothing about the loop.
+            early = gradients[0].early if gradients else {}
+            own_guesses = {index for index, offer in guesses.items() if offer is early.get(index)}
+            attempt.wrong_guesses += own_guesses.intersection(report.own_stale)
             for index in report.stale:
                 all_reduce.send(index, [each.final[index] for each in gradients], is_guess=False)
 
