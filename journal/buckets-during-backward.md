@@ -55,6 +55,44 @@ pinned memory. That left the resync protocol, and all that the simulator has sho
 **Clipping inside the loop and `GradScaler` stay refused.** The exchange would now deliver what such a
 loop leaves in `grad`. But the loop would still clip each group's gradient, where DDP clips the average.
 
+## First measurements
+
+These came from a throwaway script, on a machine whose 32 cores had a load of 45 to 65 from other work,
+so they show the shape and no more. [The benchmarks](../docs/BENCHMARKS.md) have the figures to quote.
+Each host had its own network namespace and a capped link, 32 layers that sleep, and fused AdamW. DDP had
+one bucket for each layer. Each figure is the median of 7 to 9 steps in one run, without stored sums.
+
+| Shape | DDP | Spareline | Ratio |
+|---|--:|--:|--:|
+| 4 groups, 64 MiB, 1.5 s, 2 Gbit/s | 1,614 ms | 1,705 ms | 1.056 |
+| The same, twenty minutes later | 1,619 ms | 1,615 ms | 0.998 |
+| 8 groups, 128 MiB, 3 s, 1.5 Gbit/s | 3,309 ms | 3,561 ms | 1.076 |
+
+In the second run, the time from the end of the backward pass to the next forward pass was 81 ms, of
+which these are the larger parts. They are separate medians, so they do not add up.
+
+| | ms |
+|---|--:|
+| The state's digest and the buckets' hashes, while the last bucket travels | 18 |
+| The rest of the last bucket, and the report | 10 |
+| The vote and the commit | 6 |
+| The digests before and after the update | 18 |
+| Copying the sum, which the host must keep unchanged for standbys | 6 |
+| The optimizer | 26 |
+
+DDP's own pass took 54 ms longer than ours there, because it copies and waits inside it. Our first
+measurement was 2,866 ms. That was the development build, in which the digest's loop was not vectorized.
+
+We kept all three digests. Reusing the vote's digest for the update would save 9 ms here, but would not
+notice a bit that flips in between.
+
+Peak memory was 151 MiB above DDP's with a gradient of 64 MiB, and 331 MiB above with one of 128 MiB. That
+includes the runtime and the final save. The exchange itself holds two sums and a few buckets.
+
+Three kills at random moments, with 4 groups, added about 0, 0.2 and 0.5 s to their step. A kill early in
+a pass costs nothing. One at its end costs a whole exchange, which takes 0.36 s on those links. The step in
+which a group returned took 0.1 to 0.15 s longer, probably because that group first fetches the last sum.
+
 ## Gloo's abort does not free every wait
 
 A test of the expert-parallel layout hung once: a rank that had been paused woke up, aborted its
@@ -76,4 +114,16 @@ Every Gloo collective pays two thread wake-ups for this. The script is
 ## What it cost
 
 Gradients between PyTorch hosts no longer have TLS, a CRC or the `link_mbit` cap, because
-torch.distributed has none of them.
+torch.distributed has none of them. A host with a slow link is no longer evicted, because a collective
+does not say whom it waited for.
+
+## What is not done
+
+- **Nothing here has run on a GPU**, so the time that NCCL needs to abort and reconnect is unknown.
+- **State and sums still reach a returning group over TCP.** A group whose rendezvous outlasts three
+  steps still resyncs afterwards. Keeping more sums would hardly help: with Adam the state is three
+  gradients, so following for a few more steps moves as many bytes as a resync. Only a copy from device
+  to device would, and we did not build or measure one.
+- **A vote waits for the last bucket's copy to host memory.** With several groups that copy runs behind the
+  network, slice by slice. A lone group has nothing to hide it behind: by arithmetic, an embedding of
+  1 GB costs it 20 ms at 50 GB/s.
