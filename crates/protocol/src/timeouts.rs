@@ -40,7 +40,7 @@ timeouts! {
     heartbeat_min, "heartbeat_min_s" = 700;
     /// The leader never raises the heartbeat timeout beyond this.
     heartbeat_max, "heartbeat_max_s" = 6_000;
-    /// The shorter heartbeat timeout for a host that an overdue step is waiting for. It is raised
+    /// The shorter heartbeat timeout for a participant once its step is about to end. It is raised
     /// as soon as two groups have had long gaps between their heartbeats.
     blocking_min, "blocking_min_s" = 350;
     /// A long gap between heartbeats keeps the timeouts raised for one to two of these windows.

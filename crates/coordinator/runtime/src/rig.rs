@@ -1,7 +1,5 @@
 //! A run state and its timeline, driven by hand, for tests.
 
-use std::time::Duration;
-
 use spareline_coordinator_core::{
     placement::Move,
     run_state::{Cause, Entry, Fault, Membership, RunState, VoteResult},
@@ -72,8 +70,8 @@ impl Rig {
                 norm_squared: 0.0,
                 loss: Some(2.5),
                 batch_norms: None,
-                step_time: Duration::ZERO,
                 written_sums: Vec::new(),
+                timings: Default::default(),
             };
             let membership = Membership {
                 participants: self.run_state.participants().clone(),

@@ -153,8 +153,8 @@ impl Leader {
             norm_squared: self.votes.norm_squared(),
             loss: self.votes.loss(),
             batch_norms,
-            step_time: self.sessions.timing.step.get(),
             written_sums: self.sums.unlogged(run_state, run_state.position().next()),
+            timings: self.sessions.timing.summary(),
         };
         Entry::Commit { vote_result, membership }
     }

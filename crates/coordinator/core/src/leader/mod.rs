@@ -129,7 +129,7 @@ impl Leader {
     pub(crate) fn new(now: Now, term: u64, run_state: &RunState, inherited_ending: bool) -> Self {
         let hosts = run_state.assignments().hosts().len();
         let heard_at = now + HELLO_TIME_PER_HOST * hosts as u32;
-        let timing = TimingStats::new(now, run_state.spec(), run_state.step_time());
+        let timing = TimingStats::new(now, run_state.spec(), run_state.timings());
         let all = (0..hosts).map(|_| Session::awaited(heard_at)).collect();
         Self {
             sessions: Sessions { all, timing },

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     placement::Move,
-    run_state::{Cause, Entry, Evidence, Fault, Membership, RunState, VoteResult},
+    run_state::{Cause, Entry, Evidence, Fault, Membership, RunState, Timings, VoteResult},
 };
 
 pub const NOW: Now = Duration::from_secs(10_000);
@@ -66,8 +66,8 @@ impl Cluster {
             norm_squared: 0.0,
             loss: None,
             batch_norms: None,
-            step_time: ms(1000),
             written_sums: Vec::new(),
+            timings: Timings { step: ms(1000), ..Timings::default() },
         };
         cluster.append(Entry::Commit { vote_result, membership });
 

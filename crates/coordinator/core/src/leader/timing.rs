@@ -6,11 +6,14 @@ use std::{collections::VecDeque, time::Duration};
 
 use spareline_protocol::{GroupId, GroupSet, Now, RunSpec, Timeouts};
 
-/// A new leader uses the short timeouts only after it has seen this many rounds of heartbeats.
+use crate::run_state::Timings;
+
+/// The short timeouts apply only once some leader has seen this many rounds of heartbeats.
 const HEARTBEATS_TO_LEARN: u32 = 30;
 /// Keeps the leader's own heartbeats to a small fraction of a core when it has many connections.
 const HEARTBEAT_GAP_PER_LINK: Duration = Duration::from_micros(75);
 const SAMPLES_MAX: usize = 9;
+const SAMPLES_TO_RELY_ON: usize = 5;
 
 pub(super) fn median(values: impl IntoIterator<Item = Duration>) -> Option<Duration> {
     let mut values: Vec<_> = values.into_iter().collect();
@@ -40,7 +43,7 @@ impl MovingMedian {
 
     /// The largest recent sample, or `None` until there are enough samples to rely on.
     pub fn largest(&self) -> Option<Duration> {
-        self.samples.iter().max().copied().filter(|_| self.samples.len() > SAMPLES_MAX / 2)
+        self.samples.iter().max().copied().filter(|_| self.samples.len() >= SAMPLES_TO_RELY_ON)
     }
 }
 
@@ -54,7 +57,7 @@ pub(super) struct TimingStats {
     pub spread: MovingMedian,
     /// A host that sends no heartbeat for this long counts as silent.
     pub heartbeat_timeout: Duration,
-    /// The shorter heartbeat timeout for a host that an overdue step is waiting for.
+    /// The shorter heartbeat timeout for a participant once its step is about to end.
     pub blocking_timeout: Duration,
     /// When the step in flight was announced, or when a paused run resumed it.
     pub step_began_at: Now,
@@ -70,20 +73,40 @@ pub(super) struct TimingStats {
     /// By group, the longest gap between heartbeats in this window and in the previous one.
     gaps: Vec<[Duration; 2]>,
     window_began: Now,
+    /// [`Timings::heartbeat_gaps`] of the previous leader, which count during the first window.
+    inherited_gaps: Option<(Duration, Duration)>,
+    /// The same, as the timeouts were last derived from them.
+    known_gaps: Option<(Duration, Duration)>,
 }
 
 impl TimingStats {
-    pub fn new(now: Now, spec: &RunSpec, step_time: Duration) -> Self {
+    pub fn new(now: Now, spec: &RunSpec, inherited: Timings) -> Self {
         let (heartbeat_interval, gaps) =
             (spec.heartbeat(), vec![Default::default(); spec.groups as usize]);
         let mut stats =
             Self { heartbeat_interval, gaps, began: now, window_began: now, ..Self::default() };
         stats.begin_step(now);
-        if !step_time.is_zero() {
-            stats.step.push(step_time);
+        if !inherited.step.is_zero() {
+            stats.step.push(inherited.step);
         }
+        if let Some((usual, largest)) = inherited.spread {
+            stats.slowest.push(inherited.slowest);
+            (1..SAMPLES_TO_RELY_ON).for_each(|_| stats.spread.push(usual));
+            stats.spread.push(largest);
+        }
+        stats.inherited_gaps = inherited.heartbeat_gaps;
         stats.update(now, &spec.timeouts, 0);
         stats
+    }
+
+    /// What a commit records for the next leader.
+    pub fn summary(&self) -> Timings {
+        Timings {
+            step: self.step.get(),
+            slowest: self.slowest.get(),
+            spread: self.spread.largest().map(|largest| (self.spread.get(), largest)),
+            heartbeat_gaps: self.known_gaps,
+        }
     }
 
     /// The run now has this many groups.
@@ -136,17 +159,21 @@ impl TimingStats {
     /// group does not slow the detection of the next fault.
     pub fn update(&mut self, now: Now, timeouts: &Timeouts, link_count: usize) {
         if now > self.window_began + timeouts.noise_window {
-            self.window_began = now;
+            (self.window_began, self.inherited_gaps) = (now, None);
             self.gaps.iter_mut().for_each(|gaps| *gaps = [Duration::ZERO, gaps[0]]);
         }
         let mut gaps: Vec<_> = self.gaps.iter().map(|gaps| gaps[0].max(gaps[1])).collect();
         gaps.sort_unstable();
-        let (usual, interval) = (gaps[(gaps.len() - 1) / 2], self.heartbeat_interval);
-        let noise = self.noise(gaps[gaps.len().saturating_sub(2)]);
+        let (usual, second_worst) = self.inherited_gaps.unwrap_or_default();
+        let usual = usual.max(gaps[(gaps.len() - 1) / 2]);
+        let second_worst = second_worst.max(gaps[gaps.len().saturating_sub(2)]);
+        let (noise, interval) = (self.noise(second_worst), self.heartbeat_interval);
         let heartbeat = (usual * 5 / 2).max(self.heartbeat_gap(link_count) * 4);
         let heartbeat = heartbeat.max(timeouts.heartbeat_min).min(timeouts.heartbeat_max);
         let blocking = (interval + noise).max(interval * 3).max(timeouts.blocking_min);
-        let has_learnt = now >= self.began + interval * HEARTBEATS_TO_LEARN;
+        let has_learnt =
+            self.inherited_gaps.is_some() || now >= self.began + interval * HEARTBEATS_TO_LEARN;
+        self.known_gaps = has_learnt.then_some((usual, second_worst));
         self.heartbeat_timeout = heartbeat;
         self.blocking_timeout = if has_learnt { blocking.min(heartbeat) } else { heartbeat };
         self.grace = if has_learnt { noise } else { heartbeat }.max(timeouts.late_min);
@@ -156,6 +183,24 @@ impl TimingStats {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_leader_goes_on_with_the_measurements_of_the_last_and_then_replaces_them() {
+        let (spec, ms) = (RunSpec { groups: 4, ..RunSpec::default() }, Duration::from_millis);
+        let inherit = |heartbeat_gaps| {
+            let spread = Some((ms(5), ms(40)));
+            let timings = Timings { step: ms(1100), slowest: ms(1000), spread, heartbeat_gaps };
+            let stats = TimingStats::new(Now::ZERO, &spec, timings);
+            assert_eq!(stats.summary(), timings);
+            stats
+        };
+        assert_eq!(inherit(None).blocking_timeout, ms(700));
+        assert_eq!(inherit(Some((ms(100), ms(110)))).blocking_timeout, ms(350));
+        let mut noisy = inherit(Some((ms(600), ms(600))));
+        assert_eq!(noisy.blocking_timeout, ms(1500));
+        noisy.update(Now::from_secs(16), &spec.timeouts, 0);
+        assert_eq!(noisy.blocking_timeout, ms(350));
+    }
 
     #[test]
     fn noise_in_several_groups_raises_the_timeouts_but_one_failing_group_does_not() {
@@ -168,7 +213,7 @@ mod tests {
             ([100, 200, 100, 100], [350, 700, 100, 400]),
         ] {
             let spec = RunSpec { groups: 4, ..RunSpec::default() };
-            let mut it = TimingStats::new(Now::ZERO, &spec, Duration::ZERO);
+            let mut it = TimingStats::new(Now::ZERO, &spec, Timings::default());
             for (group, gap) in spec.group_ids().zip(gaps_ms) {
                 it.record_gap(group, Duration::from_millis(gap));
             }

@@ -162,14 +162,7 @@ impl RunState {
             out.push(Change::Diverged { step: self.position });
         }
         let VoteResult {
-            generation,
-            step,
-            digests,
-            loss,
-            batch_norms,
-            step_time,
-            written_sums,
-            ..
+            generation, step, digests, loss, batch_norms, timings, written_sums, ..
         } = vote_result;
         let logged_norm = self.stored_sums.norm_squared(step).filter(|_| is_loaded);
         let norm_squared = logged_norm.unwrap_or(vote_result.norm_squared);
@@ -195,7 +188,7 @@ impl RunState {
         for (group, absences) in (0..).map(GroupId).zip(&mut self.absences) {
             *absences += u64::from(!groups.contains(group));
         }
-        (self.position, self.loading, self.loss, self.step_time) = (step, false, loss, step_time);
+        (self.position, self.loading, self.loss, self.timings) = (step, false, loss, timings);
 
         if self.recent.len() == RECENT_STEPS_MAX {
             self.recent.pop_front();

@@ -122,10 +122,26 @@ pub struct VoteResult {
     pub loss: Option<f32>,
     /// The smallest and the largest norm of one batch's gradient.
     pub batch_norms: Option<(f64, f64)>,
-    /// How long steps take at present. A new leader starts with this estimate.
-    pub step_time: Duration,
     /// The sums of this step and of earlier ones that hosts have written since the last entry.
     pub written_sums: Vec<WrittenSum>,
+    /// What the leader has measured so far.
+    pub timings: Timings,
+}
+
+/// The measurements behind the failure detector's deadlines. A new leader starts with those of the
+/// latest commit, and so notices a fault as soon as its predecessor would have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timings {
+    /// The time from one commit to the next.
+    pub step: Duration,
+    /// How long the slowest group takes for its gradient.
+    pub slowest: Duration,
+    /// By how much the slowest group trails the median group: usually, and at most. `None` until
+    /// enough steps have been measured.
+    pub spread: Option<(Duration, Duration)>,
+    /// The longest recent gap between heartbeats: of the median group, and of the second worst.
+    /// `None` until enough heartbeats have been measured.
+    pub heartbeat_gaps: Option<(Duration, Duration)>,
 }
 
 /// A change of the participating groups and of the hosts' slots.

@@ -67,7 +67,7 @@ pub struct RunState {
     faults: VecDeque<FaultRecord>,
     diverged: Vec<Step>,
     loss: Option<f32>,
-    step_time: Duration,
+    timings: Timings,
 
     /// The step after which the hosts' training script ends.
     last_step: Option<Step>,
@@ -145,7 +145,7 @@ impl RunState {
             faults: VecDeque::new(),
             diverged: Vec::new(),
             loss: None,
-            step_time: Duration::ZERO,
+            timings: Timings::default(),
             last_step: None,
             finishing: false,
             stops_outdated_until: Step(0),
@@ -307,7 +307,12 @@ impl RunState {
 
     /// How long steps took when the latest one committed.
     pub fn step_time(&self) -> Duration {
-        self.step_time
+        self.timings.step
+    }
+
+    /// What the leader had measured when the latest step committed.
+    pub fn timings(&self) -> Timings {
+        self.timings
     }
 
     /// The operator's request to pause, whether or not the run has reached it.

@@ -178,7 +178,8 @@ fn margin(
         let floor = timing.blocking_timeout.saturating_sub(run_state.spec().heartbeat());
         margin = margin.min(worth.max(step / 4).max(floor));
         // A host that was never at fault keeps its slot when it is evicted for lateness.
-        if finished + 1 == total && view.members(group).all(|host| view.failures(host) == 0) {
+        let mut unfinished = view.members(group).filter(|&host| !view.has_gradient(host));
+        if finished + 1 == total && unfinished.all(|host| view.failures(host) == 0) {
             margin = margin.min(worth.max(step / 8).max(timing.grace(group)));
         }
     }

@@ -59,12 +59,15 @@ fn check_host(view: View, host: HostId) -> Option<Suspicion> {
         return Some(Suspicion::new(Severity::Failed, host, cause, Evidence::Reported));
     }
 
-    // Until the step is overdue, waiting for a silent participant costs nothing, so it gets longer.
-    let is_overdue = view.now >= timing.step_began_at + timing.step.get();
-    let limits = if is_overdue {
-        [view.heartbeat_timeout, timing.blocking_timeout]
-    } else {
-        [view.heartbeat_timeout * 2; 2]
+    // Waiting for a silent participant costs nothing until the step is about to end, so it gets
+    // longer. Evicting it just before then spares the others a second exchange.
+    let is_due =
+        view.now + view.run_state.spec().heartbeat() >= timing.step_began_at + timing.step.get();
+    let limits = match (is_due, view.presence(host)) {
+        (false, _) => [view.heartbeat_timeout * 2; 2],
+        // The host may still be on its way from the previous leader.
+        (true, Presence::Awaited) => [view.heartbeat_timeout; 2],
+        (true, _) => [view.heartbeat_timeout, timing.blocking_timeout],
     };
     let observed = session.silent_for(view.now);
     for (severity, limit) in [Severity::Failed, Severity::Blocking].into_iter().zip(limits) {

@@ -46,8 +46,8 @@ fn commit(run_state: &RunState, digest: u64) -> Entry {
         norm_squared: 0.0,
         loss: None,
         batch_norms: None,
-        step_time: Duration::ZERO,
         written_sums: Vec::new(),
+        timings: Timings::default(),
     };
     Entry::Commit {
         vote_result,

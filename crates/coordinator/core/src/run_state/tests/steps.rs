@@ -31,7 +31,7 @@ fn a_commit_records_its_loss_and_its_time() {
     let Entry::Commit { mut vote_result, membership } = commit(&run_state, 0) else {
         unreachable!()
     };
-    (vote_result.loss, vote_result.step_time) = (Some(2.5), Duration::from_secs(3));
+    (vote_result.loss, vote_result.timings.step) = (Some(2.5), Duration::from_secs(3));
     append(&mut run_state, Entry::Commit { vote_result, membership });
     assert_eq!((run_state.loss(), run_state.step_time()), (Some(2.5), Duration::from_secs(3)));
 }
