@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    Down, Ending, Hello, Holding, HostId, Incarnation, Model, NeedsGroup, Notice, Now, Refusal,
-    RefusalKind, is_valid_name,
+    Down, Ending, Hello, Holding, HostId, Incarnation, NeedsGroup, Notice, Now, Refusal,
+    RefusalKind,
 };
 
 use super::{Action, Leader, LinkId, Presence, Session, sessions::PendingJoin};
@@ -25,7 +25,7 @@ impl Leader {
         hello: Box<Hello>,
     ) {
         let incarnation = hello.identity.peer.incarnation;
-        if let Err(refusal) = vet(run_state, &hello) {
+        if let Err(refusal) = run_state.check_hello(&hello) {
             return self.tell_at(link, incarnation, Notice::Refused(refusal));
         }
         if self.hellos.len() >= HELLOS_MAX {
@@ -148,20 +148,11 @@ impl Leader {
     /// run has halted, or has already done all the steps that they ask for, it resumes only if this
     /// coordinator was restarted too.
     pub(super) fn reopen(&mut self, run_state: &RunState, ending: &Ending) -> Option<Entry> {
-        let wants_more = |join: &PendingJoin| {
-            // A host that has not built its model does not know its last step yet. It is assumed to
-            // run the same script as before.
-            let Hello { identity, model, .. } = &*join.hello;
-            let is_pending = model.as_ref().is_some_and(Model::is_pending);
-            let last_step = identity
-                .last_step
-                .map(|last| run_state.step_of_update(last))
-                .or(run_state.last_step().filter(|_| is_pending));
-            last_step.is_none_or(|last| last > run_state.committed())
-        };
         let may_resume = matches!(ending, Ending::Stopped(_)) && run_state.spec().new_hosts_resume;
         let mut joins = self.pending_joins.values();
-        if joins.any(|join| self.inherited_ending || may_resume && wants_more(join)) {
+        if joins.any(|join| {
+            self.inherited_ending || may_resume && run_state.has_steps_left_for(&join.hello)
+        }) {
             return Some(Entry::Resume);
         }
         while let Some((&incarnation, _)) = self.pending_joins.first_key_value() {
@@ -298,33 +289,6 @@ impl Leader {
 
     fn tell_at(&mut self, link: LinkId, incarnation: Incarnation, notice: Notice) {
         self.actions.push(Action::Send(link, Down::To(incarnation, notice)));
-    }
-}
-
-fn vet(run_state: &RunState, hello: &Hello) -> Result<(), Refusal> {
-    let (spec, identity) = (run_state.spec(), &hello.identity);
-    if let Some(name) = [&identity.name, &identity.domain].into_iter().find(|n| !is_valid_name(n)) {
-        let cause = format!("{name:?} cannot be the name of a host or a domain");
-        return Err(Refusal::new(cause, "use letters, digits, `-`, `_` and `.`"));
-    }
-    if let Some(name) = identity.run_name.as_ref().filter(|&name| *name != spec.name) {
-        let cause =
-            format!("this host is for run `{name}`, but the coordinators run `{}`", spec.name);
-        return Err(Refusal::new(cause, "check the coordinators' addresses and the run's name")
-            .of_kind(RefusalKind::OtherRun));
-    }
-    if let Some(run) = hello.last_seen.run.filter(|&run| run != run_state.run()) {
-        let cause =
-            format!("this host's folder is from run {run}, but this is run {}", run_state.run());
-        let hint = "give the host an empty folder, or the coordinators the folders of that run";
-        return Err(Refusal::new(cause, hint).of_kind(RefusalKind::OtherRun));
-    }
-    match (spec.parameters, hello.model.as_ref().filter(|model| !model.is_pending())) {
-        (Some(wanted), Some(model)) if model.parameters != wanted => Err(Refusal::new(
-            format!("this host has {} parameters, but the run has {wanted}", model.parameters),
-            "start every host with the same model",
-        )),
-        _ => Ok(()),
     }
 }
 

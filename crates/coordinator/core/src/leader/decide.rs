@@ -23,11 +23,7 @@ const SAMPLE_COST_MAX: f64 = 200.0;
 impl Leader {
     pub(super) fn decide(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         if let Some(ending) = run_state.ending() {
-            self.halt = None;
             return self.reopen(run_state, ending);
-        }
-        if let Some(refusal) = self.halt.take() {
-            return Some(Entry::End(Ending::Failed(refusal)));
         }
         if let Some(entry) = self.built.entry(run_state).or_else(|| self.log_settings(run_state)) {
             return Some(entry);

@@ -99,7 +99,6 @@ pub struct Leader {
     /// The groups with a host that wants to leave and has no replacement.
     unreplaced: GroupSet,
 
-    halt: Option<Refusal>,
     stopping_since: Option<Now>,
     /// Whether the run had already ended when this coordinator's process started.
     inherited_ending: bool,
@@ -145,7 +144,6 @@ impl Leader {
             stragglers: Stragglers::default(),
             sample_cost: SAMPLE_COST_GUESS,
             unreplaced: GroupSet::default(),
-            halt: None,
             stopping_since: None,
             inherited_ending,
             commands: VecDeque::new(),

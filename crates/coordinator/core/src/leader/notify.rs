@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{GroupId, HostId, Notice, Now, Peer, PlacementHint, Rank, Slot};
+use spareline_protocol::{HostId, Notice, Now, Slot};
 
 use super::{Leader, copies::Copies};
 use crate::run_state::{Role, RunState};
@@ -39,12 +39,12 @@ impl Leader {
             return;
         }
         let slot = role.target_slot();
-        let assignment = Some((role, slot.map_or(0, |slot| assignments.group_version(slot.group))));
+        let assignment = Some((role, run_state.group_version_of(host).unwrap_or_default()));
         if std::mem::replace(&mut self.sessions[host].told_assignment, assignment) != assignment {
             self.tell(run_state, host, Notice::Assignment(assignments.assignment(host)));
         }
         if run_state.spec().uses_relays() {
-            let relay = relay_of(run_state, host);
+            let relay = run_state.relay_of(host);
             let told = Some(relay.map(|relay| relay.incarnation));
             if std::mem::replace(&mut self.sessions[host].told_relay, told) != told {
                 self.tell(run_state, host, Notice::Relay(relay));
@@ -92,40 +92,12 @@ impl Leader {
         }
         let (assignments, copies) =
             (run_state.assignments(), Copies::of(self.sessions.view(now, run_state)));
-        let unassigned_sources = |rank| {
-            copies.unassigned_sources(rank).map(|host| assignments.host(host).peer).collect()
-        };
-        let lanes: Vec<(Rank, Vec<_>)> =
-            run_state.spec().ranks().map(|rank| (rank, unassigned_sources(rank))).collect();
-        for (rank, unassigned_sources) in
-            lanes.into_iter().filter(|(_, unassigned_sources)| !unassigned_sources.is_empty())
-        {
+        let sources = |rank| copies.unassigned_sources(rank).map(|it| assignments.host(it).peer);
+        let lanes = run_state.spec().ranks().map(|rank| (rank, Vec::from_iter(sources(rank))));
+        for (rank, sources) in Vec::from_iter(lanes.filter(|(_, it)| !it.is_empty())) {
             for host in assignments.lane_hosts(rank) {
-                self.tell(run_state, host, Notice::UnassignedSources(unassigned_sources.clone()));
+                self.tell(run_state, host, Notice::UnassignedSources(sources.clone()));
             }
         }
     }
-}
-
-/// The host's relay: rank 0 of its group or, while that slot is vacant, the member that joined
-/// first. Hosts can thus close their connections to the coordinators as soon as they arrive, in
-/// whatever order that is.
-fn relay_of(run_state: &RunState, host: HostId) -> Option<Peer> {
-    let (assignments, record) = (run_state.assignments(), run_state.assignments().host(host));
-    let group = match record.role {
-        Role::Assigned { slot, .. } => slot.group,
-        // This spare is about to get a slot, and would then have to change its relay.
-        Role::Spare
-            if run_state.is_starting_up() && record.placement_hint != PlacementHint::Spare =>
-        {
-            return None;
-        }
-        // A spare's relay is not chosen by domain, so that a relay's death does not cut off the
-        // spare that should replace it.
-        Role::Spare => GroupId(host.0 % run_state.spec().groups),
-        Role::Replacement(_) | Role::Dismissed => return None,
-    };
-    let members = assignments.members(group);
-    let relay = members[0].or_else(|| members.iter().flatten().copied().min())?;
-    (relay != host).then(|| assignments.host(relay).peer)
 }

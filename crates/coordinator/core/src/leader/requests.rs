@@ -3,11 +3,11 @@
 
 use spareline_protocol::{
     Activity, Blocker, Command, HostId, Incarnation, Now, PassOutcome, Passes, Refusal, Report,
-    Request, Step, Vote,
+    Request, Vote,
 };
 
 use super::{Action, CommandId, Leader, LinkId};
-use crate::run_state::{Entry, Phase, Role, RunState, Tier};
+use crate::run_state::{Entry, Role, RunState, Tier};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
 
@@ -103,7 +103,7 @@ impl Leader {
         if self.sessions[host].report.computed != Some(vote.step) {
             self.sessions[host].finished_at = self.now();
         }
-        let pass_id = self.sessions.view(self.now(), run_state).pass_id(host);
+        let pass_id = run_state.pass_id(host);
         let report = &mut self.sessions[host].report;
         if let (Some(id), Some(summary)) = (pass_id, vote.summary)
             && report.passes.as_ref().is_none_or(|it| it.id != id)
@@ -128,39 +128,26 @@ impl Leader {
     }
 
     pub(crate) fn on_command(&mut self, run_state: &RunState, id: CommandId, command: Command) {
-        let in_flight = run_state.phase() == Phase::Training;
-        let soon = Step(run_state.committed().0 + u64::from(in_flight));
         let entry = match command {
             _ if self.commands.len() >= COMMANDS_WAITING_MAX => {
                 Err(Refusal::unavailable("too many commands are waiting", "try again in a moment"))
-            }
-            Command::Hold { after } => {
-                Ok(Entry::Hold { after: after.unwrap_or(soon), then_stop: false })
-            }
-            Command::Stop => Ok(Entry::Hold { after: soon, then_stop: true }),
-            Command::Resume => Ok(Entry::Resume),
-            Command::Plan(change) => {
-                run_state.check_plan_change(change).map(|()| Entry::Plan(change))
             }
             Command::Save => {
                 self.checkpoint_manager.request_save();
                 return self.actions.push(Action::Answer(id, Ok(())));
             }
-            // There is nothing to give up, so this only declares the store new.
-            Command::ForgetStore if run_state.catalog().in_tier(Tier::Store).next().is_none() => {
-                Ok(Entry::ForgetStore)
-            }
-            Command::ForgetStore => {
+            // If the log lists nothing in the store, this only declares the store new.
+            Command::ForgetStore if run_state.catalog().in_tier(Tier::Store).next().is_some() => {
                 self.checkpoint_manager.may_forget_store().map(|()| Entry::ForgetStore)
             }
-            Command::Drain { host } => {
-                run_state.assignments().named(&host).map(Entry::Drain).ok_or_else(|| {
-                    Refusal::new(
-                        format!("this run has no host `{host}`"),
-                        "`spareline status` lists the hosts",
-                    )
-                })
+            Command::ForgetStore => Ok(Entry::ForgetStore),
+            Command::Hold { after } => Ok(run_state.hold_entry(after, false)),
+            Command::Stop => Ok(run_state.hold_entry(None, true)),
+            Command::Resume => Ok(Entry::Resume),
+            Command::Plan(change) => {
+                run_state.check_plan_change(change).map(|()| Entry::Plan(change))
             }
+            Command::Drain { host } => run_state.host_named(&host).map(Entry::Drain),
         };
         match entry {
             Ok(entry) => self.commands.push_back((id, entry)),

@@ -130,7 +130,7 @@ pub(super) fn ready_replacements(view: View<'_>) -> impl Iterator<Item = Move> +
     let replacements = view.run_state.assignments().replacements().iter();
     replacements.map(|(&slot, &host)| Move { host, slot }).filter(move |replacement| {
         view.run_state.participants().contains(replacement.slot.group)
-            && view.is_ready(replacement.host, replacement.slot.group)
+            && view.is_ready(replacement.host)
     })
 }
 

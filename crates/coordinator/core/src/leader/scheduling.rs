@@ -12,22 +12,8 @@ use super::{
 };
 use crate::{
     placement::{Health, Move, Occupancy, Occupant, Spare},
-    run_state::{Cause, HostRecord, Membership, Phase, Role},
+    run_state::{HostRecord, Membership, Phase, Role},
 };
-
-/// A host with more recent failures than this is replaced whatever their cause.
-const FAILURES_TOLERATED_MAX: u32 = 2;
-
-/// Removes the spares that have failed repeatedly, as long as `needed` others remain.
-fn drop_unreliable(spares: &mut Vec<Spare>, needed: usize) {
-    let mut failure_count: Vec<_> = spares.iter().map(|spare| spare.failure_count).collect();
-    failure_count.sort_unstable();
-    if let Some(&worst_needed) = failure_count.get(needed - 1) {
-        spares.retain(|spare| {
-            spare.failure_count < FAILURES_TOLERATED_MAX || spare.failure_count <= worst_needed
-        });
-    }
-}
 
 /// Fills the slots of the groups that are not participating, and chooses replacements for the hosts
 /// of those that are.
@@ -200,19 +186,8 @@ impl Scheduler<'_> {
             domain: record.domain,
             placement_hint: record.placement_hint,
             holds: view.holding(host).filter(|h| h.step == run_state.position()).map(|h| h.rank),
-            // A machine that was caught computing wrongly is the last choice.
-            failure_count: record.failure_count + record.trust.caught * FAILURES_TOLERATED_MAX,
+            failure_count: record.weighted_failures(),
         });
-        let assigned_slots: Vec<_> = spec.slots().map(occupant).collect();
-        let mut spares: Vec<_> = spares.collect();
-        // Placement prefers a slot's own domain, so two bad hosts of that domain would otherwise
-        // replace each other for ever.
-        let open = assigned_slots
-            .iter()
-            .filter(|occupant| occupant.is_none_or(|it| it.health == Health::Failed));
-        if spec.borrow_spares {
-            drop_unreliable(&mut spares, open.count().max(1));
-        }
         // Once blocks have been repacked, following a late host's placement hint could put two
         // domains in one block.
         let is_displaced = |(_, record): (_, &HostRecord)| {
@@ -220,37 +195,15 @@ impl Scheduler<'_> {
                 && record.slot().map(PlacementHint::Slot) != Some(record.placement_hint)
         };
         let starting_up = self.starting_up && (spec.borrow_spares || !assigned().any(is_displaced));
-        Occupancy {
-            spec,
-            assigned_slots,
-            spares,
-            training: run_state.participants().clone(),
-            starting_up,
-        }
+        let (assigned_slots, spares) = (spec.slots().map(occupant).collect(), spares.collect());
+        let training = run_state.participants().clone();
+        Occupancy { spec, assigned_slots, spares, training, starting_up }
+            .without_unreliable_spares()
     }
 
     fn health(&self, host: HostId, slot: Slot, grace: Duration) -> Health {
         let view = self.view;
         let (session, record) = (view.session(host), view.run_state.assignments().host(host));
-        let is_unfit = || match record.blamed {
-            Some(
-                Cause::Hung
-                | Cause::Slow
-                | Cause::Unreachable
-                | Cause::Deaf
-                | Cause::NonFinite
-                | Cause::Miscomputed
-                | Cause::FailedAlone,
-            ) => true,
-            Some(
-                Cause::Late
-                | Cause::Corrupt
-                | Cause::TrainerFailed
-                | Cause::FellBehind
-                | Cause::PassFailed,
-            ) => record.failure_count > FAILURES_TOLERATED_MAX,
-            Some(Cause::Closed | Cause::Silent) | None => false,
-        };
         // When a relay goes silent, so does its group. Those hosts need time to notice, and to
         // connect directly.
         let is_muted = session.relayed
@@ -267,7 +220,9 @@ impl Scheduler<'_> {
             Presence::Silent | Presence::Awaited => Health::Suspect,
             // If no spare has replaced an unfit host soon after its quarantine ends, it gets
             // another chance.
-            Presence::Alive if is_unfit() && view.now < view.quarantined_until(host) + grace => {
+            Presence::Alive
+                if record.is_unfit() && view.now < view.quarantined_until(host) + grace =>
+            {
                 Health::Failed
             }
             Presence::Alive if self.suspicions.iter().any(is_stuck) => Health::Failed,

@@ -6,8 +6,8 @@ use std::{
 };
 
 use spareline_protocol::{
-    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, PassId,
-    Passes, Rank, Report, Timeouts, TroubleKind,
+    Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, Passes, Rank,
+    Report, Timeouts, TroubleKind,
 };
 
 use super::timing::TimingStats;
@@ -179,20 +179,14 @@ impl<'a> View<'a> {
 
     /// What the host is doing. It counts as idle until it has heard of its group's latest change.
     pub(super) fn activity(&self, host: HostId) -> Activity {
-        let (assignments, activity) =
-            (self.run_state.assignments(), self.session(host).report.activity);
-        let version = assignments
-            .host(host)
-            .role
-            .target_slot()
-            .map_or(0, |it| assignments.group_version(it.group));
+        let activity = self.session(host).report.activity;
+        let version = self.run_state.group_version_of(host).unwrap_or_default();
         if activity.group_version == version { activity } else { Activity::default() }
     }
 
     /// Whether the host has formed a process group with the present hosts of its group.
     pub(super) fn has_met(&self, host: HostId) -> bool {
-        let version = |group| self.run_state.assignments().group_version(group);
-        self.session(host).report.ready_for == self.group(host).map(version)
+        self.session(host).report.ready_for == self.run_state.group_version_of(host)
     }
 
     pub(super) fn is_in_rendezvous(&self, host: HostId) -> bool {
@@ -219,18 +213,13 @@ impl<'a> View<'a> {
         restore == self.run_state.restore() && computed == Some(self.run_state.position().next())
     }
 
-    /// What the host's passes of the step in flight must be named in order to count.
-    pub(super) fn pass_id(&self, host: HostId) -> Option<PassId> {
-        Some(PassId {
-            step: self.run_state.position().next(),
-            retry: self.run_state.reviews().retry,
-            group_version: self.run_state.assignments().group_version(self.group(host)?),
-        })
-    }
-
     /// What has come of the host's passes in the step in flight.
     pub(super) fn passes(&self, host: HostId) -> Option<&'a Passes> {
-        self.session(host).report.passes.as_ref().filter(|it| Some(it.id) == self.pass_id(host))
+        self.session(host)
+            .report
+            .passes
+            .as_ref()
+            .filter(|it| Some(it.id) == self.run_state.pass_id(host))
     }
 
     pub(super) fn has_gradients(&self, group: GroupId) -> bool {
@@ -308,17 +297,17 @@ impl<'a> View<'a> {
 
     /// Whether the host could compute the next step. It needs the current state, so that no stale
     /// gradient ever enters a sum.
-    fn is_able(&self, host: HostId, group: GroupId) -> bool {
+    fn is_able(&self, host: HostId) -> bool {
         let report = &self.session(host).report;
         self.is_alive(host)
             && self.is_current(host)
-            && report.ready_for == Some(self.run_state.assignments().group_version(group))
+            && self.has_met(host)
             && report.activity.cancelled_for.is_none_or(|time| time <= self.heartbeat_timeout)
             && !report.deaf
     }
 
-    pub(super) fn is_ready(&self, host: HostId, group: GroupId) -> bool {
-        self.is_able(host, group) && !self.is_quarantined(host)
+    pub(super) fn is_ready(&self, host: HostId) -> bool {
+        self.is_able(host) && !self.is_quarantined(host)
     }
 
     /// The groups that do not take part in the step in flight.
@@ -329,12 +318,12 @@ impl<'a> View<'a> {
 
     /// The absent groups that could work now, even if they are in quarantine.
     pub(super) fn able_standbys(self) -> impl Iterator<Item = GroupId> + use<'a> {
-        self.absent_groups().filter(move |&it| self.is_every_rank(it, |h| self.is_able(h, it)))
+        self.absent_groups().filter(move |&it| self.is_every_rank(it, |h| self.is_able(h)))
     }
 
     /// Whether every rank of the group could compute the next step now, and none is in quarantine.
     pub fn is_group_ready(&self, group: GroupId) -> bool {
-        self.is_every_rank(group, |host| self.is_ready(host, group))
+        self.is_every_rank(group, |host| self.is_ready(host))
     }
 
     pub(super) fn members(&self, group: GroupId) -> impl Iterator<Item = HostId> + Clone + use<'a> {

@@ -18,7 +18,7 @@ mod tests;
 
 use spareline_protocol::{HostId, Slot};
 
-pub use self::occupancy::{Health, Move, Occupancy, Occupant, Spare};
+pub use self::occupancy::{FAILURES_TOLERATED_MAX, Health, Move, Occupancy, Occupant, Spare};
 use self::pool::Pool;
 
 impl Occupancy<'_> {

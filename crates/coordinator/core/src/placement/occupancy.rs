@@ -2,6 +2,9 @@
 
 use spareline_protocol::{DomainId, GroupSet, HostId, PlacementHint, Rank, RunSpec, Slot};
 
+/// A host with more recent failures than this is replaced whatever their cause.
+pub const FAILURES_TOLERATED_MAX: u32 = 2;
+
 /// The slots and the spares of a run, from which placement decides its moves.
 pub struct Occupancy<'a> {
     /// The run's shape and its rule for borrowing spares.
@@ -15,6 +18,23 @@ pub struct Occupancy<'a> {
     /// Whether the run is still waiting for its first hosts. Placement hints then count, and a
     /// vacant slot waits for a host of its own domain instead of borrowing one.
     pub starting_up: bool,
+}
+
+impl Occupancy<'_> {
+    /// Leaves out the spares that have failed repeatedly, as long as enough others remain. A slot's
+    /// own domain is preferred, so two bad hosts of it would otherwise replace each other for ever.
+    #[must_use]
+    pub fn without_unreliable_spares(mut self) -> Self {
+        let is_open = |it: &&Option<Occupant>| it.is_none_or(|it| it.health == Health::Failed);
+        let needed = self.assigned_slots.iter().filter(is_open).count().max(1);
+        let mut counts: Vec<_> = self.spares.iter().map(|spare| spare.failure_count).collect();
+        counts.sort_unstable();
+        if let Some(&worst_needed) = counts.get(needed - 1).filter(|_| self.spec.borrow_spares) {
+            let most = worst_needed.max(FAILURES_TOLERATED_MAX - 1);
+            self.spares.retain(|spare| spare.failure_count <= most);
+        }
+        self
+    }
 }
 
 /// The host that holds a slot.

@@ -9,6 +9,7 @@ use spareline_protocol::{
 };
 
 use super::{Cause, Evidence, Fault};
+use crate::placement::FAILURES_TOLERATED_MAX;
 
 /// A host's failure count is reset after this many steps without a fault.
 const FAILURES_EXPIRE_AFTER_STEPS: u64 = 2_000;
@@ -79,6 +80,34 @@ impl Role {
 }
 
 impl HostRecord {
+    /// Whether the host's latest fault, or the number of its faults, should cost it its slot.
+    pub fn is_unfit(&self) -> bool {
+        match self.blamed {
+            Some(
+                Cause::Hung
+                | Cause::Slow
+                | Cause::Unreachable
+                | Cause::Deaf
+                | Cause::NonFinite
+                | Cause::Miscomputed
+                | Cause::FailedAlone,
+            ) => true,
+            Some(
+                Cause::Late
+                | Cause::Corrupt
+                | Cause::TrainerFailed
+                | Cause::FellBehind
+                | Cause::PassFailed,
+            ) => self.failure_count > FAILURES_TOLERATED_MAX,
+            Some(Cause::Closed | Cause::Silent) | None => false,
+        }
+    }
+
+    /// Orders spares. A machine that was caught computing wrongly is the last choice.
+    pub fn weighted_failures(&self) -> u32 {
+        self.failure_count + self.trust.caught * FAILURES_TOLERATED_MAX
+    }
+
     /// The slot that the host holds. A replacement holds none yet.
     pub fn slot(&self) -> Option<Slot> {
         match self.role {

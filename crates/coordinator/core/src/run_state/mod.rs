@@ -8,6 +8,7 @@ mod assignments;
 mod catalog;
 mod entry;
 mod evidence;
+mod hosts;
 mod plan;
 mod plan_changes;
 mod resizes;
@@ -441,6 +442,12 @@ impl RunState {
         let mut limits = self.last_step().into_iter().chain(self.hold.map(|hold| hold.after));
         self.position == self.committed()
             && (self.finishing || limits.any(|limit| self.position >= limit))
+    }
+
+    /// The entry that holds the run after this step, or else as soon as no work is lost.
+    pub fn hold_entry(&self, after: Option<Step>, then_stop: bool) -> Entry {
+        let soon = Step(self.committed().0 + u64::from(self.phase() == Phase::Training));
+        Entry::Hold { after: after.unwrap_or(soon), then_stop }
     }
 }
 

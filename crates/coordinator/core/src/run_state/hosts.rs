@@ -1,0 +1,96 @@
+//! What follows from the run state for a single host.
+
+use spareline_protocol::{
+    GroupId, Hello, HostId, Model, PassId, Peer, PlacementHint, Refusal, RefusalKind, is_valid_name,
+};
+
+use super::{Role, RunState};
+
+impl RunState {
+    /// Refuses a process that can never be part of this run.
+    pub fn check_hello(&self, hello: &Hello) -> Result<(), Refusal> {
+        let (spec, identity) = (self.spec(), &hello.identity);
+        if let Some(name) =
+            [&identity.name, &identity.domain].into_iter().find(|n| !is_valid_name(n))
+        {
+            let cause = format!("{name:?} cannot be the name of a host or a domain");
+            return Err(Refusal::new(cause, "use letters, digits, `-`, `_` and `.`"));
+        }
+        if let Some(name) = identity.run_name.as_ref().filter(|&name| *name != spec.name) {
+            let cause =
+                format!("this host is for run `{name}`, but the coordinators run `{}`", spec.name);
+            return Err(Refusal::new(
+                cause,
+                "check the coordinators' addresses and the run's name",
+            )
+            .of_kind(RefusalKind::OtherRun));
+        }
+        if let Some(run) = hello.last_seen.run.filter(|&run| run != self.run()) {
+            let cause =
+                format!("this host's folder is from run {run}, but this is run {}", self.run());
+            let hint = "give the host an empty folder, or the coordinators the folders of that run";
+            return Err(Refusal::new(cause, hint).of_kind(RefusalKind::OtherRun));
+        }
+        match (spec.parameters, hello.model.as_ref().filter(|model| !model.is_pending())) {
+            (Some(wanted), Some(model)) if model.parameters != wanted => Err(Refusal::new(
+                format!("this host has {} parameters, but the run has {wanted}", model.parameters),
+                "start every host with the same model",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a new host's script would train beyond the last committed step.
+    pub fn has_steps_left_for(&self, Hello { identity, model, .. }: &Hello) -> bool {
+        // A host that has not built its model does not know its last step yet. It is assumed to
+        // run the same script as before.
+        let is_pending = model.as_ref().is_some_and(Model::is_pending);
+        let own = identity.last_step.map(|last| self.step_of_update(last));
+        own.or(self.last_step().filter(|_| is_pending)).is_none_or(|last| last > self.committed())
+    }
+
+    /// The host that an operator has named.
+    pub fn host_named(&self, name: &str) -> Result<HostId, Refusal> {
+        self.assignments.named(name).ok_or_else(|| {
+            Refusal::new(
+                format!("this run has no host `{name}`"),
+                "`spareline status` lists the hosts",
+            )
+        })
+    }
+
+    /// The version of the group in which the host holds or is taking over a slot.
+    pub fn group_version_of(&self, host: HostId) -> Option<u64> {
+        Some(self.assignments.group_version(self.assignments.host(host).role.target_slot()?.group))
+    }
+
+    /// What the host's passes of the step in flight must be named in order to count.
+    pub fn pass_id(&self, host: HostId) -> Option<PassId> {
+        let group_version =
+            self.assignments.group_version(self.assignments.host(host).slot()?.group);
+        Some(PassId { step: self.position.next(), retry: self.reviews().retry, group_version })
+    }
+
+    /// The host's relay: rank 0 of its group or, while that slot is vacant, the member that joined
+    /// first. Hosts can thus close their connections to the coordinators as soon as they arrive, in
+    /// whatever order that is.
+    pub fn relay_of(&self, host: HostId) -> Option<Peer> {
+        let (assignments, record) = (self.assignments(), self.assignments().host(host));
+        let group = match record.role {
+            Role::Assigned { slot, .. } => slot.group,
+            // This spare is about to get a slot, and would then have to change its relay.
+            Role::Spare
+                if self.is_starting_up() && record.placement_hint != PlacementHint::Spare =>
+            {
+                return None;
+            }
+            // A spare's relay is not chosen by domain, so that a relay's death does not cut off the
+            // spare that should replace it.
+            Role::Spare => GroupId(host.0 % self.spec().groups),
+            Role::Replacement(_) | Role::Dismissed => return None,
+        };
+        let members = assignments.members(group);
+        let relay = members[0].or_else(|| members.iter().flatten().copied().min())?;
+        (relay != host).then(|| assignments.host(relay).peer)
+    }
+}
