@@ -51,6 +51,12 @@ impl Lifecycle {
         }
     }
 
+    /// Whether the host is ending with an error. Its script then gets no final state, so the host
+    /// does not wait for an update, which may need ranks that have already left.
+    pub fn is_failing(&self) -> bool {
+        matches!(self.stage, Stage::Finishing(Ending::Failed(_)))
+    }
+
     /// Ends a host that is finishing, and returns why it ends.
     pub fn end(&mut self) -> Option<Ending> {
         let Stage::Finishing(ending) = &self.stage else { return None };

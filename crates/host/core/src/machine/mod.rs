@@ -587,7 +587,7 @@ impl Host {
         if self.trainer.is_idle() {
             self.activity.set_waiting(now, self.waiting());
         }
-        if (!self.replica.has_update_ready() || self.is_stuck(now))
+        if (!self.replica.has_update_ready() || self.is_stuck(now) || self.lifecycle.is_failing())
             && let Some(ending) = self.lifecycle.end()
         {
             self.out.push(Effect::End(ending));

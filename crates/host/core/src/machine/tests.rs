@@ -291,3 +291,15 @@ fn a_rank_whose_update_needs_its_group_meets_it_before_it_resyncs() {
     assert!(matches!(it.answer(Done::Rendezvous { after: ms(0) }), Task::Rendezvous(_)));
     assert!(asks_for_state(&it));
 }
+
+#[test]
+fn a_refused_host_does_not_wait_for_its_update() {
+    let mut it = Fixture::resynced();
+    it.advance(&[], Round { generation: Generation(2), ..round(&[0, 1], 5) });
+    it.compute(1.0);
+    it.send_part(1, 2, 5, 2.0);
+    let commit = StepRecord { generation: Generation(2), ..commit(&[0, 1], 5) };
+    it.advance(&[commit], Round { generation: Generation(2), ..round(&[0, 1], 6) });
+    it.tell(Notice::Refused(spareline_protocol::Refusal::new("its log is behind", "restart it")));
+    assert!(it.effects.iter().any(|effect| matches!(effect, Effect::End(_))));
+}
