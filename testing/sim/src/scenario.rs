@@ -333,7 +333,9 @@ impl World {
         (self.checker.expect, self.checker.restarts_exits) = (Expect::Anything, false);
         let working = self.shape.spec.slots().filter_map(|slot| self.holder(slot));
         let working: Vec<_> = working.map(|node| (node, self.process(node).life)).collect();
-        let faults = match self.rng.within(1..=3) {
+        // A host that starts later would not get the signal, and would take over from the others.
+        let is_everyone_up = self.host_nodes().all(|node| self.is_up(node));
+        let faults = match self.rng.within(1..=2 + u32::from(is_everyone_up)) {
             1 => vec![Fault::Stop],
             2 => working.iter().map(|&(node, _)| Fault::StopInScript(node)).collect(),
             _ => self.host_nodes().map(Fault::Terminate).collect(),

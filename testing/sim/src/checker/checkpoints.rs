@@ -9,7 +9,7 @@ use crate::{
     model::Slice,
     record::{Expect, verdict::Rule},
     state::{fault::Fault, node::Node},
-    time::secs,
+    time::{ms, secs},
     world::World,
 };
 
@@ -121,11 +121,16 @@ impl World {
         let is_listed = |step| {
             self.run_state().is_some_and(|run_state| run_state.catalog().get(step).is_some())
         };
+        // A replay may just have written a lost checkpoint again, which the leader cannot know yet.
+        let is_news = |step| {
+            self.checker.lost_checkpoints.contains(&step)
+                && self.checker.written_at.get(&step).is_some_and(|&at| self.now < at + ms(200))
+        };
         let newer = self.checker.checkpoints.range(step.next()..).rev();
         let ancestors = self.checker.replay.ancestors();
         let newer = newer.filter(|(step, _)| ancestors.contains(step)).enumerate();
         let mut newer = newer
-            .filter(|&(nth, (&step, _))| is_due(nth, step) || is_listed(step))
+            .filter(|&(nth, (&step, _))| (is_due(nth, step) || is_listed(step)) && !is_news(step))
             .map(|(_, saved)| saved);
         if let Some((newer, _)) = newer.find(|(_, shards)| is_fresh && self.is_at_hand(shards)) {
             self.breach(Rule::Checkpoint, format!("step {step} is restored, with {newer} at hand"));

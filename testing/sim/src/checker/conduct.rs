@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_coordinator_core::run_state::{Cause, Fault};
+use spareline_coordinator_core::run_state::{Cause, Checkpoint, Fault, PlacedShard};
 use spareline_protocol::{Ending, GroupSet, LogId, RefusalKind};
 
 use crate::{
@@ -68,10 +68,16 @@ impl World {
     pub(crate) fn check_bounds(&mut self) -> Result<(), Breach> {
         let listed =
             || self.run_state().into_iter().flat_map(|run_state| run_state.catalog().iter());
-        // A rewind deletes nothing, so what it abandons stays until enough later ones are complete.
+        // A checkpoint that a rewind has abandoned, or whose shards have gone, stays until enough
+        // later ones can be used.
         let keep = self.shape.spec.keep_last_checkpoints as usize;
-        let later = |step| listed().filter(|it| it.step > step && !it.is_abandoned).count();
-        let exempt = listed().filter(|it| it.is_pinned || it.is_abandoned && later(it.step) < keep);
+        let is_held = |placed: &PlacedShard| {
+            self.hosts.iter().any(|host| host.disk.shard_store.has_sound(&placed.shard))
+        };
+        let is_usable =
+            |it: &Checkpoint| !it.is_abandoned && (it.in_store || it.shards.iter().all(is_held));
+        let later = |step| listed().filter(|it| it.step > step && is_usable(it)).count();
+        let exempt = listed().filter(|it| it.is_pinned || !is_usable(it) && later(it.step) < keep);
         let (catalog, exempt) = (listed().count(), exempt.count());
         let logs = self.coordinators.iter().map(|coordinator| coordinator.disk.entries.len());
         let steps_on_disk = self.hosts.iter().map(|host| {

@@ -58,6 +58,8 @@ pub struct Checker {
     pub checkpoints: Rc<BTreeMap<Step, Vec<Shard>>>,
     /// Checkpoints that a crash has at some time left without any copy of a shard.
     pub lost_checkpoints: BTreeSet<Step>,
+    /// When a host last wrote a shard of each step.
+    pub written_at: BTreeMap<Step, Time>,
     /// A shard whose copies are all in one rank or domain, and since when.
     pub crowded: Option<(Shard, Time)>,
     /// Shards that a host has made durable, and has not been told to remove.

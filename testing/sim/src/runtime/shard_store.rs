@@ -116,7 +116,10 @@ impl World {
         self.hosts[node.0].disk.shard_store.is_full = self.is_disk_full(node);
         (self.store.is_down, self.store.is_absent) = (self.is_store_down(), self.is_store_absent());
         match work {
-            ShardStoreWork::Store(shard) => drop(self.hosts[node.0].disk.shard_store.store(shard)),
+            ShardStoreWork::Store(shard) => {
+                self.checker.written_at.insert(shard.id.step, self.now);
+                self.hosts[node.0].disk.shard_store.store(shard);
+            }
             ShardStoreWork::Fetch(source) => {
                 let bytes =
                     self.can_fetch(node, &source).then(|| self.files[&source.shard].clone());
