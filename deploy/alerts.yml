@@ -109,7 +109,7 @@ groups:
           runbook: docs/RUNBOOK.md#wrong-gradients
 
       - alert: SparelineSumsNotStored
-        expr: max by (run) (spareline_steps_without_stored_sum) > 0
+        expr: max by (run) (spareline_unstored_steps) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -86,7 +86,7 @@ impl Metrics {
         let every_steps = checkpoints.every_steps as f64;
         self.gauge("checkpoint_interval_steps", "Steps between saves, or 0", every_steps);
         self.gauge(
-            "steps_without_stored_sum",
+            "unstored_steps",
             "Steps since the newest checkpoint that a restore would have to compute again",
             checkpoints.steps_without_stored_sum as f64,
         );
