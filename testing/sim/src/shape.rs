@@ -278,8 +278,9 @@ fn draw_spec(rng: &mut SimRng, slots_max: u32) -> RunSpec {
             max_loss: Some(10.0),
             ..CheckPolicy::default()
         },
-        // Faults last less than a minute, so steps would otherwise never be retried to the end.
-        timeouts: Timeouts { step_retry: secs(5), ..Timeouts::default() },
+        // Faults last less than a minute, so steps would otherwise never be retried to the end,
+        // and a replay would never give up on the holders of a sum.
+        timeouts: Timeouts { step_retry: secs(5), sum_holder: secs(10), ..Timeouts::default() },
         stored_sums: rng.pick(&[Off, Auto, Auto, Auto, Sync]),
         ..RunSpec::default()
     }

@@ -84,7 +84,12 @@ impl World {
             BTreeSet::from_iter(host.disk.shard_store.shards.keys().map(|id| id.step)).len()
         });
         let needed = self.checker.checkpoints.keys().rev().nth(9).copied().unwrap_or_default();
-        let running = self.hosts.iter().filter(|host| host.machine.is_some());
+        // A host deletes sums when it has heard of a commit, and when its disk gets to that task.
+        let running = self.hosts.iter().filter(|host| {
+            host.has_shard_store
+                && host.disk.log_id() == Some(self.checker.settled_by)
+                && host.sum_tasks_queued == 0
+        });
         let sums = running.flat_map(|host| host.disk.sums.files.keys());
         let sizes = [
             (
