@@ -57,12 +57,10 @@ pub enum HostPhase {
     Compute,
     /// The host has its whole gradient, and exchanges it with the other groups.
     Reduce,
-    /// The trainer computes the norm of the reduced gradient.
-    GradNorm,
 }
 
 impl HostPhase {
-    const COUNT: usize = Self::GradNorm as usize + 1;
+    const COUNT: usize = Self::Reduce as usize + 1;
 }
 
 impl fmt::Display for HostPhase {
@@ -79,7 +77,6 @@ impl fmt::Display for HostPhase {
             Self::LoadBatch => "data loading",
             Self::Compute => "compute",
             Self::Reduce => "gradient reduction",
-            Self::GradNorm => "gradient norm",
         })
     }
 }
