@@ -42,6 +42,7 @@ of 10% changes it by 0.5%. The plain sum of the elements changes in the first or
 | A group that failed alone was evicted, so that a spare would try. | It held the last copy of the state, so it was never replaced. | A spare resyncs beside it and takes over. |
 | That applied whenever one group trained alone. | Two groups with a bad batch each replaced one another for ever. | It applies only to a run of one group. |
 | Each catch doubled a host's quarantine. | A run at its quorum caught one host eight times within a step, and later left it out for two minutes. | A step counts once. |
+| An outlier was confirmed by any norm within a factor of two, to allow for passes that are not reproducible. | Two bad machines confirmed each other, and a wrong step committed: three seeds in about a million. | Outliers must agree within the tolerance. One that no group can reproduce is retried, and then skipped. The simulator's wrong factors are now only 3% apart. |
 
 One older test then failed for an older reason. A host that woke from a pause was blamed for a broken link, because
 its neighbour's pings had gone unanswered meanwhile. Such silence now counts only from the host's return.
@@ -98,4 +99,6 @@ No other host was blamed in 2,400 steps. Step 749 and the two steps at which the
 loaded, and the leader spaces samples by the steps just before each, so this is not a careful figure.
 
 `scenarios/bad-data.toml` passed on four seeds of four, on the same loaded machine, with goodputs of 88.4%, 87.0%,
-86.9% and 86.9%. The first of those ran before skips were deferred.
+86.9% and 86.9%. The first of those ran before skips were deferred. Two later runs, with stored sums and at a load
+average above 100, kept every promise but missed the goodput, with 82.8% and 81.6%. Their median step took 11% longer
+than the ideal. We have not separated the load from the change.

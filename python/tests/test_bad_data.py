@@ -3,6 +3,7 @@
 from pathlib import Path
 from signal import SIGKILL
 
+import pytest
 import reference
 from cluster import Cluster, lines
 from test_faults import assert_identical
@@ -26,10 +27,11 @@ def blamed_for_results(cluster: Cluster) -> list[str]:
     return [it["host"] for it in cluster.status()["evictions"] if " showed on " in it["reason"]]
 
 
-def test_bad_batches_are_skipped_and_stay_skipped_in_a_replay(cluster: Cluster):
+@pytest.mark.parametrize("sums", ["sync", "off"])
+def test_bad_batches_are_skipped_and_stay_skipped_in_a_replay(cluster: Cluster, sums: str):
     bad = {(0, 5): "nan", (1, 10): "unreadable", (2, 15): "raises", (1, 20): "endless"}
     flaws = [f"{kind}:{group}:{batch}" for (group, batch), kind in bad.items()] + ["slow:0:25"]
-    options = "--groups 3 --checkpoint-every 0 --set timeouts.load_batch_s=4"
+    options = f"--groups 3 --checkpoint-every 0 --stored-sums {sums} --set timeouts.load_batch_s=4"
     cluster.launch(options, SCRIPT, cluster.out, *flaws)
     cluster.until("a batch was skipped", cluster.skipped)
     cluster.send(SIGKILL, cluster.leader())

@@ -89,7 +89,11 @@ impl World {
     /// How long a healed cluster may take, even if it must replay its whole log with one group.
     fn recovery_time(&self) -> Duration {
         let steps = 60 + self.checker.committed().0 as u32 * self.shape.spec.groups;
-        RECOVERY_MAX + self.shape.step_time() * steps
+        // A group that trains alone retries each bad batch, on its hosts and then on spares.
+        let retries = if self.shape.spec.groups == 1 { self.checker.flaws.len() as u32 } else { 0 };
+        RECOVERY_MAX
+            + self.shape.step_time() * steps
+            + self.shape.spec.timeouts.step_retry * retries
     }
 
     /// Waits for a few new steps in a row that have every group.

@@ -101,6 +101,19 @@ fn a_machine_that_computes_wrongly_is_replaced_and_its_batch_is_kept() {
     }
 }
 
+/// The first checker used to confirm the outlier, because its own was of about the same size.
+#[test]
+fn two_machines_that_are_wrong_by_similar_factors_do_not_confirm_each_other() {
+    let mut world = start(shape());
+    let slots = ["g0r0", "g1r0"];
+    for slot in slots {
+        world.inflict(Fault::Miscompute(holder(&world, slot)), FOR_GOOD);
+    }
+    let mut blamed = blamed(&commit(&mut world, 4));
+    blamed.sort_by(|a, b| a.0.cmp(&b.0));
+    assert_eq!(blamed, slots.map(|slot| (slot.into(), Cause::Miscomputed)));
+}
+
 #[test]
 fn the_log_names_the_steps_that_a_caught_machine_has_worked_on() {
     let mut world = start(shape());

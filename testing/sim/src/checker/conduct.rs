@@ -27,9 +27,14 @@ impl World {
         self.checker.last_mentioned = self.named(&name);
         let is_quiet = self.faults.is_empty()
             && self.checker.troubled_at.is_none_or(|at| self.now > at + self.settling_time());
-        // A flipped bit in a spare can go unnoticed for any length of time.
-        let is_latent = cause == Cause::Corrupt
-            && self.named(&name).is_some_and(|node| self.hosts[node.0].trainer.was_flipped);
+        // A flipped bit in a spare can go unnoticed for any length of time. So can a wrong gradient
+        // in a run that is paused.
+        let trainer = self.named(&name).map(|node| &self.hosts[node.0].trainer);
+        let is_latent = trainer.is_some_and(|it| match cause {
+            Cause::Corrupt => it.was_flipped,
+            Cause::Miscomputed => it.has_miscomputed,
+            _ => false,
+        });
         // A group that trains alone can try a bad batch elsewhere only by handing it to spares.
         let is_trial = cause == Cause::FailedAlone && !self.checker.flaws.is_empty();
         if is_quiet && !is_latent && !is_trial || self.checker.expect == Expect::NoLoss {

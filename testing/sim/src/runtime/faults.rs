@@ -224,10 +224,11 @@ impl World {
         self.has(|fault| *fault == Fault::Nan(node))
     }
 
-    /// The factor by which the host's gradients are too large. Each fault has another.
+    /// The factor by which the host's gradients are too large. Each fault has another, which is
+    /// close to its neighbours' but outside the tolerance.
     pub(crate) fn miscomputes(&self, node: Node) -> Option<f32> {
         let (number, _) = self.faults.iter().find(|(_, it)| *it == Fault::Miscompute(node))?;
-        Some(1e7 * 2.5f32.powi((number % 64) as i32))
+        Some(1e7 * 1.03f32.powi((number % 1024) as i32))
     }
 
     pub(crate) fn is_disk_full(&self, node: Node) -> bool {

@@ -289,6 +289,8 @@ impl World {
             Task::Compute { step, part, .. } => {
                 let stop_asked_in = trainer.stop.on_pass(step);
                 let differs = self.recomputes_differently(step);
+                self.hosts[node.0].trainer.has_miscomputed = self.miscomputes(node).is_some()
+                    || self.has(|it| *it == Fault::WrongSign(node));
                 self.compute(node, part, differs, stop_asked_in)
             }
             Task::Exchange { .. } => {

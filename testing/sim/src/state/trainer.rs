@@ -17,6 +17,8 @@ pub struct Trainer {
     pub is_unchecked: bool,
     /// A bit has flipped in this process at some time.
     pub was_flipped: bool,
+    /// A fault made the gradient of its last pass wrong.
+    pub has_miscomputed: bool,
     /// The group that it last met with.
     pub members: Option<GroupMembers>,
     /// The last step that it could not apply with that group.

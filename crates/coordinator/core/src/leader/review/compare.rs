@@ -40,6 +40,11 @@ impl GroupResult {
     fn error(&self, right: &Self) -> f64 {
         self.errors(right).fold(0.0, f64::max)
     }
+
+    /// Whether the norms are so close that noise could have put only one past an outlier limit.
+    fn is_near(&self, other: &Self) -> bool {
+        self.norm().zip(other.norm()).is_some_and(|(a, b)| a.max(b) < 2.0 * a.min(b))
+    }
 }
 
 fn error(own: Summary, right: Summary) -> f64 {
@@ -63,12 +68,9 @@ impl Limits {
         result.norm().is_some_and(|norm| (self.norm_min..=self.norm_max).contains(&norm))
     }
 
-    /// An outlier is confirmed by a norm of about its size, even if the pass is not reproducible.
+    /// Outliers must meet the tolerance too, because two bad machines can be off by similar factors.
     fn agree(&self, a: &GroupResult, b: &GroupResult) -> bool {
-        let is_outlier = !self.is_plausible(a) || !self.is_plausible(b);
-        a.norm().zip(b.norm()).is_some_and(|(x, y)| {
-            a.error(b) <= self.tolerance || is_outlier && x.max(y) < 2.0 * x.min(y)
-        })
+        a.error(b) <= self.tolerance
     }
 }
 
@@ -112,15 +114,18 @@ pub fn compare(results: &[GroupResult], limits: Limits) -> Finding {
         Some((index, a.error(b)))
     });
     let plausible: Vec<_> = usable().filter(|(_, it)| limits.is_plausible(it)).collect();
+    let stands_apart = |only: usize| {
+        usable().count() > 1
+            && usable().all(|(index, it)| index == only || !it.is_near(&results[only]))
+    };
     let (right, noise) = match (pair, &plausible[..]) {
         (Some(pair), _) => pair,
-        (None, &[(only, _)]) if usable().count() > 1 => (only, 0.0),
+        (None, &[(only, _)]) if stands_apart(only) => (only, 0.0),
         _ if results.len() < RESULTS_MAX => return Finding::Doubtful,
         _ => return Finding::Inconclusive,
     };
     let is_wrong = |it: &GroupResult| {
-        !limits.agree(&results[right], it)
-            && (it.error(&results[right]) > noise * MARGIN || !limits.is_plausible(it))
+        !limits.agree(&results[right], it) && it.error(&results[right]) > noise * MARGIN
     };
     match usable().find(|(_, it)| is_wrong(it)) {
         Some((wrong, _)) => Finding::BadMachine { wrong, right },
@@ -153,8 +158,10 @@ mod tests {
             ("raised twice", &[RAISED, RAISED], BadBatch(SkipReason::Raised)),
             ("finite elsewhere", &[NAN, of(1.0)], BadMachine { wrong: 0, right: 1 }),
             ("ordinary elsewhere", &[of(1e3), of(1.0)], BadMachine { wrong: 0, right: 1 }),
-            ("a real outlier", &[of(1e3), of(1.3e3)], Confirmed),
-            ("noise across the outlier limit", &[of(11.0), of(9.0)], Confirmed),
+            ("a real outlier", &[of(1e3), of(1.005e3)], Confirmed),
+            ("two bad machines do not confirm each other", &[of(1e3), of(1.3e3)], Doubtful),
+            ("and a third group shows it", &[of(1e3), of(1.3e3), of(1.0)], BadMachine { wrong: 0, right: 2 }),
+            ("noise across the outlier limit", &[of(11.0), of(9.0)], Doubtful),
             ("within the tolerance", &[of(1.0), of(1.005)], Confirmed),
             ("the checker is at fault", &[of(1.0), NAN], BadMachine { wrong: 1, right: 0 }),
             ("but not if it lacks the data", &[of(1.0), RAISED, RAISED], Inconclusive),
