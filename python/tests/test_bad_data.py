@@ -4,6 +4,7 @@ from pathlib import Path
 from signal import SIGKILL
 
 import pytest
+
 import reference
 from cluster import Cluster, lines
 from test_faults import assert_identical
