@@ -101,17 +101,18 @@ fn a_machine_that_computes_wrongly_is_replaced_and_its_batch_is_kept() {
     }
 }
 
-/// The first checker used to confirm the outlier, because its own was of about the same size.
+/// A checker that went bad during its check used to confirm an outlier of about the same size.
 #[test]
 fn two_machines_that_are_wrong_by_similar_factors_do_not_confirm_each_other() {
-    let mut world = start(shape());
-    let slots = ["g0r0", "g1r0"];
-    for slot in slots {
-        world.inflict(Fault::Miscompute(holder(&world, slot)), FOR_GOOD);
+    for delay_ms in (0..3000).step_by(250) {
+        let mut world = start(shape());
+        world.inflict(Fault::Miscompute(holder(&world, "g2r0")), FOR_GOOD);
+        assert_eq!(world.run_for(Duration::from_millis(delay_ms)), Ok(()));
+        world.inflict(Fault::Miscompute(holder(&world, "g0r0")), FOR_GOOD);
+        let mut slots = Vec::from_iter(blamed(&commit(&mut world, 6)).into_iter().map(|it| it.0));
+        slots.sort();
+        assert_eq!(slots, ["g0r0", "g2r0"], "after {delay_ms} ms");
     }
-    let mut blamed = blamed(&commit(&mut world, 4));
-    blamed.sort_by(|a, b| a.0.cmp(&b.0));
-    assert_eq!(blamed, slots.map(|slot| (slot.into(), Cause::Miscomputed)));
 }
 
 #[test]
