@@ -62,4 +62,5 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [Ten times Kestrel on the control plane](ten-times-kestrel.md) | 34,560 hosts at one door. |
 | [Loading a checkpoint before it is chosen](a-head-start.md) | One pass over the disk, with every check kept. |
 | [Resyncs and restores are bound by fresh memory](page-faults.md) | Page faults, not links. |
+| [Measuring against plain PyTorch](measuring-against-plain-pytorch.md) | Capped links, strong rivals, and checked weights. |
 | [Beside torchft](beside-torchft.md) | Where we win, and where we lose. |

@@ -1,8 +1,8 @@
 # Beside torchft: one thread was the limit
 
-**Problem.** The first trial of `benchmarks/torchft/run` missed three goals. It used a dev build on
+**Problem.** The first trial of our comparison with torchft missed three goals. It used a dev build on
 a busy VM with 32 Xeon cores. The trials below shared that machine too, so only large differences
-mean anything. [The benchmarks](../docs/BENCHMARKS.md#beside-torchft) have the final table.
+mean anything. That benchmark is in commit f186648. [Another](measuring-against-plain-pytorch.md) has replaced it.
 
 | | First trial: Spareline | torchft | Final: Spareline | torchft |
 |---|---|---|---|---|

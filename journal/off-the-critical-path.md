@@ -16,8 +16,8 @@ one after another, for 343 MB of gradient and 1 GB of state:
 With `exchange="nccl"` the gradient also came straight back up, and the sum went down and up.
 
 **What we know of the result.** Nothing of its speed: no GPU could be had while this was written, so
-there is neither a profile of the old code nor a run of the new. `experiments/step_phases.py` and
-`benchmarks/gpt_overhead.py` are ready for both. [The guide](../docs/PYTORCH.md#what-has-been-tested)
+there is neither a profile of the old code nor a run of the new. Two scripts were ready for both;
+`benchmarks/gpu/run.py` has since replaced them. [The guide](../docs/PYTORCH.md#what-has-been-tested)
 says how far the new code was tested without one.
 
 **So it is off by default.** The two sections below describe `Run(fast_cuda=True)`. At first it was

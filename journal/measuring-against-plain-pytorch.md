@@ -1,0 +1,33 @@
+# Measuring against plain PyTorch
+
+2027-01-01
+
+**The problem.** Our PyTorch benchmark compared Spareline with torchft, over loopback, after a single
+sleep of 100 ms. It had no backward pass to overlap and no link to wait for, so it showed us ahead while
+a step on capped links took 1.25 to 1.38 times as long as under plain DDP. It also never looked at the
+weights. We deleted it. [The new one](../benchmarks/README.md) states everything as a share of plain
+PyTorch without faults.
+
+## Making the others strong
+
+| Choice | Why |
+|---|---|
+| DDP has one bucket for each layer | The sweep, with 4 groups and 64 MiB, gave 1,648 ms with buckets of 1 MiB, 1,733 with 4, 1,706 with 8, and 1,735 with the default of 25. Other benchmarks ran beside it. Against the default, Spareline would have seemed to win. |
+| HSDP gets hooks that overlap its all-reduce | FSDP2 overlaps by CUDA streams, which a CPU lacks. Against stock HSDP we would win for a reason that no GPU user has. |
+| torchft gets the same hooks | Its DDP wrapper waits for each bucket inside the hook, which on Gloo stops the backward pass. |
+| torchft has a Gloo timeout of 1 s | Most survivors of a kill wait it out. It kept 89.9% with 1 s, and 87.8% with 2 s. |
+| One torchrun agent restarts all ranks | Agents on separate machines would first have to meet again. |
+
+## Checking the answer
+
+A layer's gradient is its weights less a multiple of a fixed pattern, and the multiple depends on the step,
+the group and the rank. So each weight develops on its own, and one process can recompute a sample
+of them from the list of batches that each step had. Adam's update hardly depends on the gradient's scale, and would
+have hidden a wrong divisor, so it runs with `eps = 1`.
+
+## Cleaning up
+
+Named namespaces outlive a program that is killed. So the benchmark starts itself again as process 1 of a new
+PID namespace, with its own network and its own `/run`. When that process ends, the kernel removes the rest.
+The price was two name lookups. PyTorch's store asks for each client's name, so there is a private `/etc/hosts`.
+And torchft hung without a word until each host had a hostname of its own.
