@@ -34,6 +34,8 @@ pub struct ClusterView<'a> {
     pub groups_max: u32,
     /// The checkpoint that hosts are loading. Step 0 is the seed.
     pub loading: Option<Step>,
+    /// The checkpoint of the last restore, while that must be repeated because its replay diverged.
+    pub retried_restore: Option<Step>,
     /// Whether no group is working on a step.
     pub paused: bool,
     /// How long steps take at present.

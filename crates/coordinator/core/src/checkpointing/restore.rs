@@ -105,9 +105,12 @@ impl CheckpointManager {
         }
         let fallback = self.fallback(cluster, step);
         let wait_limit = replay_time(cluster, fallback, step).max(cluster.timeouts().holder_wait);
+        // The restore that is being repeated has waited for the newer checkpoints already.
+        let was_passed_over = cluster.retried_restore.is_some_and(|chosen| step > chosen);
         let is_damaged = |placed: &&PlacedShard| self.damaged_in_store.contains(&placed.shard.id);
         if checkpoint.in_store && !missing.iter().any(is_damaged) {
             let limit = match fallback {
+                _ if was_passed_over => Some(Duration::ZERO),
                 // Step 0 is another run's checkpoint, which that run may have removed since. So the
                 // wait has no limit.
                 Step(0) if cluster.spec.origin.is_some() => None,
@@ -136,7 +139,9 @@ impl CheckpointManager {
                 return Availability::Undecided;
             }
         }
-        if missing.iter().all(|placed| self.may_reappear(now, cluster, placed, wait_limit)) {
+        if !was_passed_over
+            && missing.iter().all(|placed| self.may_reappear(now, cluster, placed, wait_limit))
+        {
             Availability::Undecided
         } else {
             Availability::Lost

@@ -13,8 +13,7 @@ use super::{
     votes::DigestCheck,
 };
 use crate::run_state::{
-    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Phase, Recomputation, Role, RunState,
-    VoteResult,
+    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Phase, Role, RunState, VoteResult,
 };
 
 /// A fault during a sampled step must not put off the next sample without end.
@@ -243,7 +242,7 @@ impl Leader {
         let view = self.sessions.view(now, run_state);
         let is_loading = run_state.is_loading() && run_state.position() > Step(0);
         let is_wanted = self.recovery.needs_restore(view)
-            || must_retry_replay(run_state)
+            || run_state.must_retry_replay()
             || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
         // While most hosts are absent, so are their disks, and an intact checkpoint would seem to
         // be lost.
@@ -293,7 +292,7 @@ impl Leader {
 
     fn unpause(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         if !matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_))
-            || must_retry_replay(run_state)
+            || run_state.must_retry_replay()
         {
             return None;
         }
@@ -315,11 +314,6 @@ impl Leader {
         }
         Some(reconfigure(run_state, Membership { participants, ..Membership::default() }))
     }
-}
-
-/// Whether the hosts hold a state that a recomputed step has made differ from the logged one.
-fn must_retry_replay(run_state: &RunState) -> bool {
-    run_state.stored_sums().recomputation() == Recomputation::Diverged
 }
 
 fn reconfigure(run_state: &RunState, membership: Membership) -> Entry {

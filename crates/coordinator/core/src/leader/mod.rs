@@ -440,6 +440,7 @@ impl Leader {
             position: run_state.position(),
             committed: run_state.committed(),
             loading: run_state.is_loading().then_some(run_state.restored_from()),
+            retried_restore: run_state.must_retry_replay().then_some(run_state.restored_from()),
             rewinds: run_state.steps().rewinds(),
             save_early: run_state.step_to_save_early(),
             groups_max: run_state.groups_max(),

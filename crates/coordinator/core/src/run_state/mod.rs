@@ -389,6 +389,11 @@ impl RunState {
         sums.get(step).filter(|_| is_on && !sums.is_recomputed(step))
     }
 
+    /// Whether the hosts hold a state that a recomputed step has made differ from the logged one.
+    pub fn must_retry_replay(&self) -> bool {
+        self.stored_sums.recomputation() == Recomputation::Diverged
+    }
+
     /// The steps that have a stored sum.
     pub fn stored_sums(&self) -> &StoredSums {
         &self.stored_sums

@@ -116,6 +116,7 @@ impl Rig {
             position,
             committed: self.committed,
             loading: self.loading,
+            retried_restore: None,
             paused,
             step_time: TICK * TICKS_PER_STEP,
             hosts: &self.hosts,
