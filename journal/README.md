@@ -35,6 +35,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [What may give up a checkpoint](absent-is-not-damaged.md) | An absent store, full disks, and a shard on a host that the log does not name. |
 | [Rewinds, resizes and new settings](changing-a-run.md) | Each is a log entry, and a replay crosses it. |
 | [A replayed step is an ordinary round](replay-is-a-round.md) | No second protocol. |
+| [Replaying from stored sums](stored-sums.md) | A restore without deterministic kernels, and what a vote can afford to wait for. |
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
 | [Under other people's trainers](under-other-trainers.md) | Where a hook runs, and what a spare has missed. |

@@ -112,5 +112,6 @@ None of these is built.
   ends without an effect in `on_state_discarded`, which must then tell the trainer too.
 - **Sums on disk.** Every update takes its sum from `Committed::sum` in `replica/sums.rs`. A stored
   sum is another variant of `Content`, and the wait for its write belongs in `Host::is_ready_to_vote`.
+  ([It was built later](stored-sums.md) as a variant of the attempt, so that a vote still means that the host has the sum.)
 - **A rejoin by a whole copy.** It is another variant of the replica's `State`, which
   `Replica::fetch` chooses. Like the others it can become verified only through `Replica::on_digest`.

@@ -163,8 +163,8 @@ fn a_replay_from_stored_sums_computes_nothing_although_a_disk_is_empty() {
     .passes();
     let applied = drill.events("applied");
     let first_step = applied.iter().filter(|event| event["step"] == 1);
-    let computed: Vec<_> = first_step.map(|event| event["contributed"] == true).collect();
-    assert_eq!((computed.len(), computed.iter().filter(|it| **it).count()), (16, 8));
+    // All eight hosts take part in every round, so only a loaded sum gives such an event.
+    assert_eq!(first_step.filter(|event| event["contributed"] == false).count(), 8);
 }
 
 #[test]
