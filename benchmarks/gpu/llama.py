@@ -133,6 +133,7 @@ def main() -> None:
     parser.add_argument("device", choices=SIZES)
     parser.add_argument("results", type=Path)
     args = parser.parse_args()
+    torch.set_num_threads(1)  # As under `spareline run`.
     loop = Loop(args.device, args.results)
     if args.system == "plain":
         for step in range(1, 1000):
