@@ -640,7 +640,10 @@ impl Host {
             }
             Job::Exchange(generation, step) => self.step.round() == Some((generation, step)),
             // A process group stays useful even if the host has to resync in the meantime.
-            Job::Rendezvous(version) => self.view.group_version() == Some(version),
+            // A host that is leaving is not told that its group has changed, and would wait for it.
+            Job::Rendezvous(version) => {
+                self.view.group_version() == Some(version) && self.lifecycle.is_running()
+            }
             // The other tasks cannot be interrupted.
             Job::Prepare(_)
             | Job::WarmUp(_)

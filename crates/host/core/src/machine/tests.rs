@@ -303,3 +303,13 @@ fn a_refused_host_does_not_wait_for_its_update() {
     it.tell(Notice::Refused(spareline_protocol::Refusal::new("its log is behind", "restart it")));
     assert!(it.effects.iter().any(|effect| matches!(effect, Effect::End(_))));
 }
+
+#[test]
+fn a_dismissed_host_gives_up_its_rendezvous() {
+    let built = BuiltModel { needs_group: NeedsGroup::ToUpdate, ..BuiltModel::default() };
+    let mut it = Fixture::with_layout(Layout { built: Some(built), ..layout() });
+    it.advance(&[], round(&[1, 2], 5));
+    it.tell(Notice::Rendezvous { group_version: 1 });
+    it.tell(Notice::End(Ending::Drained));
+    assert!(it.effects.iter().any(|effect| matches!(effect, Effect::Cancel)));
+}
