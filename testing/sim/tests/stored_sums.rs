@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Step, StoredSumsMode};
+use spareline_protocol::{Command, Step, StoredSumsMode};
 use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
 
 const LIMIT: Duration = Duration::from_secs(200);
@@ -119,4 +119,21 @@ fn a_save_follows_steps_without_a_stored_sum() {
     black_out(&mut world, |_| (Disk::Kept, SECOND));
     train(&mut world, 2);
     assert_eq!(restores(&mut world), 1);
+}
+
+/// No step follows in a held run, so no vote compares the replayed state with the log.
+#[test]
+fn a_replay_whose_last_step_differs_halts_a_held_run() {
+    let mut shape = shape();
+    shape.spec.stored_sums = StoredSumsMode::Off;
+    let mut world = trained(shape, 2);
+    let hold = |after| Command::Hold { after: Some(Step(after)) };
+    for command in [hold(3), Command::Save, hold(4)] {
+        world.command(command);
+        assert_eq!(world.run_for(SECOND * 4), Ok(()));
+    }
+    black_out(&mut world, |_| (Disk::Kept, SECOND));
+    let has_ended = |world: &World| world.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(SECOND * 30, has_ended), Ok(true));
+    assert_eq!(world.run_state().unwrap().restored_from(), Step(3));
 }

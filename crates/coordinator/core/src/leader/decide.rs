@@ -1,6 +1,6 @@
 //! Decides which entry the leader proposes next. `decide` tries the candidates in order of urgency.
 
-use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Step};
+use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Rank, Step};
 
 use super::{
     Leader, View,
@@ -90,8 +90,7 @@ impl Leader {
                 }
                 reconfigure(run_state, membership)
             }
-            DigestCheck::Diverged(rank) => on_divergence(self.sessions.view(now, run_state), rank)
-                .unwrap_or_else(|refusal| Entry::End(Ending::Failed(refusal))),
+            DigestCheck::Diverged(rank) => diverge(self.sessions.view(now, run_state), rank),
         }
     }
 
@@ -207,9 +206,8 @@ impl Leader {
             return (!is_asked_to_stop && is_everyone_leaving(view)).then_some(stop);
         }
         let digests = settled_digests(view);
-        if let Some(digests) = digests.clone().filter(|_| run_state.steps().digests(step).is_none())
-        {
-            return Some(Entry::LogDigests { step, digests });
+        if let Some(entry) = digests.as_deref().and_then(|it| log_digests(view, it)) {
+            return Some(entry);
         }
         let is_saved = self.with_cluster(now, run_state, |it, cluster| it.is_saved(cluster));
         let view = self.sessions.view(now, run_state);
@@ -299,7 +297,10 @@ impl Leader {
         let view = self.sessions.view(now, run_state);
         if run_state.is_before_abandoned_steps() {
             // A host that has not applied the step yet would lose its state.
-            return settled_digests(view).map(|_| Entry::SkipAbandonedSteps(run_state.position()));
+            let skip = Entry::SkipAbandonedSteps(run_state.position());
+            let is_logged = run_state.steps().digests(run_state.position()).is_some();
+            let divergence = log_digests(view, &settled_digests(view)?).filter(|_| is_logged);
+            return Some(divergence.unwrap_or(skip));
         }
         let participants = self.recovery.participants(view)?;
         // A leader that has stopped hearing the hosts pauses the run, and would then resume it with
@@ -314,6 +315,23 @@ impl Leader {
         }
         Some(reconfigure(run_state, Membership { participants, ..Membership::default() }))
     }
+}
+
+/// Logs the digests of a state from which no step is computed, so that no vote would check it.
+/// Returns `None` if the log has these digests already.
+fn log_digests(view: View, digests: &[Digest]) -> Option<Entry> {
+    let (run_state, step) = (view.run_state, view.run_state.position());
+    if let Some(logged) = run_state.steps().digests(step) {
+        let rank = run_state.spec().ranks().find(|it| logged[it.index()] != digests[it.index()])?;
+        if !run_state.spec().accept_divergence {
+            return Some(diverge(view, rank));
+        }
+    }
+    Some(Entry::LogDigests { step, digests: digests.to_vec() })
+}
+
+fn diverge(view: View, rank: Rank) -> Entry {
+    on_divergence(view, rank).unwrap_or_else(|refusal| Entry::End(Ending::Failed(refusal)))
 }
 
 fn reconfigure(run_state: &RunState, membership: Membership) -> Entry {

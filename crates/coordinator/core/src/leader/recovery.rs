@@ -149,12 +149,15 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
 
 /// By rank, the digests of a held run's state, once its hosts have caught up and agree.
 pub(super) fn settled_digests(view: View) -> Option<Vec<Digest>> {
-    let lane_digest = |rank| {
+    let lane_digest = |rank: Rank| {
         let lane = view.run_state.assignments().lane_hosts(rank);
         let holders: Vec<_> = lane.filter(|&h| view.is_alive(h) && view.has_copy(h)).collect();
-        let digests = holders.iter().filter_map(|&host| view.holding(host));
+        let digests = holders.iter().filter_map(|&host| Some(view.holding(host)?.digest));
+        let logged = view.run_state.steps().digests(view.run_state.position());
+        let logged =
+            logged.map(|it| it[rank.index()]).filter(|&it| digests.clone().any(|d| d == it));
         let is_settled = holders.iter().all(|&host| view.is_current(host));
-        majority(digests.map(|holding| holding.digest)).filter(|_| is_settled)
+        logged.or_else(|| majority(digests)).filter(|_| is_settled)
     };
     view.run_state.spec().ranks().map(lane_digest).collect()
 }

@@ -1,7 +1,7 @@
 //! How each entry changes the run state.
 
 use spareline_protocol::{
-    Check, Ending, GroupId, GroupSet, HostId, Identity, LogId, Slot, Step, StepRecord,
+    Check, Digest, Ending, GroupId, GroupSet, HostId, Identity, LogId, Slot, Step, StepRecord,
 };
 
 use super::{
@@ -42,8 +42,11 @@ impl RunState {
             Entry::Review { generation, review, membership } if generation == self.generation => {
                 self.apply_review(review, membership, out)
             }
-            Entry::LogDigests { step, digests } if step == self.position => {
-                self.steps.note_digests(step, &digests);
+            Entry::LogDigests { step, digests }
+                if step == self.position
+                    && (self.spec.accept_divergence || !self.contradicts(&digests)) =>
+            {
+                self.note_digests(&digests, out);
             }
             Entry::Restore { step }
                 if step <= self.committed() && !self.steps.rewinds().is_abandoned(step) =>
@@ -135,7 +138,7 @@ impl RunState {
             && vote_result.step == self.position.next()
             && self.phase().is_working()
             && self.reviews.checks.is_empty()
-            && (self.spec.accept_divergence || !self.contradicts(vote_result))
+            && (self.spec.accept_divergence || !self.contradicts(&vote_result.digests))
     }
 
     fn are_apart(&self, shards: &[PlacedShard]) -> bool {
@@ -146,13 +149,13 @@ impl RunState {
         super::are_apart(shards, self.spec.hosts_per_group, &Vec::from_iter(hosts))
     }
 
-    fn contradicts(&self, vote_result: &VoteResult) -> bool {
-        self.steps.digests(self.position).is_some_and(|logged| logged != vote_result.digests)
+    fn contradicts(&self, digests: &[Digest]) -> bool {
+        self.steps.digests(self.position).is_some_and(|logged| logged != digests)
     }
 
-    fn apply_commit(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
-        let is_loaded = self.sum_plan().is_load();
-        if self.contradicts(&vote_result) {
+    /// Logs the digests of the state at `position`. If the log has others, the run has accepted that.
+    fn note_digests(&mut self, digests: &[Digest], out: &mut Vec<Change>) {
+        if self.contradicts(digests) {
             // The replay has diverged, so the later digests and checkpoints describe a state that
             // no longer exists.
             self.steps.forget_digests_from(self.position);
@@ -161,6 +164,12 @@ impl RunState {
             self.diverged.push(self.position);
             out.push(Change::Diverged { step: self.position });
         }
+        self.steps.note_digests(self.position, digests);
+    }
+
+    fn apply_commit(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {
+        let is_loaded = self.sum_plan().is_load();
+        self.note_digests(&vote_result.digests, out);
         let VoteResult {
             generation, step, digests, loss, batch_norms, timings, written_sums, ..
         } = vote_result;
@@ -172,7 +181,6 @@ impl RunState {
         }
         self.reviews.baseline.update(Baseline::of_step(batch_norms, loss));
         (self.reviews.retry, self.reviews.back_offs) = (0, 0);
-        self.steps.note_digests(self.position, &digests);
         let oldest_checkpoint = self.catalog.oldest_step().unwrap_or_default();
         self.steps.forget_digests_before(oldest_checkpoint.min(self.stored_sums.retired()));
 
