@@ -311,7 +311,7 @@ impl World {
             .and_then(|it| self.coordinators[it.0 - self.hosts.len()].machine.as_ref());
         let wait = machine.and_then(|it| it.leader()?.checkpoint_manager().store_wait());
         let shards = wait
-            .filter(|it| it.fallback == Step(0))
+            .filter(|it| it.fallback == Step(0) || self.checker.log.was_over_budget())
             .and_then(|it| self.checker.checkpoints.get(&it.step));
         shards.is_some_and(|shards| shards.iter().any(|it| !self.store.shards.contains(it)))
     }

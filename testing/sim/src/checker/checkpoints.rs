@@ -17,14 +17,18 @@ use crate::{
 const CALM_MIN: Duration = secs(4);
 
 impl World {
-    pub(super) fn check_checkpoint(&mut self, step: Step, shards: Vec<Shard>) {
+    pub(super) fn check_checkpoint(&mut self, log_id: LogId, step: Step, shards: Vec<Shard>) {
         self.checker.counts.checkpoints += 1;
+        // An entry from an old disk may commit long after a lost branch has removed its shards.
+        let log = &self.checker.log;
+        let is_from_backup =
+            !self.checker.lost_replays.is_empty() && !log.proposals.contains_key(&log_id);
         let ranks = self.shape.spec.ranks();
         let mut state: Vec<_> = ranks.map(|rank| Slice::garbage(&self.shape, rank)).collect();
         for shard in &shards {
             state[shard.id.rank.index()].install(&self.files[shard]);
             let copies = self.checker.copies.range((*shard, Node(0))..=(*shard, Node(usize::MAX)));
-            if copies.count() < 2 {
+            if copies.count() < 2 && !is_from_backup {
                 self.breach(Rule::Checkpoint, format!("checkpoint {step} lacks a second copy"));
             }
         }

@@ -106,7 +106,11 @@ impl World {
             Change::Plan(event) => self.check_plan_event(log_id, event),
             Change::Catalog(CatalogChange::Complete { step, ref shards }) => {
                 self.check_holders(by, log_id, shards);
-                self.check_checkpoint(step, shards.iter().map(|placed| placed.shard).collect());
+                self.check_checkpoint(
+                    log_id,
+                    step,
+                    shards.iter().map(|placed| placed.shard).collect(),
+                );
             }
             Change::Catalog(CatalogChange::Durable { step }) => self.check_durable(step),
             Change::Assigned { host, .. } | Change::Replacement { host, .. } => {
