@@ -38,6 +38,15 @@ impl Rendezvous {
         self.called = Some(version);
     }
 
+    /// Two groups can have the same version, so a process group does not outlast a change of slot.
+    pub fn on_assigned(&mut self, assigned: Option<Slot>) {
+        if let Stage::Joined { slot, .. } = self.stage
+            && assigned != Some(slot)
+        {
+            self.stage = Stage::WarmedUp(slot);
+        }
+    }
+
     pub fn on_warmed_up(&mut self, slot: Slot, ready_at: Now) {
         (self.stage, self.ready_at) = (Stage::WarmedUp(slot), ready_at);
     }
@@ -95,6 +104,17 @@ mod tests {
 
     fn job(rendezvous: &mut Rendezvous, view: &ClusterView, has_state: bool) -> Option<Job> {
         rendezvous.next_task(view, has_state).map(|(job, _)| job)
+    }
+
+    #[test]
+    fn a_host_that_changes_its_slot_is_not_ready_for_another_group_of_the_same_version() {
+        let (mut it, slot) = (Rendezvous::default(), "g0r0".parse().unwrap());
+        it.on_warmed_up(slot, Now::ZERO);
+        it.on_joined(7, Now::ZERO);
+        it.on_assigned(Some(slot));
+        assert_eq!(it.ready_for(Now::ZERO), Some(7));
+        it.on_assigned("g1r0".parse().ok());
+        assert_eq!(it.ready_for(Now::ZERO), None);
     }
 
     #[test]

@@ -283,6 +283,7 @@ impl Host {
     fn on_assigned(&mut self, assignment: Option<Assignment>) {
         self.view.assign(assignment);
         self.reporter.on_assigned(&self.view);
+        self.rendezvous.on_assigned(self.view.slot());
         self.control.set_group(self.view.group_peers());
         if let Some(Err(reason)) = self.view.slot().map(|slot| self.replica.on_assigned(slot)) {
             self.discard(reason);
