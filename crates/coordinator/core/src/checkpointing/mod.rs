@@ -223,8 +223,11 @@ impl CheckpointManager {
     /// or cannot be saved at all.
     pub fn is_saved(&self, cluster: &ClusterView) -> bool {
         let is_kept = |checkpoint: &Checkpoint| match cluster.spec.store {
-            Some(_) => checkpoint.is_durable() && cluster.catalog.record() == RecordState::Written,
-            None => self.is_on_live_disks(cluster, checkpoint),
+            // The store keeps a checkpoint of that step from a lost log, and takes no other.
+            Some(_) if !self.occupied.contains(&checkpoint.step) => {
+                checkpoint.is_durable() && cluster.catalog.record() == RecordState::Written
+            }
+            _ => self.is_on_live_disks(cluster, checkpoint),
         };
         let is_pointless = cluster.position == Step(0) || !cluster.has_two_disks();
         // The state of a rewind is in the checkpoint that it went back to.

@@ -133,7 +133,10 @@ impl CheckpointManager {
 
     pub(super) fn on_published(&mut self, now: Now, step: Step, outcome: &Outcome) {
         match outcome {
-            Outcome::Done => self.proposals.add(CatalogEntry::Durable { step }),
+            Outcome::Done => {
+                self.missing_in_store.retain(|id, _| id.step != step);
+                self.proposals.add(CatalogEntry::Durable { step });
+            }
             // The store lacks a shard that was uploaded, so the upload starts again. Shards that
             // the store still has are not sent twice.
             Outcome::Missing(why) | Outcome::Damaged(why) => {
