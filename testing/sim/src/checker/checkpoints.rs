@@ -62,7 +62,9 @@ impl World {
         let holders = |shard: &Shard| -> Vec<_> {
             let hosts = run_state.assignments().hosts().filter(|(_, record)| {
                 let node = self.named(&record.name);
-                node.is_some_and(|node| self.hosts[node.0].disk.shard_store.has_sound(shard))
+                // The leader cannot know of damage until the host has found it.
+                let shards = |node: Node| &self.hosts[node.0].disk.shard_store.shards;
+                node.is_some_and(|node| shards(node).get(&shard.id) == Some(shard))
             });
             hosts.map(|(host, _)| host).collect()
         };
