@@ -348,7 +348,10 @@ impl World {
     fn recomputes_differently(&mut self, step: Step) -> bool {
         let can_recover = |run_state: &RunState| {
             let sums = run_state.stored_sums();
-            sums.is_recomputed(step) && sums.recomputation() == Recomputation::Exact
+            // Without a leader, the running coordinators may not know that this is the last try.
+            run_state.log_id() >= self.checker.latest.0
+                && sums.is_recomputed(step)
+                && sums.recomputation() == Recomputation::Exact
         };
         let differs = match self.shape.determinism {
             Determinism::Always => false,
