@@ -414,6 +414,7 @@ impl Host {
             PeerMessage::OutOfStep => {
                 let is_standby = !view.is_paused() && !view.is_participant();
                 if is_standby && !round.loading && view.group_peers().contains(&peer) {
+                    self.replica.sums.avoid_silent_sources(now);
                     self.discard(Discard::OutOfStep);
                 }
             }
