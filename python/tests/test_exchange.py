@@ -30,7 +30,8 @@ class Host:
         layers = [nn.Linear(50, 50) for _ in range(4)]
         self.model = nn.Sequential(*layers, nn.BatchNorm1d(50, affine=False)).to(device)
         self.last = layers[-1].weight
-        self.gradients = Gradients(State(self.model, [], {}), wire_dtype)
+        self.state = State(self.model, [], {})
+        self.gradients = Gradients(self.state, wire_dtype)
         self.is_cancelled = False
         self.plans: SimpleQueue[Plan | None] = SimpleQueue()
         self.gradients.connect(Backends.named("gloo"), self, self.gradients.parameters)
@@ -113,9 +114,10 @@ class Lane:
             copy = bytes(done.total)
             # First the host's own staged sum, then the same as a standby would receive it.
             for blocks in [done.total], [Bytes(copy[:7004]), Bytes(copy[7004:])]:
-                with host.gradients.averaged(Sum(blocks, len(parts))) as loss:
+                with host.gradients.averaged(Sum(blocks, len(parts))) as average:
                     assert [bits(p.grad) for p in host.model.parameters()] == [*map(bits, expected)]
-                    assert loss == pytest.approx((len(parts) - 1) / 2)
+                    assert average.loss == pytest.approx((len(parts) - 1) / 2)
+                    host.state.buffers.commit(average.carried)
                     assert host.model[-1].running_mean.cpu().equal(parts[0][1])
                     host.model[0].weight.grad.zero_()  # As clipping changes it.
             assert bytes(done.total) == copy

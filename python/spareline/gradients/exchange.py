@@ -15,10 +15,10 @@ from typing import Protocol
 import numpy as np
 
 from spareline._native import Done, Plan
+from spareline.background import in_background
 from spareline.gradients.all_reduce import AllReduce, Report, Settings
 from spareline.gradients.backward import BackwardWatcher, Gradient, Offer
 from spareline.gradients.lane import Lane, Lanes, bucket_order
-from spareline.parallel.background import in_background
 from spareline.parallel.communicator import Backends, PeerLostError
 
 # Every survivor sees a peer's death as a broken collective. To report that at once would have them

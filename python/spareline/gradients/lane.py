@@ -14,9 +14,9 @@ import torch
 import torch.distributed as dist
 
 from spareline._native import Peer, Plan
+from spareline.background import in_background
 from spareline.gradients.all_reduce import to_device
 from spareline.gradients.sum_buffer import SideStream
-from spareline.parallel.background import in_background
 from spareline.parallel.communicator import Backends, Communicator
 from spareline.parallel.connections import identify
 from spareline.parallel.store import store_of

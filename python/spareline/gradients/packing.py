@@ -34,6 +34,14 @@ class Collected(NamedTuple):
         return math.isfinite(self.norm_squared)
 
 
+class Average(NamedTuple):
+    """What a sum holds besides the gradients."""
+
+    loss: float
+    #: The buffers' values, for `Buffers.commit`.
+    carried: Tensor
+
+
 class Gradients:
     """For each pass, call `begin`, `end_backward` and `collect`, in that order."""
 
@@ -131,8 +139,8 @@ class Gradients:
         return Sum([buffer.hand_over()], 1)
 
     @contextmanager
-    def averaged(self, total: Sum) -> Iterator[float]:
-        """Sets every `grad` to the groups' average and commits the buffers. Gives the mean loss."""
+    def averaged(self, total: Sum) -> Iterator[Average]:
+        """Sets every `grad` to the groups' average. It writes to no part of the state."""
         self.clear()
         self._kept.clear()
         if self._exchange is not None:
@@ -147,8 +155,7 @@ class Gradients:
         views = layout.views(floats, range(len(self.parameters)))
         for parameter, view, flag in zip(self.parameters, views, flags, strict=True):
             parameter.grad = _as_gradient(parameter, view) if flag else None
-        self._buffers.commit(layout.carried(flat))
-        yield loss / divisor
+        yield Average(loss / divisor, layout.carried(flat))
         self._detach()
 
     def summed_metrics(self, total: Sum, floats: int | None = None) -> Tensor:

@@ -17,7 +17,7 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from spareline._native import Peer
-from spareline.parallel.background import exiting, in_background
+from spareline.background import exiting, in_background
 from spareline.parallel.store import forget_store, store_of
 from spareline.parallel.waiter import Wait
 

@@ -9,7 +9,7 @@ from hashlib import blake2b
 import torch
 
 from spareline._native import Peer
-from spareline.parallel.background import in_background
+from spareline.background import in_background
 from spareline.parallel.communicator import Communicator
 from spareline.parallel.process_group import Subgroup
 

@@ -16,10 +16,10 @@ import torch.distributed as dist
 from torch import Tensor
 
 from spareline._native import GroupMembers, Task
+from spareline.background import in_background
 from spareline.connection import Connection
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit, refusal
 from spareline.parallel import lockstep
-from spareline.parallel.background import in_background
 from spareline.parallel.communicator import Backends
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
 from spareline.parallel.router import Router

@@ -11,8 +11,8 @@ import torch
 import torch.distributed as dist
 
 from spareline._native import Host, Peer, UnavailableError
+from spareline.background import exiting, in_background
 from spareline.errors import GroupBroken
-from spareline.parallel.background import exiting, in_background
 from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.connections import Connections, identify
 from spareline.parallel.process_group import Call, GuardedWork, Subgroup

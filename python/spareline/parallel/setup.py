@@ -24,8 +24,8 @@ import torch.distributed as dist
 from torch._C._distributed_c10d import _create_work_from_future
 
 from spareline._native import Assignment, Host, Peer
+from spareline.background import exiting, in_background
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
-from spareline.parallel.background import exiting, in_background
 from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
 from spareline.parallel.router import Router

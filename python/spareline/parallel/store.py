@@ -9,7 +9,7 @@ from datetime import timedelta
 import torch.distributed as dist
 
 from spareline._native import Peer
-from spareline.parallel.background import exiting
+from spareline.background import exiting
 
 _RETRY_S = 0.05
 _CONNECT_TIMEOUT = timedelta(seconds=10)

@@ -11,7 +11,7 @@ from queue import SimpleQueue
 
 import torch
 
-from spareline.parallel.background import exiting, in_background
+from spareline.background import exiting, in_background
 
 _POLL_S = 0.02
 _EXIT_PATIENCE_S = 1.0

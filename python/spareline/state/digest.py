@@ -9,35 +9,49 @@ gets the same result as a CPU without copying anything back.
 import json
 from collections import defaultdict
 from collections.abc import Mapping
+from concurrent.futures import Future
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from hashlib import blake2b
 
 import torch
 from torch import Tensor
 
 from spareline import _native
+from spareline.background import in_background
 from spareline.state import device_digest
 from spareline.tensors import as_bytes, local, memory
 
 MODULUS = 1 << 64
+
+# Below this size, starting a thread takes about as long as the digest itself.
+_BACKGROUND_BYTES_MIN = 4 << 20
 
 _WORDS = {1: torch.int8, 2: torch.int16, 4: torch.int32}
 
 
 @dataclass(frozen=True)
 class Pending:
-    """A digest that a GPU may still be computing."""
+    """A digest that a GPU or another thread may still be computing."""
 
     known: int = 0
     queued: tuple[Tensor, ...] = ()
+    running: tuple[Future[int], ...] = ()
 
     def __add__(self, other: "Pending") -> "Pending":
-        return Pending(self.known + other.known, self.queued + other.queued)
+        return Pending(
+            self.known + other.known, self.queued + other.queued, self.running + other.running
+        )
+
+    def wait_until_writable(self) -> None:
+        """Call this before writing to the tensors. A GPU keeps that order without a wait."""
+        for part in self.running:
+            part.result()
 
     def wait(self) -> int:
         """Returns only when the device has done all that was queued before the digest."""
-        return (self.known + sum(map(int, self.queued))) % MODULUS
+        from_threads = sum(part.result() for part in self.running)
+        return (self.known + from_threads + sum(map(int, self.queued))) % MODULUS
 
 
 class Reader:
@@ -48,7 +62,7 @@ class Reader:
         self._runs = _Runs({})
 
     def start(self, tensors: Mapping[str, Tensor]) -> Pending:
-        """Queues a digest of these tensors, behind the work that is already on the device."""
+        """Begins a digest: behind a GPU's queued work, or on another thread for a CPU."""
         dense: dict[str, Tensor] = {}
         strided: dict[str, Tensor] = {}
         for name, tensor in tensors.items():
@@ -74,11 +88,15 @@ class _Runs:
             else:
                 words = as_bytes(tensor.detach()).view(_WORDS[width])
                 elsewhere[tensor.device].append((key, words))
+        self._bytes_here = sum(tensor.nbytes for tensor in tensors.values() if tensor.is_cpu)
         self._launches = [device_digest.prepare(runs) for runs in elsewhere.values()]
 
     def start(self) -> Pending:
         queued = tuple(launch() for launch in self._launches)
-        return Pending(_native.digest(self._here), queued)
+        if self._bytes_here < _BACKGROUND_BYTES_MIN:
+            return Pending(_native.digest(self._here), queued)
+        # The thread ends with the digest, so that a data loader that forks later finds none.
+        return Pending(0, queued, (in_background("digest", partial(_native.digest, self._here)),))
 
 
 def of_text(text: str) -> int:

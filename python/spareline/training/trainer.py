@@ -254,7 +254,8 @@ class Trainer:
         if self.stream_floats:
             floats = self._with_stream_floats(floats, for_stream)
         # A GPU is still busy with the backward pass, so all that does not wait for it comes first.
-        # The digest is queued behind that pass: damage that reached the gradient shows in it.
+        # The digest reads the state after that pass, so damage that reached the gradient shows in
+        # it. On a CPU it runs beside the gradient's hashes, while the last bucket travels.
         pending, changed = self.state.digest(), self.state.changed_extras()
         gradient = self.gradients.collect(loss, floats)
         digest = pending.wait()
@@ -291,7 +292,8 @@ class Trainer:
         self.gradients.collect(None)
         total = self.gradients.sum_alone()
         watching = nullcontext() if self.sharding is None else self.sharding.trying_optimizers()
-        with watching, self.gradients.averaged(total):
+        with watching, self.gradients.averaged(total) as average:
+            state.buffers.commit(average.carried)
             self._update.try_optimizers()
         state.refresh()
         self._initial.install()
@@ -404,25 +406,28 @@ class Trainer:
             summed = self.gradients.summed_metrics(task.total)
             self.state.resume_points.receive(summed[self._stream_offset() :])
         if not task.whole:
-            self._queue_update(task)
+            self._queue_update(task, Pending())
             return Done.Applied(0, 0)
         # Without this, a bit that flipped since the vote would pass for part of the update.
         # Only user code can read or change a frozen parameter during an update.
         digest = self.state.digest if self._update.runs_user_code else self.state.digest_changing
         expected, pending = self._digest, digest()
-        commit = self._queue_update(task)
+        commit = self._queue_update(task, pending)
+        # The loop must not go on before this digest ends. A write of the loop's own through `.data`
+        # would race with it, and could pass for part of the update.
         after, before = self._refresh(digest), pending.wait()
         if before == expected:
             self.commit = commit()
         return Done.Applied(before, after)
 
-    def _queue_update(self, task: Task.Apply) -> Callable[[], Commit]:
+    def _queue_update(self, task: Task.Apply, before: Pending) -> Callable[[], Commit]:
         norm_squared = task.norm_squared if self._measures() else None
         update, settings = task.step - task.unused_steps, self._history.of_step(task.step)
         if settings.version != self.state.settings.version:
+            before.wait_until_writable()
             self._update.change_settings(settings, update - 1)
         return self._update.apply(
-            update, task.total, norm_squared, self.gradients, self._metrics, task.step
+            update, task.total, norm_squared, self.gradients, self._metrics, task.step, before
         )
 
     def _end_backward(self) -> None:

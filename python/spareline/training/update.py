@@ -15,6 +15,7 @@ from spareline import _native
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import refusal
 from spareline.gradients.packing import Gradients
+from spareline.state.digest import Pending
 from spareline.state.optimizers import unsaved_tensors, with_wrapped
 from spareline.state.settings import Settings, rescale_learning_rates
 from spareline.state.state import State
@@ -84,10 +85,13 @@ class Update:
         gradients: Gradients,
         metrics: MetricsFormat,
         log_step: int,
+        before: Pending,
     ) -> Callable[[], Commit]:
         """Queues the update on the device. Asking for its `Commit` may wait for the device.
 
         `norm_squared` is over all ranks, and `None` if this host has the whole gradient.
+        `before` is a digest that may still be reading the state. Loading and clipping the gradient
+        run beside it, because they leave the state alone.
         """
         # Stochastic rounding and added noise must come out the same on every host.
         seed_everything(derive_seed(step, "update"))
@@ -97,11 +101,13 @@ class Update:
 
         def commit() -> Commit:
             grad_norm = None if norm is None else float(norm)
-            return Commit(step, total.count, loss, grad_norm, stats, log_step)
+            return Commit(step, total.count, average.loss, grad_norm, stats, log_step)
 
         with self._keeping_changes():
-            with gradients.averaged(total) as loss:
+            with gradients.averaged(total) as average:
                 norm = self._clip(gradients.parameters, norm_squared)
+                before.wait_until_writable()
+                self._state.buffers.commit(average.carried)
                 self._step_optimizers()
             self._schedulers.step(step)
             if self._on_step is not None:

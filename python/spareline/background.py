@@ -1,4 +1,4 @@
-"""Threads for calls into torch.distributed that a paused peer could block for ever."""
+"""Threads for work beside the loop, such as calls that a paused peer could block for ever."""
 
 import atexit
 import logging
