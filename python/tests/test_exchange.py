@@ -4,6 +4,7 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
 from queue import SimpleQueue
@@ -320,6 +321,22 @@ def test_two_blocks_of_host_memory_serve_all_steps(lane_of):
         with lane.hosts[0].gradients.averaged(kept):
             lane.step += 1
     assert len(addresses) == 2
+
+
+def test_the_next_round_does_not_keep_the_last_gradient_alive(lane_of):
+    lane = lane_of(1)
+    (done,) = lane.exchange(lane.announce())
+    gradients = lane.hosts[0].gradients
+    last, changed = weakref.ref(gradients._watcher.gradient), gradients._watcher.changed
+    # The next round is announced with the commit, so it waits for buckets before the update.
+    lane.step += 1
+    lane.announce()
+    deadline = time.monotonic() + PATIENCE_S
+    while not changed._waiters:
+        assert time.monotonic() < deadline
+        time.sleep(0.001)
+    with gradients.averaged(Sum([done.total], 1)):
+        assert last() is None
 
 
 @NEEDS_GPU

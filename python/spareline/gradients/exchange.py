@@ -235,6 +235,8 @@ class Exchange:
                 if latest.batch == wanted and index in latest.early:
                     attempt.stage = _Stage.REDUCING
                     return [latest.early[index]], True
+                # It may be the previous step's, whose memory the next forward pass needs.
+                del latest
                 self._changed.wait()
 
     def _confirmed(self, attempt: _Attempt) -> Sequence[Gradient] | None:
