@@ -94,6 +94,7 @@ class AllReduce:
         self._squares: dict[int, Tensor] = {}
         #: The collectives that have not been waited for, each with what must follow it.
         self._in_flight: list[tuple[dist.Work | None, Callable[[], object] | None]] = []
+        self._scratch: dict[str, Tensor] = {}
 
     def send(self, index: int, offers: Sequence[Offer], *, is_guess: bool) -> None:
         """Reduces one bucket. `offers` has it for each of this host's gradients."""
@@ -185,7 +186,8 @@ class AllReduce:
             has_part = turn < len(sources)
             outgoing = (sources[turn] if has_part else target[:0]).to(wire)
             sent = widths if has_part else [0] * size
-            incoming = self._all_to_all(outgoing.new_empty(sum(expected)), outgoing, expected, sent)
+            incoming = self._temporary(f"incoming {turn}", sum(expected))
+            incoming = self._all_to_all(incoming, outgoing, expected, sent)
             for rank, block in enumerate(incoming.split(expected)):
                 arrived[rank].append(block)
         # The previous slice's second all-to-all has been running beside these.
@@ -201,9 +203,27 @@ class AllReduce:
             self._is_finite[start] = all_finite(average)
 
         incoming = target if wire == torch.float32 else torch.empty_like(target, dtype=wire)
-        outgoing = average.repeat(size) if size > 1 else average
+        outgoing = average
+        if size > 1:
+            outgoing = self._temporary("outgoing", size * mine)
+            outgoing.view(size, mine).copy_(average)
         result = self._all_to_all(incoming, outgoing, widths, [mine] * size)
         self._in_flight.append((None, lambda: self._complete(index, start, target, result)))
+
+    def _temporary(self, name: str, length: int) -> Tensor:
+        """Memory in the wire's type. The previous slice must be done with the one of this name.
+
+        A CPU reuses it for the whole round. With fresh memory for each slice, small allocations
+        split up what was freed, and glibc's heap grows by a whole gradient.
+        """
+        device, wire = self._buffer.device, self._settings.wire_dtype
+        if device.type != "cpu":
+            return torch.empty(length, dtype=wire, device=device)
+        if name not in self._scratch:
+            # No slice is longer, even after its blocks are rounded up to one width.
+            longest = 2 * self._layout.bucket_floats + self._size
+            self._scratch[name] = torch.empty(longest, dtype=wire, device=device)
+        return self._scratch[name][:length]
 
     def _complete(self, index: int, start: int, target: Tensor, result: Tensor) -> None:
         if result.data_ptr() != target.data_ptr():
