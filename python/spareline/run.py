@@ -2,7 +2,8 @@
 
 import logging
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager, nullcontext
+from contextlib import closing, contextmanager, nullcontext, suppress
+from copy import deepcopy
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, get_args
 
@@ -117,6 +118,8 @@ class Run:
         self._connection: Connection | None = None
         #: This rank could not load its batch, and runs the pass only for the other ranks' sake.
         self._has_raised = False
+        #: A batch that loaded too late for its step, and whether loading it raised.
+        self._late_batch: tuple[BatchId, Any, bool] | None = None
         self._waiting: Task | None = None
         self._batch_id: BatchId | None = None
         self._started = False
@@ -392,8 +395,17 @@ class Run:
             # A request made during this very step must let it commit, also if it is redone.
             if self._stop_asked_in is not None and self._stop_asked_in < task.step:
                 self._stop_to_send = self._stop_asked_in
-            with self._reporting("load_batch"):
-                batch = self._load(load, batch_id)
+            late, self._late_batch = self._late_batch, None
+            if late is not None and late[0] == batch_id:
+                _, batch, self._has_raised = late
+            else:
+                with self._reporting("load_batch"):
+                    batch = self._load(load, batch_id)
+            assert self._connection is not None
+            if load.has_random_access and self._connection.host.cancelled():
+                # Loading it again would make the group late again. A stream keeps its own copy.
+                with suppress(RuntimeError, TypeError):  # Not every batch can be copied.
+                    self._late_batch = batch_id, deepcopy(batch), self._has_raised
             if self._has_raised and self._trainer.sharding is None:
                 self._finish_task(Done.Raised())
             else:

@@ -41,6 +41,8 @@ class Points(workload.Points):
             raise OSError("the sample cannot be read")
         if flaw == "endless":
             time.sleep(3600)
+        if flaw == "late":
+            time.sleep(4 / workload.BATCH_SIZE)
         if flaw == "slow":
             time.sleep(1 / workload.BATCH_SIZE)
         return super().__getitem__(index)

@@ -48,6 +48,19 @@ def test_bad_batches_are_skipped_and_stay_skipped_in_a_replay(cluster: Cluster, 
     check(cluster, groups=3)
 
 
+def test_other_groups_do_not_wait_long_for_a_data_loader(cluster: Cluster):
+    limits = "--set timeouts.late_max_s=2 --set timeouts.load_batch_s=6"
+    options = f"--groups 3 --min-groups 2 --spares 1 {limits}"
+    cluster.launch(options, SCRIPT, cluster.out, "late:0:10", "endless:1:30")
+    cluster.until("the endless batch was skipped", cluster.skipped)
+    cluster.train(groups=3)
+    late = [it["slot"] for it in cluster.status()["evictions"] if "data loading" in it["reason"]]
+    assert {0, 1} <= {slot["group"] for slot in late}
+    cluster.stop()
+    assert cluster.skipped().keys() == {(1, 30)}
+    check(cluster, groups=3)
+
+
 def test_a_sharded_run_at_its_quorum_skips_batches_and_a_spike(cluster: Cluster):
     options = "--groups 2 --min-groups 2 --hosts-per-group 2 --set checks.loss_spike_factor=20"
     cluster.launch(

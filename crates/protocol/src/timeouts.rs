@@ -59,7 +59,7 @@ timeouts! {
     catch_up, "catch_up_s" = 8_000;
     /// How long a step waits for a host that runs the script's own code, such as an evaluation.
     user_code, "user_code_s" = 1_800_000;
-    /// How long a step waits for a host's data loader. The batch then counts as one that has raised.
+    /// How long a batch may take to load. It then counts as one that has raised.
     load_batch, "load_batch_s" = 300_000;
     /// A gradient reduction that makes no progress for this long is started again.
     reduce, "reduce_s" = 4_000;

@@ -49,6 +49,11 @@ impl Deadline {
         let peer_times = peers.filter_map(|peer| peer.times.get(phase));
         let (peers_took, limit) = match phase {
             HostPhase::UserCode => (None, timeouts.user_code),
+            // The groups that have finished go on without this one. It keeps the batch once that has
+            // loaded, and comes back. A batch of another group is waited for, as the step needs it.
+            HostPhase::LoadBatch if compute.is_some() && loads_own_batches(view) => {
+                (None, timeouts.late_max)
+            }
             // The trainer gives a batch up after `load_batch`, unless its loader cannot be interrupted.
             HostPhase::LoadBatch => (None, timeouts.load_batch + timeouts.stall * 2),
             HostPhase::Compute => {
@@ -97,6 +102,12 @@ impl Deadline {
         let evidence = Evidence::Overdue { phase, observed, limit, peers_took, ranks_waiting };
         Suspicion::new(severity, self.host, cause, evidence)
     }
+}
+
+/// Whether each group works on its own next batch, which it does not in a replay or a check.
+fn loads_own_batches(view: View) -> bool {
+    let run_state = view.run_state;
+    run_state.position() == run_state.committed() && run_state.round().checks.is_empty()
 }
 
 /// Finds the participants that keep the step from finishing.
@@ -212,7 +223,8 @@ pub(super) fn check_standbys(view: View, out: &mut Vec<Suspicion>) {
     for host in hosts.filter(|&host| view.is_alive(host)) {
         let activity = view.activity(host);
         match activity.phase {
-            _ if activity.cancelled_for.is_some() => {
+            // A data loader cannot be cancelled, so it has only its own limit.
+            phase if phase != HostPhase::LoadBatch && activity.cancelled_for.is_some() => {
                 // A healthy host can be slow to leave a broken collective. Its state is worth a
                 // wait.
                 let is_worth_it = view.holding(host).is_some() && !was_late(host);
