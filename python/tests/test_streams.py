@@ -223,7 +223,9 @@ def test_microbatches_cross_epochs_until_the_stream_ends():
 def test_kills_a_long_absence_and_a_blackout(cluster: Cluster):
     streams.write_files(cluster.out)
     script = streams.__file__, cluster.out
-    cluster.launch("--groups 3 --spares 1 --min-groups 2 --checkpoint-every 50", *script)
+    # Without stored sums the replay must read the stream again, which is what this test is about.
+    options = "--groups 3 --spares 1 --min-groups 2 --checkpoint-every 50 --stored-sums off"
+    cluster.launch(options, *script)
     cluster.train(groups=3, steps=30)
     # The spare takes over group 1. The host that it replaced comes back, and takes over group 0.
     for group in (1, 0):
