@@ -324,8 +324,10 @@ impl Assignments {
             record.failure_count = 0;
         }
         record.failure_count += 1;
-        // A run at its quorum tries a caught host again at once, which must not lengthen its quarantine.
-        let is_news = record.trust.caught == 0 || record.last_failed_step != step;
+        // A run at its quorum tries a caught host again before its quarantine is over. Only a fault
+        // after that many steps doubles the quarantine.
+        let quarantine = (1 << record.trust.caught.min(32)) / 2;
+        let is_news = quarantine == 0 || step.0 >= record.last_failed_step.0 + quarantine;
         record.trust.caught += u32::from(cause.is_wrong_result() && is_news);
         record.last_failed_step = step;
         (record.blamed, record.evidence) = (Some(cause), evidence);

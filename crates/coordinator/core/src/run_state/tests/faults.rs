@@ -38,3 +38,13 @@ fn a_fault_is_explained_by_its_evidence() {
         assert!(reason.contains(expected), "{reason}");
     }
 }
+
+#[test]
+fn a_wrong_result_counts_again_only_after_the_quarantine_for_the_last_one() {
+    let mut assignments = training(false).assignments().clone();
+    let caught = [5, 5, 6, 7, 3, 4, 6].map(|step| {
+        assignments.blame(Fault::new(HostId(2), Cause::NonFinite), Step(step));
+        assignments.host(HostId(2)).trust.caught
+    });
+    assert_eq!(caught, [1, 1, 2, 2, 2, 2, 3]);
+}
