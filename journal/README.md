@@ -51,6 +51,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | **Proof** | |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |
+| [A million seeds](a-million-seeds.md) | What the rarest failures were, and which of them were the checker's. |
 | [A checker that shares nothing](independent-checker.md) | Judging a run's record. |
 | [Striking at a moment](striking-at-a-moment.md) | Faults that land mid-commit. |
 | [The independent audit](independent-audit.md) | Two thousand drills from outside. |

@@ -72,7 +72,8 @@ settings. No seed lost a step, repeated a sample or ended with wrong weights. Ei
   later ones are complete, so the bound now allows for those.
 - In 82008500 the copies of an older checkpoint's shard stayed together, after two resizes and rot on every
   disk. In 82025793 a resume with new settings was judged a needless restore while a stopped host was still
-  exiting. Neither is explained yet.
+  exiting. [A million seeds](a-million-seeds.md) later found
+  two seeds like these, in both of which the checker was wrong.
 - One blamed ranks that were at different steps during a replay, and three had no change of plan.
 
 Once batches could be skipped, about one seed in 10,000 ended with weights that were not the checker's. A resize

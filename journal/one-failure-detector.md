@@ -61,23 +61,23 @@ The first version passed the staged tests at once, and failed about one seed in 
 full strength. The one that we traced had a standby that could not hear the leader, which no rule judged.
 The simulator then gained links of finite bandwidth, and further campaigns found the rest. Seeds are numbered
 as they were at the time. Each case is now a row in a table of `leader/detector/tests.rs` or
-`leader/response.rs`, or a test beside the host's code, unless it is marked with an asterisk.
+`leader/response.rs`, or a test beside the host's code, or a staged run in `testing/sim/tests/`.
 
 | Seed | What happened | Now |
 |---|---|---|
 | 10019562 | A standby was both deaf and unreachable, and was blamed for each in turn without pause. | A standby is blamed once. |
 | 21005592 | On a narrow link, one chunk of state took 15 s and showed no progress. It was requested again and again, and healthy spares were blamed. | Large chunks go in pieces, and each piece is progress. |
-| 23007212* | A lone group held back its vote for a resyncing host, and that passed for a stalled reduction. | The host reports that wait as what it is. |
-| 34024661, 43033333* | The same wait lasted more than 30 s, once for a standby whose trainer kept failing. | It ends when that trainer fails, or after 20 s. |
+| 23007212 | A lone group held back its vote for a resyncing host, and that passed for a stalled reduction. | The host reports that wait as what it is. |
+| 34024661, 43033333 | The same wait lasted more than 30 s, once for a standby whose trainer kept failing. | It ends when that trainer fails, or after 20 s. |
 | 33049036 | A slow rank finished, and its mate was blamed for the long wait that its last report still showed. | A rank's blocked time does not count just after a mate has finished. |
-| 34019976* | A drain cost a group, because the only spare was building its model. | A spare is busy only if it is overdue. |
+| 34019976 | A drain cost a group, because the only spare was building its model. | A spare is busy only if it is overdue. |
 | 60027473 | One rank began a pass again that its mate had finished. At the quorum, it waited for ever. | A deadlock restarts the group even if the run must pause. |
 | 60011657 | A host complained of a link while it still received from others, so nobody had pinged yet. | A complaint counts after a full timeout without progress. |
 | 82012873 | The only peer's time was far too short, and one replacement after another was found late. | Each replacement within a step doubles the margin. |
 | 82073511 | A host that had its gradient hung in a checksum. | Every phase of a participant has a deadline. |
 | 85074913 | Two of three trainers kept failing their own reduction, and were excused as a majority. | That excuse ends after three redos. |
-| 101021614* | As in 33049036, but the rank that had finished voted before its next heartbeat. | A vote counts as finishing too. |
-| 105000857* | With steps of 20 s, a slow host used the longest margin in its update and again in its pass. | The update counts against the margin of the pass. |
+| 101021614 | As in 33049036, but the rank that had finished voted before its next heartbeat. | A vote counts as finishing too. |
+| 105000857 | With steps of 20 s, a slow host used the longest margin in its update and again in its pass. | The update counts against the margin of the pass. |
 
 **A wrong turn.** Some seeds at 1 Mbit/s failed because a healthy connection was mute for 2 s. We first
 lengthened the hosts' timeouts on capped links. But the silence came from the simulator, which let one
@@ -101,6 +101,8 @@ At the commit "Count a vote as a finished pass, and a slow update against the ma
 
 One seed of the campaign before it is also still open. In 105022961 a rank has no parameters, so a resyncing
 host that is cut off from all peers still applies each empty sum, which counts as progress. It is never replaced.
+
+All of these are traced and fixed in [a million seeds](a-million-seeds.md).
 
 ## Before and after, on real processes
 

@@ -95,6 +95,7 @@ seconds. A turn now lasts at most 50 ms. The model does not give gradients prior
 **One shape is left out.** With links of 2 to 3 Mbit/s that the configuration did not declare, healthy hosts were
 evicted as unreachable: a block of 256 KiB took longer than the timeout. Links below 20 Mbit/s for each group are now
 always declared in `link_mbit`, which makes the blocks smaller. Faster ones are declared in half of the seeds.
+[The new detector](a-million-seeds.md) has since lowered that bound.
 
 With these fixes, seeds 5,000,000 to 5,024,999 and 6,000,000 to 6,019,999 pass. One in eight of them went over the budget.
 A seed now takes about 28 ms of processor time on a loaded Xeon, where it took 15 ms before these faults and the
