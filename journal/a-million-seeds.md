@@ -30,6 +30,7 @@ of failures from the 5% of seeds that had been unchecked. The first 12,000 seeds
 | A healthy standby was blamed. | It had idled through a long step, and the commit made its last report look stale. | It gets time to report. |
 | A dismissed or refused host did not exit. | It waited in a collective for a group that had moved on. | It gives up that task. |
 | A replacement took its slot before it had warmed up. | A restore gives all groups the same version, and it had been ready in another group. | Readiness ends with the slot. |
+| A good batch was skipped. | Two machines gave NaNs, and the second was drained before its next step could show that it was bad too. | A new host in the checking group cancels the skip. |
 | A group stayed out for hundreds of steps after its fault had ended. | The quorum had retried its hosts at once, and each try doubled their quarantine. | Only a fault after a whole quarantine doubles it. |
 
 The handover first doubled its wait each time. In the staged test, the hosts were then still not replaced after 30 s,

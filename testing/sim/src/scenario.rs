@@ -90,7 +90,9 @@ impl World {
     fn recovery_time(&self) -> Duration {
         let steps = 60 + self.checker.committed().0 as u32 * self.shape.spec.groups;
         // A group that trains alone retries each bad batch, on its hosts and then on spares.
-        let retries = if self.shape.spec.groups == 1 { self.checker.flaws.len() as u32 } else { 0 };
+        let was_alone =
+            self.shape.spec.groups == 1 || self.run_state().is_some_and(|it| it.spec().groups == 1);
+        let retries = if was_alone { self.checker.flaws.len() as u32 } else { 0 };
         RECOVERY_MAX
             + self.shape.step_time() * steps
             + self.shape.spec.timeouts.step_retry * retries
@@ -188,7 +190,9 @@ impl World {
 
     fn has_spares_for_strays(&self) -> bool {
         let strays = self.host_nodes().filter(|&node| self.foreign_folder(node).is_some());
+        // A run that has grown cannot shrink again until the groups that stay have hosts.
         self.shape.spec.borrow_spares
+            && !self.run_state().is_some_and(|run_state| self.is_resized(run_state))
             && self.hosts.len() - strays.count() >= self.shape.spec.slot_count()
     }
 

@@ -214,3 +214,20 @@ fn a_change_of_leader_or_a_blackout_at_any_stage_changes_no_verdict() {
         }
     }
 }
+
+/// Both machines give NaNs, and a drain replaces the one that checked before its next step could
+/// show that. The drain comes a little later each time.
+#[test]
+fn a_batch_is_not_skipped_on_the_word_of_a_machine_that_has_since_been_replaced() {
+    for tenths in 0..20 {
+        let mut world = start(Shape::plain(2, 1));
+        let [checker, other] = ["g0r0", "g1r0"].map(|slot| holder(&world, slot));
+        world.inflict(Fault::Nan(other), Duration::from_secs(6));
+        assert_eq!(world.run_for(Duration::from_millis(100 * tenths)), Ok(()));
+        world.inflict(Fault::Drain(checker), Duration::ZERO);
+        let left = Duration::from_millis(1500).saturating_sub(Duration::from_millis(100 * tenths));
+        assert_eq!(world.run_for(left), Ok(()));
+        world.inflict(Fault::Nan(checker), Duration::from_secs(6));
+        assert_eq!(skips(&commit(&mut world, 5)), []);
+    }
+}

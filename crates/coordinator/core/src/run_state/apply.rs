@@ -355,6 +355,8 @@ impl RunState {
             self.log_id.index,
         );
         self.assignments.note_unchecked(host, self.committed().next());
+        // This host's next step cannot show that the host before it was sound when it checked a batch.
+        self.reviews.deferred.retain(|it| it.check.by != slot.group);
         out.push(Change::Assigned { host, slot: Some(slot) });
     }
 
