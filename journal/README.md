@@ -60,6 +60,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |
+| [Digests beside other work, and a step's memory](digests-and-memory.md) | Which checks may overlap, and where two more gradients went. |
 | [Between two computes](between-two-computes.md) | A step's overhead, millisecond by millisecond. |
 | [Ten times Kestrel on the control plane](ten-times-kestrel.md) | 34,560 hosts at one door. |
 | [Loading a checkpoint before it is chosen](a-head-start.md) | One pass over the disk, with every check kept. |
