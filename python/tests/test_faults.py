@@ -131,7 +131,7 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):
     options = "--groups 2 --hosts-per-group 2 --spares 1 --checkpoint-every 40"
     cluster.start(options, f"--fsdp --catch --device {device}")
     cluster.train(groups=2)
-    pids, mate = cluster.pids(), cluster.holder(1, rank=0)
+    pids, peer = cluster.pids(), cluster.holder(1, rank=0)
 
     zombie, wakes_at = cluster.holder(1, rank=1), time.monotonic() + 40
     cluster.send(SIGSTOP, zombie)
@@ -143,19 +143,19 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):
     cluster.send(SIGKILL, cluster.leader())
     cluster.train(groups=2)
     if hasattr(FSDPModule, "reset_iter_state"):
-        assert cluster.pids()[mate] == pids[mate], "the healthy host of a broken group stays"
+        assert cluster.pids()[peer] == pids[peer], "the healthy host of a broken group stays"
 
-    hang = cluster.out / f"{mate}.hang"
+    hang = cluster.out / f"{peer}.hang"
     hang.touch()
     cluster.train(groups=1, steps=1)
     hang.unlink()
     cluster.train(groups=2)
-    mate = cluster.holder(1, rank=0)
+    peer = cluster.holder(1, rank=0)
 
     # The zombie was sharded for rank 1, and the only slot left for it is of rank 0.
     time.sleep(max(0, wakes_at - time.monotonic()))
     cluster.send(SIGCONT, zombie)
-    cluster.send(SIGSTOP, mate)
+    cluster.send(SIGSTOP, peer)
     cluster.until("the zombie was back", lambda: cluster.events("resynced", zombie))
     cluster.train(groups=2)
     assert all(0 in groups for groups in cluster.commits().values())
@@ -166,7 +166,7 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):
     cluster.train(groups=2)
 
     # This time the script has a `for` loop, which a failed collective ends with a restart.
-    mate, victim = cluster.holder(1, rank=0), cluster.holder(1, rank=1)
+    peer, victim = cluster.holder(1, rank=0), cluster.holder(1, rank=1)
     hang = cluster.out / f"{victim}.hang"
     hang.touch()
     cluster.train(groups=1, steps=1)
@@ -174,7 +174,7 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):
     hang.unlink()
     cluster.train(groups=2)
     cluster.stop()
-    assert f"{mate} has ended (exit status: 75)" in cluster.output()
+    assert f"{peer} has ended (exit status: 75)" in cluster.output()
     assert cluster.events("restore")
     check(cluster, groups=2, ranks=2, device=device)
 

@@ -29,7 +29,7 @@ from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
 from spareline.parallel.connections import identify
 from spareline.parallel.process_group import Call, Flow, GuardedWork, Subgroup
 from spareline.parallel.router import Router
-from spareline.parallel.setup_record import Entry, Record, Signer, keepers
+from spareline.parallel.setup_record import Entry, Record, Signer, record_holders
 from spareline.parallel.store import store_of
 
 T = TypeVar("T")
@@ -107,14 +107,14 @@ class GroupSetup:
         self._store.set(_DONE, "")
 
     def settle(self, peers: list[Peer]) -> None:
-        """Call this when these processes have met. It gives new keepers this rank's record."""
+        """Call this when these processes have met. It gives new holders this rank's record."""
         self._settled_members = identify(peers)
         if self._record is None:
             return
         save = partial(self._record.save, rank=self._rank)
         saves = [
-            in_background("record", partial(self._with_store, peers[keeper], keeper, save))
-            for keeper in keepers(self._rank, self._ranks)
+            in_background("record", partial(self._with_store, peers[holder], holder, save))
+            for holder in record_holders(self._rank, self._ranks)
         ]
         while wait(saves, _POLL_S).not_done and not self._host.cancelled():
             self.check()
@@ -131,7 +131,7 @@ class GroupSetup:
     def forget_kept_records(self) -> None:
         """For a process that is leaving. A record would only make its reader restart later."""
         for rank in range(self._ranks):
-            if self._rank in keepers(rank, self._ranks):
+            if self._rank in record_holders(rank, self._ranks):
                 Record.delete(self._store, rank)
 
     def _begin(self) -> None:
@@ -173,8 +173,8 @@ class GroupSetup:
             self._settled_members = members
 
     def _fetch_record(self) -> Record | None:
-        for keeper in keepers(self._rank, self._ranks):
-            if record := self._ask(keeper, partial(Record.load, rank=self._rank)):
+        for holder in record_holders(self._rank, self._ranks):
+            if record := self._ask(holder, partial(Record.load, rank=self._rank)):
                 return record
         return None
 
@@ -216,8 +216,8 @@ class GroupSetup:
         return True
 
     def _reject_record(self, difference: str) -> NoReturn:
-        for keeper in keepers(self._rank, self._ranks):
-            self._ask(keeper, partial(Record.delete, rank=self._rank))
+        for holder in record_holders(self._rank, self._ranks):
+            self._ask(holder, partial(Record.delete, rank=self._rank))
         raise RestartRequired(
             f"this process cannot repeat its predecessor's set-up alone, because {difference}"
         )

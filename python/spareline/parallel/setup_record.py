@@ -89,7 +89,7 @@ class Record:
         store.delete_key(_key(rank))
 
 
-def keepers(rank: int, ranks: int) -> list[int]:
+def record_holders(rank: int, ranks: int) -> list[int]:
     """The ranks that keep the record of `rank`. One is far away, and so on another machine."""
     return sorted({(rank + 1) % ranks, (rank + ranks // 2) % ranks} - {rank})
 

@@ -128,12 +128,12 @@ impl Director {
         &mut self,
         now: Duration,
         stage: &mut Stage,
-        mut judge: impl FnMut(&mut Pending, &Stage) -> Verdict,
+        mut decide: impl FnMut(&mut Pending, &Stage) -> Verdict,
     ) -> anyhow::Result<()> {
         let mut armed = BTreeSet::new();
         let mut nth = 0;
         while let Some(pending) = self.pending.get_mut(nth).filter(|it| it.scheduled.due <= now) {
-            let (verdict, fault) = (judge(pending, stage), Rc::clone(&pending.scheduled.fault));
+            let (verdict, fault) = (decide(pending, stage), Rc::clone(&pending.scheduled.fault));
             let has_aimed = pending.has_aimed;
             match verdict {
                 Verdict::Wait => {

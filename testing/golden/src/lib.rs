@@ -61,13 +61,13 @@ impl Golden {
     #[track_caller]
     pub fn check(self, path: &str) {
         if let Err(complaint) =
-            self.judge(Path::new(path), std::env::var_os("UPDATE_GOLDEN").is_some())
+            self.compare(Path::new(path), std::env::var_os("UPDATE_GOLDEN").is_some())
         {
             panic!("\n{path}: {complaint}\n");
         }
     }
 
-    fn judge(&self, path: &Path, may_update: bool) -> Result<(), String> {
+    fn compare(&self, path: &Path, may_update: bool) -> Result<(), String> {
         let Self { constant, version, .. } = self;
         let recorded = fs::read_to_string(path).unwrap_or_default();
         let heading = format!("{constant} {version}");
@@ -126,19 +126,19 @@ mod tests {
     fn only_a_new_version_may_change_the_encoding() {
         let temp = tempfile::tempdir().unwrap();
         let path = &temp.path().join("golden.txt");
-        golden!(1, generation: u64, step: u64).judge(path, true).unwrap();
-        golden!(1, generation: u64, renamed: u64).judge(path, false).unwrap();
+        golden!(1, generation: u64, step: u64).compare(path, true).unwrap();
+        golden!(1, generation: u64, renamed: u64).compare(path, false).unwrap();
 
         let added = golden!(1, generation: u64, step: u64, loss: f32);
         let narrowed = golden!(1, generation: u64, step: u32);
         let swapped = golden!(1, step: u64, generation: u64);
         for changed in [added, narrowed, swapped] {
-            assert!(changed.judge(path, true).unwrap_err().contains("Raise VERSION to 2"));
+            assert!(changed.compare(path, true).unwrap_err().contains("Raise VERSION to 2"));
         }
 
         let raised = golden!(2, step: u64, generation: u64);
-        assert!(raised.judge(path, false).unwrap_err().contains("make golden"));
-        raised.judge(path, true).unwrap();
-        raised.judge(path, false).unwrap();
+        assert!(raised.compare(path, false).unwrap_err().contains("make golden"));
+        raised.compare(path, true).unwrap();
+        raised.compare(path, false).unwrap();
     }
 }

@@ -279,9 +279,9 @@ fn a_host_that_hangs_with_the_state_of_a_paused_run_is_replaced() {
         assert_eq!(world.run_for(Duration::from_millis(200)), Ok(()));
         world.inflict(Fault::Hang { node: holder(&world, "g0r0"), is_deaf: true }, FOR_GOOD);
         // This pauses the run before the hang is noticed, and no step ever leaves the host behind.
-        let mate = holder(&world, "g0r1");
+        let peer = holder(&world, "g0r1");
         assert_eq!(world.run_for(Duration::from_millis(10 * seed)), Ok(()));
-        kill(&mut world, mate, FOR_GOOD);
+        kill(&mut world, peer, FOR_GOOD);
         assert_reaches(&mut world, 6, LIMIT);
     }
 }
