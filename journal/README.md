@@ -2,7 +2,8 @@
 
 One file for each decision that shaped Spareline: the problem, the options with their numbers, the
 choice, and the guesses that turned out wrong. Figures here are as of the decision;
-[BENCHMARKS.md](../docs/BENCHMARKS.md) has the current ones.
+[BENCHMARKS.md](../docs/BENCHMARKS.md) has the current ones. Older entries use words that the code has
+since replaced; [this entry](names-and-layout.md) has the table.
 
 | | |
 |---|---|
@@ -10,6 +11,7 @@ choice, and the guesses that turned out wrong. Figures here are as of the decisi
 | [Direct exchange, or a chain](direct-or-chain.md) | Four ways to add gradients, from 8 to 480 groups. |
 | [One failure detector](one-failure-detector.md) | Hosts say what they are doing, and one rule replaces five. |
 | [The batch or the machine](try-it-elsewhere.md) | One rule for bad batches and wrong gradients, and what it catches. |
+| [A hung data loader](a-hung-data-loader.md) | The other groups go on, and the host keeps its batch. |
 | [How long to wait for a host](how-long-to-wait.md) | Quick eviction against false eviction. |
 | [Hosts outside the roster pull committed sums](followers-pull-sums.md) | Why one fault moves one slice. |
 | [Sharing a link](sharing-a-link.md) | Gradients, followers and resyncs on one wire. |
