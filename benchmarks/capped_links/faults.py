@@ -11,9 +11,9 @@ from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
-from job import WARMUP_STEPS, Job, Settings
+from job import Job, Settings
 from network import isolate, network
-from workload import Shape
+from workload import WARMUP_STEPS, Shape
 
 SHAPE = Shape(groups=8, gradient_mib=64, compute_s=1.5, gbit=2)
 PARTS = ("spareline", "torchft", "torchrun", "replay")

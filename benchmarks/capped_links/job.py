@@ -19,12 +19,10 @@ import torch
 import torch.distributed as dist
 
 from network import HUB, address, inside
-from workload import Shape, expected_sample
+from workload import WARMUP_STEPS, Shape, expected_sample
 
 WORKER = Path(__file__).with_name("worker.py")
 SPARELINE = Path(sys.executable).with_name("spareline")
-#: These steps are not timed. DDP rebuilds its buckets in them, and TCP finds its windows.
-WARMUP_STEPS = 3
 _PATIENCE_S = 180
 _PORTS = count(20000, 10)
 

@@ -3,11 +3,11 @@
 import argparse
 from dataclasses import dataclass, replace
 from pathlib import Path
-from statistics import mean, median
+from statistics import mean
 
-from job import WARMUP_STEPS, Job, Settings
+from job import Job, Settings
 from network import isolate, network
-from workload import Shape
+from workload import WARMUP_STEPS, Shape
 
 SHAPES = {
     "ddp4": Shape(groups=4, gradient_mib=64, compute_s=1.5, gbit=2),
@@ -27,8 +27,10 @@ class Timing:
     step_s: float
     #: The mean seconds of each phase, over all hosts and steps.
     phases: dict[str, float]
-    #: For each step, the peak resident memory of the host that had the most.
-    peaks_mib: list[float]
+    #: The most that any host had allocated at the end of any phase of a step without a save.
+    allocated_mib: float
+    #: The most that any host had resident during the timed steps, saves included.
+    resident_mib: float
     #: Anything that should not happen in a run without faults.
     remarks: str
 
@@ -43,10 +45,11 @@ def measure(scratch: Path, settings: Settings) -> Timing:
         events = [event for event in job.events("step") if event["step"] > WARMUP_STEPS]
         phases = {name: mean(event["phases"].get(name, 0) for event in events) for name in PHASES}
         steps = {event["step"] for event in events}
-        peaks = [max(e["peak_kib"] for e in events if e["step"] == step) / 1024 for step in steps]
+        allocated = max(event["mib"] for event in job.events("allocated"))
+        resident = max(event["peak_kib"] for event in events) / 1024
         missing = len(steps) * settings.shape.groups * settings.shape.ranks - len(events)
         remarks = f", {missing} batches left out" if missing else ""
-        return Timing(job.seconds_per_step(), phases, peaks, remarks)
+        return Timing(job.seconds_per_step(), phases, allocated, resident, remarks)
 
 
 def sweep(scratch: Path, shape: Shape) -> Settings:
@@ -73,12 +76,12 @@ def compare(scratch: Path, shape: Shape, args: argparse.Namespace) -> None:
         print("  Spareline", mine := measure(scratch, ours))
         turns.append((theirs, mine))
     ratios = ", ".join(f"{mine.step_s / theirs.step_s:.3f}" for theirs, mine in turns)
-    usual, most = (
-        max(pick(mine.peaks_mib) - pick(theirs.peaks_mib) for theirs, mine in turns)
-        / shape.gradient_mib
-        for pick in (median, max)
+    allocated = max(mine.allocated_mib - theirs.allocated_mib for theirs, mine in turns)
+    resident = max(mine.resident_mib - theirs.resident_mib for theirs, mine in turns)
+    print(
+        f"  ratio {ratios}; extra memory in gradients: {allocated / shape.gradient_mib:.2f} "
+        f"allocated, {resident / shape.gradient_mib:.2f} resident"
     )
-    print(f"  ratio {ratios}; extra memory in gradients: median step {usual:.1f}, worst {most:.1f}")
 
 
 def main() -> None:

@@ -1,5 +1,6 @@
 """One host's training loop, under each system. `job.py` starts it as `worker.py FOLDER`."""
 
+import ctypes
 import hashlib
 import json
 import os
@@ -23,13 +24,26 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.nn.utils import clip_grad_norm_
 
 from network import HUB, address
-from workload import CLIP_NORM, Model, Shape, optimizer_for, sample
+from workload import CLIP_NORM, WARMUP_STEPS, Model, Shape, optimizer_for, sample
 
 FOLDER = Path(sys.argv[1])
 JOB = json.loads((FOLDER / "job.json").read_text())
 SHAPE, STEPS = Shape(**JOB["shape"]), JOB["steps"]
 HOST = os.environ["BENCHMARK_HOST"]
 GROUP, RANK = map(int, HOST[1:].split("r"))
+
+
+class MallocInfo(ctypes.Structure):
+    """glibc's `mallinfo2`: ten counters, of which two add up to the bytes in use."""
+
+    _fields_ = (("counters", ctypes.c_size_t * 10),)
+
+
+def allocated_mib() -> float:
+    mallinfo2 = ctypes.CDLL(None).mallinfo2
+    mallinfo2.restype = MallocInfo
+    counters = mallinfo2().counters
+    return (counters[4] + counters[7]) / 2**20
 
 
 class Recorder:
@@ -39,6 +53,7 @@ class Recorder:
         self._file = (FOLDER / f"{HOST}.jsonl").open("a", buffering=1)
         self._phases: Counter[str] = Counter()
         self._since = time.monotonic()
+        self._step = 0
         self.write("started", pid=os.getpid())
 
     def write(self, event: str, **fields: object) -> None:
@@ -49,12 +64,16 @@ class Recorder:
         now = time.monotonic()
         self._phases[name] += now - self._since
         self._since = now
+        # Counting takes the allocator's locks, so it is done only in a step that is not timed.
+        if self._step + 1 == WARMUP_STEPS:
+            self.write("allocated", mib=allocated_mib())
 
     def end_step(self, step: int, group: int) -> None:
         peak_kib = re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1]
         Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
         self.write("step", step=step, group=group, peak_kib=int(peak_kib), phases=self._phases)
         self._phases.clear()
+        self._step = step
 
     def finish(self, model: Model, rank: int = RANK) -> None:
         weights, digest = [local(layer.weight.detach()) for layer in model.layers], hashlib.sha256()

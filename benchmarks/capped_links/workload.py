@@ -16,6 +16,8 @@ from torch import Tensor, nn
 
 LAYERS = 32
 WIDTH = 1024
+#: These steps are not timed. DDP rebuilds its buckets in them, and TCP finds its windows.
+WARMUP_STEPS = 3
 #: Every system pays for clipping, but it never takes effect. Each weight then develops on its own,
 #: and `expected_sample` can follow a sample of them.
 CLIP_NORM = 1e9
