@@ -41,11 +41,12 @@ def claims(record: Record, program: Path) -> Iterator[dict]:
     for folder, manifest in (found := manifests(record)):
         for shard in manifest["shards"]:
             yield state_in(folder / shard["file"], manifest["step"], shard["start"], shard["stop"])
-    if found:
+    lineage = record.lineage(len(record.steps))
+    if current := [manifest["step"] for _, manifest in found if manifest["step"] in lineage]:
         path, store = record.folder / "export.safetensors", record.folder / "store"
         command = [program, "checkpoint", "export", "--optimizer", "--store", store, path]
         subprocess.run(command, capture_output=True, timeout=60, check=False)
-        yield state_in(path, found[-1][1]["step"], 0, record.scenario["model"]["parameters"])
+        yield state_in(path, current[-1], 0, record.scenario["model"]["parameters"])
 
 
 def store_is_in_order(record: Record) -> Iterator[str]:
@@ -63,6 +64,7 @@ def store_is_in_order(record: Record) -> Iterator[str]:
     if newest > max((manifest["step"] for manifest in found), default=0) and is_intact(record):
         yield f"checkpoint {newest} was durable, and the store has none as new"
     steps = {int(path.parent.name[5:]) for path in record.folder.glob("store/*/step-*/*")}
+    steps -= record.pinned
     swept_t = record.commit_t[len(record.steps)] - SWEEP_S
     if len(old := [s for s in steps if record.commit_t.get(s, 0) < swept_t]) > STORE_FOLDERS_MAX:
         yield f"the store keeps the steps {sorted(old)}"

@@ -7,7 +7,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-from cases import CASES
+from cases import CASES, case_from_file
 from generate import random_case
 from judge import judge
 from workload import Model
@@ -31,15 +31,18 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="patterns of the cases to run [default: all]")
     parser.add_argument("--random", type=seeds, metavar="A..B", help="draw cases from these seeds")
+    parser.add_argument("--files", type=Path, nargs="+", default=[], help="run these scenarios")
+    parser.add_argument("--seeds", type=seeds, metavar="A..B", help="run each file on these seeds")
     parser.add_argument("--jobs", type=int, default=4, help="drills side by side [default: 4]")
     parser.add_argument("--program", type=Path, default=REPOSITORY / "target/release/spareline")
     parser.add_argument("--dir", type=Path, default=REPOSITORY / "runs/outside")
     args = parser.parse_args()
 
     check_own_replay()
-    patterns = args.names or ([] if args.random else ["*"])
+    patterns = args.names or ([] if args.random or args.files else ["*"])
     cases = [case for case in CASES if any(fnmatch.fnmatch(case.name, p) for p in patterns)]
     cases += [random_case(seed) for seed in args.random or []]
+    cases += [case_from_file(path, seed) for path in args.files for seed in args.seeds or [None]]
     if not cases:
         parser.error("no case has such a name")
     cases.sort(key=lambda case: -case.limit_s)

@@ -1,7 +1,9 @@
 """Hostile scenarios, written by hand."""
 
+import tomllib
 import zlib
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from watch import Blow
 
@@ -16,7 +18,7 @@ DEFAULTS = {
     },
     "model": {"parameters": 10_007},
     "step": {"compute_ms": 100, "jitter": 0.05},
-    "checkpoint": {"every_steps": 10},
+    "checkpoint": {"every_steps": 10, "stored_sums": "auto"},
 }
 
 
@@ -59,6 +61,17 @@ def case(name: str, *faults: dict, **keys) -> Case:
     scenario["fault"] = [f for f in faults if "at_s" in f]
     scenario["storm"] = [f for f in faults if "to_s" in f]
     return Case(scenario, **own)
+
+
+def case_from_file(path: Path, seed: int | None) -> Case:
+    """A scenario's file, with the defaults that the checks read, and perhaps with another seed."""
+    scenario = tomllib.loads(path.read_text())
+    scenario["seed"] = scenario.get("seed", 0) if seed is None else seed
+    scenario["name"] = f"{path.stem}-{scenario['seed']}"
+    scenario["cluster"] = {"coordinators": 3, "spares_per_domain": 0} | scenario["cluster"]
+    scenario["step"] = {"jitter": 0} | scenario["step"]
+    scenario["checkpoint"] = {"every_steps": 100} | scenario.get("checkpoint", {})
+    return Case(scenario)
 
 
 KILL = fault(2, "kill", "g0r0", 2)

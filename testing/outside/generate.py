@@ -3,7 +3,7 @@
 import random
 
 from cases import Case, case, fault
-from pileups import extreme, lasting, meddling, narrow_link, pile_up, slow_recovery
+from pileups import changes, extreme, lasting, meddling, narrow_link, pile_up, slow_recovery
 
 STORM_S = 14
 SEEDS_PER_FAMILY = 100_000
@@ -100,7 +100,17 @@ def small_case(seed: int) -> Case:
     )
 
 
-FAMILIES = (small_case, large_case, pile_up, extreme, meddling, narrow_link, slow_recovery, lasting)
+FAMILIES = (
+    small_case,
+    large_case,
+    pile_up,
+    extreme,
+    meddling,
+    narrow_link,
+    slow_recovery,
+    lasting,
+    changes,
+)
 
 
 def random_case(seed: int) -> Case:

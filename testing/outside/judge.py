@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import archive
+import commands
 import promises
 import service
 import shortcuts
@@ -70,15 +71,22 @@ def findings(case: Case, program: Path, folder: Path, seen: Seen) -> Iterator[tu
         yield "exit code", f"{seen.exit_code}, where {case.exit_code} is due"
     if case.exit_code not in (0, 1):
         return
-    if missing := [name for name in FILES if not (folder / name).exists()]:
+    missing = [name for name in FILES if not (folder / name).exists()]
+    if set(missing) - {"final.safetensors"}:
         yield "record", f"{missing} are missing"
         return
     record = Record(folder, case.scenario, seen.blows)
+    if missing and not record.is_log_lost:
+        yield "record", f"{missing} are missing"
+        return
+    record.pinned = {int(r.words[2]) for r in commands.replies_to(seen.replies, "checkpoint pin")}
     checks = [check_format, check_ending, *promises.CHECKS, last_checkpoint_is_on_disk]
     checks += [archive.store_is_in_order, *shortcuts.CHECKS]
     checks += [service.check_figures, *service.CHECKS]
     for check in checks:
         yield from ((check.__name__, finding) for finding in check(record))
+    for promise in commands.CHECKS:
+        yield from ((promise.__name__, finding) for finding in promise(record, seen.replies))
     files = [shard for shard in seen.shards if promises.is_relied_on(record, shard)]
     files += archive.claims(record, program)
     yield from (("equals_replay", f) for f in promises.equals_replay(record, files))
@@ -97,6 +105,9 @@ def judge(case: Case, program: Path, root: Path) -> list[str]:
     firsts: dict[str, str] = {}
     for kind, finding in findings(case, program, folder, seen):
         firsts.setdefault(kind, f"{kind}: {finding}")
+    if seen.replies:
+        replies = (json.dumps(vars(reply)) + "\n" for reply in seen.replies)
+        scenario.with_suffix(".replies.jsonl").write_text("".join(replies))
     if firsts:
         statuses = (json.dumps(status) + "\n" for status in seen.statuses)
         scenario.with_suffix(".statuses.jsonl").write_text("".join(statuses))

@@ -259,3 +259,53 @@ def lasting(seed: int) -> Case:
         compute_ms=draw.choice([50, 300]),
         expect={"groups_at_end": groups},
     )
+
+
+def changes(seed: int) -> Case:
+    """An operator saves, pins, rewinds and resizes, amid bad batches, blackouts and bad disks."""
+    draw = random.Random(seed)
+    ranks, min_groups = draw.choice([1, 2, 2]), draw.choice([1, 2, 2])
+    commands = ["checkpoint save", "checkpoint save --durable", "checkpoint pin ANY"]
+    commands += 3 * ["rewind --to ANY"] + [f"resize --groups {n}" for n in (2, 3, 4, 5)]
+    times = sorted(round(draw.uniform(2, 18), 2) for _ in range(draw.randint(3, 8)))
+    blows = [Blow(at_s, draw.choice(commands), "operator") for at_s in times]
+    blows.append(Blow(26, "checkpoint list --json", "operator"))
+    faults = [
+        fault(round(draw.uniform(1, 18), 2), "bad-batch", f"g{group}")
+        for group in draw.sample(range(2), draw.randint(0, 2))
+    ]
+    # Only one coordinator's disk may be bad, so only the first kill can give it one.
+    log_disk = draw.choice(["kept", "old", "empty"])
+    for at_s in draw.sample(times, draw.randint(1, 3)):
+        at_s += draw.choice([0, 0.1, 0.15, 0.3, 1])
+        target = draw.choice(["everything", "everything", "all-hosts", "r0", "leader"])
+        down_s = draw.choice([0.3, 1, 2])
+        if target in ("all-hosts", "r0"):
+            faults.append(blow(draw, at_s, "kill", target, for_s=down_s))
+            continue
+        victim = "leader" if target == "leader" else f"c{draw.randrange(3)}"
+        faults.append(blow(draw, at_s, "kill", victim, for_s=down_s, disk=log_disk))
+        log_disk = "kept"
+        if target == "everything":
+            if draw.random() < 0.4:
+                domain = f"d{draw.randrange(3)}"
+                faults.append(blow(draw, at_s, "kill", domain, for_s=down_s))
+            faults.append(fault(round(at_s, 2), "kill", target, down_s))
+    if draw.random() < 0.2:
+        faults.append(fault(draw.choice(times), "store-down", None, 4))
+    return case(
+        f"changes-{seed}",
+        *faults,
+        seed=seed,
+        seconds=36,
+        may_miss=True,
+        blows=blows,
+        min_groups=min_groups,
+        hosts_per_group=ranks,
+        hosts_per_domain=ranks,
+        spares_per_domain=draw.choice([1, 2]),
+        parameters=draw.choice([1009, 200_003]),
+        compute_ms=draw.choice([50, 100, 250]),
+        every_steps=draw.choice([3, 10, 25]),
+        stored_sums=draw.choice(["auto", "sync", "sync", "off"]),
+    )

@@ -16,7 +16,11 @@ SIGNAL_S = 0.25
 def commits_once(record: Record) -> Iterator[str]:
     if [line["step"] for line in record.steps] != list(range(1, len(record.steps) + 1)):
         yield "steps.jsonl does not count 1, 2, 3, ..."
-    firsts = record.first("committed", "step")
+    firsts = record.commits
+    for event in record.events("plan"):
+        step = event["step"]
+        if event.get("rewound_to") != record.rewinds.get(step) and "rewound_to" in event:
+            yield f"the log has the rewinds {record.rewinds}, against {event}"
     for event in record.events("committed"):
         step = event["step"]
         if event["groups"] != record.log.get(step) or event["index"] != firsts[step]["index"]:
@@ -36,17 +40,24 @@ def equals_replay(record: Record, files: list[dict]) -> Iterator[str]:
     for file in files:
         claims[file["step"]].append(((file["start"], file["stop"]), file))
     model = Model(record.scenario["seed"], record.scenario["model"]["parameters"])
+    kept = {}
     for step in range(len(record.steps) + 1):
-        if step:
+        if step in record.rewinds:
+            model.p, model.m, model.v = kept[record.rewinds[step]]
+        elif step:
             model.step(record.log[step], record.skipped)
             used = [model.batches[group] - 1 for group in record.log[step]]
             was_skipped = any(batch < model.batches[group] for group, batch in record.skipped)
             if record.steps[step - 1].get("batches", None if was_skipped else used) != used:
                 yield f"the replay has the batches {used}, against {record.steps[step - 1]}"
+        if step in record.rewinds.values():
+            kept[step] = model.p, model.m, model.v
         digests = {span: model.digest(*span) for span in {span for span, _ in claims[step]}}
         for span, event in claims[step]:
             if event["digest"] != digests[span]:
                 yield f"the replay has {digests[span]}, against {event}"
+    if record.is_log_lost:
+        return
     final = read_tensors(record.folder / "final.safetensors")["parameters"]
     if final.shape != model.p.shape or final.tobytes() != model.p.tobytes():
         yield "final.safetensors differs from the replay"
@@ -88,7 +99,10 @@ def checkpoints_are_whole(record: Record) -> Iterator[str]:
 def restores_use_the_newest(record: Record) -> Iterator[str]:
     for restore in record.restores:
         complete = [s for s, e in record.checkpoints.items() if e["t"] <= restore["t"]]
-        newest = max(complete, default=0)
+        lineage = record.lineage(record.head_at(restore["index"]))
+        if restore["step"] not in lineage:
+            yield f"a rewind has abandoned that checkpoint: {restore}"
+        newest = max(set(complete) & set(lineage), default=0)
         if restore["step"] not in (0, *complete):
             yield f"no such checkpoint: {restore}"
         if restore["step"] < newest and is_in_reach(record, newest, restore["t"]):
@@ -125,8 +139,8 @@ def only_current_hosts_contribute(record: Record) -> Iterator[str]:
             if last and any(last["t"] < kill.stop < event["t"] for kill in kills):
                 last = None
             if event["event"] == "applied":
-                before = last and (last["step"] + 1, last["group"], last["rank"])
-                if before != (event["step"], event["group"], event["rank"]):
+                before = last and (record.origin_of(last["step"]), last["group"], last["rank"])
+                if before != (record.origin_of(event["step"] - 1), event["group"], event["rank"]):
                     yield f"{event} follows {last}"
             last = event
     yield from contributions_match_the_log(record)
@@ -156,9 +170,12 @@ def contributions_match_the_log(record: Record) -> Iterator[str]:
 
 def pauses_without_quorum(record: Record) -> Iterator[str]:
     for step, groups in record.log.items():
-        if len(groups) < record.cluster["min_groups"]:
+        if step in record.rewinds:
+            if groups:
+                yield f"step {step} is a rewind, and has the groups {groups}"
+        elif len(groups) < record.cluster["min_groups"]:
             yield f"step {step} is below quorum: {groups}"
-        if groups != sorted(set(groups) & set(range(record.groups))):
+        if groups != sorted(set(groups) & set(range(record.size_at(step)))):
             yield f"step {step} has the groups {groups}"
     for step, t in record.commit_t.items():
         down = {
@@ -168,6 +185,29 @@ def pauses_without_quorum(record: Record) -> Iterator[str]:
         }
         if len(set(record.coordinators) - down) * 2 <= len(record.coordinators):
             yield f"step {step} commits without a majority"
+
+
+def a_lost_log_stays_paused(record: Record) -> Iterator[str]:
+    """Coordinators whose disks are all empty neither begin anew nor let a host clear the store."""
+    if not record.is_log_lost:
+        return
+    lost_t = max(f.start for f in record.faults if f.node in record.coordinators)
+    for event in record.events("committed", "restore", "restored", "applied"):
+        if event["t"] > lost_t + SIGNAL_S:
+            yield f"the log is lost, and yet {event}"
+
+
+def training_goes_on(record: Record) -> Iterator[str]:
+    """While the faults touch one group alone, and the rest is a quorum, no gap lasts 30 s."""
+    for (step, start), (_, stop) in pairwise(sorted(record.commit_t.items())):
+        if stop - start <= 30:
+            continue
+        struck = {fault.node for fault in record.faults if fault.overlaps(start, stop)}
+        held = [e for e in record.events("applied") if e["step"] == step - 1]
+        groups = {e["group"] for e in held if e["node"] in struck}
+        has_quorum = len(set(record.log[step]) - groups) >= record.cluster["min_groups"]
+        if struck <= set(record.hosts) and len(groups) <= 1 and has_quorum:
+            yield f"nothing commits for {stop - start:.0f} s after step {step}"
 
 
 def bad_gradients_never_commit(record: Record) -> Iterator[str]:
@@ -203,5 +243,7 @@ CHECKS = (
     restores_use_the_newest,
     only_current_hosts_contribute,
     pauses_without_quorum,
+    a_lost_log_stays_paused,
+    training_goes_on,
     bad_gradients_never_commit,
 )

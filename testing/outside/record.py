@@ -21,6 +21,7 @@ EVENTS = {
     "checkpoint": ("coordinator", {"step": int, "shards": list}),
     "restore": ("coordinator", {"id": int, "step": int}),
     "skipped": ("coordinator", {"group": int, "batch": int}),
+    "plan": ("coordinator", {"step": int}),
     "applied": ("host", SLICE | {"contributed": bool}),
     "resynced": ("host", SLICE | {"bytes": int}),
     "restored": ("host", SLICE),
@@ -73,17 +74,30 @@ class Record:
         self.report = json.loads((folder / "report.json").read_text())
         self.fault_lines = lines_of(folder / "faults.jsonl")
         self.faults = pair_up(sorted(self.fault_lines + foreign, key=lambda line: line["t"]))
-        self.steps = lines_of(folder / "steps.jsonl")
-        self.log = {line["step"]: line["groups"] for line in self.steps}
         self.histories = {
             name: [e | {"node": name} for e in lines_of(folder / "history" / f"{name}.jsonl")]
             for name in self.nodes
         }
         self.all = sorted((e for h in self.histories.values() for e in h), key=lambda e: e["t"])
-        self.commit_t = {step: e["t"] for step, e in self.first("committed", "step").items()}
+        self.commits = self.first("committed", "step")
+        for event in self.events("plan"):
+            if "rewound_to" in event:
+                self.commits.setdefault(event["step"], event | {"groups": []})
+        self.commit_t = {step: e["t"] for step, e in self.commits.items()}
+        self.steps = lines_of(folder / "steps.jsonl")
+        emptied = {fault.node for fault in self.faults if fault.line.get("disk") == "empty"}
+        self.is_log_lost = not self.steps and emptied >= set(self.coordinators)
+        if self.is_log_lost:
+            self.steps = [event for _, event in sorted(self.commits.items())]
+        self.log = {line["step"]: line["groups"] for line in self.steps}
+        self.rewinds, self.resizes = (
+            {line["step"]: line[key] for line in self.steps if key in line}
+            for key in ("rewound_to", "resized_to")
+        )
         self.restores = list(self.first("restore", "id").values())
         self.skipped = {(e["group"], e["batch"]) for e in self.events("skipped")}
         self.checkpoints = self.first("checkpoint", "step")
+        self.pinned: set[int] = set()
 
     def events(self, *kinds: str) -> list[dict]:
         return [e for e in self.all if e["event"] in kinds]
@@ -93,6 +107,25 @@ class Record:
         for event in self.events(kind):
             firsts.setdefault(event[key], event)
         return firsts
+
+    def size_at(self, step: int) -> int:
+        """How many groups the run has at this step."""
+        return [self.groups, *(n for since, n in self.resizes.items() if since <= step)][-1]
+
+    def origin_of(self, step: int) -> int:
+        """The step whose update made this step's state: itself, unless it is a rewind."""
+        return self.origin_of(self.rewinds[step]) if step in self.rewinds else step
+
+    def lineage(self, step: int) -> list[int]:
+        """The steps that led to this step's state, from itself back to step 0."""
+        steps = [step]
+        while steps[-1]:
+            steps.append(self.rewinds.get(steps[-1], steps[-1] - 1))
+        return steps
+
+    def head_at(self, index: int) -> int:
+        """The last step that the log has up to this entry."""
+        return max((s for s, e in self.commits.items() if e["index"] <= index), default=0)
 
     def slice_of(self, rank: int) -> tuple[int, int]:
         parameters = self.scenario["model"]["parameters"]
@@ -155,6 +188,6 @@ def check_ending(record: Record) -> Iterator[str]:
         yield f"a run of {run['steps']} steps has {len(record.steps)}"
     if "seconds" in run and record.commit_t:
         due = record.commit_t[1] + run["seconds"]
-        late = [step for step, t in record.commit_t.items() if t > due + 0.001]
+        late = [s for s, t in record.commit_t.items() if t > due + 0.001 and record.log.get(s)]
         if len(late) > 1:
             yield f"steps {late} all commit after the run's time is up"

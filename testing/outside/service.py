@@ -36,7 +36,7 @@ def median_gap_s(record: Record) -> float:
 
 
 def check_figures(record: Record) -> Iterator[str]:
-    if len(record.steps) < 3:
+    if len(record.steps) < 3 or record.is_log_lost:
         return
     times = [*sorted(record.commit_t.values()), end_t(record)]
     work = sum(len(groups) for step, groups in record.log.items() if step > 1)
@@ -69,7 +69,7 @@ def recovery_s(record: Record) -> float:
 def could_train(record: Record, t: float) -> bool:
     """Whether the nodes that no fault touches at `t` are surely enough for a quorum."""
     active = [f for f in record.faults if f.overlaps(t, t)]
-    if any(f.do == "hold" for f in active):
+    if record.is_log_lost or any(f.do == "hold" for f in active):
         return False
     out = {f.node for f in active if f.do in DISABLING or f.do == "disk-full"}
     if len(set(record.coordinators) - out) * 2 <= len(record.coordinators):
@@ -123,20 +123,25 @@ def returns_to_full_strength(record: Record) -> Iterator[str]:
     if len(lasting & set(record.hosts)) > spares * record.cluster.get("borrow_spares", True):
         return
     edges = [t for f in record.faults for t in (f.start, f.stop) if t < math.inf]
+    edges += [record.commit_t[step] for step in record.rewinds | record.resizes]
     resumed = [t for t in record.commit_t.values() if t > max(edges, default=0)]
     last = record.steps[-1]
+    wanted = min(record.groups, record.size_at(last["step"]))
     calm_s = max(resumed, default=0) - min(resumed, default=0)
     # A spare shows that it hangs only once it is tried.
     hung = record.struck(math.inf, math.inf, "hang")
     allowed = 2 * recovery_s(record) + len(hung) * (HUNG_JOINER_S + 3 * median_gap_s(record))
-    if calm_s > allowed and len(last["groups"]) < record.groups:
+    if calm_s > allowed and len(last["groups"]) < wanted:
         yield f"it ends with {last}, {calm_s:.0f} s after the last fault"
 
 
 def evictions_are_explained(record: Record) -> Iterator[str]:
     for before, after in pairwise(record.steps):
         start, stop = record.commit_t[before["step"]], record.commit_t[after["step"]]
+        if after["step"] in record.rewinds:
+            continue
         gone = set(before["groups"]) - set(after["groups"])
+        gone &= set(range(record.size_at(after["step"])))
         causes = (*DISABLING, "flip", "bad-batch")
         if gone and not record.struck(start - recovery_s(record), stop, *causes):
             yield f"groups {gone} leave step {after['step']} at {record.at(stop)} with no fault"
@@ -144,7 +149,9 @@ def evictions_are_explained(record: Record) -> Iterator[str]:
 
 def restores_are_needed(record: Record) -> Iterator[str]:
     for restore in record.restores:
-        step = max((s for s, t in record.commit_t.items() if t < restore["t"]), default=0)
+        step = record.head_at(restore["index"])
+        if step in record.rewinds:
+            continue
         since = record.commit_t.get(step, 0)
         lost = record.struck(since - 1, restore["t"], *DISABLING, "flip")
         since = max([since] + [r["t"] for r in record.restores if r["t"] < restore["t"]])

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from promises import SIGNAL_S
-from record import Record
+from record import Fault, Record
 
 # Timers round, and a link that was held up may make up for a little.
 SLACK, SLACK_S = 0.98, 0.06
@@ -19,10 +19,17 @@ def steps_take_their_time(record: Record) -> Iterator[str]:
     compute_s = record.scenario["step"]["compute_ms"] / 1e3
     mbit = record.cluster.get("link_mbit") or math.inf
     for (before, start), (step, stop) in pairwise(sorted(record.commit_t.items())):
+        if step in record.rewinds:
+            continue
         count = len(record.log.get(step, [0]))
         sending_s = 2 * (count - 1) / count * slice_bits(record, 0) / (mbit * 1e6)
         if step == before + 1 and stop - start < SLACK * (compute_s + sending_s) - SLACK_S:
             yield f"step {step} took {stop - start:.3f} s, of {compute_s} + {sending_s:.3f}"
+
+
+def replayed_steps(record: Record, restore: dict) -> set[int]:
+    lineage = record.lineage(record.head_at(restore["index"]))
+    return {step for step in lineage if step > restore["step"]} - record.rewinds.keys()
 
 
 def loaded_steps(record: Record, restore: dict, head: int) -> set[int]:
@@ -36,7 +43,7 @@ def loaded_steps(record: Record, restore: dict, head: int) -> set[int]:
     until_t = min([until_t, *(r["t"] for r in record.restores if r["t"] > restore["t"])])
     applied = [e for e in record.events("applied") if restore["index"] <= e["index"]]
     computed = {e["step"] for e in applied if e["contributed"] and e["t"] < until_t}
-    steps = set(range(restore["step"] + 1, head + 1)) - computed
+    steps = replayed_steps(record, restore) - computed
     return {step for step in steps if all((step, rank) in whole for rank in range(record.ranks))}
 
 
@@ -44,12 +51,44 @@ def replays_take_their_time(record: Record) -> Iterator[str]:
     """A replayed step pays for its computation, unless it applies a sum that hosts had stored."""
     compute_s = record.scenario["step"]["compute_ms"] / 1e3
     for restore, later in pairwise([*record.restores, {"t": math.inf}]):
-        head = max((s for s, t in record.commit_t.items() if t < restore["t"]), default=0)
+        head = record.head_at(restore["index"])
         took_s = record.commit_t.get(head + 1, math.inf) - restore["t"]
-        computed = head + 1 - restore["step"] - len(loaded_steps(record, restore, head))
+        computed = 1 + len(replayed_steps(record, restore) - loaded_steps(record, restore, head))
         least_s = computed * compute_s
         if took_s < min(SLACK * least_s, later["t"] - restore["t"]):
             yield f"steps {restore['step']} to {head + 1} took {took_s:.2f} s"
+
+
+def stored_sums_are_used(record: Record) -> Iterator[str]:
+    """After kills that keep every disk, no step with a stored sum is computed again.
+
+    The last step is exempt unless its votes waited for the disks, and so are the steps before the
+    second newest checkpoint.
+    """
+    is_sync = record.scenario["checkpoint"].get("stored_sums") == "sync"
+    if any(f.do != "bad-batch" and not is_short_kill(f) for f in record.faults):
+        return
+    stripes: dict[tuple, set[int]] = {}
+    for e in record.events("stored_sum"):
+        if e["t"] < record.commit_t.get(e["step"] + (not is_sync), 0):
+            stripes.setdefault((e["step"], e["rank"], e["stripes"]), set()).add(e["stripe"])
+    whole = {key[:2] for key, written in stripes.items() if len(written) == key[2]}
+    for restore, later in pairwise([*record.restores, {"index": math.inf}]):
+        complete = sorted(s for s, e in record.checkpoints.items() if e["t"] < restore["t"])
+        due = {
+            step
+            for step in replayed_steps(record, restore)
+            if step > [0, 0, *complete][-2] and all((step, r) in whole for r in range(record.ranks))
+        }
+        for e in record.events("applied"):
+            is_in_replay = restore["index"] <= e["index"] < later["index"]
+            if is_in_replay and e["contributed"] and e["step"] in due:
+                yield f"the sum was stored, and yet {e}"
+
+
+def is_short_kill(fault: Fault) -> bool:
+    is_kept = fault.do == "kill" and fault.line.get("disk", "kept") == "kept"
+    return is_kept and fault.stop - fault.start < 2.5
 
 
 def resyncs_move_the_state(record: Record) -> Iterator[str]:
@@ -108,6 +147,7 @@ def faults_bite(record: Record) -> Iterator[str]:
 CHECKS = (
     steps_take_their_time,
     replays_take_their_time,
+    stored_sums_are_used,
     resyncs_move_the_state,
     spares_warm_up,
     faults_bite,

@@ -9,9 +9,11 @@ import socket
 import subprocess
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from commands import Operator, Reply
 from record import parse_lines
 from vandals import VANDALS
 from workload import digest, read_tensors
@@ -24,7 +26,11 @@ SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "term": signal.SIGTE
 
 @dataclass(frozen=True)
 class Blow:
-    """A fault that the drill knows nothing of. The node `drill` is the drill itself."""
+    """A fault that the drill knows nothing of. The node `drill` is the drill itself.
+
+    A command without a node must succeed. One for the node `operator` may fail, and only what its
+    reply confirms is checked.
+    """
 
     at_s: float
     do: str  # kill, term, pause, wake, garbage, one of VANDALS, or an operator's command
@@ -39,6 +45,7 @@ class Seen:
     blows: list[dict] = field(default_factory=list)
     statuses: list[dict] = field(default_factory=list)
     logs: list[list[dict]] = field(default_factory=list)
+    replies: list[Reply] = field(default_factory=list)
 
 
 def node_processes(folder: Path) -> dict[str, int]:
@@ -57,7 +64,9 @@ class Watcher:
     def __init__(self, program: Path, folder: Path, blows: list[Blow]):
         self.program, self.folder = program, folder
         self.blows = sorted(blows, key=lambda blow: blow.at_s)
-        self.seen = Seen()
+        self.operator = Operator(program, folder / "config/run.toml", random.Random(folder.name))
+        self.commands = ThreadPoolExecutor(1)
+        self.seen = Seen(replies=self.operator.replies)
         self.read_bytes: dict[Path, int] = {}
         self.first_commit_t: float | None = None
         self.killed: dict[str, int] = {}
@@ -81,6 +90,7 @@ class Watcher:
                 self.drill.kill()
                 break
         self.seen.exit_code = self.drill.wait()
+        self.commands.shutdown(cancel_futures=True)
         self.check_nothing_is_left()
         return self.seen
 
@@ -137,6 +147,8 @@ class Watcher:
                 self.vandalize(blow)
             elif not blow.node:
                 self.command(blow)
+            elif blow.node == "operator":
+                self.commands.submit(self.operator.give, blow.do)
             elif blow.node == "drill":
                 self.drill.send_signal(SIGNALS[blow.do])
             else:
