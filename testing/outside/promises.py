@@ -109,7 +109,8 @@ def restores_use_the_newest(record: Record) -> Iterator[str]:
             yield f"checkpoint {newest} was complete and in reach: {restore}"
     for event in record.events("restored"):
         decided = [r["step"] for r in record.restores if r["index"] <= event["index"]]
-        if event["step"] != [0, *decided][-1]:
+        # A host that loads the target of a rewind reports the rewind's step, which has that state.
+        if record.origin_of(event["step"]) != record.origin_of([0, *decided][-1]):
             yield f"the run restores {decided}, against {event}"
 
 

@@ -88,7 +88,7 @@ class Record:
         emptied = {fault.node for fault in self.faults if fault.line.get("disk") == "empty"}
         self.is_log_lost = not self.steps and emptied >= set(self.coordinators)
         if self.is_log_lost:
-            self.steps = [event for _, event in sorted(self.commits.items())]
+            self.steps = [{"step": s, "groups": e["groups"]} for s, e in self.commits.items()]
         self.log = {line["step"]: line["groups"] for line in self.steps}
         self.rewinds, self.resizes = (
             {line["step"]: line[key] for line in self.steps if key in line}

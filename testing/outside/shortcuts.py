@@ -52,6 +52,8 @@ def replays_take_their_time(record: Record) -> Iterator[str]:
     compute_s = record.scenario["step"]["compute_ms"] / 1e3
     for restore, later in pairwise([*record.restores, {"t": math.inf}]):
         head = record.head_at(restore["index"])
+        if head + 1 in record.rewinds:
+            continue
         took_s = record.commit_t.get(head + 1, math.inf) - restore["t"]
         computed = 1 + len(replayed_steps(record, restore) - loaded_steps(record, restore, head))
         least_s = computed * compute_s
