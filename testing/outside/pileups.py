@@ -150,6 +150,9 @@ def meddling(seed: int) -> Case:
     target = draw.choice(["everything", "everything", "all-hosts", coordinator, "all-coordinators"])
     if draw.random() < 0.4:
         blows += [Blow(4, "hold"), Blow(draw.choice([4.5, 11]), "resume")]
+    if (victims, vandal) == (["store"], "delete"):
+        # An emptied store counts as absent, and is not written to until an operator says so.
+        blows += [Blow(12, "checkpoint forget-store --yes")]
     blows += [Blow(14, "checkpoint save --durable --timeout-s 20")]
     return case(
         f"meddling-{seed}",

@@ -109,8 +109,11 @@ def restores_use_the_newest(record: Record) -> Iterator[str]:
             yield f"checkpoint {newest} was complete and in reach: {restore}"
     for event in record.events("restored"):
         decided = [r["step"] for r in record.restores if r["index"] <= event["index"]]
-        # A host that loads the target of a rewind reports the rewind's step, which has that state.
-        if record.origin_of(event["step"]) != record.origin_of([0, *decided][-1]):
+        restored_from = [0, *decided][-1]
+        # A host that has loaded or replayed the target of a rewind reports the rewind's step.
+        lineage = record.lineage(record.head_at(event["index"]))
+        rewinds = {step for step in lineage if step in record.rewinds and step > restored_from}
+        if event["step"] not in (restored_from, *rewinds):
             yield f"the run restores {decided}, against {event}"
 
 
@@ -199,9 +202,10 @@ def a_lost_log_stays_paused(record: Record) -> Iterator[str]:
 
 
 def training_goes_on(record: Record) -> Iterator[str]:
-    """While the faults touch one group alone, and the rest is a quorum, no gap lasts 30 s."""
+    """While the faults touch one group alone, and the rest is a quorum, no stall lasts 30 s."""
+    compute_s = record.scenario["step"]["compute_ms"] / 1e3
     for (step, start), (_, stop) in pairwise(sorted(record.commit_t.items())):
-        if stop - start <= 30:
+        if stop - start <= compute_s + 30:
             continue
         struck = {fault.node for fault in record.faults if fault.overlaps(start, stop)}
         held = [e for e in record.events("applied") if e["step"] == step - 1]
