@@ -58,3 +58,27 @@ fn a_run_that_was_rewound_and_resized_equals_the_replay_of_its_log() {
     assert!(cluster.run("log").contains(&format!("rewinds to the state of step {good}")));
     cluster.audit();
 }
+
+#[test]
+fn a_coordinator_that_was_replaced_after_a_resize_can_restart() {
+    let mut cluster = Cluster::new();
+    cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2", "h3"]);
+    cluster.run("init");
+    cluster.until_whole();
+    cluster.run("resize --groups 4 --wait");
+    let step = cluster.until_whole().step;
+
+    cluster.kill(&["c2"]);
+    fs::remove_dir_all(cluster.path("c2")).unwrap();
+    cluster.start(&["c2"]);
+    eventually("the replacement has caught up", || {
+        cluster.get("c2", "/readyz").filter(|(code, _)| *code == 200)
+    });
+    let step = cluster.until("training goes on", |status| status.step.0 > step.0 + 5).step;
+
+    cluster.kill(&COORDINATORS);
+    cluster.start(&COORDINATORS);
+    cluster.until("training resumes", |status| status.current && status.step.0 > step.0 + 5);
+    assert_eq!(cluster.until_whole().groups, 4);
+    cluster.audit();
+}

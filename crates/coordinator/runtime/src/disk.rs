@@ -132,6 +132,9 @@ impl Disk {
 
 impl RunLabel {
     /// Refuses to go on with this log under another run's configuration.
+    ///
+    /// A replacement labels its disk while it catches up, which may be after a resize. The
+    /// configuration keeps the number of groups that the run began with, so that one is compared.
     pub fn check(
         &self,
         spec: &RunSpec,
@@ -142,7 +145,7 @@ impl RunLabel {
             [
                 format!("name = {:?}", spec.name),
                 format!("seed = {}", spec.seed),
-                format!("groups = {}", spec.groups),
+                format!("groups = {}", spec.initial_groups()),
                 format!("hosts_per_group = {}", spec.hosts_per_group),
                 format!("hosts_per_domain = {}", spec.hosts_per_domain),
                 format!("the coordinators {}", coordinators.join(", ")),
