@@ -3,7 +3,17 @@
 import random
 
 from cases import Case, case, fault
-from pileups import changes, extreme, lasting, meddling, narrow_link, pile_up, slow_recovery
+from pileups import (
+    COMMANDS,
+    changes,
+    extreme,
+    lasting,
+    meddling,
+    narrow_link,
+    pile_up,
+    slow_recovery,
+)
+from watch import Blow
 
 STORM_S = 14
 SEEDS_PER_FAMILY = 100_000
@@ -100,6 +110,17 @@ def small_case(seed: int) -> Case:
     )
 
 
+def changes_in_a_storm(seed: int) -> Case:
+    drawn, draw = small_case(seed), random.Random(-seed)
+    drawn.scenario["name"] = f"stormy-changes-{seed}"
+    drawn.scenario["checkpoint"]["stored_sums"] = draw.choice(["auto", "sync", "off"])
+    drawn.blows = [
+        Blow(round(draw.uniform(1, STORM_S), 2), draw.choice(COMMANDS), "operator")
+        for _ in range(draw.randint(3, 8))
+    ]
+    return drawn
+
+
 FAMILIES = (
     small_case,
     large_case,
@@ -110,6 +131,7 @@ FAMILIES = (
     slow_recovery,
     lasting,
     changes,
+    changes_in_a_storm,
 )
 
 

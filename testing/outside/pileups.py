@@ -7,6 +7,8 @@ from vandals import VANDALS
 from watch import Blow
 
 MOMENTS = [None, None, "exchange", "commit", "checkpoint"]
+COMMANDS = ["checkpoint save", "checkpoint save --durable", "checkpoint pin ANY"]
+COMMANDS += 3 * ["rewind --to ANY"] + [f"resize --groups {n}" for n in (2, 3, 4, 5)]
 
 
 def odd_cluster(draw: random.Random, groups: int) -> dict:
@@ -268,10 +270,8 @@ def changes(seed: int) -> Case:
     """An operator saves, pins, rewinds and resizes, amid bad batches, blackouts and bad disks."""
     draw = random.Random(seed)
     ranks, min_groups = draw.choice([1, 2, 2]), draw.choice([1, 2, 2])
-    commands = ["checkpoint save", "checkpoint save --durable", "checkpoint pin ANY"]
-    commands += 3 * ["rewind --to ANY"] + [f"resize --groups {n}" for n in (2, 3, 4, 5)]
     times = sorted(round(draw.uniform(2, 18), 2) for _ in range(draw.randint(3, 8)))
-    blows = [Blow(at_s, draw.choice(commands), "operator") for at_s in times]
+    blows = [Blow(at_s, draw.choice(COMMANDS), "operator") for at_s in times]
     blows.append(Blow(26, "checkpoint list --json", "operator"))
     faults = [
         fault(round(draw.uniform(1, 18), 2), "bad-batch", f"g{group}")
