@@ -13,7 +13,7 @@ unexport MAKEFLAGS MFLAGS
 CARGO_TEST := cargo test --workspace --locked
 # Most of a test's time goes into waiting for the processes that it has started.
 PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
-	pytest --numprocesses=auto --maxprocesses=4 --dist=worksteal
+	pytest --numprocesses=auto --maxprocesses=8 --dist=worksteal
 # torchtitan needs older versions of some libraries than the other tests do. They are kept here,
 # and take precedence in its tests only.
 TORCHTITAN := $(CURDIR)/$(VENV)/torchtitan
