@@ -59,6 +59,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The independent audit](independent-audit.md) | Two thousand drills from outside. |
 | [Separate machines](separate-machines.md) | What real networks and power cuts showed, and where a step goes on 211 machines. |
 | [Tests that fit a laptop](tests-that-fit.md) | Half the build, and what crowding them found. |
+| [A first reader](a-first-reader.md) | Where the overview and the code misled someone new. |
 | **Speed** | |
 | [The baseline, and where the time went](baseline.md) | From the first whole version to this one. |
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |

@@ -1,6 +1,6 @@
 //! Spareline's vocabulary: identifiers, the shape of a run, and every message that nodes send.
 //!
-//! This crate decides nothing and does no I/O. `docs/ARCHITECTURE.md` explains the words.
+//! This crate decides nothing and does no I/O. `docs/ARCHITECTURE.md` explains the main words.
 
 #![warn(missing_docs)]
 

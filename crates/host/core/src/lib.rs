@@ -12,11 +12,14 @@
 //!
 //! 1. The leader announces a round: a step, a generation, and the groups that take part (`view`).
 //! 2. The trainer runs the forward and backward pass (`trainer`).
-//! 3. The hosts of the lane all-reduce their gradients. Each stages the sum, and votes (`step`).
-//! 4. The leader commits the step to the Raft log. Only now does the host apply the sum (`replica`).
+//! 3. The hosts of the lane all-reduce their gradients (`step`). PyTorch does that itself, and
+//!    begins during the backward pass. The sum is *staged*: it is kept, but not applied.
+//! 4. The host writes its part of the sum to its disk (`stored_sums`), and votes.
+//! 5. The leader commits the step to the Raft log. Only now does the host apply the sum (`replica`).
 //!
-//! If a group fails, the leader announces a new round without it. The host drops its attempt, keeps
-//! its gradient, and goes back to 3.
+//! If a group fails, the leader announces a new round without it. That is called *fencing* the
+//! group, and operators see it as an eviction. The other hosts drop their part of the exchange, keep
+//! their gradients, and go back to 3.
 //!
 //! # One rejoin
 //!

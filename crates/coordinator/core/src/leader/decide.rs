@@ -1,4 +1,9 @@
 //! Decides which entry the leader proposes next. `decide` tries the candidates in order of urgency.
+//!
+//! - **A step** ends in `tally_votes`, which calls `commit` if the digests agree.
+//! - **An eviction** is `fence`: it starts a new generation of the same step without the group.
+//! - **A rejoin** begins in `schedule`, which gives a spare the slot. It ends in `commit`, which
+//!   adds each group that has the current state to the participants of the next step.
 
 use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Rank, Step};
 
@@ -24,6 +29,7 @@ impl Leader {
         if let Some(ending) = run_state.ending() {
             return self.reopen(run_state, ending);
         }
+        // Hosts of a sharded model join before they have a model, and describe it later.
         if let Some(entry) = self.built.entry(run_state).or_else(|| self.log_settings(run_state)) {
             return Some(entry);
         }
@@ -36,7 +42,7 @@ impl Leader {
             match review::review(view, &results) {
                 Need::Entry(entry) => return Some(*entry),
                 Need::Nothing if self.votes.is_complete() => {
-                    return Some(self.count(now, run_state, &results));
+                    return Some(self.tally_votes(now, run_state, &results));
                 }
                 Need::Nothing | Need::Time => {}
             }
@@ -53,7 +59,8 @@ impl Leader {
             .or_else(|| self.unpause(now, run_state))
     }
 
-    fn count(&mut self, now: Now, run_state: &RunState, results: &StepResults) -> Entry {
+    /// Ends a round in which every host has voted: with a commit, or with what must come first.
+    fn tally_votes(&mut self, now: Now, run_state: &RunState, results: &StepResults) -> Entry {
         let step = run_state.position();
         match self.votes.check_digests(run_state) {
             // The step is dropped only now that every host has finished its pass, so that the end
@@ -94,6 +101,7 @@ impl Leader {
         }
     }
 
+    /// The entry that commits the step, and that lets groups rejoin or leave between two steps.
     fn commit(
         &mut self,
         now: Now,
@@ -259,6 +267,7 @@ impl Leader {
         }
     }
 
+    /// Gives vacant slots to spares, and prepares replacements for hosts that are to leave.
     fn schedule(
         &mut self,
         now: Now,
@@ -288,6 +297,7 @@ impl Leader {
         None
     }
 
+    /// Starts a generation in a run that has no participants, once enough groups are ready.
     fn unpause(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         if !matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_))
             || run_state.must_retry_replay()

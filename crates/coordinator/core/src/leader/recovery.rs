@@ -1,4 +1,7 @@
 //! Decides how a pause ends: with the groups that are ready, or by restoring a checkpoint.
+//!
+//! One group's return to a run that is training is not here. See `scheduling`, and `commit` in
+//! `decide`.
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 

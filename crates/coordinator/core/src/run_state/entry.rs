@@ -29,7 +29,8 @@ pub enum Entry {
         /// The model that all hosts must have, if the run has none yet.
         model: Option<Model>,
     },
-    /// Changes the membership in the middle of a step.
+    /// Changes the membership in the middle of a step. This is how a group is evicted, and how a
+    /// spare gets a slot.
     Reconfigure {
         /// The generation that the change was made for. The entry is ignored in any other.
         generation: Generation,

@@ -45,7 +45,7 @@ pub struct Host {
     probe: Probe,
     /// The task in flight.
     trainer: Trainer,
-    /// The model state, and the committed sums that advance it.
+    /// This host's copy of the model state, and the committed sums that advance it.
     replica: Replica,
     snapshots: Snapshots,
     rendezvous: Rendezvous,
@@ -596,8 +596,8 @@ impl Host {
         }
     }
 
-    /// A rank whose update needs its group could not keep a state current before the group has
-    /// met. If all ranks begin their resync right afterwards, they fetch the same step.
+    /// If the optimizer calls collectives, a rank cannot apply steps until its process group has
+    /// formed. Its resync waits for that, so all ranks also begin together and fetch the same step.
     fn must_meet_before_resync(&self, now: Now) -> bool {
         self.update_needs_group()
             && self.replica.is_empty()

@@ -12,8 +12,8 @@
 //! host             installs A             installs B, applies 8, installs C
 //! ```
 //!
-//! Step 8 is not applied until B has come. B was requested at step 7, and would be too old to use
-//! after step 8.
+//! `A@7` is chunk A as it was after step 7. Step 8 is not applied until B has come, because B was
+//! requested at step 7 and would be too old to use after step 8.
 //!
 //! The host can hold back only a few steps, and on a busy link chunks get little bandwidth. So the
 //! window of requests grows while chunks come in good time, and shrinks when they come late. With
