@@ -42,6 +42,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
 | [Under other people's trainers](under-other-trainers.md) | Where a hook runs, and what a spare has missed. |
 | [Plain PyTorch's result, or a refusal](plain-pytorch-or-refused.md) | Scripts that trained wrongly and exited with 0. |
+| [Porting scripts that Spareline had never seen](porting-unseen-scripts.md) | Five silent differences, none of them in the exchange. |
 | [Stopping early](stopping-early.md) | A finish in place of a commit, and why `break` is refused. |
 | [Seeking in a stream](streams.md) | Loader states as a checked cache that travels in the gradient. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | The first design for FSDP2, which gave wrong answers. |

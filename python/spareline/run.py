@@ -297,7 +297,12 @@ class Run:
             batches for one step, as in a replay or a check, gets the `Commit` with the last.
         """
         batch_id, self._batch_id = self.batch_id, None
-        trainer, metrics = self._trainer, Metrics(loss, divide_by, stats or {})
+        commit = self._step(batch_id, Metrics(loss, divide_by, stats or {}))
+        self._trainer.checks.after_step(is_warmup=batch_id is self._warmup_id)
+        return commit
+
+    def _step(self, batch_id: BatchId, metrics: Metrics) -> Commit | None:
+        trainer = self._trainer
         trainer.checks.end_body(self.current_step)
         if self._connection is None:
             if self._source is not None and trainer.sharding is not None:

@@ -177,3 +177,9 @@ def test_a_checkpoint_moves_between_layouts_and_formats(tmp_path: Path):
     dcp.load(weights, storage_reader=dcp.HuggingFaceStorageReader(tmp_path / "hf"), no_dist=True)
     assert_identical(weights, exports[0])
     assert len(list(tmp_path.glob("hf/*.safetensors"))) > 1
+
+
+def test_context_parallelism_without_a_name_is_refused(cluster: Cluster):
+    cluster.launch("--groups 1 --hosts-per-group 4 --spares 0", HERE / "unnamed_context_script.py")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "exchange activations, as for context parallelism" in cluster.output()

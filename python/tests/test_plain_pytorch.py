@@ -475,6 +475,67 @@ class ClippingValues(Script):
         clip_grad_value_(self.model.parameters(), 1e3)
 
 
+@refused(r"clips or normalizes the gradient of `2\.weight`")
+class ClippingByHandWithALimitThatIsNotReachedYet(Script):
+    def after_backward(self):
+        gradient = self.model[2].weight.grad.numpy()
+        if (norm := (gradient**2).sum() ** 0.5) > 50:
+            gradient *= 50 / norm
+
+
+@refused("adds noise to the gradient")
+class GradientNoise(Script):
+    def after_backward(self):
+        self.model[0].weight.grad.data += 1e-3 * torch.randn(4, 4)
+
+
+@supported
+class GradientNoiseThatIsMeantForEachGroup(GradientNoise):
+    def after_backward(self):
+        if not (hasattr(self, "run") and self.run.is_warmup_pass):
+            super().after_backward()
+
+
+@supported
+class GradientsScaledMaskedAndDecayed(Script):
+    def after_backward(self):
+        torch._foreach_div_([each.grad for each in self.model.parameters()], 4e6)
+        self.model[0].weight.grad.data[1:] = 0
+        self.model[0].bias.grad.zero_()
+        self.model[2].weight.grad.add_(self.model[2].weight.data.sign(), alpha=1e-4)
+
+
+@supported
+class FrozenOnceByTheLoop(Script):
+    def loss(self, batch):
+        self.passes = getattr(self, "passes", 0) + 1
+        if (self.run.current_step if hasattr(self, "run") else self.passes) == 2:
+            self.model[:2].requires_grad_(False).eval()
+        return super().loss(batch)
+
+
+@refused(r"switched `0\.weight\.requires_grad` after run\.step")
+class FrozenAfterTheStep(Script):
+    def after_step(self, commit):
+        self.model[0].requires_grad_(False)
+
+
+@refused(r"`Linear\.weight` outside the model changes")
+class AverageOutsideTheState(Script):
+    def set_up(self):
+        self.average = copy.deepcopy(self.model[0])
+
+    def after_step(self, commit):
+        self.average.weight.data.lerp_(self.model[0].weight.data, 0.1)
+
+
+@supported
+class AverageThatEachHostKeepsForItself(AverageOutsideTheState):
+    def set_up(self):
+        super().set_up()
+        spareline.exclude_from_state(self.average)
+
+
 @supported
 class ClippingValuesInAHook(Script):
     def set_up(self):

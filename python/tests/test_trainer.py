@@ -158,6 +158,16 @@ def test_an_update_waits_for_a_digest_that_another_thread_is_slow_to_take(tmp_pa
     assert applied.before != done.digest
 
 
+def test_a_host_that_an_evaluation_left_in_eval_mode_agrees_with_the_others(tmp_path):
+    hosts = [Host(tmp_path, "cpu") for _ in range(2)]
+    for host in hosts:
+        host.optimizer.register_step_post_hook(lambda *_: None)
+    total = hosts[0].compute(1)
+    hosts[1].model.eval()
+    assert hosts[0].apply(1, total) == hosts[1].apply(1, total)
+    assert hosts[1].model.training
+
+
 def test_optimizer_state_that_is_replaced_is_read_where_it_now_is(tmp_path, device):
     def replace(optimizer, *_):
         for held in optimizer.state.values():

@@ -1,8 +1,9 @@
 """A step's gradient as flat bytes, and the buckets in which it travels between groups.
 
-    | each parameter's gradient | a flag for each | the loss | metrics |  the buffers  |
-    |<--- float32, averaged --->|<------- float32 notes, summed ------>|<-- carried -->|
+    | each parameter's gradient | a flag for each | modes | the loss | metrics |  the buffers  |
+    |<--- float32, averaged --->|<----------- float32 notes, summed ---------->|<-- carried -->|
 
+The modes are the modules' `training` and the parameters' `requires_grad`.
 The metrics are there only if the loop has any. The first of them is the gradient's divisor. If the
 data is a stream, they end with room for its resume points.
 A flag is 1 where the backward pass reached the parameter. One that no group reached keeps
@@ -38,7 +39,11 @@ class Bucket:
 
 class Layout:
     def __init__(
-        self, parameters: Iterable[nn.Parameter], carried_bytes: int = 0, metrics_floats: int = 0
+        self,
+        parameters: Iterable[nn.Parameter],
+        carried_bytes: int = 0,
+        metrics_floats: int = 0,
+        modes: int = 0,
     ) -> None:
         self.parameters = list(parameters)
         self.shapes = [local(parameter).shape for parameter in self.parameters]
@@ -57,7 +62,7 @@ class Layout:
             max(end // _BUCKETS_WANTED, _BUCKET_FLOATS_MIN), _BUCKET_FLOATS_MAX
         )
         self.buckets = list(self._cut(order))
-        self.metrics_offset = 4 * (end + len(self.parameters) + 1)
+        self.metrics_offset = 4 * (end + len(self.parameters) + modes + 1)
         self.metrics_floats = metrics_floats
         self.summed_bytes = self.metrics_offset + 4 * metrics_floats
         self.size_bytes = self.summed_bytes + carried_bytes

@@ -48,7 +48,8 @@ class Gradients:
     def __init__(self, state: State, wire_dtype: torch.dtype = torch.float32) -> None:
         self.parameters = [p for name, p in state.parameters.items() if name not in state.frozen]
         self._buffers, self._device = state.buffers, state.device
-        self.layout = Layout(self.parameters, state.buffers.size_bytes)
+        self._attributes = state.attributes
+        self.layout = self._lay_out(0)
         buffer = SumBuffer(self.layout.size_bytes, self._device)
         self._settings = Settings(self.layout, buffer, wire_dtype)
         self._watcher = BackwardWatcher(self.layout, self._device)
@@ -59,7 +60,7 @@ class Gradients:
 
     def make_room(self, metrics_floats: int) -> None:
         """Fits the layout to the metrics and the buffers that the warm-up pass has shown."""
-        self.layout = Layout(self.parameters, self._buffers.size_bytes, metrics_floats)
+        self.layout = self._lay_out(metrics_floats)
         self._settings = replace(self._settings, layout=self.layout)
         self._settings.buffer.resize(self.layout.size_bytes)
 
@@ -94,6 +95,7 @@ class Gradients:
         """Checks the gradients, and keeps them with the buffers. This waits for the device."""
         gradient, layout, device = self._watcher.gradient, self.layout, self._device
         flags = [float(parameter.grad is not None) for parameter in self.parameters]
+        flags += map(float, self._attributes.modes())
         plain_loss = 0.0 if loss is None or isinstance(loss, Tensor) else float(loss)
         notes = to_device([*flags, plain_loss], device)
         if isinstance(loss, Tensor):
@@ -147,8 +149,8 @@ class Gradients:
             self._exchange.release_buffer()
         layout, divisor = self.layout, self.divisor(total)
         flat = self._settings.buffer.load(total)
-        notes = _read(total, 4 * layout.gradient_floats, len(self.parameters) + 1)
-        *flags, loss = (notes / total.count).tolist()
+        *shares, loss = self._mean_notes(total)
+        flags = shares[: len(self.parameters)]
         floats = layout.gradients(flat)
         if divisor != 1:
             floats.div_(divisor)
@@ -157,6 +159,10 @@ class Gradients:
             parameter.grad = _as_gradient(parameter, view) if flag else None
         yield Average(loss / divisor, layout.carried(flat))
         self._detach()
+
+    def mode_shares(self, total: Sum) -> list[float]:
+        """For `Attributes.commit_modes`."""
+        return self._mean_notes(total)[len(self.parameters) : -1]
 
     def summed_metrics(self, total: Sum, floats: int | None = None) -> Tensor:
         """The sum of the groups' metrics, or of their first `floats`, on the CPU."""
@@ -180,6 +186,16 @@ class Gradients:
         self._watcher.close()
         self._kept.clear()
         self.clear()
+
+    def _mean_notes(self, total: Sum) -> list[float]:
+        """The flags, the modes and the loss."""
+        start = 4 * self.layout.gradient_floats
+        notes = _read(total, start, (self.layout.metrics_offset - start) // 4)
+        return (notes / total.count).tolist()
+
+    def _lay_out(self, metrics_floats: int) -> Layout:
+        modes = len(self._attributes.mode_names)
+        return Layout(self.parameters, self._buffers.size_bytes, metrics_floats, modes)
 
     def _detach(self) -> None:
         for parameter in self.parameters:

@@ -9,6 +9,7 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch.utils.data import DistributedSampler
 
 from spareline._native import BuiltModel, Done, GroupMembers, SparelineError, Task
 from spareline.errors import GroupBroken, RestartRequired
@@ -47,6 +48,7 @@ class Sharding:
         # Spareline seeds every pass, so only now can it see which ranks were seeded alike.
         self._seed = torch.initial_seed()
         self.data = topology.DataRank(0, 1)
+        self._is_data_rank_inferred = False
         self.topology = Topology(replicas=[], first_index=0, rng_stream=0)
         #: Whether the optimizer or `on_step` communicates, so that all ranks must update together.
         self.collective_update = collective_update and group.size > 1
@@ -59,6 +61,8 @@ class Sharding:
 
     def assign_data(self, source: object) -> None:
         self.data = topology.data_rank(self._model, source, self._data_parallel)
+        has_sampler = isinstance(getattr(source, "sampler", None), DistributedSampler)
+        self._is_data_rank_inferred = self._data_parallel is None and not has_sampler
 
     def end_setup(self) -> Any:
         """Returns the findings of the first warm-up pass, unless this process must run it."""
@@ -68,6 +72,8 @@ class Sharding:
         if findings is not None:
             self._adopt(Topology(**findings["topology"]))
             self.collective_update = findings["collective_update"]
+        elif self._is_data_rank_inferred:
+            self.group.router.activation_senders = set()
         return findings
 
     def compare_ranks(self, ours: Any) -> tuple[list[Any], list[int]]:
@@ -75,6 +81,9 @@ class Sharding:
 
         Returns every rank's `ours`, and the ranks that compute on the same tokens as this one.
         """
+        senders, self.group.router.activation_senders = self.group.router.activation_senders, None
+        if senders:
+            topology.check_inferred_data_rank(self._model, senders)
         tokens = [self.data.rank, topology.fsdp_rank(self._model).rank]
         part = Topology.describe(self._state.parameters, self.data, self._seed)
         parts, all_tokens, theirs = zip(*self.group.gather([part, tokens, ours]), strict=True)

@@ -1,7 +1,7 @@
 """How the ranks of a group divide the data and the model, as far as Spareline must know."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from math import prod
@@ -14,6 +14,7 @@ from torch.distributed.device_mesh import DeviceMesh
 from torch.utils.data import DistributedSampler
 
 from spareline.errors import refusal
+from spareline.parallel.process_group import ProxyGroup
 from spareline.parallel.recovery import fsdp_modules, fsdp_param_groups
 from spareline.state import digest
 from spareline.state.boxes import ranges_of, shape_of
@@ -22,6 +23,7 @@ from spareline.state.boxes import ranges_of, shape_of
 DataParallel: TypeAlias = DeviceMesh | dist.ProcessGroup | tuple[int, int]
 
 _CONTEXT_PARALLEL = re.compile(r"(^|_)(cp|context|ring|ulysses|seq|sequence)($|_)")
+_DATA_PARALLEL = re.compile(r"dp|data|replicate|shard|(^|_)(ep|experts?)($|_)")
 _SAY_WHICH = (
     'pass Run(data_parallel=mesh["dp"]), with the mesh dimensions along which batches differ'
 )
@@ -59,6 +61,33 @@ def data_rank(model: nn.Module, source: object, given: DataParallel | None) -> D
     if fsdp is not None and inferred.size > 1:
         _refuse_context_parallel(fsdp.mesh)
     return inferred
+
+
+def check_inferred_data_rank(model: nn.Module, activation_senders: Collection[str]) -> None:
+    """Refuses a guess by FSDP2's mesh if some of its ranks sent activations among themselves.
+
+    That is how context parallelism shows when its mesh dimension has no name.
+    """
+    if (fsdp := _widest_fsdp_mesh(model)) is None:
+        return
+    meshes = {
+        info.mesh
+        for group in _all_param_groups(model)
+        for info in (group.mesh_info, group.post_forward_mesh_info)
+        if info is not None
+    }
+    of_fsdp = [set(dist.get_process_group_ranks(g)) for m in meshes for g in m.get_all_groups()]
+    sharded_over = set(fsdp.mesh.mesh.flatten().tolist())
+    for group in dist.distributed_c10d._world.pg_group_ranks:
+        if isinstance(group, ProxyGroup) and group.subgroup.name in activation_senders:
+            ranks = set(group.subgroup.ranks)
+            is_known = ranks in of_fsdp or _DATA_PARALLEL.search(group.getGroupDesc())
+            if len(ranks) > 1 and ranks < sharded_over and not is_known:
+                raise refusal(
+                    f"ranks {sorted(ranks)} exchange activations, as for context parallelism, but "
+                    "they get different batches because FSDP2 shards over them",
+                    f"{_SAY_WHICH}, or Run(data_parallel=(rank, size))",
+                )
 
 
 def fsdp_rank(model: nn.Module) -> DataRank:
@@ -160,10 +189,14 @@ def _check_data_ranks(ranks: Sequence[DataRank]) -> None:
         )
 
 
+def _all_param_groups(model: nn.Module) -> list[Any]:
+    states = [module._get_fsdp_state() for module in fsdp_modules(model)]
+    return [group for state in states for group in fsdp_param_groups(state)]
+
+
 def _widest_fsdp_mesh(model: nn.Module) -> Any:
     """Experts are sharded over fewer ranks than the rest of the model."""
-    states = [module._get_fsdp_state() for module in fsdp_modules(model)]
-    infos = [group.mesh_info for state in states for group in fsdp_param_groups(state)]
+    infos = [group.mesh_info for group in _all_param_groups(model)]
     return max(infos, key=lambda info: _fsdp_rank(info).size, default=None)
 
 

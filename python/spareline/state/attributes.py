@@ -16,7 +16,9 @@ _TYPES = (bool, int, float, str)
 class Attributes:
     """Saves the attributes that an update has changed, so that a host that joins later has them.
 
-    Each parameter's `requires_grad` counts as one of them.
+    The *modes* are each module's `training` and each parameter's `requires_grad`. The loop's body
+    may switch them too, as fine-tuning schedules do. They travel with the gradient, and when the
+    step commits, every host takes on each switch that any group has made.
     """
 
     def __init__(self, model: nn.Module, optimizers: Sequence[Optimizer]) -> None:
@@ -25,9 +27,35 @@ class Attributes:
         self._parameters = {f"{name}.": each for name, each in parameters(model).items()}
         self._initial: dict[str, Value] = {}
         self._changed: dict[str, Value] = {}
+        #: The name of each mode, in the order of `modes`.
+        self.mode_names = [f"{prefix}training" for prefix in self._modules]
+        self.mode_names += [f"{prefix}requires_grad" for prefix in self._parameters]
+        self.note_initial()
 
     def note_initial(self) -> None:
         self._initial = self.read()
+        self.note_default_modes()
+
+    def note_default_modes(self) -> None:
+        """Takes the present modes as those of a state in which no step has switched them.
+
+        They are noted again after the warm-up pass, which may do set-up that is not repeated.
+        """
+        self._default_modes = dict(zip(self.mode_names, self.modes(), strict=True))
+
+    def modes(self) -> list[bool]:
+        training = [bool(each.training) for each in self._modules.values()]
+        return training + [each.requires_grad for each in self._parameters.values()]
+
+    def commit_modes(self, shares: Sequence[float]) -> None:
+        """`shares` has, for each mode, the share of the groups whose pass ended with it on."""
+        modes = []
+        for name, share in zip(self.mode_names, shares, strict=True):
+            was_on = self._changed.get(name, self._initial.get(name))
+            modes.append(is_on := share == 1 if was_on else share > 0)
+            if is_on != was_on:
+                self._changed[name] = is_on
+        self._set_modes(modes)
 
     def read(self) -> dict[str, Value]:
         values: dict[str, Value] = {
@@ -48,7 +76,7 @@ class Attributes:
         before = self.read()
         yield
         for name, value in differences(before, self.read()).items():
-            if self._initial.get(name) == value:
+            if self._initial.get(name) == value and name not in self._default_modes:
                 self._changed.pop(name, None)
             else:
                 self._changed[name] = value
@@ -57,13 +85,19 @@ class Attributes:
         return self._changed
 
     def load_state_dict(self, saved: Mapping[str, Value]) -> None:
-        for name in self._changed.keys() | saved.keys():
+        for name in (self._changed.keys() | saved.keys()) - self._default_modes.keys():
             self._set(name, saved.get(name, self._initial.get(name)))
         self._changed = dict(saved)
+        self._set_modes([bool(saved.get(k, default)) for k, default in self._default_modes.items()])
 
     def owner(self, name: str) -> object:
         prefix = name[: name.rfind(".") + 1]
         return (self._modules | self._optimizers | self._parameters).get(prefix)
+
+    def _set_modes(self, modes: Sequence[bool]) -> None:
+        for name, now, wanted in zip(self.mode_names, self.modes(), modes, strict=True):
+            if now != wanted:
+                self._set(name, wanted)
 
     def _set(self, name: str, value: Value | None) -> None:
         owner, key = self.owner(name), name.rpartition(".")[2]

@@ -64,9 +64,13 @@ def parameters(model: nn.Module) -> dict[str, nn.Parameter]:
 def modules(model: nn.Module) -> Iterator[tuple[str, nn.Module]]:
     """Every module that has state, with the prefix of its entries in the `state_dict`."""
     for path, module in model.named_modules():
-        if not vars(module).get(_EXCLUDED):
+        if not is_excluded(module):
             name = _plain(path)
             yield (f"{name}." if name else ""), module
+
+
+def is_excluded(module: nn.Module) -> bool:
+    return bool(vars(module).get(_EXCLUDED))
 
 
 def exclude_from_state(module: nn.Module) -> None:
@@ -74,6 +78,8 @@ def exclude_from_state(module: nn.Module) -> None:
 
     Use it for a part of the model that training does not depend on, such as a torchmetrics metric.
     Its parameters, if it has any, remain part of the state. Call it before building the `Run`.
+
+    For a module outside the model, it says that each host may have its own weights there.
     """
     for each in module.modules():
         vars(each)[_EXCLUDED] = True

@@ -22,6 +22,8 @@ from spareline.errors import refusal
 from spareline.state.attributes import Value, differences, is_progression
 from spareline.state.model import Place
 from spareline.state.state import State
+from spareline.training.gradient_edits import GradientEdits
+from spareline.training.unsaved_weights import UnsavedWeights
 
 # Each of torch's clipping functions calls this helper, under whatever name the script imported it.
 _CLIPPING_HELPER = "_group_tensors_by_device_and_dtype"
@@ -29,8 +31,13 @@ _CLIPPING_FUNCTIONS = ("_clip_grads_with_norm_", "clip_grad_value_")
 
 
 class LoopChecks:
-    def __init__(self, state: State) -> None:
-        self._state = state
+    def __init__(self, model: nn.Module, state: State) -> None:
+        self._model, self._state = model, state
+        #: Only during the first warm-up pass.
+        self._edits: GradientEdits | None = None
+        self._unsaved_weights: UnsavedWeights | None = None
+        #: The modes when `run.step` returned, and whether that was in a warm-up pass.
+        self._modes_after_step: tuple[list[bool], bool] | None = None
         self._in_body = _Counters(state)
         self._after_step = _Counters(state)
         #: Holds the hooks into torch while the body runs.
@@ -42,6 +49,8 @@ class LoopChecks:
         self._hooks.enter_context(self._refusing_clipping())
         if is_warmup:
             self._hooks.enter_context(register_optimizer_step_pre_hook(self._note_optimizer))
+            self._edits = GradientEdits(self._state.parameters, self._state.device)
+            self._hooks.callback(self._edits.close)
 
     def end_body(self, step: int) -> None:
         self._hooks.close()
@@ -62,6 +71,9 @@ class LoopChecks:
                 "the loop scales its loss with a GradScaler, which Spareline does not support",
                 "use bfloat16 autocast, which needs no scaling, and GradScaler(enabled=False)",
             )
+        if self._edits is not None:
+            self._edits.check()
+        self._edits, self._unsaved_weights = None, UnsavedWeights(self._model, self._state)
         ours = set(self._state.parameters.values())
         for optimizer in self._other_optimizers:
             stepped = (p for group in optimizer.param_groups for p in group["params"])
@@ -92,8 +104,14 @@ class LoopChecks:
 
     def after_commit(self) -> None:
         self._after_step.begin()
+        if self._unsaved_weights is not None:
+            self._unsaved_weights.after_commit()
+
+    def after_step(self, *, is_warmup: bool) -> None:
+        self._modes_after_step = self._state.attributes.modes(), is_warmup
 
     def before_next_batch(self) -> None:
+        self._check_modes()
         self._after_step.end(None)
         if changed := self._state.buffers.changed():
             raise refusal(
@@ -103,6 +121,23 @@ class LoopChecks:
 
     def close(self) -> None:
         self._hooks.close()
+
+    def _check_modes(self) -> None:
+        """A host that joins begins with the modes that the last pass had at `run.step`."""
+        noted, self._modes_after_step = self._modes_after_step, None
+        if noted is None:
+            return
+        attributes, (before, is_warmup) = self._state.attributes, noted
+        for name, was_on, is_on in zip(
+            attributes.mode_names, before, attributes.modes(), strict=True
+        ):
+            # An evaluation may switch `training`, but no pass may rely on being switched back.
+            if is_on != was_on and (name.endswith("requires_grad") or (is_warmup and is_on)):
+                raise refusal(
+                    f"the loop switched `{name}` after run.step(), which a host that joins with "
+                    "the next step would miss",
+                    "switch it before run.step(), or in Run(on_step=...)",
+                )
 
     def _note_optimizer(self, optimizer: Optimizer, *_: object) -> None:
         self._other_optimizers.add(optimizer)

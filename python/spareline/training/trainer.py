@@ -73,7 +73,7 @@ class Trainer:
         self.gradients = Gradients(self.state, setup.wire_dtype)
         #: How many floats after the metrics carry a stream's resume points.
         self.stream_floats = 0
-        self.checks = LoopChecks(self.state)
+        self.checks = LoopChecks(setup.model, self.state)
         self._folder = folder
         self._setup = setup
         #: For a host that joined before it knew this, and so tells the leader later.
@@ -280,6 +280,7 @@ class Trainer:
         if all(parameter.grad is None for parameter in self.gradients.parameters):
             raise refusal("no parameter has a gradient", "call loss.backward() before run.step()")
         changed_attributes = differences(self._attributes_before_warmup, state.attributes.read())
+        state.attributes.note_default_modes()
         changed_buffers = [state.buffers.places[name] for name in state.buffers.changed()]
         described = MetricsFormat.describe(metrics)
         self._end_backward()

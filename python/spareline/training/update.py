@@ -103,6 +103,8 @@ class Update:
             grad_norm = None if norm is None else float(norm)
             return Commit(step, total.count, average.loss, grad_norm, stats, log_step)
 
+        # This comes first, so that no host takes the modes that it had for a change by user code.
+        self._state.attributes.commit_modes(gradients.mode_shares(total))
         with self._keeping_changes():
             with gradients.averaged(total) as average:
                 norm = self._clip(gradients.parameters, norm_squared)
