@@ -39,7 +39,7 @@ class Settings:
     #: For Spareline's `[run]` table, each as KEY=VALUE.
     run_keys: tuple[str, ...] = ()
     #: For torchft. Most survivors of a kill wait this long, so it should be as short as can be.
-    gloo_timeout_s: float = 1
+    gloo_timeout_s: float = 0.5
 
 
 class Job:
