@@ -154,7 +154,8 @@ def meddling(seed: int) -> Case:
         blows += [Blow(4, "hold"), Blow(draw.choice([4.5, 11]), "resume")]
     if (victims, vandal) == (["store"], "delete"):
         # An emptied store counts as absent, and is not written to until an operator says so.
-        blows += [Blow(12, "checkpoint forget-store --yes")]
+        # The command is refused if an upload in flight has put a manifest there meanwhile.
+        blows += [Blow(12, "checkpoint forget-store --yes", "operator")]
     blows += [Blow(14, "checkpoint save --durable --timeout-s 20")]
     return case(
         f"meddling-{seed}",

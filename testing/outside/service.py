@@ -181,9 +181,11 @@ def drains_cost_nothing(record: Record) -> Iterator[str]:
     spares = len(record.hosts) - record.groups * record.ranks
     can_borrow = record.cluster.get("borrow_spares", True)
     if all(f.do == "drain" for f in record.faults) and len(drained) <= spares * can_borrow:
-        yield from (
-            f"{line} lacks a group" for line in record.steps if len(line["groups"]) < record.groups
-        )
+        # After a resize, the spares may be used up. A rewind's step has no groups.
+        until = min(record.resizes, default=math.inf)
+        for step, groups in record.log.items():
+            if len(groups) < record.groups and step < until and step not in record.rewinds:
+                yield f"step {step} has only the groups {groups}"
 
 
 CHECKS = (
