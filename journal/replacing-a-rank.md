@@ -47,6 +47,28 @@ another random value, so all four ranks get new processes, and four slices are c
   Spareline puts the attributes of stages and schedules back to what they were before the first pass.
   For other code of that kind, a group that fails two warm-up passes in a row restarts.
 
+## A spare with another group's set-up
+
+`test_fsdp2_under_the_same_faults` failed once on an overloaded machine, because a healthy rank had
+restarted. Group 0 was slow to start, so the leader had the spare prepare for its rank 1, and the spare
+ran set-up from that rank's record. The slow rank kept its slot. Two seconds later group 1 lost its
+rank 1 and got that spare. The rendezvous rightly found two different set-ups, but then every rank
+restarted, so the healthy one lost its process and its state.
+
+We could have stopped the leader from preparing spares during a slow start. That would have removed
+only one way to get there: a host that wakes up after it was replaced is also a spare with its old
+group's set-up. So the rendezvous now chooses which set-up the group keeps, and only the ranks with
+another one restart. They then replay their new group's record, under the same checks as any
+replacement. No pass runs until all ranks have the same set-up. The group keeps the set-up of the ranks
+that met as this group most recently. A majority would not do, because a group of two has none, and
+several spares could outvote the only rank that has the state. The ranks that stay wait in a collective
+until the others have left, so to them it is one more lost rank.
+
+`pytest python/tests/test_faults.py -k another_groups` stages the case with a paused host of group 0,
+which wakes up and takes a slot of group 1. With the old rule it fails, because the healthy rank
+restarts. The spare still pays for one restart and a second resync, which kept the group out for about
+six more seconds on a loaded machine.
+
 ## Reconnecting
 
 PyTorch 2.16 can reconfigure a backend in place, but 2.11 cannot. So the script holds proxy process

@@ -5,6 +5,7 @@ from collections import Counter
 from contextlib import closing
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
+import pytest
 import torch
 from torch.distributed.fsdp import FSDPModule
 
@@ -125,6 +126,29 @@ def test_the_lane_outlives_its_first_host_and_a_zombie(cluster: Cluster, device:
     cluster.train(groups=3, steps=10)
     cluster.stop()
     check(cluster, groups=3, device=device)
+
+
+@pytest.mark.skipif(not hasattr(FSDPModule, "reset_iter_state"), reason="this needs PyTorch 2.16")
+def test_a_spare_with_another_groups_setup_restarts_alone(cluster: Cluster):
+    cluster.start("--groups 2 --hosts-per-group 2 --spares 1", "--fsdp --catch")
+    cluster.train(groups=2, steps=1)
+    mover, lost, mate = cluster.holder(0), cluster.holder(1), cluster.holder(1, rank=1)
+    pids = cluster.pids()
+
+    # A host that is paused until it has been replaced becomes a spare with the set-up of group 0.
+    cluster.send(SIGSTOP, mover)
+    cluster.until("it had been replaced", lambda: cluster.holder(0) != mover)
+    cluster.train(groups=2, steps=1)
+    cluster.send(SIGCONT, mover)
+    cluster.send(SIGSTOP, lost)
+    cluster.until("it had moved to group 1", lambda: cluster.holder(1) == mover)
+    cluster.train(groups=2)
+
+    assert cluster.pids()[mate] == pids[mate], "the healthy host of a broken group stays"
+    assert "did not run set-up with the group" in (cluster.dir / f"logs/{mover}.log").read_text()
+    cluster.send(SIGKILL, lost)
+    cluster.stop()
+    check(cluster, groups=2, ranks=2)
 
 
 def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):

@@ -16,6 +16,7 @@ from spareline import BadInputError
 from spareline._native import Peer
 from spareline.parallel import lockstep
 from spareline.parallel.communicator import Backends, Communicator, PeerLostError
+from spareline.parallel.setup import session_to_keep
 from spareline.parallel.store import StoreServer
 from spareline.parallel.topology import DataRank, Topology
 from spareline.state import boxes
@@ -98,6 +99,19 @@ def test_no_rank_waits_for_a_step_that_another_has_given_up():
     store = dist.HashStore()
     assert not lockstep.all_wait_at(store, 7, 2, patience_s=0)
     assert not lockstep.all_wait_at(store, 7, 2, patience_s=3600)
+
+
+@pytest.mark.parametrize(
+    ("sessions", "met_at"),
+    [
+        pytest.param(["other", "ours"], [-1, 7], id="a spare was prepared for another group"),
+        pytest.param(["other", "other", "ours"], [-1, -1, 7], id="such spares are the majority"),
+        pytest.param(["earlier", "ours"], [3, 7], id="a rank slept through the group's restart"),
+        pytest.param(["other", "ours", "ours"], [-1, -1, -1], id="no rank has met as this group"),
+    ],
+)
+def test_a_group_keeps_the_setup_with_which_it_last_met(sessions, met_at):
+    assert session_to_keep(sessions, met_at) == "ours"
 
 
 @pytest.mark.parametrize(

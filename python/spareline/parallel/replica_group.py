@@ -23,7 +23,7 @@ from spareline.parallel import lockstep
 from spareline.parallel.communicator import Backends
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
 from spareline.parallel.router import Router
-from spareline.parallel.setup import GroupSetup
+from spareline.parallel.setup import GroupSetup, session_to_keep
 from spareline.parallel.store import store_of
 
 # These take seconds to import, which a spare should spend before it is needed.
@@ -132,6 +132,8 @@ class ReplicaGroup:
             connection.host, connection.store.store, self.router, self._own.subgroup, device
         )
         self._setup_subgroups: list[Subgroup] = []
+        #: The group of this process's last successful rendezvous.
+        self._last_met: GroupMembers | None = None
 
     def add(self, subgroup: Subgroup) -> None:
         self.router.add(subgroup)
@@ -166,9 +168,18 @@ class ReplicaGroup:
         # A group that a pass created can connect only when a new rank reaches that line too.
         alive = self.router.subgroups()
         self.router.wait_until_connected([each for each in self._setup_subgroups if each in alive])
-        sessions, needs = zip(*self.gather([self.setup.session, needs_warmup]), strict=True)
+        last = self._last_met
+        version = last.version if last is not None and last.group == members.group else -1
+        ranks = self.gather([self.setup.session, version, needs_warmup])
+        sessions, met_at, needs = zip(*ranks, strict=True)
+        if self.setup.session != session_to_keep(sessions, met_at):
+            raise RestartRequired("it did not run set-up with the group that it has now joined")
         if len(set(sessions)) > 1:
-            raise RestartRequired("the group's processes did not run set-up together")
+            # The ranks that start over never enter this collective, so it fails once one has left.
+            # Aborting at once could interrupt their gather, and they would not learn to leave.
+            self.all_have()
+            raise GroupBroken("a rank did not run set-up with this group")
+        self._last_met = members
         self.setup.settle(members.peers)
         return any(needs)
 

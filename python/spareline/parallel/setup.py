@@ -8,11 +8,13 @@ runs in one of two ways:
 - **From the record** of its predecessor, if a process joins a group that is already training.
 
 A new process that finds no record asks the others to start over, so that they run set-up together.
+A process whose set-up belongs to another group, or to an earlier start of this group, starts over
+alone. The other ranks keep their processes.
 """
 
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import wait
 from contextlib import suppress
 from datetime import timedelta
@@ -280,6 +282,21 @@ class GroupSetup:
                     if store.check([_WANTED.format(members)]):
                         self._is_asked_to_restart = True
                         return self._router.abort("a new process must run set-up with the group")
+
+
+def session_to_keep(sessions: Sequence[str], met_at: Sequence[int]) -> str:
+    """Chooses the set-up that a group goes on with. Every rank makes the same choice.
+
+    It is that of the ranks that met as this group most recently, because they have its state and
+    its records. Among equals, it is the one that the most ranks have.
+
+    Args:
+        sessions: Each rank's `GroupSetup.session`.
+        met_at: The version of this group at each rank's last rendezvous, or -1 if that rendezvous
+            was in another group or the rank has had none.
+    """
+    counts = Counter(sessions)
+    return sessions[max(range(len(sessions)), key=lambda r: (met_at[r], counts[sessions[r]]))]
 
 
 def _wait_and_keep(work: dist.Work, entry: Entry, call: Call, timeout: timedelta) -> bool:
