@@ -66,6 +66,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Buckets during the backward pass](buckets-during-backward.md) | Early buckets as checked guesses, over NCCL or Gloo. |
 | [Digests beside other work, and a step's memory](digests-and-memory.md) | Which checks may overlap, and where two more gradients went. |
 | [Between two computes](between-two-computes.md) | A step's overhead, millisecond by millisecond. |
+| [Where the stalls were](where-the-stalls-were.md) | A new leader had to learn its deadlines again, and two wrong guesses. |
 | [Ten times Kestrel on the control plane](ten-times-kestrel.md) | 34,560 hosts at one door. |
 | [Loading a checkpoint before it is chosen](a-head-start.md) | One pass over the disk, with every check kept. |
 | [Resyncs and restores are bound by fresh memory](page-faults.md) | Page faults, not links. |
