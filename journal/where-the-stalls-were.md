@@ -74,6 +74,23 @@ every byte twice. We kept the default.
 update, and no function of Spareline's had more than 0.01 ms. The leader's own thread was as flat. So
 [the earlier account](between-two-computes.md#what-is-left) stands, and we took nothing off the step.
 
+## The result
+
+`main.toml` on three fresh seeds, taking turns on an otherwise idle VM with 32 AMD EPYC cores. Each pair is old,
+new. The new commit also stores every sum. No run evicted a healthy host.
+
+| Seed | Goodput, 4156e9a | 53b6b57 | Median step, ms | All stalls together, s | Longest stall, s |
+|---|--:|--:|---|---|---|
+| 9201 | 96.57% | 96.24% | 1,075.7, 1,077.6 | 1.09, 1.41 | 0.27, 0.28 |
+| 9202 | 94.52% | 96.02% | 1,074.9, 1,076.4 | 5.01, 2.02 | 1.80, 0.52 |
+| 9203 | 96.45% | 96.40% | 1,073.9, 1,077.4 | 1.57, 1.11 | 0.24, 0.22 |
+
+The mean rose from 95.85% to 96.22%, but **the new commit is behind on two seeds of three**. The whole gain is in
+seed 9202, where two hosts hung just after the leader was killed. Each step is still 1.5 to 3.5 ms longer,
+which costs 0.15 to 0.3 points. In seed 9201, three hosts also fell silent late in a step, against one in the old run.
+A host that falls silent early in a step now stalls the run for about 1 ms, where it was 40 to 55.
+We did not measure `kestrel.toml` again.
+
 ## What we left
 
 - A hang costs about 0.2 s: the margin of an eighth of a step, half a heartbeat interval until the report, and
