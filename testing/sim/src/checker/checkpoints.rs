@@ -173,7 +173,13 @@ impl World {
     }
 
     fn calm_hosts(&self) -> impl Iterator<Item = Node> {
-        self.host_nodes().filter(|&node| self.is_calm(node))
+        // A dismissed host is about to exit, and takes its state and its disk with it.
+        let is_dismissed = |node: Node| {
+            let assignments = self.run_state().map(RunState::assignments);
+            let record = assignments.and_then(|it| Some(it.host(it.named(self.name(node))?)));
+            record.is_some_and(|record| record.role == Role::Dismissed)
+        };
+        self.host_nodes().filter(move |&node| self.is_calm(node) && !is_dismissed(node))
     }
 
     fn is_at_hand(&self, shards: &[Shard]) -> bool {
@@ -192,21 +198,13 @@ impl World {
 
     fn has_live_copy(&self, rank: Rank) -> bool {
         let wanted = self.checker.replay.digest(self.checker.position, rank);
-        // A host of a run that has ended keeps its state until it hears of that, and then exits.
-        let is_dismissed = |&node: &Node| {
-            let assignments = self.run_state().map(RunState::assignments);
-            let record = assignments.and_then(|it| Some(it.host(it.named(self.name(node))?)));
-            record.is_some_and(|record| record.role == Role::Dismissed)
-        };
-        self.calm_hosts().filter(|node| !is_dismissed(node)).map(|node| &self.hosts[node.0]).any(
-            |host| {
-                let held = host.machine.as_ref().and_then(|machine| machine.holds());
-                held.is_some_and(|(at, _)| {
-                    (at.restore, at.rank, at.step)
-                        == (self.checker.restore, rank, self.checker.position)
-                }) && Some(host.trainer.slice.digest()) == wanted
-            },
-        )
+        self.calm_hosts().map(|node| &self.hosts[node.0]).any(|host| {
+            let held = host.machine.as_ref().and_then(|machine| machine.holds());
+            held.is_some_and(|(at, _)| {
+                (at.restore, at.rank, at.step)
+                    == (self.checker.restore, rank, self.checker.position)
+            }) && Some(host.trainer.slice.digest()) == wanted
+        })
     }
 }
 
