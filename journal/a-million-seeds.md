@@ -73,9 +73,26 @@ nobody can copy its state or its checkpoints.
 Without the rule that narrow links must be declared, 12,000 seeds passed. A campaign of 384,000 then had about 40 failures, all
 on undeclared links of 11 Mbit/s or less. The bound fell from 20 Mbit/s for each group to 16 plus 4 for each group.
 
+## The last campaign
+
+At the commit "Report allocated memory beside resident memory", 3 of 1,056,000 fresh seeds failed. The goal was none.
+No seed committed a wrong step or lost a commit within the disk budget. It took five minutes on 176 cloud cores.
+
+    spareline-sim --seeds 400000000..401056000
+
+| Seed | What happened |
+|---|---|
+| 400565149 | One host was cut off from all others, and the leader first evicted the healthy end of one of its links. A second fault then hit the last group, and the run restored a checkpoint. Still open. |
+| 400559031 | A retried replay went back to step 0, though it had written a lost checkpoint again 0.8 s earlier. Not traced further. |
+| 401008979 | The checker counted the disks of two hosts that had just been dismissed. With that corrected, it passes. |
+
+Earlier campaigns showed three more weaknesses, each once, which are not fixed. On a narrow link, a standby that is cut off from
+one of two peers may never catch up, and is not replaced. A leader that was elected in the middle of a run can wait 20 s
+for missing hosts after a resume. And a run that has grown cannot shrink again while the groups that would stay have no hosts.
+
 ## The size of `leader/`
 
 It was meant to end below its 3,086 lines of 4156e9a, and it has not. We took out about 130 lines: dead state, five ways to
 look up a group's version, and rules that read only the run state or belong to placement. Over the same hour, plain comments,
-changes of plan, the review of doubtful batches and stored sums added far more. It now has about 4,300 lines without tests,
+changes of plan, the review of doubtful batches and stored sums added far more. It now has about 4,350 lines without tests,
 of which the last two features have 820.
