@@ -5,7 +5,7 @@
 **Problem.** After the detector, the host and the log were rebuilt, `main.toml` lost half a point of goodput.
 The two commits took turns on an otherwise idle VM with 32 cores:
 
-    spareline drill scenarios/main.toml --seed 9101
+    spareline drill scenarios/main.toml --seed 9101 --dir run
 
 | Seed | 4156e9a | 645dc12 | Median step, old and new | What stood out |
 |---|--:|--:|---|---|
