@@ -11,10 +11,7 @@ from queue import SimpleQueue
 
 import torch
 
-from spareline.background import exiting, in_background
-
 _POLL_S = 0.02
-_EXIT_PATIENCE_S = 1.0
 
 #: The inboxes of the threads that have nothing to wait for.
 _idle: "list[SimpleQueue[Wait]]" = []
@@ -43,7 +40,6 @@ class Wait:
         was_hopeless = False
         while not self._has_ended.wait(_POLL_S):
             if was_hopeless:
-                in_background("abandoned wait", self._delay_exit)
                 return None
             was_hopeless = is_hopeless()
         outcome, self._outcome = self._outcome, False
@@ -63,12 +59,6 @@ class Wait:
         except Exception as error:
             self._outcome = error.with_traceback(None)
         self._wait = None
-
-    def _delay_exit(self) -> None:
-        """A thread that leaves PyTorch while the interpreter shuts down aborts the process."""
-        while not self._has_ended.is_set() and not exiting.wait(_EXIT_PATIENCE_S):
-            pass
-        self._has_ended.wait(_EXIT_PATIENCE_S)
 
 
 def _serve(inbox: "SimpleQueue[Wait]") -> None:

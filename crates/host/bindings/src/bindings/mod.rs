@@ -1,4 +1,5 @@
 mod errors;
+mod exit;
 mod host;
 mod memory;
 mod peer;
@@ -31,6 +32,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         errors::{BadInputError, InternalError, RunHaltedError, SparelineError, UnavailableError},
+        exit::terminate_handler,
         host::{Host, Options},
         main,
         memory::Bytes,
