@@ -1,5 +1,7 @@
 """The parts of `spareline.parallel` that need no cluster, with threads for ranks."""
 
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
@@ -65,6 +67,56 @@ def test_an_abort_frees_a_wait_that_gloo_never_ends(connect):
         ours.wait(SimpleNamespace(wait=lambda _: never.wait()))
     assert ours.has_abandoned_work
     never.set()
+
+
+def test_an_abort_frees_a_wait_for_gloo_in_a_group_that_also_has_nccl(monkeypatch):
+    def gloo_in_its_place(store, rank, size, *_):
+        return dist.ProcessGroupGloo(store, rank, size)
+
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    monkeypatch.setattr("spareline.parallel.communicator._create_nccl", gloo_in_its_place)
+    ours = Communicator("test", None, 0, 1, Backends({"cpu": "gloo", "cuda": "nccl"}))
+    caller, never = threading.current_thread(), threading.Event()
+    with pytest.raises(PeerLostError), ours.use():
+        assert ours.wait(SimpleNamespace(wait=lambda _: threading.current_thread() is caller))
+        threading.Timer(0.01, ours.abort, ["a peer stopped in the middle of a message"]).start()
+        ours.wait(SimpleNamespace(wait=lambda _: never.wait()), is_on_cpu=True)
+    assert ours.has_abandoned_work
+    never.set()
+
+
+_WAKES_DURING_SHUTDOWN = """
+import os, sys, time
+import torch.distributed as dist
+from spareline import background
+from spareline._native import Peer
+from spareline.parallel.communicator import Backends, Communicator
+from spareline.parallel.store import StoreServer
+
+class WakesTheConnect:
+    def __del__(self, sleep=time.sleep):
+        self.store.set("test/gloo/0/1", "not an address")
+        sleep(0.5)
+
+background._EXIT_PATIENCE_S = 0.1
+server = StoreServer("127.0.0.1")
+# Rank 1 has announced itself, and then given up. So rank 0 waits in Gloo's constructor.
+server.store.add("test/arrived", 1)
+Communicator("test", Peer("127.0.0.1", server.port), 0, 2, Backends.named("gloo"))
+while not server.store.check(["test/gloo/0/0"]):
+    time.sleep(0.01)
+sys.modules["waker"] = WakesTheConnect()
+sys.modules["waker"].store = server.store
+sys.exit(75)
+"""
+
+
+def test_a_connect_that_ends_during_shutdown_leaves_the_exit_code_alone(monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    command = [sys.executable, "-c", _WAKES_DURING_SHUTDOWN]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert "still blocked at exit" in done.stderr
+    assert done.returncode == 75, done.stderr
 
 
 def test_an_abort_frees_a_connect_whose_peer_never_comes(connect):

@@ -122,9 +122,10 @@ class Communicator:
         self._lock = threading.Lock()
         self._aborts: list[Callable[[], None]] = []
         self._group: dist.ProcessGroup | None = None
-        #: The group, also after an abort, unless it has NCCL. See `_destroy_later`.
-        self._gloo_group: list[dist.ProcessGroup] = []
-        weakref.finalize(self, _destroy_later, self._gloo_group).atexit = False
+        self._uses_nccl = False
+        #: Keeps the Gloo backend alive after an abort. See `_destroy_later`.
+        self._gloo: list[object] = []
+        weakref.finalize(self, _destroy_later, self._gloo).atexit = False
         self._settled = threading.Event()
         _communicators.add(self)
         in_background(name, lambda: self._connect(backends, device, after))
@@ -148,10 +149,17 @@ class Communicator:
             self.abort(str(error))
             raise PeerLostError(str(self.failure)) from None
 
-    def wait(self, work: dist.Work, timeout: timedelta = timedelta(0)) -> bool:
-        """As `work.wait`, but an abort always ends it. Call it inside `use`."""
+    def wait(
+        self, work: dist.Work, timeout: timedelta = timedelta(0), *, is_on_cpu: bool = False
+    ) -> bool:
+        """As `work.wait`, but an abort always ends it. Call it inside `use`.
+
+        Args:
+            is_on_cpu: Whether the operation's tensors are in host memory. A communicator that has
+                both backends runs such an operation on Gloo.
+        """
         # NCCL's wait only makes the current stream wait.
-        if not self._gloo_group:
+        if self._uses_nccl and not is_on_cpu:
             return work.wait(timeout)
         # A thread that stays stuck also keeps the group from being destroyed at exit.
         waiting = Wait(lambda _=self: work.wait(timeout))  # type: ignore[misc]
@@ -201,7 +209,7 @@ class Communicator:
             if backends.may_share_gpu and _shares_gpu(store, self._rank, self._size, device):
                 backends = replace(backends, by_device={"cuda": "gloo"})
             group = self._create(store, backends, device)
-            self._gloo_group.extend([] if backends.uses_nccl else [group])
+            self._uses_nccl = backends.uses_nccl
             self._may_hold_store = backends.uses_nccl and device is None
         except Exception as error:
             self._fail(PeerLostError(str(error)) if is_network_error(error) else error)
@@ -234,6 +242,7 @@ class Communicator:
         group = dist.ProcessGroup(store, rank, size)
         if "gloo" in backends.by_device.values():
             gloo = _create_gloo(dist.PrefixStore("gloo", store), rank, size, backends)
+            self._gloo.append(gloo)
             self._on_abort(lambda: _abort_gloo(gloo))
             for device_type in [key for key, name in backends.by_device.items() if name == "gloo"]:
                 group._register_backend(torch.device(device_type), kinds.GLOO, gloo)
@@ -269,14 +278,14 @@ def is_network_error(error: BaseException) -> bool:
     return is_listed and not is_out_of_memory(error)
 
 
-def _destroy_later(groups: list[dist.ProcessGroup]) -> None:
+def _destroy_later(backends: list[object]) -> None:
     """Gloo's destructor waits for its operations, so no thread of any importance may run it."""
 
     def destroy() -> None:
         exiting.wait(_DESTROY_AFTER_S)
-        groups.clear()
+        backends.clear()
 
-    if groups and not exiting.is_set():
+    if backends and not exiting.is_set():
         in_background("destructor", destroy)
 
 

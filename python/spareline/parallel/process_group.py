@@ -94,6 +94,12 @@ class Call:
             return list(tensors_in(self.args[0]))
         return []
 
+    @property
+    def is_on_cpu(self) -> bool:
+        """Whether it has tensors, and they are in host memory."""
+        first = next(tensors_in(self.args), None)
+        return first is not None and first.is_cpu
+
     def _sends_first(self) -> bool:
         if self.flow is not Flow.BROADCAST:
             return self.flow in (Flow.REDUCE, Flow.SEND)

@@ -90,7 +90,10 @@ class Router:
         with self._using(communicator) as group:
             work = call.on(group)
         # NCCL gives no work for a collective that it queued on the current stream.
-        return None if work is None else GuardedWork(work, partial(self._wait, communicator, work))
+        if work is None:
+            return None
+        wait = partial(communicator.wait, work, is_on_cpu=call.is_on_cpu)
+        return GuardedWork(work, partial(self._wait, communicator, wait))
 
     def check(self) -> None:
         """An aborted NCCL kernel raises nothing, so call this after waiting for the device."""
@@ -130,13 +133,15 @@ class Router:
             self._lone[subgroup.name] = Communicator(subgroup.name, None, 0, 1, subgroup.backends)
         return self._lone[subgroup.name]
 
-    def _wait(self, communicator: Communicator, work: dist.Work, timeout: timedelta) -> bool:
+    def _wait(
+        self, communicator: Communicator, wait: Callable[[timedelta], bool], timeout: timedelta
+    ) -> bool:
         if self._is_discarding:
             with suppress(RuntimeError):
-                communicator.wait(work, timeout)
+                wait(timeout)
             return True
         with self._using(communicator):
-            return communicator.wait(work, timeout)
+            return wait(timeout)
 
     @contextmanager
     def _using(self, communicator: Communicator) -> Iterator[dist.ProcessGroup]:
