@@ -51,6 +51,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Catching up when the optimizer communicates](updates-that-communicate.md) | How a group with a sharded Muon rejoins. |
 | [Taking Spareline's work off a GPU's critical path](off-the-critical-path.md) | Copies as checked guesses, and one kernel; off until a GPU has run them. |
 | [Crews that are slow to meet](crews-that-are-slow-to-meet.md) | Two livelocks that a fast process group hides. |
+| [A hung loader and an abort at exit](a-fork-and-an-exit.md) | A mutex that workers inherit, and threads that wake during shutdown. |
 | **Proof** | |
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |

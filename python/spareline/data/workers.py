@@ -11,6 +11,8 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from spareline.data.fork_lock import release_inherited_lock
+
 _PR_SET_PDEATHSIG = 1
 
 _thread = threading.local()
@@ -34,6 +36,8 @@ def workers_die_with_parent() -> Iterator[None]:
 def _after_fork() -> None:
     if getattr(_thread, "is_loading", False):
         die_with_parent()
+    if sys.platform == "linux":
+        release_inherited_lock()
 
 
 os.register_at_fork(after_in_child=_after_fork)
