@@ -59,8 +59,9 @@ It demanded some things that no product could do. Each rule was narrowed to leav
 - A repair had 4 s, even on a link where one shard takes 26 s, and even if nobody had found the damage yet.
 - A stop had to end while every disk of a rank was full. The simulated operator now makes room.
 - A host that was exiting counted as a live copy, and a shard written 15 ms earlier as known to the leader.
-- A hang in one group and a bad batch in another had the 30 s of one failure, with steps of 16 s. Such a step now gets one
-  more step, for computing the batch again. This is the one limit that became looser.
+- A hang in one group and a bad batch in another had the 30 s of one failure, with steps of 16 s. For the campaign below, such a step got one
+  more step, for computing the batch again. That loosened a limit where the product could do better, because a check
+  need not wait for the slowest group. The limit has been put back, so such seeds fail again until that is fixed.
 
 ## The old exceptions
 

@@ -167,14 +167,7 @@ impl World {
 
     fn demand_step(&mut self) -> Result<(), Breach> {
         let (step, limit) = (self.checker.committed(), STALL_MAX + self.shape.step_time());
-        let (began, reviewed_by) = (self.now, self.checker.reviewed_by);
-        let has_committed = |world: &Self| world.checker.committed() > step;
-        self.run_until(limit, has_committed)?;
-        // The promise is for one failure. If a second group has a doubtful gradient in the same
-        // step, another group must compute that batch again, which takes a step of its own.
-        let has_second_failure = self.faults.len() > 1 && self.checker.reviewed_by != reviewed_by;
-        let deadline = began + limit + self.shape.step_time() * u32::from(has_second_failure);
-        if !self.run_until(deadline.saturating_sub(self.now), has_committed)? {
+        if !self.run_until(limit, |world| world.checker.committed() > step)? {
             self.breach(Rule::OneGroup, "no step was committed for 30 s".into());
         }
         self.verdict()
