@@ -8,8 +8,8 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from cases import CASES, case_from_file
+from checker import check_case
 from generate import random_case
-from judge import judge
 from workload import Model
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -52,7 +52,7 @@ def main() -> int:
     failed = 0
     with ProcessPoolExecutor(args.jobs) as pool:
         names = {
-            pool.submit(judge, case, args.program.resolve(), root): case.name for case in cases
+            pool.submit(check_case, case, args.program.resolve(), root): case.name for case in cases
         }
         for done in as_completed(names):
             findings = [f"the audit failed: {e!r}"] if (e := done.exception()) else done.result()

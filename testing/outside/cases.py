@@ -5,7 +5,7 @@ import zlib
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from watch import Blow
+from watch import Intervention
 
 DEFAULTS = {
     "cluster": {
@@ -25,7 +25,7 @@ DEFAULTS = {
 @dataclass
 class Case:
     scenario: dict
-    blows: list[Blow] = field(default_factory=list)
+    interventions: list[Intervention] = field(default_factory=list)
     exit_code: int = 0
     has_zombie: bool = False
     # Whether it is drawn so blindly that the moment of some fault may never come.
@@ -48,7 +48,11 @@ def fault(at_s: float, do: str, target=None, for_s: float | None = None, **more)
 
 def case(name: str, *faults: dict, **keys) -> Case:
     """Each keyword is a field of `Case`, or a scenario's key, which finds its own table."""
-    own = {k: keys.pop(k) for k in ("blows", "exit_code", "has_zombie", "may_miss") if k in keys}
+    own = {
+        k: keys.pop(k)
+        for k in ("interventions", "exit_code", "has_zombie", "may_miss")
+        if k in keys
+    }
     scenario = {"name": name, "seed": keys.pop("seed", zlib.crc32(name.encode()))}
     scenario |= {table: dict(values) for table, values in DEFAULTS.items()}
     calm_s = max((f.get("at_s", f.get("to_s")) + f.get("for_s", 0) for f in faults), default=0)
@@ -422,16 +426,43 @@ CHURN = [
 ]
 
 OUTSIDE = [
-    case("outside-kill", blows=[Blow(2, "kill", "d0h0"), Blow(4, "kill", "c0")]),
-    case("outside-kill-paused", fault(1, "pause", "d0", 3), blows=[Blow(2, "kill", "d0h0")]),
-    case("outside-kill-then-blackout", BLACKOUT, blows=[Blow(2, "kill", "d0h0")]),
-    case("outside-kill-restarted", KILL, blows=[Blow(7, "kill", "d0h0")]),
-    case("outside-pause", blows=[Blow(2, "pause", "d1h1"), Blow(5, "wake", "d1h1")]),
-    case("outside-pause-for-good", blows=[Blow(2, "pause", "d1h1"), Blow(4, "pause", "c0")]),
-    case("outside-term", blows=[Blow(2, "term", "d1h1"), Blow(4, "term", "c0")]),
-    case("outside-majority", blows=[Blow(2, "kill", "c0"), Blow(2, "kill", "c1")], seconds=4),
-    case("outside-garbage", blows=[Blow(t, "garbage") for t in (3, 5)], **NO_RESTORE),
-    case("drill-killed", fault(1, "pause", "g0"), blows=[Blow(3, "kill", "drill")], exit_code=-9),
+    case(
+        "outside-kill",
+        interventions=[Intervention(2, "kill", "d0h0"), Intervention(4, "kill", "c0")],
+    ),
+    case(
+        "outside-kill-paused",
+        fault(1, "pause", "d0", 3),
+        interventions=[Intervention(2, "kill", "d0h0")],
+    ),
+    case("outside-kill-then-blackout", BLACKOUT, interventions=[Intervention(2, "kill", "d0h0")]),
+    case("outside-kill-restarted", KILL, interventions=[Intervention(7, "kill", "d0h0")]),
+    case(
+        "outside-pause",
+        interventions=[Intervention(2, "pause", "d1h1"), Intervention(5, "wake", "d1h1")],
+    ),
+    case(
+        "outside-pause-for-good",
+        interventions=[Intervention(2, "pause", "d1h1"), Intervention(4, "pause", "c0")],
+    ),
+    case(
+        "outside-term",
+        interventions=[Intervention(2, "term", "d1h1"), Intervention(4, "term", "c0")],
+    ),
+    case(
+        "outside-majority",
+        interventions=[Intervention(2, "kill", "c0"), Intervention(2, "kill", "c1")],
+        seconds=4,
+    ),
+    case(
+        "outside-garbage", interventions=[Intervention(t, "garbage") for t in (3, 5)], **NO_RESTORE
+    ),
+    case(
+        "drill-killed",
+        fault(1, "pause", "g0"),
+        interventions=[Intervention(3, "kill", "drill")],
+        exit_code=-9,
+    ),
     case("missed-moment", fault(1, "kill", "g0", when="restore"), seconds=3, exit_code=1),
     case("missed-expectation", seconds=2, expect={"restores": 1}, exit_code=1),
     case("unknown-key", gruops=3, exit_code=2),

@@ -13,7 +13,7 @@ from pileups import (
     pile_up,
     slow_recovery,
 )
-from watch import Blow
+from watch import Intervention
 
 STORM_S = 14
 SEEDS_PER_FAMILY = 100_000
@@ -114,8 +114,8 @@ def changes_in_a_storm(seed: int) -> Case:
     drawn, draw = small_case(seed), random.Random(-seed)
     drawn.scenario["name"] = f"stormy-changes-{seed}"
     drawn.scenario["checkpoint"]["stored_sums"] = draw.choice(["auto", "sync", "off"])
-    drawn.blows = [
-        Blow(round(draw.uniform(1, STORM_S), 2), draw.choice(COMMANDS), "operator")
+    drawn.interventions = [
+        Intervention(round(draw.uniform(1, STORM_S), 2), draw.choice(COMMANDS), "operator")
         for _ in range(draw.randint(3, 8))
     ]
     return drawn

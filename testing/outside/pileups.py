@@ -4,7 +4,7 @@ import random
 
 from cases import Case, case, fault
 from vandals import VANDALS
-from watch import Blow
+from watch import Intervention
 
 MOMENTS = [None, None, "exchange", "commit", "checkpoint"]
 COMMANDS = ["checkpoint save", "checkpoint save --durable", "checkpoint pin ANY"]
@@ -27,7 +27,7 @@ def odd_cluster(draw: random.Random, groups: int) -> dict:
     }
 
 
-def blow(draw: random.Random, at_s: float, do: str, target, **more) -> dict:
+def draw_fault(draw: random.Random, at_s: float, do: str, target, **more) -> dict:
     """A fault with whatever else its kind needs."""
     if do not in ("flip", "corrupt"):
         more.setdefault("for_s", draw.choice([0, 0.3, 1, 2, 4]))
@@ -52,12 +52,12 @@ def aftershock(draw: random.Random, at_s: float, cluster: dict, moment: str) -> 
     actions = ["kill", "kill", "pause", "isolate", "disk-full"]
     if target in ("leader", "all-coordinators", "everything"):
         # The log's own disks are struck by `pile_up`, which keeps count of them.
-        return blow(draw, at_s, do := draw.choice(actions), target, when=when, **kept(do))
+        return draw_fault(draw, at_s, do := draw.choice(actions), target, when=when, **kept(do))
     actions += ["hang", "flip", "corrupt", "drain", "slow"] + ["nan"] * (target == "any-host")
     do, more = draw.choice(actions), {}
     if do == "isolate" and draw.random() < 0.4:
         more["from"] = [draw.choice(["any-host", "leader", "all-coordinators", "r0"])]
-    return blow(draw, at_s, do, target, when=when, **more)
+    return draw_fault(draw, at_s, do, target, when=when, **more)
 
 
 def kept(do: str) -> dict:
@@ -70,16 +70,18 @@ def pile_up(seed: int) -> Case:
     cluster = odd_cluster(draw, draw.choice([1, 2, 2, 3, 3, 4]))
     target = draw.choice(["g0r0", "g0", "d0", "r0", "all-hosts", "everything"])
     is_lane_lost = cluster["groups"] == 1 or target[0] not in "gd"
-    first = blow(draw, 3, "kill", target, when=draw.choice(MOMENTS[:4]))
+    first = draw_fault(draw, 3, "kill", target, when=draw.choice(MOMENTS[:4]))
     if target == "everything":
         first = fault(3, "kill", target, first["for_s"], when=first.get("when"))
     moment = "restore" if is_lane_lost else "resync"
     times = [3 + draw.choice([0, 0, 0.2, 1, 2, 4]) for _ in range(draw.randint(1, 4))]
     faults = [first, *(aftershock(draw, at_s, cluster, moment) for at_s in times)]
     if cluster["coordinators"] > 1 and draw.random() < 0.3:
-        faults.append(blow(draw, draw.choice(times), "kill", draw.choice(["leader", "follower"])))
+        faults.append(
+            draw_fault(draw, draw.choice(times), "kill", draw.choice(["leader", "follower"]))
+        )
     if draw.random() < 0.2:
-        faults.append(blow(draw, draw.choice([0, 3]), "store-down", None, for_s=6))
+        faults.append(draw_fault(draw, draw.choice([0, 3]), "store-down", None, for_s=6))
     return case(
         f"pile-up-{seed}",
         *faults,
@@ -122,7 +124,7 @@ def extreme(seed: int) -> Case:
             ["kill", "kill", "pause", "isolate", "hang", "flip", "nan", "drain", "slow"]
         )
         target = draw.choice([group, f"{group}r{draw.randrange(cluster['hosts_per_group'])}"])
-        faults.append(blow(draw, at_s, do, target, when=draw.choice(MOMENTS[:4])))
+        faults.append(draw_fault(draw, at_s, do, target, when=draw.choice(MOMENTS[:4])))
     return case(
         f"extreme-{seed}",
         *faults,
@@ -148,21 +150,21 @@ def meddling(seed: int) -> Case:
         [[coordinator], [coordinator, *draw.sample(hosts, 3)], hosts, ["store"], [coordinator]]
     )
     vandal, at_s = draw.choice(list(VANDALS)), draw.choice([3, 5.6, 5.6])
-    blows = [Blow(at_s, vandal, node) for node in victims]
+    interventions = [Intervention(at_s, vandal, node) for node in victims]
     target = draw.choice(["everything", "everything", "all-hosts", coordinator, "all-coordinators"])
     if draw.random() < 0.4:
-        blows += [Blow(4, "hold"), Blow(draw.choice([4.5, 11]), "resume")]
+        interventions += [Intervention(4, "hold"), Intervention(draw.choice([4.5, 11]), "resume")]
     if (victims, vandal) == (["store"], "delete"):
         # An emptied store counts as absent, and is not written to until an operator says so.
         # The command is refused if an upload in flight has put a manifest there meanwhile.
-        blows += [Blow(12, "checkpoint forget-store --yes", "operator")]
-    blows += [Blow(14, "checkpoint save --durable --timeout-s 20")]
+        interventions += [Intervention(12, "checkpoint forget-store --yes", "operator")]
+    interventions += [Intervention(14, "checkpoint save --durable --timeout-s 20")]
     return case(
         f"meddling-{seed}",
         fault(5, "kill", target, 2),
         seed=seed,
         seconds=20,
-        blows=blows,
+        interventions=interventions,
         every_steps=draw.choice([3, 10, 25]),
         parameters=draw.choice([1009, 200_003]),
         expect={"groups_at_end": 3},
@@ -179,7 +181,7 @@ def narrow_link(seed: int) -> Case:
     do = draw.choice(["kill", "kill", "pause", "isolate", "flip", "hang", "drain"])
     targets = [f"g{group}{draw.choice(['', 'r0'])}" for group in lost]
     step_s = compute_s + 2 * gradient_s
-    strike = blow(draw, 2 * step_s + draw.random(), do, targets)
+    strike = draw_fault(draw, 2 * step_s + draw.random(), do, targets)
     spares = draw.choice([0, ranks, ranks])
     if spares and draw.random() < 0.6:
         strike.pop("for_s", None)
@@ -212,7 +214,7 @@ def slow_recovery(seed: int) -> Case:
     victims = ["any-host", "g1r0"] + 2 * ["joiner", "resync-source"] * (when == "resync")
     do = draw.choice(["hang", "hang", "pause", "isolate", "isolate", "kill", "slow", "disk-full"])
     more = {"from": ["r0"]} if do == "isolate" and draw.random() < 0.4 else {}
-    loss = blow(draw, 5, do, draw.choice(victims), when=when, for_s=None, **more)
+    loss = draw_fault(draw, 5, do, draw.choice(victims), when=when, for_s=None, **more)
     return case(
         f"slow-recovery-{seed}",
         fault(5, "kill", target, 1, disk=disk),
@@ -245,7 +247,7 @@ def lasting(seed: int) -> Case:
             ["hang", "hang", "hang", "kill", "kill", "isolate", "nan", "flip", "drain"]
         )
         at_s = 2 + draw.choice([0, 0.05, 0.3, 1.2, 4])
-        faults.append(blow(draw, at_s, do, slot, for_s=None))
+        faults.append(draw_fault(draw, at_s, do, slot, for_s=None))
     if draw.random() < 0.5:
         target = draw.choice(["leader", "all-coordinators", "any-spare", "r0"])
         faults.append(fault(2 + draw.choice([0, 0.5, 2]), "kill", target, draw.choice([0.5, 4])))
@@ -272,8 +274,8 @@ def changes(seed: int) -> Case:
     draw = random.Random(seed)
     ranks, min_groups = draw.choice([1, 2, 2]), draw.choice([1, 2, 2])
     times = sorted(round(draw.uniform(2, 18), 2) for _ in range(draw.randint(3, 8)))
-    blows = [Blow(at_s, draw.choice(COMMANDS), "operator") for at_s in times]
-    blows.append(Blow(26, "checkpoint list --json", "operator"))
+    interventions = [Intervention(at_s, draw.choice(COMMANDS), "operator") for at_s in times]
+    interventions.append(Intervention(26, "checkpoint list --json", "operator"))
     faults = [
         fault(round(draw.uniform(1, 18), 2), "bad-batch", f"g{group}")
         for group in draw.sample(range(2), draw.randint(0, 2))
@@ -285,15 +287,15 @@ def changes(seed: int) -> Case:
         target = draw.choice(["everything", "everything", "all-hosts", "r0", "leader"])
         down_s = draw.choice([0.3, 1, 2])
         if target in ("all-hosts", "r0"):
-            faults.append(blow(draw, at_s, "kill", target, for_s=down_s))
+            faults.append(draw_fault(draw, at_s, "kill", target, for_s=down_s))
             continue
         victim = "leader" if target == "leader" else f"c{draw.randrange(3)}"
-        faults.append(blow(draw, at_s, "kill", victim, for_s=down_s, disk=log_disk))
+        faults.append(draw_fault(draw, at_s, "kill", victim, for_s=down_s, disk=log_disk))
         log_disk = "kept"
         if target == "everything":
             if draw.random() < 0.4:
                 domain = f"d{draw.randrange(3)}"
-                faults.append(blow(draw, at_s, "kill", domain, for_s=down_s))
+                faults.append(draw_fault(draw, at_s, "kill", domain, for_s=down_s))
             faults.append(fault(round(at_s, 2), "kill", target, down_s))
     if draw.random() < 0.2:
         faults.append(fault(draw.choice(times), "store-down", None, 4))
@@ -303,7 +305,7 @@ def changes(seed: int) -> Case:
         seed=seed,
         seconds=36,
         may_miss=True,
-        blows=blows,
+        interventions=interventions,
         min_groups=min_groups,
         hosts_per_group=ranks,
         hosts_per_domain=ranks,

@@ -25,7 +25,7 @@ SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "term": signal.SIGTE
 
 
 @dataclass(frozen=True)
-class Blow:
+class Intervention:
     """A fault that the drill knows nothing of. The node `drill` is the drill itself.
 
     A command without a node must succeed. One for the node `operator` may fail, and only what its
@@ -42,7 +42,7 @@ class Seen:
     exit_code: int | None = None
     complaints: list[str] = field(default_factory=list)
     shards: list[dict] = field(default_factory=list)
-    blows: list[dict] = field(default_factory=list)
+    interventions: list[dict] = field(default_factory=list)
     statuses: list[dict] = field(default_factory=list)
     logs: list[list[dict]] = field(default_factory=list)
     replies: list[Reply] = field(default_factory=list)
@@ -61,9 +61,9 @@ def node_processes(folder: Path) -> dict[str, int]:
 
 
 class Watcher:
-    def __init__(self, program: Path, folder: Path, blows: list[Blow]):
+    def __init__(self, program: Path, folder: Path, interventions: list[Intervention]):
         self.program, self.folder = program, folder
-        self.blows = sorted(blows, key=lambda blow: blow.at_s)
+        self.interventions = sorted(interventions, key=lambda intervention: intervention.at_s)
         self.operator = Operator(program, folder / "config/run.toml", random.Random(folder.name))
         self.commands = ThreadPoolExecutor(1)
         self.seen = Seen(replies=self.operator.replies)
@@ -139,55 +139,60 @@ class Watcher:
             self.seen.logs.append(list(parse_lines(log.stdout)))
 
     def strike(self, now_s: float) -> None:
-        while self.blows and self.blows[0].at_s <= now_s:
-            blow = self.blows.pop(0)
-            if blow.do == "garbage":
+        while self.interventions and self.interventions[0].at_s <= now_s:
+            intervention = self.interventions.pop(0)
+            if intervention.do == "garbage":
                 self.send_garbage()
-            elif blow.do in VANDALS:
-                self.vandalize(blow)
-            elif not blow.node:
-                self.command(blow)
-            elif blow.node == "operator":
-                self.commands.submit(self.operator.give, blow.do)
-            elif blow.node == "drill":
-                self.drill.send_signal(SIGNALS[blow.do])
+            elif intervention.do in VANDALS:
+                self.vandalize(intervention)
+            elif not intervention.node:
+                self.command(intervention)
+            elif intervention.node == "operator":
+                self.commands.submit(self.operator.give, intervention.do)
+            elif intervention.node == "drill":
+                self.drill.send_signal(SIGNALS[intervention.do])
             else:
-                self.signal_node(blow)
+                self.signal_node(intervention)
 
-    def vandalize(self, blow: Blow) -> None:
+    def vandalize(self, intervention: Intervention) -> None:
         """Damages a node's folder, or the store, under the feet of whoever uses it."""
-        is_store = blow.node == "store"
-        folder = self.folder / "store" if is_store else Path(self.nodes()[blow.node]["dir"])
-        line = {"t": time.time(), "do": "corrupt", "nodes": [blow.node], "undo": False}
-        self.seen.blows.append(line)
-        draw = random.Random(f"{self.folder.name} {blow}")
+        is_store = intervention.node == "store"
+        folder = self.folder / "store" if is_store else Path(self.nodes()[intervention.node]["dir"])
+        line = {"t": time.time(), "do": "corrupt", "nodes": [intervention.node], "undo": False}
+        self.seen.interventions.append(line)
+        draw = random.Random(f"{self.folder.name} {intervention}")
         for path in sorted(path for path in folder.rglob("*") if path.is_file()):
             with contextlib.suppress(OSError):
                 # Without its empty marker files, a folder is rightly refused as a stranger's.
                 if path.stat().st_size:
-                    VANDALS[blow.do](path, draw)
+                    VANDALS[intervention.do](path, draw)
 
-    def command(self, blow: Blow) -> None:
+    def command(self, intervention: Intervention) -> None:
         config = self.folder / "config" / "run.toml"
-        command = [self.program, *blow.do.split(), "--config", config]
+        command = [self.program, *intervention.do.split(), "--config", config]
         done = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
         if done.returncode:
-            self.seen.complaints.append(f"`{blow.do}` failed: {done.stderr[-200:]!r}")
-        if blow.do in ("hold", "resume"):
-            line = {"do": "hold", "nodes": ["drill"], "undo": blow.do == "resume"}
-            self.seen.blows.append(line | {"t": time.time()})
+            self.seen.complaints.append(f"`{intervention.do}` failed: {done.stderr[-200:]!r}")
+        if intervention.do in ("hold", "resume"):
+            line = {"do": "hold", "nodes": ["drill"], "undo": intervention.do == "resume"}
+            self.seen.interventions.append(line | {"t": time.time()})
 
-    def signal_node(self, blow: Blow) -> None:
-        pid = self.nodes()[blow.node]["pid"]
-        if node_processes(self.folder).get(blow.node) != pid:
-            self.seen.complaints.append(f"nodes.json has a stale pid for {blow.node}")
+    def signal_node(self, intervention: Intervention) -> None:
+        pid = self.nodes()[intervention.node]["pid"]
+        if node_processes(self.folder).get(intervention.node) != pid:
+            self.seen.complaints.append(f"nodes.json has a stale pid for {intervention.node}")
             return
-        do = {"wake": "pause", "term": "drain"}.get(blow.do, blow.do)
-        line = {"t": time.time(), "do": do, "nodes": [blow.node], "undo": blow.do == "wake"}
-        self.seen.blows.append(line)
-        os.kill(pid, SIGNALS.get(blow.do, signal.SIGCONT))
-        if blow.do == "kill":
-            self.killed[blow.node] = pid
+        do = {"wake": "pause", "term": "drain"}.get(intervention.do, intervention.do)
+        line = {
+            "t": time.time(),
+            "do": do,
+            "nodes": [intervention.node],
+            "undo": intervention.do == "wake",
+        }
+        self.seen.interventions.append(line)
+        os.kill(pid, SIGNALS.get(intervention.do, signal.SIGCONT))
+        if intervention.do == "kill":
+            self.killed[intervention.node] = pid
 
     def send_garbage(self) -> None:
         status = self.seen.statuses[0]

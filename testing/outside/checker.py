@@ -75,7 +75,7 @@ def findings(case: Case, program: Path, folder: Path, seen: Seen) -> Iterator[tu
     if set(missing) - {"final.safetensors"}:
         yield "record", f"{missing} are missing"
         return
-    record = Record(folder, case.scenario, seen.blows)
+    record = Record(folder, case.scenario, seen.interventions)
     if missing and not record.is_log_lost:
         yield "record", f"{missing} are missing"
         return
@@ -95,13 +95,13 @@ def findings(case: Case, program: Path, folder: Path, seen: Seen) -> Iterator[tu
         yield "zombie", "nothing that it sent was rejected"
 
 
-def judge(case: Case, program: Path, root: Path) -> list[str]:
+def check_case(case: Case, program: Path, root: Path) -> list[str]:
     """Returns the first finding of each kind. The record is kept only if there is one."""
     folder = root / case.name
     shutil.rmtree(folder, ignore_errors=True)
     scenario = root / f"{case.name}.toml"
     scenario.write_text(to_toml(case.scenario))
-    seen = Watcher(program, folder, case.blows).run(scenario, case.limit_s)
+    seen = Watcher(program, folder, case.interventions).run(scenario, case.limit_s)
     firsts: dict[str, str] = {}
     for kind, finding in findings(case, program, folder, seen):
         firsts.setdefault(kind, f"{kind}: {finding}")
