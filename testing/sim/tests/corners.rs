@@ -1,26 +1,16 @@
 //! Corners that random seeds reach about once in 100,000. A seed does not outlive a change to the
 //! code, so each is staged here by hand.
 
+mod staging;
+
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::{Cause, Change};
 use spareline_protocol::Step;
-use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+use spareline_sim::{Disk, Fault, Node, Shape, World};
+use staging::{FOR_GOOD, at_step, holder};
 
 const LIMIT: Duration = Duration::from_secs(30);
-const FOR_GOOD: Duration = Duration::from_secs(3600);
-
-fn at_step(shape: Shape, seed: u64, step: u64) -> World {
-    let mut world = World::new(shape, seed, Detail::Summary);
-    assert_eq!(world.run_until(FOR_GOOD, |world| world.committed() >= Step(step)), Ok(true));
-    world.take_trace();
-    world.take_changes();
-    world
-}
-
-fn holder(world: &World, slot: &str) -> Node {
-    world.holder(slot.parse().unwrap()).unwrap()
-}
 
 fn kill(world: &mut World, node: Node, lasting: Duration) {
     world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, lasting);

@@ -1,31 +1,21 @@
 //! In a group that computes in collectives, every rank stalls when one does. These tests check that
 //! the leader finds the rank at fault. The first six are stalls that random seeds once found.
 
+mod staging;
+
 use std::time::Duration;
 
 use spareline_coordinator_core::run_state::Change;
 use spareline_protocol::{NeedsGroup, Step};
-use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+use spareline_sim::{Disk, Fault, Node, Shape, World};
+use staging::{FOR_GOOD, at_step, holder};
 
 const LIMIT: Duration = Duration::from_secs(30);
-const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 fn sharded(groups: u32, ranks: u32, compute_ms: u64) -> Shape {
     let mut shape = Shape::plain(groups, ranks);
     (shape.has_collectives, shape.compute_time) = (true, Duration::from_millis(compute_ms));
     shape
-}
-
-fn at_step(shape: Shape, seed: u64, step: u64) -> World {
-    let mut world = World::new(shape, seed, Detail::Summary);
-    assert_eq!(world.run_until(FOR_GOOD, |world| world.committed() >= Step(step)), Ok(true));
-    world.take_trace();
-    world.take_changes();
-    world
-}
-
-fn holder(world: &World, slot: &str) -> Node {
-    world.holder(slot.parse().unwrap()).unwrap()
 }
 
 fn cut(world: &mut World, node: Node, to: Vec<Node>, is_one_way: bool) {
