@@ -11,6 +11,7 @@ from spareline._native import (
     UnavailableError,
 )
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit
+from spareline.heuristics import skip_checks
 
 if TYPE_CHECKING:
     from spareline.data.batch import BatchId
@@ -39,6 +40,7 @@ __all__ = [
     "UnavailableError",
     "exclude_from_state",
     "init_process_group",
+    "skip_checks",
 ]
 
 _HOMES = {

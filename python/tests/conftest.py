@@ -19,6 +19,12 @@ def device(request) -> str:
     return request.param
 
 
+@pytest.fixture(autouse=True)
+def all_checks_on(monkeypatch):
+    monkeypatch.setattr("spareline.heuristics._skipped", set())
+    monkeypatch.setattr("spareline.heuristics._warned", set())
+
+
 @pytest.fixture
 def cluster(tmp_path):
     cluster = Cluster(tmp_path)

@@ -6,7 +6,10 @@ import sys
 from graphlib import TopologicalSorter
 from pathlib import Path
 
+import pytest
+
 import spareline
+from spareline.heuristics import Check
 
 ROOT = Path(spareline.__file__).parent
 
@@ -32,3 +35,13 @@ def test_every_public_name_exists_and_is_documented():
 def test_the_command_starts_without_importing_torch():
     check = "import sys, spareline.cli; assert 'torch' not in sys.modules"
     subprocess.run([sys.executable, "-c", check], check=True)
+
+
+def test_every_check_that_can_be_skipped_is_documented():
+    page = (Path(__file__).parents[2] / "docs/PYTORCH.md").read_text()
+    assert [check for check in Check if f"| `{check}` |" not in page] == []
+
+
+def test_a_misspelt_check_is_not_skipped_silently():
+    with pytest.raises(spareline.BadInputError, match=r"choose among .*optimizer-tensors"):
+        spareline.skip_checks("optimiser-tensors")

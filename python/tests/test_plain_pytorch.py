@@ -248,6 +248,27 @@ class OptimizerThatKeepsTensorsInAnAttribute(Script):
         self.optimizer = self.Averaging(self.model.parameters())
 
 
+@refused(r"tensors in `Descent\.rate`")
+class OptimizerWithAScratchTensor(Script):
+    class Descent(torch.optim.SGD):
+        """It passes its rate in a tensor, as to a compiled kernel."""
+
+        @torch.no_grad()
+        def step(self):
+            self.rate = torch.tensor(self.param_groups[0]["lr"])
+            for p in self.param_groups[0]["params"]:
+                p.sub_(self.rate * p.grad)
+
+    def set_up(self):
+        self.optimizer = self.Descent(self.model.parameters(), lr=0.1)
+
+
+@supported
+class OptimizerWithAScratchTensorThatSkipsTheCheck(OptimizerWithAScratchTensor):
+    def before_loop(self):
+        spareline.skip_checks("optimizer-tensors")
+
+
 @supported
 class WrappedOptimizerAndADisabledScaler(Script):
     class Wrapper(torch.optim.Optimizer):

@@ -15,6 +15,7 @@ from spareline import _native
 from spareline.data.batch import derive_seed, seed_everything
 from spareline.errors import refusal
 from spareline.gradients.packing import Gradients
+from spareline.heuristics import Check
 from spareline.state.digest import Pending
 from spareline.state.optimizers import unsaved_tensors, with_wrapped
 from spareline.state.settings import Settings, rescale_learning_rates
@@ -164,7 +165,7 @@ class Update:
         for optimizer, digests in zip(self._optimizers, before, strict=True):
             for name, digest in unsaved_tensors(optimizer).items():
                 if digests.get(name) != digest:
-                    raise refusal(
+                    Check.OPTIMIZER_TENSORS.refuse(
                         f"a step changes the tensors in `{name}`, which are not saved",
                         "keep them in the `state` of the optimizer that is passed to the Run",
                     )

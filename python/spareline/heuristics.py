@@ -1,0 +1,52 @@
+"""The checks that infer a mistake in the script from what it does, and so can be wrong.
+
+Each has a name, by which a script can turn it off. A check refuses the script only until the run's
+first commit. After that it warns, because a wrong guess must not end a run that has been training.
+"""
+
+import logging
+from enum import StrEnum
+
+from spareline.errors import refusal
+
+_log = logging.getLogger(__name__)
+
+
+class Check(StrEnum):
+    """docs/PYTORCH.md lists these names, with the correct scripts that each would refuse."""
+
+    OPTIMIZER_TENSORS = "optimizer-tensors"
+
+    @property
+    def is_on(self) -> bool:
+        return self not in _skipped
+
+    def refuse(self, cause: str, hint: str) -> None:
+        """Raises `BadInputError`, unless the script has turned this check off."""
+        if self.is_on:
+            raise refusal(cause, self._with_way_out(hint))
+
+    def warn(self, cause: str, hint: str) -> None:
+        """Logs the finding, once in each process, unless the script has turned this check off."""
+        if self.is_on and self not in _warned:
+            _warned.add(self)
+            _log.warning("%s\nhint: %s", cause, self._with_way_out(hint))
+
+    def _with_way_out(self, hint: str) -> str:
+        return f'{hint}; if the script is right as it is, call spareline.skip_checks("{self}")'
+
+
+_skipped: set[Check] = set()
+_warned: set[Check] = set()
+
+
+def skip_checks(*names: str) -> None:
+    """Turns off checks that refuse a script which is correct. Each refusal gives its check's name.
+
+    Call this at the top of the script. It holds for the whole process, so it also reaches a `Run`
+    that a trainer builds.
+    """
+    for name in names:
+        if name not in list(Check):
+            raise refusal(f"no check is called {name!r}", f"choose among {', '.join(Check)}")
+        _skipped.add(Check(name))
