@@ -18,13 +18,19 @@ PYTEST := SPARELINE_PROGRAM=$(TARGET)/debug/spareline \
 # and take precedence in its tests only.
 TORCHTITAN := $(CURDIR)/$(VENV)/torchtitan
 TORCHTITAN_TESTS := --disable-plugin-autoload -p xdist python/tests/test_torchtitan*.py
+# The tests with "cuda" or "gpu" in their names run on a model of CUDA and NCCL.
+FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) -k 'cuda or gpu' testing/fakegpu python/tests
+CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
+	python -c 'import sys, torch; sys.exit(not torch.version.cuda)'
 
-.PHONY: test test-rust test-python test-mesh test-torchtitan test-torchtitan-full test-deploy \
-	build extension check lint format golden
+.PHONY: test test-rust test-python test-fakegpu test-mesh test-torchtitan test-torchtitan-full \
+	test-deploy build extension check lint format golden
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
 	$(PYTEST) python/tests
+	if $(CAN_FAKE_A_GPU); then $(FAKEGPU_TESTS); else \
+		echo "SKIPPED: the fake GPU needs $(CXX) and a CUDA build of PyTorch"; test -z "$$CI"; fi
 	PYTHONPATH=$(TORCHTITAN) $(PYTEST) --maxprocesses=2 $(TORCHTITAN_TESTS)
 	$(PYTEST) deploy/tests
 
@@ -34,6 +40,9 @@ test-rust: build $(VENV)/.ready
 
 test-python: extension
 	$(PYTEST) python/tests
+
+test-fakegpu: extension
+	$(FAKEGPU_TESTS)
 
 # Every fault in every parallel layout, with three groups of four processes.
 test-mesh: extension
@@ -65,10 +74,12 @@ lint: $(VENV)/.ready
 	ruff format --check
 	ruff check
 	mypy
+	clang-format --dry-run --Werror testing/fakegpu/src/*
 
 format: $(VENV)/.ready
 	cargo fmt --all
 	ruff format
+	clang-format -i testing/fakegpu/src/*
 
 # After a change to a message or to the log, and to its version.
 golden:

@@ -1,0 +1,159 @@
+// Gives PyTorch's CUDA operators an effect.
+//
+// The real operator runs first, with its checks and its allocations, but its kernels do nothing.
+// The CPU's operator is then queued on the same stream, over the same addresses. Nothing keeps that
+// memory alive, so a missing event or `record_stream` reads wrong bytes, as it would on a GPU.
+
+#include <ATen/CPUGeneratorImpl.h>
+#include <ATen/Context.h>
+#include <ATen/core/dispatch/Dispatcher.h>
+#include <ATen/ops/empty.h>
+#include <ATen/ops/from_blob.h>
+#include <c10/util/ScopeExit.h>
+#include <torch/library.h>
+
+#include <set>
+
+#include "device.h"
+#include "switches.h"
+
+namespace {
+
+using c10::IValue;
+using Stack = torch::jit::Stack;
+
+// These launch no kernel, or only a copy, which the fake runtime carries out itself.
+const std::set<std::string> kUntouched = {
+    "_local_scalar_dense", "_reshape_alias", "as_strided", "empty", "empty_strided",
+    "record_stream",       "resize_",        "set_",       "view"};
+// The shape of these operators' results depends on the data, so they wait for the device.
+const std::set<std::string> kSynchronous = {"_unique2", "bincount", "equal", "masked_select",
+                                            "nonzero"};
+
+// The same memory, seen as CPU tensors.
+IValue on_cpu(const IValue& value, bool is_written) {
+  if (value.isDevice()) return c10::Device(c10::kCPU);
+  if (value.isList()) {
+    c10::impl::GenericList list(value.toList().elementType());
+    for (const IValue& item : value.toListRef()) list.push_back(on_cpu(item, is_written));
+    return list;
+  }
+  if (!value.isTensor() || !value.toTensor().defined()) return value;
+  const at::Tensor& tensor = value.toTensor();
+  if (tensor.is_cpu() && tensor.unsafeGetTensorImpl()->is_wrapped_number()) return value;
+  // A kernel gets a pageable input by value, at its launch.
+  if (tensor.is_cpu() && !is_written && !tensor.is_pinned()) return tensor.clone();
+  const auto options = at::TensorOptions().dtype(tensor.dtype()).device(at::kCPU);
+  if (tensor.numel() == 0) return at::empty(tensor.sizes(), options);
+  void* data = const_cast<void*>(tensor.const_data_ptr());
+  return at::from_blob(data, tensor.sizes(), tensor.strides(), options);
+}
+
+Stack arguments_on_cpu(const c10::FunctionSchema& schema, const Stack& arguments) {
+  Stack translated;
+  for (size_t i = 0; i < arguments.size(); i++) {
+    translated.push_back(on_cpu(arguments[i], schema.arguments()[i].alias_info()));
+  }
+  return translated;
+}
+
+// Copies a CPU operator's result to where the CUDA operator has allocated its own.
+void copy_result(const IValue& to, const IValue& from) {
+  if (to.isList()) {
+    for (size_t i = 0; i < to.toListRef().size(); i++) {
+      copy_result(to.toListRef()[i], from.toListRef()[i]);
+    }
+  } else if (to.isTensor() && to.toTensor().defined() && from.toTensor().defined() &&
+             to.toTensor().numel() == from.toTensor().numel()) {
+    to.toTensor().copy_(from.toTensor().reshape(to.toTensor().sizes()));
+  }
+}
+
+// A CPU generator whose numbers follow from the state of the GPU's generator.
+at::Generator generator_on_cpu(const IValue& given, c10::Device device) {
+  const at::Generator gpu =
+      given.isNone() ? at::globalContext().defaultGenerator(device) : given.toGenerator();
+  return at::detail::createCPUGenerator(gpu.current_seed() * 1000003 + gpu.get_offset());
+}
+
+void run_on_cpu(const c10::OperatorHandle& op, Stack stack, const Stack& results) {
+  try {
+    op.callBoxed(stack);
+    for (size_t i = 0; i < results.size(); i++) copy_result(results[i], stack[i]);
+  } catch (const c10::Error& error) {
+    // What the CPU checks in the data, such as an index, a GPU checks with an assert in the kernel.
+    fakegpu::note("KERNEL FAILED: " + op.schema().name() + ": " + error.what_without_backtrace());
+    fakegpu::ruin_context(cudaErrorAssert);
+  }
+}
+
+class Queued : public c10::OperatorKernel {
+ public:
+  explicit Queued(c10::SafeKernelFunction real) : real_(std::move(real)) {}
+
+  void operator()(const c10::OperatorHandle& op, c10::DispatchKeySet keys, Stack* stack) {
+    fakegpu::Caller& me = fakegpu::caller();
+    // The outermost operator's emulation covers those that it calls.
+    if (me.launches_before_operator >= 0) return real_.callBoxed(op, keys, stack);
+
+    const auto& schema = op.schema();
+    const Stack arguments(stack->end() - schema.arguments().size(), stack->end());
+    const long launches = me.launches, synchronizations = me.synchronizations;
+    me.launches_before_operator = launches;
+    const auto leave = c10::make_scope_exit([&] { me.launches_before_operator = -1; });
+    real_.callBoxed(op, keys, stack);
+    if (me.launches == launches) return;
+
+    at::AutoDispatchBelowADInplaceOrView below_autograd;
+    Stack inputs = arguments_on_cpu(schema, arguments);
+    if (auto index = schema.argumentIndexWithName("generator")) {
+      inputs[*index] = generator_on_cpu(arguments[*index], stack->back().toTensor().device());
+    }
+    Stack results;
+    const auto returned = stack->end() - schema.returns().size();
+    for (size_t i = 0; i < schema.returns().size(); i++) {
+      const bool is_an_argument = schema.returns()[i].alias_info();
+      results.push_back(is_an_argument ? IValue() : on_cpu(returned[i], true));
+    }
+    fakegpu::enqueue(me.stream, [op, inputs, results] { run_on_cpu(op, inputs, results); });
+    if (me.synchronizations != synchronizations) fakegpu::synchronize(me.stream);
+  }
+
+ private:
+  c10::SafeKernelFunction real_;
+};
+
+void run_synchronously(const c10::OperatorHandle& op, Stack* stack) {
+  const Stack arguments = torch::jit::pop(*stack, op.schema().arguments().size());
+  const c10::Device device = arguments[0].toTensor().device();
+  at::empty({1}, at::TensorOptions().device(device)).cpu();  // This waits for the current stream.
+  Stack results = arguments_on_cpu(op.schema(), arguments);
+  op.callBoxed(results);
+  for (const IValue& result : results) {
+    stack->push_back(result.isTensor() ? result.toTensor().contiguous().to(device) : result);
+  }
+}
+
+}  // namespace
+
+extern "C" void fakegpu_install() {
+  constexpr auto kCuda = c10::DispatchKey::CUDA;
+  auto* library = new torch::Library(torch::Library::IMPL, "aten", kCuda, __FILE__, __LINE__);
+  auto& dispatcher = c10::Dispatcher::singleton();
+  for (const auto& name : dispatcher.getAllOpNames()) {
+    const auto op = dispatcher.findSchema(name);
+    if (!op || name.getNamespace() != "aten") continue;
+    const std::string base = name.name.substr(strlen("aten::")), full = c10::toString(name);
+    // `copy_` chooses its device's kernel by itself, below the dispatcher.
+    const bool has_cuda_kernel = op->hasKernelForDispatchKey(kCuda) || full == "aten::copy_";
+    if (!has_cuda_kernel || kUntouched.count(base)) continue;
+    if (kSynchronous.count(base) && name.overload_name.empty()) {
+      library->impl(full.c_str(), torch::CppFunction::makeFromBoxedFunction<run_synchronously>());
+    } else {
+      auto queued = std::make_unique<Queued>(op->getComputedKernelForDispatchKey(kCuda));
+      library->impl(full.c_str(), torch::CppFunction::makeFromBoxedFunctor(std::move(queued)));
+    }
+  }
+  // A stream must not run an operator while PyTorch's static objects are being destroyed.
+  atexit(fakegpu::power_off);
+}
