@@ -2,15 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::machine::{LinkId, ReplicaMessage};
+use spareline_monitor::timeline::TimelineSnapshot;
 use spareline_net::Outbox;
 use spareline_protocol::{Refusal, Up};
 use spareline_store::StoredRun;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{
-    admin::messages::{AdminRequest, Reply},
-    timeline::TimelineSnapshot,
-};
+use crate::admin::messages::{AdminRequest, Reply};
 
 /// When the inbox holds this many inputs, the readers wait, and TCP then makes the senders wait.
 pub const INBOX_MAX: usize = 4096;

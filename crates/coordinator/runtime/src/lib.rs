@@ -15,6 +15,7 @@
 #![warn(missing_docs)]
 
 pub mod admin;
+mod contain;
 mod disk;
 mod driver;
 mod http;
@@ -22,11 +23,8 @@ mod inbox;
 mod links;
 mod peers;
 mod recorder;
-#[cfg(test)]
-mod rig;
 mod server;
-pub mod status;
 mod store_watch;
-mod timeline;
 
 pub use server::{Config, Error, Server};
+pub use spareline_monitor::status;

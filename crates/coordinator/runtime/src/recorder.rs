@@ -5,11 +5,12 @@ use serde_json::json;
 use spareline_coordinator_core::run_state::{
     CatalogChange, Change, PlacedShard, Review, RunState, SkippedBatch,
 };
+use spareline_monitor::timeline::{Timeline, TimelineSnapshot};
 use spareline_node::{Event, History, ShardCopies};
 use spareline_protocol::{Ending, HostId, LogId, PlanEvent, Step};
 use tracing::{debug, error, info, warn};
 
-use crate::timeline::Timeline;
+use crate::contain::contain;
 
 pub struct Recorder {
     pub timeline: Timeline,
@@ -31,12 +32,28 @@ impl Recorder {
 
     pub fn record(&mut self, run_state: &RunState, log_id: LogId, unix_ms: u64, change: &Change) {
         if self.history.is_kept() {
-            write_history(&self.history, run_state, log_id.index, change);
+            let _ = contain("history", || {
+                write_history(&self.history, run_state, log_id.index, change)
+            });
         }
         if log_id.index > self.known_index {
-            log(run_state, change);
+            let _ = contain("log output", || log(run_state, change));
         }
-        self.timeline.observe(run_state, log_id.term, unix_ms as f64 / 1000.0, change);
+        let t = unix_ms as f64 / 1000.0;
+        self.with_timeline(|timeline| timeline.observe(run_state, log_id.term, t, change));
+    }
+
+    /// The timeline until `t`.
+    pub fn snapshot(&mut self, t: f64) -> TimelineSnapshot {
+        self.with_timeline(|timeline| timeline.snapshot(t))
+    }
+
+    /// A timeline that has panicked begins anew, as it does after a restart.
+    fn with_timeline<T: Default>(&mut self, work: impl FnOnce(&mut Timeline) -> T) -> T {
+        contain("timeline", || work(&mut self.timeline)).unwrap_or_else(|_| {
+            self.timeline = Timeline::default();
+            T::default()
+        })
     }
 
     /// Logs when the store begins to fail, and when it works again.
@@ -163,5 +180,27 @@ fn log(run_state: &RunState, change: &Change) {
         Change::SkippedAbandonedSteps { step, .. } => {
             info!(step = step.0, "the replay skipped the steps that a rewind abandoned")
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use spareline_monitor::rig::Rig;
+    use spareline_protocol::RunSpec;
+
+    use super::*;
+
+    #[test]
+    fn a_change_that_makes_the_observers_panic_does_not_end_the_coordinator() {
+        let mut rig = Rig::new(RunSpec::default(), 1.0);
+        rig.steps(3);
+        let folder = tempfile::tempdir().unwrap();
+        let history = History::open(Some(&folder.path().join("history"))).unwrap();
+        let mut recorder = Recorder { timeline: rig.timeline, ..Recorder::new(history) };
+        assert!(recorder.snapshot(rig.t).totals.batches > 0);
+
+        let unknown_host = Change::Joined(HostId(u32::MAX));
+        recorder.record(&rig.run_state, rig.run_state.log_id(), 0, &unknown_host);
+        assert_eq!(recorder.snapshot(rig.t).totals.batches, 0);
     }
 }

@@ -133,6 +133,7 @@ impl World {
                 self.check_proposals(node, write);
             }
         }
+        self.monitor(node, &effects);
         self.coordinator_mut(node).effects.extend(effects);
         if is_leading && !was_leading {
             self.check_election(node);

@@ -6,6 +6,7 @@ mod buffer;
 mod coordinator;
 mod faults;
 mod host;
+mod monitor;
 mod network;
 mod process;
 mod shard_store;

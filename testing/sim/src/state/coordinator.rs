@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use spareline_consensus::{Image, Write};
 use spareline_coordinator_core::machine::{Coordinator, Effect};
-use spareline_protocol::LogId;
+use spareline_monitor::timeline::Timeline;
+use spareline_protocol::{LogId, Now};
 
 use crate::state::{connection::ConnectionId, fault::Disk};
 
@@ -14,6 +15,9 @@ const WRITES_LOST_TO_DAMAGE: usize = 2;
 #[derive(Default)]
 pub struct CoordinatorNode {
     pub machine: Option<Coordinator>,
+    pub timeline: Timeline,
+    /// When its metrics are read next, on its own clock.
+    pub scrape_at: Now,
     /// The connections that have sent a testimony.
     pub links: BTreeSet<ConnectionId>,
     /// A write that has not been synced yet, followed by the effects that must wait for it.
@@ -34,6 +38,7 @@ pub struct CoordinatorNode {
 impl CoordinatorNode {
     pub fn shut_down(&mut self) {
         self.machine = None;
+        (self.timeline, self.scrape_at) = Default::default();
         self.links.clear();
         self.effects.clear();
     }

@@ -221,7 +221,7 @@ impl Driver {
                 self.feed_stored().await;
             }
             Input::TimelineSnapshot(reply) => {
-                drop(reply.send(self.recorder.timeline.snapshot(unix_seconds())))
+                drop(reply.send(self.recorder.snapshot(unix_seconds())))
             }
             Input::Stop => {
                 self.is_stopping = true;

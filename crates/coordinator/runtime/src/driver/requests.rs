@@ -7,6 +7,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use spareline_coordinator_core::{machine::Event, run_state::RunState};
+use spareline_node::unix_seconds;
 use spareline_protocol::Refusal;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -16,8 +17,12 @@ use super::{
 };
 use crate::{
     admin::messages::{AdminRequest, Reply, Span},
+    contain::contain,
     inbox::CoordinatorMessage,
-    status::{Detail, Status, builder::StatusBuilder},
+    status::{
+        Detail, Status,
+        builder::{KnownCoordinator, StatusBuilder},
+    },
 };
 
 const WAITING_MAX: usize = 1024;
@@ -44,7 +49,7 @@ impl Driver {
                     .as_ref()
                     .ok()
                     .and_then(|instance| instance.coordinator.run_state());
-                drop(asker.send(Reply::Log(run_state.map(spans).unwrap_or_default())));
+                drop(asker.send(log_reply(run_state)));
             }
             AdminRequest::Catalog => self.admin_handler.waiting.push((Question::Catalog, asker)),
             AdminRequest::Command(_) if self.term_led().is_none() => {
@@ -125,21 +130,28 @@ impl Driver {
         for (question, asker) in queries {
             let _ = asker.send(match (question, run_state) {
                 (Question::Status(detail), _) => {
-                    let build = || Arc::new(self.status(detail, current));
-                    Reply::Status(statuses.entry(detail).or_insert_with(build).clone())
+                    let build = || self.status(detail, current).map(Arc::new);
+                    let status = statuses.entry(detail).or_insert_with(build).clone();
+                    status.map_or_else(Reply::Refused, Reply::Status)
                 }
-                (Question::Log, Some(run_state)) => Reply::Log(spans(run_state)),
+                (Question::Log, Some(_)) => log_reply(run_state),
                 (Question::Catalog, Some(run_state)) => Reply::Catalog(run_state.catalog().clone()),
                 (Question::Log | Question::Catalog, None) => Reply::NotLeader,
             });
         }
     }
 
-    pub(super) fn status(&self, detail: Detail, current: bool) -> Status {
+    pub(super) fn status(&self, detail: Detail, current: bool) -> Result<Status, Refusal> {
+        let peers = self.peers.names.iter().zip(self.peers.addresses()).zip(&self.peer_links);
+        let peers = peers.map(|((name, address), link)| KnownCoordinator {
+            name: name.clone(),
+            address,
+            is_connected: link.is_ok(),
+        });
         let builder = StatusBuilder {
             spec: &self.spec,
-            peers: &self.peers,
-            connected: self.peer_links.iter().map(Result::is_ok).collect(),
+            me: self.peers.me,
+            peers: peers.collect(),
             coordinator: match &self.instance {
                 Ok(instance) => Ok((&instance.coordinator, instance.now())),
                 Err(failure) => Err(failure.why.as_str()),
@@ -147,11 +159,17 @@ impl Driver {
             current,
             earlier_run: self.startup.earlier_run(&self.spec),
             timeline: &self.recorder.timeline,
+            unix_s: unix_seconds(),
         };
-        let mut status = builder.status(detail);
+        let mut status = contain("status", || builder.status(detail))?;
         status.warnings.extend(self.refusals().map(|refusal| refusal.cause.clone()));
-        status
+        Ok(status)
     }
+}
+
+fn log_reply(run_state: Option<&RunState>) -> Reply {
+    contain("list of steps", || run_state.map(spans).unwrap_or_default())
+        .map_or_else(Reply::Refused, Reply::Log)
 }
 
 fn spans(run_state: &RunState) -> Vec<Span> {

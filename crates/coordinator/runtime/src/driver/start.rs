@@ -89,7 +89,9 @@ impl Driver {
             None => self.startup.wait_logged.clear(),
             Some(Gated::Asking | Gated::CatchingUp { .. }) => {}
             Some(_) => {
-                let Status { summary, hint, .. } = self.status(Detail::Summary, false);
+                let Ok(Status { summary, hint, .. }) = self.status(Detail::Summary, false) else {
+                    return;
+                };
                 if summary != self.startup.wait_logged {
                     tracing::warn!(hint, "{summary}");
                     self.startup.wait_logged = summary;

@@ -12,7 +12,7 @@ use spareline_coordinator_core::run_state::Cause;
 use spareline_protocol::{PlanEvent, PlanEventKind, RunSpec, Step};
 use tokio::{net::TcpListener, process::Command};
 
-use crate::{
+use spareline_monitor::{
     rig::Rig,
     status::{
         Condition, CoordinatorRole, CoordinatorStatus, Detail, Resync, State, Status, TierStatus,

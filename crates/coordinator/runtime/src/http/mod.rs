@@ -1,7 +1,6 @@
 //! The status page, the metrics and the probes. They only read, on a thread of their own.
 
 mod listener;
-mod metrics;
 
 use std::{
     io,
@@ -18,6 +17,7 @@ use axum::{
     response::IntoResponse,
     routing::get,
 };
+use spareline_monitor::{metrics, timeline::TimelineSnapshot};
 use spareline_net::Network;
 use spareline_protocol::Refusal;
 use tokio::{
@@ -33,7 +33,6 @@ use crate::{
     inbox::{Inbox, Input},
     peers::Peers,
     status::{Detail, Status},
-    timeline::TimelineSnapshot,
 };
 
 /// A driver that takes longer than this to answer is stuck, most likely on its disk.
@@ -158,6 +157,7 @@ impl Backend {
     async fn status(&self, detail: Detail) -> HttpResult<Arc<Status>> {
         match timeout(DRIVER_TIMEOUT, admin::ask(&self.inbox, AdminRequest::Status(detail))).await {
             Ok(Some(Reply::Status(status))) => Ok(status),
+            Ok(Some(Reply::Refused(why))) => Err((StatusCode::INTERNAL_SERVER_ERROR, why.cause)),
             _ => Err(stuck()),
         }
     }

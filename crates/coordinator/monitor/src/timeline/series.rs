@@ -10,12 +10,15 @@ const SPACING_MIN_S: f64 = 1.0;
 /// The totals at one commit. They are cumulative, so dropping a point loses only detail.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Point {
+    /// In Unix seconds.
     pub t: f64,
     /// The batches committed so far: one for each group in each step.
     pub batches: u64,
+    /// The fraction of the time until then that was not lost.
     pub goodput: f64,
 }
 
+/// The latest points, and sparser ones of the whole run.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Series {
     recent: VecDeque<Point>,

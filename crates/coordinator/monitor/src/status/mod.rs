@@ -1,7 +1,7 @@
 //! The status of a run, as `spareline status`, the page and the metrics show it.
 
-pub(crate) mod builder;
-pub(crate) mod hosts;
+pub mod builder;
+pub mod hosts;
 
 use serde::{Deserialize, Serialize};
 use spareline_coordinator_core::run_state::{CheckCounts, SkippedBatch};

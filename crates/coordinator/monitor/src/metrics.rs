@@ -19,10 +19,12 @@ use crate::{
     timeline::{TimelineSnapshot, Totals},
 };
 
+/// The media type of what [`render`] returns.
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 struct Metrics(Registry);
 
+/// The metrics in Prometheus's text format.
 pub fn render(status: &Status, snapshot: &TimelineSnapshot) -> String {
     let run = [("run".into(), status.run.clone().into())];
     let mut metrics = Metrics(Registry::with_prefix_and_labels("spareline", run.into_iter()));

@@ -7,7 +7,6 @@ use spareline_coordinator_core::{
     machine::Coordinator,
     run_state::{self, Phase, RunState},
 };
-use spareline_node::unix_seconds;
 use spareline_protocol::{Ending, Now, Refusal, RunSpec, Step};
 
 use super::{
@@ -15,41 +14,58 @@ use super::{
     Status, TierStatus,
     hosts::{count_hosts, overdue_step},
 };
-use crate::{peers::Peers, timeline::Timeline};
+use crate::timeline::Timeline;
 
 /// A follower that the leader has not heard for this long is reported as unreachable.
 const PEER_SILENCE_MS: u64 = 2000;
 const GROUPS_NAMED_MAX: usize = 6;
 const SKIPS_LISTED_MAX: usize = 8;
 
+/// One of the run's coordinators, as the one that builds the status knows it.
+pub struct KnownCoordinator {
+    /// Its name.
+    pub name: String,
+    /// Its latest address.
+    pub address: String,
+    /// Whether there is a connection to it.
+    pub is_connected: bool,
+}
+
+/// All that a status is built from.
 pub struct StatusBuilder<'a> {
     /// The spec in this coordinator's configuration. Once the log has begun, the log's spec is
     /// shown instead.
     pub spec: &'a RunSpec,
-    pub peers: &'a Peers,
-    /// By peer, whether there is a connection to it.
-    pub connected: Vec<bool>,
+    /// This coordinator's place among `peers`.
+    pub me: usize,
+    /// The run's coordinators, in the order of their names.
+    pub peers: Vec<KnownCoordinator>,
     /// The coordinator and its current time, or the disk error that has stopped it.
     pub coordinator: Result<(&'a Coordinator, Now), &'a str>,
+    /// Whether a majority has just confirmed that this coordinator leads.
     pub current: bool,
     /// What shows that this run has begun before, in case no coordinator has a log.
     pub earlier_run: Option<Refusal>,
+    /// The timeline of the entries that this coordinator has applied.
     pub timeline: &'a Timeline,
+    /// The wall clock.
+    pub unix_s: f64,
 }
 
 /// The state, its reason, and what to do about it.
 type Diagnosis = (State, String, Option<String>);
 
 impl StatusBuilder<'_> {
+    /// Builds the status.
     pub fn status(&self, detail: Detail) -> Status {
         let coordinator = self.coordinator.ok().map(|(coordinator, _)| coordinator);
         let replica = coordinator.map(|coordinator| coordinator.replica().status());
         let run_state = coordinator.and_then(Coordinator::run_state);
         let spec = run_state.map_or(self.spec, RunState::spec);
-        let name = |peer: usize| self.peers.names[peer].clone();
+        let name = |peer: usize| self.peers[peer].name.clone();
         let leader = replica.as_ref().and_then(|replica| replica.leader);
         let mut status = Status {
-            coordinator: name(self.peers.me),
+            coordinator: name(self.me),
             current: self.current,
             run: spec.name.clone(),
             groups: spec.groups,
@@ -57,7 +73,7 @@ impl StatusBuilder<'_> {
             hosts_per_group: spec.hosts_per_group,
             hosts_per_domain: spec.hosts_per_domain,
             step_s: self.timeline.step_s(),
-            since_commit_s: self.timeline.since_commit_s(unix_seconds()),
+            since_commit_s: self.timeline.since_commit_s(self.unix_s),
             leader: leader.map(|leader| name(leader.0 as usize)),
             term: replica.as_ref().map_or(0, |replica| replica.term),
             coordinators: self.coordinators(replica.as_ref()),
@@ -108,7 +124,7 @@ impl StatusBuilder<'_> {
     ) -> Vec<CoordinatorStatus> {
         let role = |nth: usize| {
             let Some(replica) = replica else {
-                let is_up = nth != self.peers.me && self.connected[nth];
+                let is_up = nth != self.me && self.peers[nth].is_connected;
                 return if is_up {
                     CoordinatorRole::Follower
                 } else {
@@ -123,7 +139,7 @@ impl StatusBuilder<'_> {
                 Some(peer) => !peer.trusted && replica.role != ReplicaRole::Follower,
                 None => replica.role == ReplicaRole::Gated,
             };
-            if nth != self.peers.me && (is_silent || !self.connected[nth]) {
+            if nth != self.me && (is_silent || !self.peers[nth].is_connected) {
                 CoordinatorRole::Unreachable
             } else if replica.leader.is_some_and(|leader| leader.0 as usize == nth) {
                 CoordinatorRole::Leader
@@ -133,10 +149,12 @@ impl StatusBuilder<'_> {
                 CoordinatorRole::Follower
             }
         };
-        let named = self.peers.names.iter().cloned().zip(self.peers.addresses()).enumerate();
-        named
-            .map(|(nth, (name, address))| CoordinatorStatus { name, address, role: role(nth) })
-            .collect()
+        let status = |(nth, peer): (_, &KnownCoordinator)| CoordinatorStatus {
+            name: peer.name.clone(),
+            address: peer.address.clone(),
+            role: role(nth),
+        };
+        self.peers.iter().enumerate().map(status).collect()
     }
 
     /// The diagnosis when this coordinator is not a confirmed leader, and so does not know the
@@ -149,7 +167,8 @@ impl StatusBuilder<'_> {
         let me = &status.coordinator;
         let is_new = replica.is_some_and(|replica| replica.last.index == 0);
         let gated = replica.and_then(|replica| replica.gated.as_ref());
-        let cut_off: Vec<_> = self.peers.others().filter(|&peer| !self.connected[peer]).collect();
+        let is_cut_off = |&peer: &usize| peer != self.me && !self.peers[peer].is_connected;
+        let cut_off: Vec<_> = (0..self.peers.len()).filter(is_cut_off).collect();
         // Having no leader before the first election does not mean that the majority is lost.
         let is_unbegun = replica.is_some_and(|replica| replica.commit.index <= 1);
         let (summary, hint) = match (self.coordinator, gated, &status.leader) {
@@ -201,7 +220,7 @@ impl StatusBuilder<'_> {
 
     /// The end of a sentence that names these coordinators, if there are any.
     fn missing(&self, peers: impl Iterator<Item = usize>) -> String {
-        let names: Vec<_> = peers.map(|peer| self.peers.names[peer].as_str()).collect();
+        let names: Vec<_> = peers.map(|peer| self.peers[peer].name.as_str()).collect();
         if names.is_empty() { String::new() } else { format!("; missing: {}", names.join(", ")) }
     }
 
@@ -248,6 +267,7 @@ fn data_warnings(status: &Status, run_state: &RunState) -> impl Iterator<Item = 
     retrying.into_iter().chain(skipping)
 }
 
+/// Fills in what follows from the log alone.
 pub fn read_run_state(status: &mut Status, run_state: &RunState) {
     let updates = |step: Step| step.0 - run_state.steps().rewinds().unused_steps(step);
     let tier = |tier| {

@@ -24,13 +24,15 @@ const UNEXPLAINED_STALL_S: f64 = 1.0;
 
 const OUTAGE: &str = "Too many hosts were out of reach for a quorum";
 
+/// Follows the changes of the run state.
 #[derive(Clone, Debug, Default)]
 pub struct Timeline {
     series: Series,
-    open: Vec<Incident>,
+    /// The incident of the step in flight. Only a commit or the end of the run takes it from here.
+    stall: Option<Incident>,
+    /// The incidents of earlier steps, whose groups are not all back.
+    recovering: Vec<Incident>,
     ended: VecDeque<Incident>,
-    /// Whether the last open incident began since the last commit.
-    is_stalled: bool,
     last_commit: Option<(Step, Point)>,
     /// Whether the run is held or stopped. That time does not count as lost.
     is_idle: bool,
@@ -51,30 +53,39 @@ pub struct Timeline {
 /// What has happened while this coordinator watched.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Totals {
+    /// The batches in committed steps.
     pub batches: u64,
+    /// The incidents that have begun.
     pub incidents: u64,
+    /// The time in which the run should have been training.
     pub watched_s: f64,
+    /// How much of that was lost to stalls and absent groups.
     pub lost_s: f64,
 }
 
 /// The timeline as the page gets it.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct TimelineSnapshot {
+    /// When the snapshot was taken, in Unix seconds.
     pub now_t: f64,
     /// The fraction of the watched time that was not lost to stalls and absent groups.
     pub goodput: Option<f64>,
+    /// The totals, with a stall that is still going on.
     #[serde(flatten)]
     pub totals: Totals,
     /// The totals as of the last commit. Unlike `totals`, these never go down, which Prometheus
     /// would take for a restart.
     #[serde(skip)]
     pub settled: Totals,
+    /// The progress over time.
     #[serde(flatten)]
     pub series: Series,
+    /// The open incidents and the latest ended ones, oldest first.
     pub incidents: Vec<Incident>,
 }
 
 impl Totals {
+    /// The fraction of the watched time that was not lost.
     pub fn goodput(&self) -> Option<f64> {
         (self.watched_s > 0.0).then(|| 1.0 - self.lost_s / self.watched_s)
     }
@@ -174,16 +185,17 @@ impl Timeline {
     /// The timeline until `t`, including a stall that is still going on.
     pub fn snapshot(&self, t: f64) -> TimelineSnapshot {
         let now_t = self.now_t.max(t + self.skew_s);
-        let (mut totals, mut open) = (self.totals, self.open.clone());
+        let (mut totals, mut stall) = (self.totals, self.stall.clone());
         if let Some((_, last)) = self.last_commit.filter(|_| !self.is_idle) {
             let stall_s = self.stall_s(now_t - last.t);
             totals.watched_s += stall_s;
             totals.lost_s += stall_s;
-            if let Some(incident) = open.last_mut().filter(|_| self.is_stalled) {
+            if let Some(incident) = &mut stall {
                 incident.cost_s += stall_s;
             }
         }
-        let mut incidents: Vec<_> = self.ended.iter().cloned().chain(open).collect();
+        let earlier = self.ended.iter().chain(&self.recovering).cloned();
+        let mut incidents: Vec<_> = earlier.chain(stall).collect();
         incidents.sort_by_key(|incident| incident.id);
         let (settled, series) = (self.totals, self.series.clone());
         TimelineSnapshot { now_t, goodput: totals.goodput(), totals, settled, series, incidents }
@@ -192,7 +204,7 @@ impl Timeline {
     /// How much of a gap between commits is lost. The jitter of an undisturbed step is not.
     fn stall_s(&self, gap_s: f64) -> f64 {
         let usual_s = self.step_s().unwrap_or(gap_s);
-        let is_stall = self.is_stalled || gap_s > 2.0 * usual_s + UNEXPLAINED_STALL_S;
+        let is_stall = self.stall.is_some() || gap_s > 2.0 * usual_s + UNEXPLAINED_STALL_S;
         if is_stall { (gap_s - usual_s).max(0.0) } else { 0.0 }
     }
 
@@ -217,8 +229,8 @@ impl Timeline {
             }
             _ => {}
         }
-        self.is_stalled = false;
-        for incident in &mut self.open {
+        self.recovering.extend(self.stall.take());
+        for incident in &mut self.recovering {
             incident.groups = incident.groups.without(groups);
             // What is left of the step after its stall is ordinary work.
             let has_only_stalled = incident.phases.len() == 1;
@@ -236,8 +248,8 @@ impl Timeline {
     /// Charges the groups that are still absent after an outage to that outage's incident, although
     /// no host was blamed.
     fn adopt_absent(&mut self, groups: &GroupSet, group_count: u32) {
-        let Some((stall, earlier)) = self.open.split_last_mut() else { return };
-        if self.is_stalled && stall.phases.iter().any(|phase| phase.kind == PhaseKind::Paused) {
+        let (Some(stall), earlier) = (&mut self.stall, &self.recovering) else { return };
+        if stall.phases.iter().any(|phase| phase.kind == PhaseKind::Paused) {
             let is_orphan = |&group: &GroupId| {
                 !groups.contains(group) && !earlier.iter().any(|it| it.groups.contains(group))
             };
@@ -247,7 +259,7 @@ impl Timeline {
 
     fn account(&mut self, gap_s: f64, stall_s: f64, groups: &GroupSet, group_count: u32) {
         let group_s = (gap_s - stall_s) / f64::from(group_count);
-        for incident in &mut self.open {
+        for incident in self.open() {
             incident.cost_s += group_s * incident.groups.without(groups).len() as f64;
         }
         self.totals.watched_s += gap_s;
@@ -267,9 +279,9 @@ impl Timeline {
                 incident.add_cause(cause);
             }
         };
-        match self.open.iter_mut().find(|incident| incident.groups.contains(slot.group)) {
+        match self.recovering.iter_mut().find(|incident| incident.groups.contains(slot.group)) {
             Some(incident) => blame(incident),
-            None if was_training || self.is_stalled => self.amend_incident(blame),
+            None if was_training || self.stall.is_some() => self.amend_incident(blame),
             None => {}
         }
     }
@@ -287,10 +299,10 @@ impl Timeline {
             }
             // No incident waits for a group that was removed.
             PlanEventKind::ResizedTo(groups) => {
-                for incident in &mut self.open {
+                for incident in self.open() {
                     incident.groups = incident.groups.iter().filter(|it| it.0 < groups).collect();
-                    incident.review(self.now_t);
                 }
+                self.recovering.iter_mut().for_each(|incident| incident.review(self.now_t));
                 self.retire();
             }
             PlanEventKind::MinGroups(..) | PlanEventKind::SettingsVersion(_) => {}
@@ -298,9 +310,11 @@ impl Timeline {
     }
 
     fn assigned(&mut self, slot: Slot) {
-        let recovering = self.open.len() - usize::from(self.is_stalled);
-        for (nth, incident) in self.open.iter_mut().enumerate() {
-            if incident.vacant.remove(&slot) && nth < recovering {
+        if let Some(stall) = &mut self.stall {
+            stall.vacant.remove(&slot);
+        }
+        for incident in &mut self.recovering {
+            if incident.vacant.remove(&slot) {
                 incident.review(self.now_t);
             }
         }
@@ -323,26 +337,31 @@ impl Timeline {
     /// Amends the incident of the step in flight, and opens it if there is none.
     fn amend_incident(&mut self, amend: impl FnOnce(&mut Incident)) {
         let Some((step, last)) = self.last_commit.filter(|_| !self.is_idle) else { return };
-        if !std::mem::replace(&mut self.is_stalled, true) {
+        let step_s = self.step_s();
+        amend(self.stall.get_or_insert_with(|| {
             // A silent host is noticed only after a timeout, so the incident starts when the step
             // was due.
-            let started_t = self.now_t.min(last.t + self.step_s().unwrap_or(0.0));
+            let started_t = self.now_t.min(last.t + step_s.unwrap_or(0.0));
             self.totals.incidents += 1;
             let id = self.totals.incidents;
             let phases = vec![IncidentPhase { kind: PhaseKind::Stalled, started_t }];
-            self.open.push(Incident { id, step, started_t, phases, ..Incident::default() });
-        }
-        amend(self.open.last_mut().expect("a stall has an incident"));
+            Incident { id, step, started_t, phases, ..Incident::default() }
+        }));
+    }
+
+    fn open(&mut self) -> impl Iterator<Item = &mut Incident> {
+        self.recovering.iter_mut().chain(&mut self.stall)
     }
 
     fn close_all(&mut self) {
-        self.open.iter_mut().for_each(|incident| incident.ended_t = Some(self.now_t));
+        self.recovering.extend(self.stall.take());
+        self.recovering.iter_mut().for_each(|incident| incident.ended_t = Some(self.now_t));
         self.retire();
-        (self.last_commit, self.is_stalled) = (None, false);
+        self.last_commit = None;
     }
 
     fn retire(&mut self) {
-        self.ended.extend(self.open.extract_if(.., |incident| incident.ended_t.is_some()));
+        self.ended.extend(self.recovering.extract_if(.., |incident| incident.ended_t.is_some()));
         self.ended.drain(..self.ended.len().saturating_sub(INCIDENTS_MAX));
     }
 }

@@ -1,4 +1,6 @@
-use spareline_coordinator_core::run_state::{CatalogEntry, Cause, Entry, PlacedShard};
+use spareline_coordinator_core::run_state::{
+    CatalogEntry, Cause, Entry, PlacedShard, SkipReason, SkippedBatch,
+};
 use spareline_protocol::{Chunk, Digest, PlanChange, Rank, Refusal, RunSpec, Shard, ShardId};
 
 use super::*;
@@ -88,6 +90,21 @@ fn a_removed_group_costs_nothing_more() {
     let snapshot = rig.snapshot();
     assert!(snapshot.incidents[0].ended_t.is_some());
     assert!((0.0..0.5).contains(&snapshot.totals.lost_s), "{:?}", snapshot.totals);
+}
+
+#[test]
+fn a_resize_in_the_commit_that_skips_a_batch_leaves_the_stall_open() {
+    let mut rig = rig();
+    let (step, reason) = (Step(11), SkipReason::NotFinite);
+    let skip = Change::Skipped(SkippedBatch { step, group: GroupId(3), batch: 10, reason });
+    for change in [skip, Change::Plan(PlanEvent { step, kind: PlanEventKind::ResizedTo(3) })] {
+        rig.timeline.observe(&rig.run_state, rig.term, rig.t, &change);
+    }
+    rig.fail("g1r0", Cause::Closed, 2.0);
+    rig.steps(1);
+
+    let [incident] = &rig.snapshot().incidents[..] else { panic!() };
+    assert_eq!((incident.causes.len(), incident.ended_t), (2, None));
 }
 
 #[test]
