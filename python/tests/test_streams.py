@@ -102,6 +102,15 @@ def test_a_new_host_goes_on_with_the_same_batches(kind: str, groups: int, tmp_pa
                 assert new.load(1, batch).tolist() == expected[batch][1].tolist()
 
 
+def test_microbatches_outlast_a_buffer_that_the_loader_refills():
+    def build(shard: StreamShard):
+        buffer = torch.empty(2)
+        return ({"inputs": buffer.fill_(n)} for n in count(shard.index, shard.count))
+
+    with closing(Host(Stream(build, microbatches=4), groups=2)) as host:
+        assert [int(each["inputs"][0]) for each in host.load(1, 1)] == [9, 11, 13, 15]
+
+
 def test_a_shuffle_buffer_inside_a_mixture_is_not_resumed_from_its_state(tmp_path: Path):
     from datasets import interleave_datasets
 

@@ -1,5 +1,6 @@
 """Reads one shard of a stream in order, through all of its epochs."""
 
+import copy
 import logging
 from collections.abc import Iterator
 from dataclasses import replace
@@ -51,6 +52,9 @@ class ShardReader:
         microbatches: list[Any] = []
         try:
             while len(microbatches) < (count or 1):
+                if microbatches:
+                    # A loader may refill one buffer, whose batch lasts only until the next read.
+                    microbatches[-1] = copy.deepcopy(microbatches[-1])
                 microbatches.append(self._read_own())
         except EndOfStream:
             self.left_over += len(microbatches)
