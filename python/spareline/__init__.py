@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from spareline.run import Run
     from spareline.state.model import exclude_from_state
     from spareline.training.update import Commit
+    from spareline.world import data_parallel_size
 
 __all__ = [
     "BadInputError",
@@ -38,6 +39,7 @@ __all__ = [
     "Stream",
     "StreamShard",
     "UnavailableError",
+    "data_parallel_size",
     "exclude_from_state",
     "init_process_group",
     "skip_checks",
@@ -51,6 +53,7 @@ _HOMES = {
     "Run": "run",
     "Stream": "data.stream",
     "StreamShard": "data.stream",
+    "data_parallel_size": "world",
     "exclude_from_state": "state.model",
 }
 

@@ -15,6 +15,8 @@ _log = logging.getLogger(__name__)
 class Check(StrEnum):
     """docs/PYTORCH.md lists these names, with the correct scripts that each would refuse."""
 
+    PROCESS_GROUP = "process-group"
+    SAMPLER = "sampler"
     OPTIMIZER_TENSORS = "optimizer-tensors"
 
     @property

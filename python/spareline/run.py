@@ -12,6 +12,7 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader, IterableDataset
 
+from spareline import world
 from spareline._native import Done, SparelineError, Task
 from spareline.connection import Connection, host_folder
 from spareline.data.batch import BatchId, seed_everything
@@ -69,8 +70,7 @@ class Run:
         wire_dtype: The type in which gradients travel between groups. `torch.bfloat16` halves the
             bytes. They are still added in float32, and the average is then rounded to bfloat16.
         data_parallel: For a sharded model, the ranks of a group that get different batches: a
-            mesh, a process group or `(rank, size)`. By default the loader's `DistributedSampler`
-            says, or else the mesh of FSDP2.
+            mesh, a process group or `(rank, size)`. By default they are the mesh of FSDP2.
         collective_update: Lets `on_step` call collectives inside the group. A group then catches
             up more slowly after a fault. An optimizer that communicates is found without this.
     """
@@ -94,6 +94,7 @@ class Run:
             raise refusal(f"exchange is {exchange!r}", f"choose one of {get_args(Transport)}")
         if wire_dtype not in (torch.float32, torch.bfloat16):
             raise refusal(f"wire_dtype is {wire_dtype}", "choose torch.float32 or torch.bfloat16")
+        world.check_process_group()
         optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
         self._setup = Setup(
             model if isinstance(model, nn.Module) else join_parts(model),
@@ -123,6 +124,7 @@ class Run:
         self._waiting: Task | None = None
         self._batch_id: BatchId | None = None
         self._started = False
+        self._has_announced = False
         self._rank = 0 if self._setup.group is None else self._setup.group.rank
         self._warmup_id = _WARMUP_BATCH
         self._phase: str | None = None
@@ -183,7 +185,9 @@ class Run:
         """Whether this pass only warms up the host, or a new rank of its group."""
         return self._batch_id is self._warmup_id
 
-    def batches(self, source: Data, *, steps: int | None = None) -> Batches:
+    def batches(
+        self, source: Data, *, steps: int | None = None, epochs: int | None = None
+    ) -> Batches:
         """Yields each batch that this host must compute, with the random generators seeded.
 
         If the loop ends, training has finished and the model has the final weights. On any other
@@ -197,18 +201,23 @@ class Run:
             source: A `DataLoader`, a `Stream`, or a function that gives the same batch whenever it
                 is given the same `BatchId`.
             steps: The run stops cleanly once the model has had this many updates.
+            epochs: It stops after this many epochs, or at `steps` if that comes first. An epoch has
+                as many steps as the loader would have batches under DDP.
         """
-        return Batches(self._loop(source, steps))
+        return Batches(self._loop(source, steps, epochs))
 
-    def _loop(self, source: Data, steps: int | None) -> Generator[Any, None, None]:
+    def _loop(
+        self, source: Data, steps: int | None, epochs: int | None
+    ) -> Generator[Any, None, None]:
         if self._started:
             raise refusal("batches() was called twice", "use one loop: it runs through all epochs")
-        if steps is not None and steps < 1:
-            raise refusal(f"steps is {steps}", "ask for one step or more, or leave it out")
-        self._started, self._trainer.last_step = True, steps
+        for name, number in ("steps", steps), ("epochs", epochs):
+            if number is not None and number < 1:
+                raise refusal(f"{name} is {number}", "ask for one or more, or leave it out")
+        self._started = True
         sharding = self._trainer.sharding
         try:
-            load = self._source = open_source(source, self._trainer.state.resume_points)
+            load = self._source = open_source(source, self._trainer.state.resume_points, epochs)
             if isinstance(load, StreamSource):
                 self._stream = load
                 self._trainer.make_room_for_stream()
@@ -216,6 +225,7 @@ class Run:
                 sharding.assign_data(source)
                 rank, ranks = sharding.data
                 self._warmup_id = replace(_WARMUP_BATCH, rank=rank, ranks=ranks)
+            steps = self._trainer.last_step = self._count_steps(source, load, steps, epochs)
             shared = yield from self._warm_up(load)
             connection = self._join(shared, steps)
             while not isinstance(task := self._serve(connection), Task.End):
@@ -242,6 +252,7 @@ class Run:
         source: Data,
         *,
         steps: int | None = None,
+        epochs: int | None = None,
     ) -> None:
         """Calls `step_fn` for each of `batches`. It is the loop's body, and calls `step`.
 
@@ -252,7 +263,7 @@ class Run:
         If the model is not sharded, it also catches any other exception before `step`. The batch
         is then tried on another machine, and skipped if it raises there too.
         """
-        with closing(self._loop(source, steps)) as batches:
+        with closing(self._loop(source, steps, epochs)) as batches:
             for batch in batches:
                 try:
                     step_fn(batch)
@@ -373,6 +384,31 @@ class Run:
             self._phase = None
             connection.host.set_script_phase(None)
 
+    def _count_steps(
+        self, source: Data, load: Source, steps: int | None, epochs: int | None
+    ) -> int | None:
+        """The run's last step. A stream finds the end of its epochs by reading."""
+        ranks = self._warmup_id.ranks
+        if (groups := world.known_groups()) is not None:
+            world.check_told_size(groups, ranks)
+        world.check_sampler(source, ranks, steps, epochs)
+        if epochs is None or self._stream is not None:
+            return steps
+        per_epoch = load.steps_in_epoch(world.data_parallel_size((0, ranks)))
+        assert per_epoch is not None
+        return min(epochs * per_epoch, steps or epochs * per_epoch)
+
+    def _announce(self, load: Source, batch: Any, batch_id: BatchId) -> None:
+        """Prints the figures that arithmetic on one group's size would have got wrong."""
+        self._has_announced = True
+        size = (batch_id.resized_groups or batch_id.groups) * batch_id.ranks
+        line, steps = load.describe(batch, size), self._trainer.last_step
+        if steps is not None:
+            per_epoch = load.steps_in_epoch(size)
+            epochs = "" if per_epoch is None else f" ({steps / per_epoch:.2f} epochs)"
+            line += f", {steps} steps in all{epochs}"
+        print(f"{line}\n", end="", flush=True)
+
     def _warm_up(self, load: Source) -> Generator[Any, None, list[tuple[str, str]]]:
         """Runs the first pass, and returns the facts that the hosts must share."""
         trainer = self._trainer
@@ -406,6 +442,8 @@ class Run:
             else:
                 with self._reporting("load_batch"):
                     batch = self._load(load, batch_id)
+            if self.group == self._rank == 0 and not self._has_announced:
+                self._announce(load, batch, batch_id)
             assert self._connection is not None
             if load.has_random_access and self._connection.host.cancelled():
                 # Loading it again would make the group late again. A stream keeps its own copy.
@@ -539,6 +577,8 @@ class Run:
             if self._stream is not None:
                 self._stream.end_step(self._assigned_group)
             return done
+        if isinstance(task, Task.Prepare):
+            world.check_told_size(task.groups, self._warmup_id.ranks)
         if isinstance(task, Task.Rendezvous) and not task.members.peers and self._health_check:
             with self.evaluating():
                 self._health_check()

@@ -20,7 +20,9 @@ def device(request) -> str:
 
 
 @pytest.fixture(autouse=True)
-def all_checks_on(monkeypatch):
+def new_script(monkeypatch):
+    """Forgets what the scripts of earlier tests have asked for."""
+    monkeypatch.setattr("spareline.world._told", set())
     monkeypatch.setattr("spareline.heuristics._skipped", set())
     monkeypatch.setattr("spareline.heuristics._warned", set())
 

@@ -149,6 +149,7 @@ class Hooked(script.Classifier):
 def test_a_new_host_carries_on_like_plain_lightning(
     stub, monkeypatch, tmp_path, model, extra, changes: dict
 ):
+    changes = changes | {"use_distributed_sampler": False}  # One plain process does not shuffle.
     plain, expected = script.build("auto", tmp_path / "plain", extra(), **changes), model()
     script.fit(plain, expected)
     with trainer_faults.stopping_after(monkeypatch, stub, 27):
@@ -169,6 +170,23 @@ def test_a_new_host_carries_on_like_plain_lightning(
         for each in (ours, plain)
     ]
     assert tested[0] == tested[1]
+
+
+@pytest.mark.parametrize("adds_sampler", [True, False])
+def test_a_loader_is_shuffled_where_ddp_would_shuffle_it(stub, tmp_path, adds_sampler: bool):
+    seen = {}
+
+    class Recording(script.Classifier):
+        def training_step(self, batch, batch_idx):
+            seen[batch_idx] = batch[0]
+            return super().training_step(batch, batch_idx)
+
+    changes = {"max_epochs": 1, "use_distributed_sampler": adds_sampler}
+    script.fit(script.build(SparelineStrategy(), tmp_path, **changes), Recording())
+    found = torch.cat([seen[index] for index in sorted(seen)]).tolist()
+    in_order = [inputs.tolist() for inputs, _ in script.points()]
+    assert sorted(found) == sorted(in_order)
+    assert (found != in_order) == adds_sampler
 
 
 class Points(IterableDataset):

@@ -1,6 +1,8 @@
 """Batches from the user's DataLoader, in the order that the step log asks for."""
 
+import copy
 import logging
+import math
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any, cast
@@ -17,8 +19,8 @@ from spareline.data.timeout import LoaderTimeout
 from spareline.data.workers import die_with_parent
 from spareline.errors import refusal
 
-# These libraries' loaders differ from torch's only in how they save and shard their position.
-_PLAIN_LOADERS = ("torch.", "torchdata.", "accelerate.")
+# torchdata's loader differs from torch's only in that it can save its position.
+_PLAIN_LOADERS = ("torch.", "torchdata.")
 _SAMPLERS_LIKE_TORCHS: dict[str, Any] = {
     "torchdata.stateful_dataloader.sampler.RandomSampler": data.RandomSampler,
     "torchdata.stateful_dataloader.sampler.StatefulDistributedSampler": data.DistributedSampler,
@@ -32,16 +34,23 @@ _USE_A_FUNCTION = (
 _log = logging.getLogger(__name__)
 
 
-def open_source(source: object, resume_points: ResumePoints) -> Source:
+def open_source(source: object, resume_points: ResumePoints, epochs: int | None = None) -> Source:
     if isinstance(source, data.IterableDataset) or is_streaming_loader(source):
         source = Stream(cast(Any, source))
     if isinstance(source, Stream):
+        source = copy.copy(source)
+        source.epochs = epochs or source.epochs
         return StreamSource(source, resume_points)
     if isinstance(source, data.DataLoader):
         return BatchLoader(source)
     if callable(source):
+        if epochs is not None:
+            raise refusal(
+                "a batch function has no length, so Spareline cannot count its epochs",
+                "pass steps=epochs * samples // (batch_size * spareline.data_parallel_size())",
+            )
         return BatchFunction(source)
-    raise refusal(f"run.batches() cannot seek in a {type(source).__name__}", _USE_A_FUNCTION)
+    raise refusal(f"Spareline cannot seek in a {type(source).__name__}", _USE_A_FUNCTION)
 
 
 class BatchFunction(Source):
@@ -115,6 +124,19 @@ class BatchLoader(Source):
             ("shuffle", str(self._batches.shuffle)),
         ]
 
+    def steps_in_epoch(self, size: int) -> int:
+        """What `len(loader)` would be under DDP."""
+        loader, batches = self._users_loader, self._batches
+        share = _rounding(loader.sampler)(batches.samples / size)
+        return max(1, _rounding(loader)(share / batches.size))
+
+    def describe(self, batch: Any, size: int) -> str:
+        each = self._batches.size
+        return (
+            f"global batch {each * size} ({each} on each of {size} data-parallel ranks), "
+            f"{self.steps_in_epoch(size)} steps in an epoch"
+        )
+
     def __call__(self, batch_id: BatchId) -> Any:
         expected, self._expected = self._expected, None
         try:
@@ -170,6 +192,11 @@ def _shuffles(loader: data.DataLoader[Any]) -> bool:
     dataset: Any = loader.dataset
     kind = type(sampler)
     kind = _SAMPLERS_LIKE_TORCHS.get(f"{kind.__module__}.{kind.__name__}", kind)
+    if type(loader).__module__.startswith("accelerate."):
+        raise refusal(
+            "accelerator.prepare() has split the loader, but only among the ranks of one group",
+            "leave the training loader out of prepare(), and move its batches to the device",
+        )
     if not type(loader).__iter__.__module__.startswith(_PLAIN_LOADERS):
         cause = (
             f"Spareline loads the batches itself, so {type(loader).__name__}.__iter__ is not used"
@@ -189,6 +216,10 @@ def _shuffles(loader: data.DataLoader[Any]) -> bool:
             bool(sampler.shuffle) if kind is data.DistributedSampler else kind is data.RandomSampler
         )
     raise refusal(cause, _USE_A_FUNCTION)
+
+
+def _rounding(part: object) -> Callable[[float], int]:
+    return math.floor if getattr(part, "drop_last", False) else math.ceil
 
 
 def _start_worker(users_init: Callable[[int], None] | None, index: int) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from spareline.data.batch import BatchId
+from spareline.data.fingerprint import fingerprint
 
 
 class EndOfStream(Exception):
@@ -33,6 +34,16 @@ class Source(ABC):
     def warmup_batch(self, batch_id: BatchId) -> Any:
         """The batch that `probe` gave, for another pass that will be thrown away."""
         return self(batch_id)
+
+    def steps_in_epoch(self, size: int) -> int | None:
+        """With `size` data-parallel ranks. `None` if the source has no length."""
+        return None
+
+    def describe(self, batch: Any, size: int) -> str:
+        """What a step with `size` data-parallel ranks trains on, given one rank's batch."""
+        shapes = [list(leaf.shape) for leaf in fingerprint(batch).values() if leaf.shape]
+        shape = f" whose first tensor has the shape {shapes[0]}" if shapes else ""
+        return f"data-parallel size {size}, with a batch on each rank{shape}"
 
     def check_ranks(self, gather: Callable[[Any], list[Any]]) -> None:  # noqa: B027
         """Compares the data on the ranks of a group. `gather` returns every rank's value."""

@@ -3,25 +3,19 @@
 import copy
 import math
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, cast
 
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import (
+    DataLoader,
+    DistributedSampler,
+    IterableDataset,
+    RandomSampler,
+    SequentialSampler,
+)
 
-from spareline.connection import setting
-from spareline.data.batch import BatchId
 from spareline.data.stream import Stream
 from spareline.errors import refusal
-
-
-def count_groups() -> int:
-    """A trainer needs this to plan its schedule, long before the host has joined the run."""
-    groups = setting("GROUPS")
-    if groups is None or not groups.isdigit():
-        raise refusal(
-            "SPARELINE_GROUPS is not set, so the trainer cannot know how many steps an epoch has",
-            "start the script with `spareline run`, or set it to the run's number of groups",
-        )
-    return int(groups)
+from spareline.world import data_parallel_size
 
 
 class TrainingData:
@@ -30,7 +24,10 @@ class TrainingData:
     The length is rounded up to whole optimizer steps, because Spareline's batches are all full.
     """
 
-    def __init__(self, loader: object, *, accumulation: int, ranks: int) -> None:
+    def __init__(
+        self, loader: object, *, accumulation: int, ranks: int, shuffle: bool = False
+    ) -> None:
+        """`ranks` counts one group's batches. `shuffle` overrides a loader that does not."""
         if not isinstance(loader, DataLoader) or loader.batch_size is None:
             raise refusal(
                 f"the training data is a {type(loader).__name__} without a batch_size",
@@ -39,12 +36,12 @@ class TrainingData:
         self.dataset: Any = loader.dataset
         self.batch_size = loader.batch_size
         self.accumulation = accumulation
-        self.loader = loader
-        self._groups, self._ranks = count_groups(), ranks
+        self.loader = _with_plain_sampler(loader, shuffle=shuffle)
+        self._size = data_parallel_size((0, ranks))
 
     def __len__(self) -> int:
         # For a stream without a length this raises the TypeError that the trainers expect.
-        batches = len(self.dataset) / (self.batch_size * self._groups * self._ranks)
+        batches = len(self.dataset) / (self.batch_size * self._size)
         whole = math.floor(batches) if self.loader.drop_last else math.ceil(batches)
         return math.ceil(whole / self.accumulation) * self.accumulation
 
@@ -60,18 +57,22 @@ class TrainingData:
         # A DataLoader refuses assignments to these attributes.
         vars(loader).update(
             batch_size=self.batch_size * self.accumulation,
+            drop_last=loader.drop_last and self.accumulation == 1,
             collate_fn=_Split(self.loader.collate_fn, self.batch_size, self.accumulation),
         )
         return loader
 
-    def check(self, batch_id: BatchId) -> None:
-        if (batch_id.groups, batch_id.ranks) != (self._groups, self._ranks):
-            raise refusal(
-                f"the trainer planned its epochs for {self._groups} groups of {self._ranks} "
-                f"data-parallel ranks, but the run has {batch_id.groups} of {batch_id.ranks}",
-                "set SPARELINE_GROUPS to the run's number of groups, and shard the model with "
-                "FSDP2 over all of a group's data-parallel ranks",
-            )
+
+def _with_plain_sampler(loader: DataLoader[Any], *, shuffle: bool) -> DataLoader[Any]:
+    """A trainer's `DistributedSampler` covers one group, so it says only whether to shuffle."""
+    sampler, dataset = loader.sampler, cast(Any, loader.dataset)
+    if type(sampler) is DistributedSampler and sampler.dataset is dataset:
+        shuffle = sampler.shuffle
+    elif type(sampler) is not SequentialSampler or sampler.data_source is not dataset:
+        return loader
+    loader = copy.copy(loader)
+    vars(loader)["sampler"] = (RandomSampler if shuffle else SequentialSampler)(dataset)
+    return loader
 
 
 class _Split:

@@ -9,8 +9,8 @@ from typing import Any
 
 import torch
 from torch import nn
-from torch.utils.data import DistributedSampler
 
+from spareline import world
 from spareline._native import BuiltModel, Done, GroupMembers, SparelineError, Task
 from spareline.errors import GroupBroken, RestartRequired
 from spareline.parallel import topology
@@ -60,9 +60,9 @@ class Sharding:
         self._warmup_attempts: Counter[str] = Counter()
 
     def assign_data(self, source: object) -> None:
-        self.data = topology.data_rank(self._model, source, self._data_parallel)
-        has_sampler = isinstance(getattr(source, "sampler", None), DistributedSampler)
-        self._is_data_rank_inferred = self._data_parallel is None and not has_sampler
+        sampler = world.sampler_of_group(source)
+        self.data = topology.data_rank(self._model, sampler, self._data_parallel)
+        self._is_data_rank_inferred = self._data_parallel is None and sampler is None
 
     def end_setup(self) -> Any:
         """Returns the findings of the first warm-up pass, unless this process must run it."""

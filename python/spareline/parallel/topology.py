@@ -36,7 +36,9 @@ class DataRank(NamedTuple):
     size: int
 
 
-def data_rank(model: nn.Module, source: object, given: DataParallel | None) -> DataRank:
+def data_rank(
+    model: nn.Module, sampler: DistributedSampler[Any] | None, given: DataParallel | None
+) -> DataRank:
     """By what the script said, else by its DistributedSampler, else by the mesh of FSDP2.
 
     With none of these all ranks get the same batch, as they would in plain PyTorch.
@@ -49,13 +51,12 @@ def data_rank(model: nn.Module, source: object, given: DataParallel | None) -> D
     if given is not None:
         return DataRank(*given)
     fsdp, inferred = _widest_fsdp_mesh(model), fsdp_rank(model)
-    sampler = getattr(source, "sampler", None)
-    if isinstance(sampler, DistributedSampler):
+    if sampler is not None:
         if fsdp is not None and sampler.num_replicas > inferred.size:
             raise refusal(
                 f"the DistributedSampler gives {sampler.num_replicas} ranks different batches, but "
                 f"FSDP2 averages the gradients of only {inferred.size}",
-                f"give the sampler the data-parallel rank and size, or {_SAY_WHICH}",
+                f"give the sampler num_replicas=spareline.data_parallel_size(), or {_SAY_WHICH}",
             )
         return DataRank(sampler.rank, sampler.num_replicas)
     if fsdp is not None and inferred.size > 1:

@@ -122,8 +122,6 @@ class Loop:
         run, step = self.run, self.run.current_step
         if run.is_warmup_pass:
             self.records.note_warmup_pass()
-        else:
-            self._data.check(run.batch_id)
         if run.is_warmup_pass or not self.records.is_next(run.current_log_step):
             self._set_main(False)
         if not run.is_warmup_pass:

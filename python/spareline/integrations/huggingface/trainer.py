@@ -8,11 +8,12 @@ from typing import Any
 import transformers
 
 from spareline.errors import refusal
-from spareline.integrations.batches import TrainingData, count_groups
+from spareline.integrations.batches import TrainingData
 from spareline.integrations.hooks import deferring, replaced
 from spareline.integrations.huggingface.arguments import check_arguments
 from spareline.integrations.huggingface.loop import Loop
 from spareline.run import Run
+from spareline.world import data_parallel_size
 
 
 class Trainer(transformers.Trainer):
@@ -58,7 +59,8 @@ class Trainer(transformers.Trainer):
             return super().train(None, None, *a, **k)
 
     def get_total_train_batch_size(self, args: Any) -> int:
-        return super().get_total_train_batch_size(args) * count_groups()
+        ranks = self._data_parallel_ranks()
+        return super().get_total_train_batch_size(args) // ranks * data_parallel_size((0, ranks))
 
     def is_world_process_zero(self) -> bool:
         return super().is_world_process_zero() if self._is_main is None else self._is_main
@@ -99,8 +101,11 @@ class Trainer(transformers.Trainer):
     def _get_training_data(self, get_loader: Any) -> TrainingData:
         with replaced(self.accelerator, "prepare_data_loader", lambda loader, **_: loader):
             loader = get_loader()
-        ranks = self.args.world_size // self.get_tp_size()
-        return TrainingData(loader, accumulation=self.args.gradient_accumulation_steps, ranks=ranks)
+        accumulation = self.args.gradient_accumulation_steps
+        return TrainingData(loader, accumulation=accumulation, ranks=self._data_parallel_ranks())
+
+    def _data_parallel_ranks(self) -> int:
+        return int(self.args.world_size // self.get_tp_size())
 
 
 def _is_reporter(callback: object) -> bool:

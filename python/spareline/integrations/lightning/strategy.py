@@ -30,6 +30,8 @@ class _Strategy(Strategy):
     """What the two strategies share: it connects Lightning's extension points to the `Loop`."""
 
     _is_sharded = False
+    #: Whether DDP would add a sampler, which shuffles even if the training loader does not.
+    _shuffles = False
     _loop: Loop | None = None
     _data: TrainingData | None = None
     #: Whether this process logs and saves. `None` outside `fit`, when its rank decides.
@@ -74,7 +76,9 @@ class _Strategy(Strategy):
         if self._data is not None:
             raise refusal("there are several training loaders", "combine their datasets in one")
         accumulation, ranks = trainer.accumulate_grad_batches, self._data_parallel_ranks()
-        self._data = TrainingData(dataloader, accumulation=accumulation, ranks=ranks)
+        self._data = TrainingData(
+            dataloader, accumulation=accumulation, ranks=ranks, shuffle=self._shuffles
+        )
         return self._data
 
     def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
@@ -172,7 +176,9 @@ class SparelineStrategy(_Strategy, SingleDeviceStrategy):
     def setup_environment(self) -> None:
         super().setup_environment()
         # Spareline deals out the training data itself, and each group evaluates on all the rest.
-        self._trainer._accelerator_connector.use_distributed_sampler = False
+        connector = self._trainer._accelerator_connector
+        self._shuffles |= connector.use_distributed_sampler
+        connector.use_distributed_sampler = False
         owners = self.lightning_module, self._trainer.datamodule
         if any(is_overridden("prepare_data", each) for each in owners if each is not None):
             # Any process may be the first on its machine, so all call `prepare_data`, in turn.

@@ -1,0 +1,114 @@
+"""A script that believes in DDP's world trains what it would there, or is refused."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+
+import spareline
+import trainer_faults
+import world_script
+from cluster import Cluster
+from spareline import BadInputError
+from spareline.data.loader import BatchLoader
+from world_script import DATA
+
+
+@pytest.fixture
+def stub(monkeypatch, tmp_path):
+    return trainer_faults.use_stub(monkeypatch, tmp_path)
+
+
+@pytest.fixture
+def two_groups(stub, monkeypatch):
+    """What the launcher says. The warm-up, which comes before the host joins, relies on it."""
+    monkeypatch.setenv("SPARELINE_GROUPS", "2")
+    return stub
+
+
+def train(source, **length) -> None:
+    model = torch.nn.Linear(4, 1)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+    for batch in run.batches(source, **length):
+        model(batch).square().mean().backward()
+        run.step()
+
+
+@pytest.mark.parametrize(("groups", "ranks"), [(3, 1), (2, 2)])
+def test_the_batch_the_rate_and_the_epochs_are_ddps(cluster: Cluster, groups: int, ranks: int):
+    options = f"--groups {groups} --min-groups {groups} --hosts-per-group {ranks} --spares 1"
+    cluster.launch(f"{options} --coordinators 1", world_script.__file__, "sharded" * (ranks > 1))
+    size = groups * ranks
+    loaders, (model, *_), (optimizer, *_), (scheduler, *_) = zip(
+        *(world_script.build(size, rank) for rank in range(size)), strict=True
+    )
+    for _ in range(world_script.EPOCHS):
+        for batches in zip(*loaders, strict=True):
+            optimizer.zero_grad()
+            (sum(model(batch).square().mean() for batch in batches) / size).backward()
+            optimizer.step()
+            scheduler.step()
+    cluster.finish()
+
+    torch.testing.assert_close(cluster.export(), dict(model.state_dict()))
+    first_line = (
+        f"global batch {4 * size} (4 on each of {size} data-parallel ranks), "
+        f"{len(loaders[0])} steps in an epoch, {2 * len(loaders[0])} steps in all (2.00 epochs)"
+    )
+    assert cluster.output().count(first_line) == 1
+
+
+@pytest.mark.parametrize("samples", [22, 23, 24, 25])
+@pytest.mark.parametrize("sampler_drops", [False, True])
+@pytest.mark.parametrize("loader_drops", [False, True])
+def test_an_epoch_is_as_long_as_ddps_loader(samples: int, sampler_drops: bool, loader_drops: bool):
+    sampler = DistributedSampler(DATA[:samples], 3, 0, drop_last=sampler_drops)
+    loader = DataLoader(DATA[:samples], 4, sampler=sampler, drop_last=loader_drops)
+    assert BatchLoader(loader).steps_in_epoch(3) == len(loader)
+
+
+class Rows(IterableDataset):
+    def __iter__(self):
+        return iter(DATA)
+
+
+@pytest.mark.parametrize(
+    ("dataset", "steps", "expected"), [(DATA, None, 6), (DATA, 4, 4), (Rows(), 99, 6)]
+)
+def test_the_run_ends_at_its_epochs_or_its_steps(stub, dataset, steps, expected: int):
+    train(DataLoader(dataset, 32), epochs=2, steps=steps)
+    assert stub.step == expected
+
+
+def test_a_function_has_no_epochs(stub):
+    with pytest.raises(BadInputError, match="has no length"):
+        train(lambda _: DATA, epochs=2)
+
+
+def test_a_sampler_for_one_group_is_refused_if_its_length_sets_the_runs(two_groups, caplog):
+    loader = DataLoader(DATA, 32, sampler=DistributedSampler(DATA, num_replicas=1, rank=0))
+    for length in {"steps": 2 * len(loader)}, {"epochs": 2}:
+        with pytest.raises(BadInputError, match=r'(?s)num_replicas=1.*skip_checks\("sampler"\)'):
+            train(loader, **length)
+    train(loader, steps=5)
+    assert "len(loader) is not the length of an epoch" in caplog.text
+
+
+def test_a_size_that_turns_out_wrong_is_refused(two_groups, monkeypatch):
+    assert spareline.data_parallel_size() == 2
+    with pytest.raises(BadInputError, match=r"(?s)size of 2, but the run has 1 groups.*_GROUPS"):
+        train(DataLoader(DATA, 32), steps=1)
+    assert spareline.data_parallel_size((0, 4)) == 8
+    with pytest.raises(BadInputError, match=r"(?s)size of 8, but .*Run\(data_parallel"):
+        train(DataLoader(DATA, 32), steps=1)
+    monkeypatch.delenv("SPARELINE_GROUPS")
+    with pytest.raises(BadInputError, match="SPARELINE_GROUPS is not set"):
+        spareline.data_parallel_size()
+
+
+def test_a_default_process_group_over_several_hosts_is_refused(stub, monkeypatch):
+    of_torchrun = SimpleNamespace(is_initialized=lambda: True, get_world_size=lambda: 3)
+    monkeypatch.setattr("spareline.world.dist", of_torchrun)
+    with pytest.raises(BadInputError, match="default process group has 3 ranks"):
+        train(DataLoader(DATA, 32), steps=1)
