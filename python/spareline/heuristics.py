@@ -17,6 +17,7 @@ class Check(StrEnum):
 
     PROCESS_GROUP = "process-group"
     SAMPLER = "sampler"
+    CONTEXT_PARALLEL = "context-parallel"
     OPTIMIZER_TENSORS = "optimizer-tensors"
 
     @property

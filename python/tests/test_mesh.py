@@ -20,8 +20,9 @@ from torch.distributed.checkpoint.state_dict import get_state_dict
 from torch.distributed.fsdp import FSDPModule
 
 import setup_script
+import shared_context_script
 from cluster import PATIENCE_S, Cluster
-from spareline import convert
+from spareline import BatchId, convert
 from test_faults import assert_identical
 
 HERE = Path(__file__).parent
@@ -183,3 +184,23 @@ def test_context_parallelism_without_a_name_is_refused(cluster: Cluster):
     cluster.launch("--groups 1 --hosts-per-group 4 --spares 0", HERE / "unnamed_context_script.py")
     assert cluster.launcher.wait(PATIENCE_S) != 0
     assert "exchange activations, as for context parallelism" in cluster.output()
+
+
+@NEEDS_NEW_TORCH
+def test_context_parallelism_over_all_of_fsdps_ranks_is_refused(cluster: Cluster):
+    cluster.launch("--groups 1 --hosts-per-group 2 --spares 0", shared_context_script.__file__)
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "exchange activations, as for context parallelism" in cluster.output()
+
+
+@NEEDS_NEW_TORCH
+def test_context_parallelism_over_all_ranks_trains_once_it_is_declared(cluster: Cluster):
+    options = "--groups 1 --hosts-per-group 2 --spares 0"
+    cluster.launch(options, shared_context_script.__file__, "said")
+    model, optimizer = shared_context_script.build()
+    for step in range(3):
+        optimizer.zero_grad()
+        model(shared_context_script.load(BatchId(0, step, 0, 1, 1, 0))).backward()
+        optimizer.step()
+    cluster.finish()
+    torch.testing.assert_close(cluster.export(), dict(model.state_dict()))

@@ -21,8 +21,11 @@ from torch.distributed import distributed_c10d as c10d
 
 from spareline.errors import refusal
 from spareline.parallel.communicator import Backends
+from spareline.tensors import storage_address
 
 _PROXY_BACKEND = "spareline"
+#: A tensor of at most this many elements is taken for a few statistics, such as a loss.
+STATISTICS_MAX = 16
 
 
 class Flow(Enum):
@@ -99,6 +102,14 @@ class Call:
         """Whether it has tensors, and they are in host memory."""
         first = next(tensors_in(self.args), None)
         return first is not None and first.is_cpu
+
+    @property
+    def gathers_in_place(self) -> bool:
+        """Whether its input is a part of its output, as in FSDP2's gathering of parameters."""
+        written = set(map(storage_address, self.outputs()))
+        return self.flow is Flow.FILL and not written.isdisjoint(
+            map(storage_address, self.inputs())
+        )
 
     def _sends_first(self) -> bool:
         if self.flow is not Flow.BROADCAST:

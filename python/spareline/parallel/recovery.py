@@ -33,6 +33,13 @@ def fsdp_param_groups(state: Any) -> list[Any]:
     return [group for group in groups if group is not None]
 
 
+def fsdp_phases(modules: Iterable[Any]) -> set[str]:
+    """Where FSDP2's modules are in their pass: IDLE, FORWARD, PRE_BACKWARD or POST_BACKWARD."""
+    states = [module._get_fsdp_state() for module in modules]
+    groups = [group for state in states for group in fsdp_param_groups(state)]
+    return {each._training_state.name for each in states + groups}
+
+
 def reset_fsdp(modules: Iterable[Any]) -> None:
     """Discards the state of a pass that an exception ended."""
     for module in modules:

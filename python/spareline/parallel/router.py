@@ -21,8 +21,6 @@ from spareline.parallel.process_group import Call, GuardedWork, Subgroup
 # its collectives is left to finish, so that a loop which cannot catch an abort is not restarted.
 _STANDSTILL_S = 0.5
 _WATCH_S = 0.02
-# A tensor of at most this many elements is taken for a few statistics, such as a loss.
-_STATISTICS_MAX = 16
 
 _log = logging.getLogger(__name__)
 
@@ -38,8 +36,8 @@ class Router:
         self.is_in_task = False
         #: How many calls have involved other ranks.
         self.calls = 0
-        #: If this is a set, it collects the subgroups over which activations may have been sent.
-        self.activation_senders: set[str] | None = None
+        #: If set, it sees each call before it is made.
+        self.observer: Callable[[Call], object] | None = None
         #: One item for each wait in progress. A list, because several threads may change it.
         self._waits: list[None] = []
         self._moved_at = time.monotonic()
@@ -82,10 +80,8 @@ class Router:
     def call(self, call: Call) -> dist.Work | None:
         self._host.count_collective()
         self.calls += len(call.subgroup.ranks) > 1
-        if self.activation_senders is not None and any(
-            each.is_floating_point() and each.numel() > _STATISTICS_MAX for each in call.inputs()
-        ):
-            self.activation_senders.add(call.subgroup.name)
+        if self.observer is not None:
+            self.observer(call)
         communicator = self._communicator(call.subgroup)
         with self._using(communicator) as group:
             work = call.on(group)

@@ -48,7 +48,8 @@ class Sharding:
         # Spareline seeds every pass, so only now can it see which ranks were seeded alike.
         self._seed = torch.initial_seed()
         self.data = topology.DataRank(0, 1)
-        self._is_data_rank_inferred = False
+        #: Only if the data-parallel rank is a guess, which the first pass then tests.
+        self._traffic: topology.ActivationTraffic | None = None
         self.topology = Topology(replicas=[], first_index=0, rng_stream=0)
         #: Whether the optimizer or `on_step` communicates, so that all ranks must update together.
         self.collective_update = collective_update and group.size > 1
@@ -62,7 +63,8 @@ class Sharding:
     def assign_data(self, source: object) -> None:
         sampler = world.sampler_of_group(source)
         self.data = topology.data_rank(self._model, sampler, self._data_parallel)
-        self._is_data_rank_inferred = self._data_parallel is None and sampler is None
+        if self._data_parallel is None and sampler is None:
+            self._traffic = topology.ActivationTraffic(self._model)
 
     def end_setup(self) -> Any:
         """Returns the findings of the first warm-up pass, unless this process must run it."""
@@ -72,8 +74,8 @@ class Sharding:
         if findings is not None:
             self._adopt(Topology(**findings["topology"]))
             self.collective_update = findings["collective_update"]
-        elif self._is_data_rank_inferred:
-            self.group.router.activation_senders = set()
+        elif self._traffic is not None:
+            self.group.router.observer = self._traffic.observe
         return findings
 
     def compare_ranks(self, ours: Any) -> tuple[list[Any], list[int]]:
@@ -81,9 +83,9 @@ class Sharding:
 
         Returns every rank's `ours`, and the ranks that compute on the same tokens as this one.
         """
-        senders, self.group.router.activation_senders = self.group.router.activation_senders, None
-        if senders:
-            topology.check_inferred_data_rank(self._model, senders)
+        self.group.router.observer = None
+        if self._traffic is not None:
+            self._traffic.check()
         tokens = [self.data.rank, topology.fsdp_rank(self._model).rank]
         part = Topology.describe(self._state.parameters, self.data, self._seed)
         parts, all_tokens, theirs = zip(*self.group.gather([part, tokens, ours]), strict=True)

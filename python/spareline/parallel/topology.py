@@ -1,7 +1,7 @@
 """How the ranks of a group divide the data and the model, as far as Spareline must know."""
 
 import re
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from math import prod
@@ -14,8 +14,9 @@ from torch.distributed.device_mesh import DeviceMesh
 from torch.utils.data import DistributedSampler
 
 from spareline.errors import refusal
-from spareline.parallel.process_group import ProxyGroup
-from spareline.parallel.recovery import fsdp_modules, fsdp_param_groups
+from spareline.heuristics import Check
+from spareline.parallel.process_group import STATISTICS_MAX, Call, ProxyGroup
+from spareline.parallel.recovery import fsdp_modules, fsdp_param_groups, fsdp_phases
 from spareline.state import digest
 from spareline.state.boxes import ranges_of, shape_of
 
@@ -64,31 +65,58 @@ def data_rank(
     return inferred
 
 
-def check_inferred_data_rank(model: nn.Module, activation_senders: Collection[str]) -> None:
-    """Refuses a guess by FSDP2's mesh if some of its ranks sent activations among themselves.
+class ActivationTraffic:
+    """Tests a guess by FSDP2's mesh: ranks that exchange activations probably share their batch.
 
     That is how context parallelism shows when its mesh dimension has no name.
     """
-    if (fsdp := _widest_fsdp_mesh(model)) is None:
-        return
-    meshes = {
-        info.mesh
-        for group in _all_param_groups(model)
-        for info in (group.mesh_info, group.post_forward_mesh_info)
-        if info is not None
-    }
-    of_fsdp = [set(dist.get_process_group_ranks(g)) for m in meshes for g in m.get_all_groups()]
-    sharded_over = set(fsdp.mesh.mesh.flatten().tolist())
-    for group in dist.distributed_c10d._world.pg_group_ranks:
-        if isinstance(group, ProxyGroup) and group.subgroup.name in activation_senders:
-            ranks = set(group.subgroup.ranks)
-            is_known = ranks in of_fsdp or _DATA_PARALLEL.search(group.getGroupDesc())
-            if len(ranks) > 1 and ranks < sharded_over and not is_known:
-                raise refusal(
-                    f"ranks {sorted(ranks)} exchange activations, as for context parallelism, but "
-                    "they get different batches because FSDP2 shards over them",
-                    f"{_SAY_WHICH}, or Run(data_parallel=(rank, size))",
-                )
+
+    def __init__(self, model: nn.Module) -> None:
+        self._model, self._fsdp = model, fsdp_modules(model)
+        #: The names of the subgroups over which many floats were sent.
+        self._senders: set[str] = set()
+        #: The subgroup and the method of each call that the model's own forward pass made.
+        self._of_forward: set[tuple[str, str]] = set()
+
+    def observe(self, call: Call) -> None:
+        if any(t.is_floating_point() and t.numel() > STATISTICS_MAX for t in call.inputs()):
+            self._senders.add(call.subgroup.name)
+            # In a forward pass FSDP2 itself only gathers parameters, and does that in place.
+            if not call.gathers_in_place and "FORWARD" in fsdp_phases(self._fsdp):
+                self._of_forward.add((call.subgroup.name, call.method))
+
+    def check(self) -> None:
+        if (fsdp := _widest_fsdp_mesh(self._model)) is None:
+            return
+        meshes = {
+            info.mesh
+            for group in _all_param_groups(self._model)
+            for info in (group.mesh_info, group.post_forward_mesh_info)
+            if info is not None
+        }
+        sharded_over = set(fsdp.mesh.mesh.flatten().tolist())
+        of_fsdp = [set(dist.get_process_group_ranks(g)) for m in meshes for g in m.get_all_groups()]
+        for group in dist.distributed_c10d._world.pg_group_ranks:
+            if isinstance(group, ProxyGroup) and group.subgroup.name in self._senders:
+                ranks = set(group.subgroup.ranks)
+                if ranks in [sharded_over, *of_fsdp]:
+                    is_explained = self._is_explained(group.subgroup.name, fsdp.mesh)
+                else:
+                    is_explained = bool(_DATA_PARALLEL.search(group.getGroupDesc()))
+                if len(ranks) > 1 and ranks <= sharded_over and not is_explained:
+                    Check.CONTEXT_PARALLEL.refuse(
+                        f"ranks {sorted(ranks)} exchange activations, as for context parallelism, "
+                        "but FSDP2 shards over them, so each would get a batch of its own",
+                        f"{_SAY_WHICH}, or Run(data_parallel=(rank, size))",
+                    )
+
+    def _is_explained(self, subgroup: str, widest: DeviceMesh) -> bool:
+        """Whether only FSDP2 and expert parallelism have used a subgroup with FSDP2's ranks."""
+        groups = [each for each in _all_param_groups(self._model) if each.mesh_info.mesh == widest]
+        dense = sum(len(group.fsdp_params) for group in groups)
+        has_experts = dense < len(list(self._model.parameters()))
+        methods = [method for name, method in self._of_forward if name == subgroup]
+        return all(has_experts and "alltoall" in method.replace("_", "") for method in methods)
 
 
 def fsdp_rank(model: nn.Module) -> DataRank:
@@ -215,7 +243,7 @@ def _refuse_context_parallel(mesh: DeviceMesh) -> None:
         is_flattened = not set(mesh.mesh_dim_names or ()) <= set(names)
         is_used = is_flattened or name in (mesh.mesh_dim_names or ())
         if size > 1 and is_used and _CONTEXT_PARALLEL.search(name):
-            raise refusal(
+            Check.CONTEXT_PARALLEL.refuse(
                 f"FSDP2 may shard over the mesh dimension {name!r}, whose ranks seem to share a "
                 "batch for context parallelism",
                 _SAY_WHICH,
