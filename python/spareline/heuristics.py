@@ -18,6 +18,7 @@ class Check(StrEnum):
     PROCESS_GROUP = "process-group"
     SAMPLER = "sampler"
     CONTEXT_PARALLEL = "context-parallel"
+    OPTIMIZER_STEP = "optimizer-step"
     OPTIMIZER_TENSORS = "optimizer-tensors"
 
     @property

@@ -4,6 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+from accelerate import Accelerator
+from accelerate.state import AcceleratorState, GradientState
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 import spareline
@@ -112,3 +114,55 @@ def test_a_default_process_group_over_several_hosts_is_refused(stub, monkeypatch
     monkeypatch.setattr("spareline.world.dist", of_torchrun)
     with pytest.raises(BadInputError, match="default process group has 3 ranks"):
         train(DataLoader(DATA, 32), steps=1)
+
+
+@pytest.fixture(params=[2, 4])
+def accelerator(request):
+    yield Accelerator(cpu=True, gradient_accumulation_steps=request.param)
+    AcceleratorState._reset_state(reset_partial_state=True)
+    GradientState._reset_state()
+
+
+def prepare(accelerator: Accelerator):
+    torch.manual_seed(0)
+    model = torch.nn.Linear(4, 1)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+    return accelerator.prepare(model, optimizer, scheduler)
+
+
+def test_accelerates_loop_trains_as_before_once_a_step_has_all_its_batches(stub, accelerator):
+    count = accelerator.gradient_accumulation_steps
+    plain, optimizer, scheduler = prepare(accelerator)
+    for batch in DataLoader(DATA, 4):
+        with accelerator.accumulate(plain):
+            accelerator.backward(plain(batch).square().mean())
+            optimizer.step()
+            scheduler.step()
+            optimizer.zero_grad()
+
+    model, optimizer, scheduler = prepare(accelerator)
+    run = spareline.Run(model, optimizer, state={"scheduler": scheduler})
+    for batch in run.batches(DataLoader(DATA, 4 * count), epochs=1):
+        for piece in batch.chunk(count):
+            accelerator.backward(model(piece).square().mean())
+        run.step()
+    torch.testing.assert_close(model.state_dict(), plain.state_dict(), atol=0, rtol=0)
+
+
+def test_accelerates_own_accumulation_is_refused(stub, accelerator):
+    model, optimizer, scheduler = prepare(accelerator)
+    run = spareline.Run(model, optimizer, state={"scheduler": scheduler})
+
+    def train_step(batch: torch.Tensor) -> None:
+        with accelerator.accumulate(model):
+            accelerator.backward(model(batch).square().mean())
+            run.step()
+
+    with pytest.raises(BadInputError, match="did not step the optimizer inside it"):
+        run.train(train_step, DataLoader(DATA, 4), epochs=1)
+
+
+def test_a_loader_that_accelerate_has_prepared_is_refused(stub, accelerator):
+    with pytest.raises(BadInputError, match=r"leave the training loader out of prepare\(\)"):
+        train(accelerator.prepare(DataLoader(DATA, 4)), epochs=1)

@@ -63,6 +63,8 @@ class Update:
         self._on_step = on_step
         self._group_sizes = self._count_parameters()
         self._stepping = False
+        #: The optimizers whose `step` has run in the present update.
+        self._stepped: set[Optimizer] = set()
         # A wrapper that skips `Optimizer.__init__` has no hooks, but the optimizer inside it does.
         everyone = [each for optimizer in optimizers for each in with_wrapped(optimizer)]
         hookable = [each for each in everyone if hasattr(each, "_optimizer_step_pre_hooks")]
@@ -111,7 +113,7 @@ class Update:
                 norm = self._clip(gradients.parameters, norm_squared)
                 before.wait_until_writable()
                 self._state.buffers.commit(average.carried)
-                self._step_optimizers()
+                self._step_optimizers(Check.OPTIMIZER_STEP.warn)
             self._schedulers.step(step)
             if self._on_step is not None:
                 with self._schedulers.unchanged_by("on_step"):
@@ -161,7 +163,7 @@ class Update:
         """Steps the optimizers for the warm-up pass. The caller must undo that."""
         before = list(map(unsaved_tensors, self._optimizers))
         with self._keeping_changes(), self._schedulers.unchanged_by("an optimizer's hook"):
-            self._step_optimizers()
+            self._step_optimizers(Check.OPTIMIZER_STEP.refuse)
         for optimizer, digests in zip(self._optimizers, before, strict=True):
             for name, digest in unsaved_tensors(optimizer).items():
                 if digests.get(name) != digest:
@@ -192,13 +194,21 @@ class Update:
                     "Run(on_step=...)",
                 )
 
-    def _step_optimizers(self) -> None:
-        self._stepping = True
+    def _step_optimizers(self, report_skip: Callable[[str, str], None]) -> None:
+        self._stepping, self._stepped = True, set()
         try:
             for optimizer in self._optimizers:
                 optimizer.step()
         finally:
             self._stepping = False
+        for wrapper, *wrapped in map(with_wrapped, self._optimizers):
+            if wrapped and self._stepped.isdisjoint(wrapped):
+                report_skip(
+                    f"{type(wrapper).__name__}.step() did not step the optimizer inside it, as "
+                    "happens under accelerator.accumulate(), so the step's gradient is lost",
+                    "call backward() for all of a step's micro-batches before one run.step(), and "
+                    "remove accelerator.accumulate()",
+                )
 
     def _count_parameters(self) -> list[int]:
         return [len(group["params"]) for each in self._optimizers for group in each.param_groups]
@@ -214,7 +224,8 @@ class Update:
             torch._foreach_mul_(gradients, factor)
         return norm
 
-    def _guard(self, *_: object) -> None:
+    def _guard(self, optimizer: Optimizer, *_: object) -> None:
+        self._stepped.add(optimizer)
         if not self._stepping:
             raise refusal(
                 "the loop called optimizer.step(), which would apply a step before its commit",
