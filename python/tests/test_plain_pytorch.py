@@ -270,6 +270,22 @@ class OptimizerWithAScratchTensorThatSkipsTheCheck(OptimizerWithAScratchTensor):
 
 
 @supported
+class OptimizerWithATypeAmongItsSettings(Script):
+    class Rounding(torch.optim.SGD):
+        def step(self):
+            for p in self.param_groups[0]["params"]:
+                p.grad.copy_(p.grad.to(self.param_groups[0]["dtype"]))
+            super().step()
+
+    def set_up(self):
+        group = {"params": self.model.parameters(), "dtype": torch.bfloat16}
+        self.optimizer = self.Rounding([group], lr=0.1)
+
+    def result(self):
+        return self.model.state_dict()
+
+
+@supported
 class WrappedOptimizerAndADisabledScaler(Script):
     class Wrapper(torch.optim.Optimizer):
         """Like accelerate's, it skips `Optimizer.__init__`."""

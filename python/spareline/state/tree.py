@@ -35,6 +35,8 @@ def encode(value: object, path: str, tensors: dict[str, Tensor]) -> Any:
         return {"array": _keep(torch.from_numpy(value.copy()), path, tensors)}
     if isinstance(value, bytes):
         return {"bytes": value.hex()}
+    if isinstance(value, torch.dtype):
+        return {"dtype": str(value).removeprefix("torch.")}
     raise refusal(
         f"`{path}` is a {type(value).__qualname__}, which cannot be saved",
         "keep state in tensors, arrays, numbers, strings, lists, tuples and dicts",
@@ -59,6 +61,8 @@ def decode(node: Any, restore: Restore) -> Any:
             return Counter(dict(decode(pairs, restore)))
         case {"bytes": digits}:
             return bytes.fromhex(digits)
+        case {"dtype": name} if isinstance(dtype := getattr(torch, name, None), torch.dtype):
+            return dtype
         case _:
             return node
 
