@@ -13,6 +13,7 @@ import torch
 import transformers
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader
+from transformers.trainer_utils import get_last_checkpoint
 
 import huggingface_script as script
 import spareline
@@ -167,6 +168,21 @@ def test_a_new_host_carries_on_like_the_plain_trainer(
     torch.testing.assert_close(*weights, atol=tolerance, rtol=0)
     saved = [sorted(p.name for p in (tmp_path / d).glob("checkpoint-*")) for d in ("ours", "plain")]
     assert saved[0] == saved[1]
+
+
+def test_the_last_checkpoint_is_ignored_only_if_the_run_wrote_it(stub, monkeypatch, tmp_path):
+    def train(library, name: str):
+        trainer = script.build(library, tmp_path / name, max_steps=30)
+        trainer.train(resume_from_checkpoint=get_last_checkpoint(tmp_path / name))
+
+    with trainer_faults.stopping_after(monkeypatch, stub, 27):
+        train(huggingface, "ours")
+    assert get_last_checkpoint(tmp_path / "ours")
+    train(huggingface, "ours")
+    assert stub.step == 30
+    train(transformers, "plain")
+    with pytest.raises(spareline.BadInputError, match="resume_from_checkpoint"):
+        train(huggingface, "plain")
 
 
 class Ours(huggingface.Trainer, transformers.Seq2SeqTrainer):

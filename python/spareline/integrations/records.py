@@ -115,6 +115,11 @@ class Records:
             return int(file.metadata()["step"])
 
 
+def has_records(folder: Path) -> bool:
+    """Whether a Spareline run has trained with this as its trainer's folder."""
+    return any(folder.glob("spareline-*.records"))
+
+
 def _from_rank_0(read: Callable[[], Any]) -> Any:
     """The ranks of a group evaluate and save together, so they must act on the same answer."""
     if not dist.is_initialized() or dist.get_world_size() == 1:

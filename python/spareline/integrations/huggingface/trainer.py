@@ -1,8 +1,10 @@
 """The Hugging Face `Trainer`, with Spareline's loop in place of its own."""
 
+import logging
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import transformers
@@ -12,8 +14,11 @@ from spareline.integrations.batches import TrainingData
 from spareline.integrations.hooks import deferring, replaced
 from spareline.integrations.huggingface.arguments import check_arguments
 from spareline.integrations.huggingface.loop import Loop
+from spareline.integrations.records import has_records
 from spareline.run import Run
 from spareline.world import data_parallel_size
+
+_log = logging.getLogger(__name__)
 
 
 class Trainer(transformers.Trainer):
@@ -45,10 +50,7 @@ class Trainer(transformers.Trainer):
         self, resume_from_checkpoint: Any = None, trial: Any = None, *a: Any, **k: Any
     ) -> Any:
         if resume_from_checkpoint:
-            raise refusal(
-                "resume_from_checkpoint is not supported: Spareline restores its own checkpoints",
-                "remove it: starting the same run again resumes it",
-            )
+            self._check_is_own(resume_from_checkpoint)
         if trial is not None or self._loop is not None:
             raise refusal(
                 "a process can train only once, so it cannot run a hyperparameter_search either",
@@ -72,6 +74,21 @@ class Trainer(transformers.Trainer):
         loop = self._loop
         with loop.evaluating() if loop is not None and loop.is_running else nullcontext():
             return super().evaluation_loop(*args, **kwargs)
+
+    def _check_is_own(self, checkpoint: Any) -> None:
+        """With `get_last_checkpoint`, a restarted process asks for one that this run has written.
+
+        To ignore anybody else's would silently train from the beginning.
+        """
+        folder = Path(self.args.output_dir or "").resolve()
+        is_inside = checkpoint is True or Path(checkpoint).resolve().parent == folder
+        if not (is_inside and has_records(folder)):
+            raise refusal(
+                "resume_from_checkpoint is not supported: Spareline restores its own checkpoints",
+                "remove it: starting the same run again resumes it; to begin a run from those "
+                "weights, load them with from_pretrained",
+            )
+        _log.warning("resume_from_checkpoint is ignored: Spareline restores its own checkpoints")
 
     def _run_epoch(self, *_: Any, model: Any = None, **options: Any) -> None:
         """Runs all epochs, because a host may join in any of them."""
