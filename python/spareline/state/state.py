@@ -267,7 +267,8 @@ def _check_same_facts(ours: Mapping[str, str], theirs: Mapping[str, str]) -> Non
                 f"`{name}` is {ours.get(name, 'missing')} in this script, "
                 f"but {theirs.get(name, 'missing')} in the run",
                 "set it as it was to resume this run, or start a new run from its weights with "
-                "--from-store",
+                "--from-store; if initial values differ, call torch.manual_seed with the same seed "
+                "in every group before building the model",
             )
 
 

@@ -121,7 +121,8 @@ impl Leader {
             let (identity, Some(own)) = (&hello.identity, &hello.model) else { continue };
             let same_name = run_state.assignments().named(&identity.name);
             if let Some(difference) = own.difference(model.get_or_insert_with(|| own.clone())) {
-                let hint = "start every host with the same model and the same initial state";
+                let hint = "give every host the same model and initial state: in PyTorch, call \
+                            torch.manual_seed with one seed before building the model";
                 refused.push((identity.peer.incarnation, Refusal::new(difference, hint)));
             } else if same_name.is_some_and(|host| view.is_alive(host)) {
                 if now > *since + view.timeouts().duplicate_name {
