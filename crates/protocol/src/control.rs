@@ -364,8 +364,13 @@ pub enum Command {
     /// Declare that the store has lost its checkpoints for good, so that the run stops waiting for
     /// them.
     ForgetStore,
-    /// Give a host's slot to a spare, and then dismiss the host.
+    /// Give a host's slot to a spare, and dismiss the host once nothing needs its disk.
     Drain {
+        /// The host's name.
+        host: String,
+    },
+    /// Like `Drain`, but dismiss the host even if a checkpoint or a replay needs its disk.
+    ForceOut {
         /// The host's name.
         host: String,
     },

@@ -1,10 +1,14 @@
-//! Drains that the quorum keeps waiting.
+//! Drains that the quorum keeps waiting, and drains of hosts whose disks are needed.
 
 use std::time::Duration;
 
-use spareline_coordinator_core::run_state::Change;
-use spareline_protocol::{Command, Step};
-use spareline_sim::{Detail, Shape, World};
+use spareline_coordinator_core::run_state::{Change, Role};
+use spareline_protocol::{Command, PlanChange, Step};
+use spareline_sim::{Detail, Determinism, Disk, Fault, Node, Shape, World};
+
+const LIMIT: Duration = Duration::from_secs(200);
+const SECOND: Duration = Duration::from_secs(1);
+const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 #[test]
 fn the_hosts_of_a_lane_do_not_all_leave_on_each_others_word() {
@@ -60,4 +64,146 @@ fn a_lone_group_does_not_hold_back_one_step_for_the_whole_of_a_slow_resync() {
     for step in (4..10).map(Step) {
         assert_eq!(world.run_until(limit, |world| world.committed() == step), Ok(true));
     }
+}
+
+fn train(world: &mut World, steps: u64) {
+    let last = Step(world.committed().0 + steps);
+    assert_eq!(world.run_until(LIMIT, |world| world.committed() >= last), Ok(true));
+}
+
+/// Four groups without a store, whose kernels are not deterministic. It has pinned a checkpoint,
+/// whose step is returned, and has trained on since.
+fn pinned(spares_per_domain: u32) -> (World, Step) {
+    let mut shape =
+        Shape { determinism: Determinism::Never, spares_per_domain, ..Shape::plain(4, 1) };
+    (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (1000, 1);
+    let mut world = World::new(shape, 1, Detail::Log);
+    train(&mut world, 3);
+    world.command(Command::Save);
+    train(&mut world, 4);
+    let step = world.run_state().unwrap().replay_start();
+    world.command(Command::Plan(PlanChange::Pin(step)));
+    train(&mut world, 3);
+    (world, step)
+}
+
+fn node_named(world: &World, name: &str) -> Node {
+    world.host_nodes().find(|&node| world.name(node) == name).unwrap()
+}
+
+/// The hosts that the catalog lists for the checkpoint's only shard.
+fn shard_holders(world: &World, step: Step) -> Vec<Node> {
+    let run_state = world.run_state().unwrap();
+    let holders = run_state.catalog().get(step).unwrap().shards[0].holders.iter();
+    holders.map(|&host| node_named(world, &run_state.assignments().host(host).name)).collect()
+}
+
+/// The hosts that store the sums.
+fn sum_holders(world: &World) -> Vec<Node> {
+    ["g1r0", "g2r0"].map(|slot| world.holder(slot.parse().unwrap()).unwrap()).into()
+}
+
+/// Takes each of these machines away for good, at the moment at which it is dismissed.
+fn take_when_dismissed(world: &mut World, nodes: &[Node]) {
+    let mut left = nodes.to_vec();
+    let is_dismissed = |world: &World, node| {
+        let assignments = world.run_state().unwrap().assignments();
+        assignments.host(assignments.named(world.name(node)).unwrap()).role == Role::Dismissed
+    };
+    while !left.is_empty() {
+        let has_one = world.run_until(LIMIT, |it| left.iter().any(|&node| is_dismissed(it, node)));
+        assert_eq!(has_one, Ok(true));
+        for node in left.extract_if(.., |node| is_dismissed(world, *node)).collect::<Vec<_>>() {
+            world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: true }, FOR_GOOD);
+        }
+    }
+}
+
+/// Cuts the power of the remaining hosts, and returns the step that the run has then restored.
+fn black_out_and_resume(world: &mut World, gone: &[Node]) -> Step {
+    for node in world.host_nodes().filter(|node| !gone.contains(node)) {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, SECOND);
+    }
+    train(world, 2);
+    world.run_state().unwrap().restored_from()
+}
+
+#[test]
+fn both_holders_of_a_pinned_shard_can_leave_at_once() {
+    for leave in [Fault::Drain, Fault::Terminate] {
+        for spares_per_domain in [0, 1] {
+            let (mut world, step) = pinned(spares_per_domain);
+            let gone = shard_holders(&world, step);
+            gone.iter().for_each(|&node| world.inflict(leave(node), Duration::ZERO));
+            take_when_dismissed(&mut world, &gone);
+            let holders = shard_holders(&world, step);
+            assert!(holders.len() == 2 && holders.iter().all(|node| !gone.contains(node)));
+            world.command(Command::Plan(PlanChange::Rewind { to: step, earlier_rewinds: 0 }));
+            train(&mut world, 3);
+            assert_eq!(world.run_state().unwrap().restored_from(), step);
+        }
+    }
+}
+
+#[test]
+fn the_holders_of_the_stored_sums_leave_only_after_a_save() {
+    let (mut world, step) = pinned(0);
+    let gone = sum_holders(&world);
+    gone.iter().for_each(|&node| world.inflict(Fault::Drain(node), Duration::ZERO));
+    take_when_dismissed(&mut world, &gone);
+    assert!(black_out_and_resume(&mut world, &gone) > step);
+}
+
+#[test]
+fn a_save_follows_the_death_of_both_holders_of_a_stripe() {
+    let (mut world, step) = pinned(1);
+    let gone = sum_holders(&world);
+    for &node in &gone {
+        world.inflict(Fault::Crash { node, disk: Disk::Empty, loses_power: false }, FOR_GOOD);
+    }
+    train(&mut world, 5);
+    assert!(black_out_and_resume(&mut world, &gone) > step);
+}
+
+#[test]
+fn the_last_copy_of_a_shard_leaves_only_by_force_or_after_a_sigterm() {
+    for is_forced in [false, true] {
+        let (mut world, step) = pinned(0);
+        let leavers = shard_holders(&world, step);
+        world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), FOR_GOOD));
+        leavers.iter().for_each(|&node| world.inflict(Fault::Drain(node), Duration::ZERO));
+        world.take_changes();
+        train(&mut world, 30);
+        let log = world.take_changes();
+        assert!(log.iter().filter(|it| matches!(it, Change::Dismissed(_))).count() < 2);
+        for &node in &leavers {
+            match is_forced {
+                true => world.command(Command::ForceOut { host: world.name(node).into() }),
+                false => world.inflict(Fault::Terminate(node), Duration::ZERO),
+            }
+        }
+        take_when_dismissed(&mut world, &leavers);
+    }
+}
+
+/// Two hosts that had had a SIGTERM were once dismissed in the pause before a restore, which then
+/// went back to step 0 for want of their shards.
+#[test]
+fn leaving_hosts_stay_for_a_restore_that_needs_their_shards() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(2, 2) };
+    (shape.spec.min_groups, shape.spec.checkpoint_every_steps) = (2, 5);
+    let mut world = World::new(shape, 1, Detail::Log);
+    train(&mut world, 7);
+    let leavers = shard_holders(&world, Step(5));
+    leavers.iter().for_each(|&node| world.inflict(Fault::Drain(node), Duration::ZERO));
+    train(&mut world, 1);
+    for node in world.host_nodes() {
+        if leavers.contains(&node) {
+            world.inflict(Fault::Flip(node), Duration::ZERO);
+        } else {
+            world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, SECOND);
+        }
+    }
+    train(&mut world, 2);
+    assert_eq!(world.run_state().unwrap().restored_from(), Step(5));
 }

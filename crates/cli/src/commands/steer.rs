@@ -18,10 +18,16 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Hand a host's slot to a spare without redoing a step, then let the host go
+    ///
+    /// The host goes only when nothing needs its disk: its shards are copied to other hosts first,
+    /// and a checkpoint replaces its stored sums.
     #[command(after_help = "Example:\n  spareline drain gpu-17 --config run.toml --wait")]
     Drain {
         /// The host's name, as `spareline status --hosts` lists it
         host: String,
+        /// Do not wait for its disk. That can lose a checkpoint which is not in the store
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -98,20 +104,26 @@ pub struct Options {
 }
 
 pub fn run(command: Command) -> anyhow::Result<Exit> {
-    use spareline_protocol::Command::{Drain, Hold, Plan, Resume, Stop};
+    use spareline_protocol::Command::{Drain, ForceOut, Hold, Plan, Resume, Stop};
 
     runtime::block_on(async {
         match command {
-            Command::Drain { host, options } => {
+            Command::Drain { host, force, options } => {
                 let has_left = |status: &Status| {
                     let record = status.hosts.iter().find(|record| record.name == host);
-                    record.is_none_or(|host| {
-                        host.slot.is_none()
-                            && matches!(host.condition, Condition::Left | Condition::Down)
-                    })
+                    record.is_none_or(|host| host.condition == Condition::Left)
                 };
                 let message = format!("{host} leaves as soon as the run can do without it");
-                options.send(Drain { host: host.clone() }, &message, has_left).await
+                let host = host.clone();
+                let command = if force { ForceOut { host } } else { Drain { host } };
+                options.send(command.clone(), &message, has_left).await?;
+                // The end of the run dismisses hosts whose disks are needed. It then refuses this.
+                let client = options.cluster.client()?;
+                let has_ended = |it: Status| matches!(it.state, State::Stopped | State::Halted);
+                if options.wait && client.status(Detail::Summary).await.is_ok_and(has_ended) {
+                    client.command(command).await?;
+                }
+                Ok(())
             }
             Command::Hold { after, options } => {
                 let is_held =

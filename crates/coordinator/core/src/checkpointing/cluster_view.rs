@@ -65,6 +65,8 @@ pub struct HostView {
     pub state_rank: Option<Rank>,
     /// Whether the leader hears it, and has not dismissed it.
     pub alive: bool,
+    /// Whether it is being drained or has asked to leave, so that its disk will soon be gone.
+    pub leaving: bool,
     /// The time since the leader last heard from it, or since the leader was elected.
     pub absent_for: Duration,
     /// Whether it is a participant, or has the state at [`ClusterView::position`].
@@ -111,6 +113,10 @@ impl ClusterView<'_> {
 
     pub(super) fn is_alive(&self, host: HostId) -> bool {
         self.host(host).is_some_and(|view| view.alive)
+    }
+
+    pub(super) fn is_leaving(&self, host: HostId) -> bool {
+        self.host(host).is_some_and(|view| view.leaving)
     }
 
     pub(super) fn living(&self) -> impl Iterator<Item = (HostId, &HostView)> {

@@ -160,7 +160,10 @@ impl CheckpointManager {
             let hoped = [holders.clone(), self.expected_back(cluster, placed)].concat();
             let recorded: Vec<_> =
                 placed.holders.iter().copied().filter(|host| hoped.contains(host)).collect();
-            if separation.pair(cluster, &recorded).is_some() {
+            // The shards of a host that is leaving are moved in `departures`.
+            if separation.pair(cluster, &recorded).is_some()
+                || holders.iter().any(|&host| cluster.is_leaving(host))
+            {
                 continue;
             }
             if let Some(pair) = separation.pair(cluster, &holders) {

@@ -5,6 +5,7 @@
 //! leader starts from the catalog and the hosts' inventories, and at worst repeats a save.
 
 mod cluster_view;
+mod departures;
 mod inventories;
 mod jobs;
 mod load;
@@ -37,6 +38,7 @@ pub use self::{
     pending::StoreWait,
 };
 use self::{
+    departures::Departures,
     inventories::Inventories,
     jobs::{Ended, Jobs},
     load_plan::LoadPlan,
@@ -61,6 +63,7 @@ pub struct CheckpointManager {
     jobs: Jobs,
     proposals: Proposals,
     copy_targets: RoundRobin,
+    departures: Departures,
     restore: Option<RestoreId>,
     /// The last committed step at the previous call.
     committed: Option<Step>,
@@ -124,6 +127,7 @@ impl CheckpointManager {
             jobs: Jobs::new(term),
             proposals: Proposals::default(),
             copy_targets: RoundRobin::default(),
+            departures: Departures::default(),
             restore: None,
             committed: None,
             last_advanced: None,
@@ -294,6 +298,7 @@ impl CheckpointManager {
             self.on_ended(now, ended);
         }
         self.catch_up_sessions(now, cluster, actions);
+        self.move_shards_off_leavers(now, cluster);
         self.advance_saves(now, cluster);
         self.prefetch(cluster, actions);
         self.advance_load(now, cluster, actions);

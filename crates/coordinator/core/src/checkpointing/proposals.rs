@@ -5,7 +5,7 @@ use std::time::Duration;
 use spareline_protocol::{Now, Step};
 
 use super::{CheckpointAction, ClusterView};
-use crate::run_state::{CatalogEntry, RecordState, Tier, are_apart};
+use crate::run_state::{CatalogEntry, PlacedShard, RecordState, Tier, are_apart};
 
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
@@ -61,6 +61,14 @@ impl Proposals {
         self.entries().filter_map(|entry| match entry {
             CatalogEntry::Complete { step, .. } => Some(*step),
             _ => None,
+        })
+    }
+
+    /// The shards of the checkpoints that are about to be listed.
+    pub fn completing_shards(&self) -> impl Iterator<Item = &PlacedShard> {
+        self.entries().flat_map(|entry| match entry {
+            CatalogEntry::Complete { shards, .. } => &shards[..],
+            _ => &[],
         })
     }
 

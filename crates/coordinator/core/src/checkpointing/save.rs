@@ -138,8 +138,9 @@ impl CheckpointManager {
         let chunks_max = slice_bytes.div_ceil(CHUNK_BYTES_MIN).max(1) as usize;
         let mut pieces = Vec::new();
         for (rank, mut lane) in cluster.spec.ranks().zip(lanes) {
-            let is_sound =
-                |&(host, _): &(HostId, _)| !self.inventories.is_quarantined(now, cluster, host);
+            let is_sound = |&(host, _): &(HostId, _)| {
+                !self.inventories.is_quarantined(now, cluster, host) && !cluster.is_leaving(host)
+            };
             if lane.iter().any(is_sound) {
                 lane.retain(is_sound);
             }

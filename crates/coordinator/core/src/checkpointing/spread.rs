@@ -50,10 +50,10 @@ pub struct RoundRobin {
 }
 
 impl RoundRobin {
-    /// The host that has waited longest among those far enough from one of `holders`.
+    /// The host that has waited longest among those far enough from one of `holders`, if any.
     ///
     /// A spare comes after the assigned hosts, since it may yet take the rank of the other copy.
-    /// Quarantined hosts come last.
+    /// Quarantined hosts come after those, and hosts that are leaving come last.
     pub fn next(
         &mut self,
         now: Now,
@@ -66,7 +66,8 @@ impl RoundRobin {
             .extend((self.queue.len()..cluster.hosts.len()).map(|index| HostId(index as u32)));
         let fits = |host: HostId| {
             cluster.is_alive(host)
-                && holders.iter().any(|&holder| separation.is_between(cluster, holder, host))
+                && (holders.is_empty()
+                    || holders.iter().any(|&it| separation.is_between(cluster, it, host)))
                 && !holders.contains(&host)
                 && inventories.has_reported(host)
                 && inventories.can_write(host)
@@ -75,12 +76,16 @@ impl RoundRobin {
         let mut best = None;
         let mut passed = Vec::new();
         while let Some(host) = self.queue.pop_front() {
-            let drawbacks = (inventories.is_quarantined(now, cluster, host), !is_assigned(host));
+            let drawbacks = (
+                cluster.is_leaving(host),
+                inventories.is_quarantined(now, cluster, host),
+                !is_assigned(host),
+            );
             if fits(host) && best.is_none_or(|(least, _)| drawbacks < least) {
                 best = Some((drawbacks, host));
             }
             passed.push(host);
-            if best.is_some_and(|(least, _)| least == (false, false)) {
+            if best.is_some_and(|(least, _)| least == (false, false, false)) {
                 break;
             }
         }

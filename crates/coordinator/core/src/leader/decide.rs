@@ -278,11 +278,19 @@ impl Leader {
         let scheduler = Scheduler {
             view,
             suspicions,
+            departures: &self.departures,
             starting_up: self.recovery.is_starting_up(view),
             expects_returns: self.recovery.expects_returns(now),
         };
         let mut membership = Membership::of(run_state);
-        if scheduler.plan(&mut membership) {
+        scheduler.plan(&mut membership);
+        let leavers = std::mem::take(&mut membership.dismissed);
+        membership.dismissed = self.release_disks(now, run_state, leavers);
+        if !membership.dismissed.is_empty() {
+            self.departures.going.extend(&membership.dismissed);
+            return Some(reconfigure(run_state, membership));
+        }
+        if membership.moves.len() + membership.replacements.len() > 0 {
             let moves = membership.moves.iter().map(|to| (to.host, to.slot));
             let replacements =
                 membership.replacements.iter().filter_map(|&(slot, host)| Some((host?, slot)));
@@ -292,6 +300,7 @@ impl Leader {
             });
             return may_move.then(|| reconfigure(run_state, membership));
         }
+        let view = self.sessions.view(now, run_state);
         self.unreplaced =
             run_state.participants().iter().filter(|&group| is_unreplaced(view, group)).collect();
         None

@@ -9,6 +9,7 @@ mod admission;
 mod built;
 mod copies;
 mod decide;
+mod departures;
 mod detector;
 mod notify;
 mod recovery;
@@ -19,6 +20,7 @@ mod scheduling;
 mod sessions;
 mod settings;
 mod stored_sums;
+mod sum_holders;
 #[cfg(test)]
 mod testing;
 mod timing;
@@ -36,11 +38,13 @@ use spareline_protocol::{
 
 pub use self::sessions::{LinkId, Presence, Session, View};
 use self::{
+    departures::Departures,
     detector::Stragglers,
     recovery::Recovery,
     response::quarantine_steps,
     sessions::{PendingJoin, Sessions},
     stored_sums::SumTracker,
+    sum_holders::SumHolders,
     timing::TimingStats,
     votes::Votes,
 };
@@ -85,6 +89,8 @@ pub struct Leader {
     checkpoint_manager: CheckpointManager,
     recovery: Recovery,
     sums: SumTracker,
+    sum_holders: SumHolders,
+    departures: Departures,
     built: built::BuiltModels,
     /// What hosts have reported for ranks whose settings the log does not have yet.
     unlogged_settings: BTreeMap<HostId, (Rank, Settings)>,
@@ -137,6 +143,8 @@ impl Leader {
             checkpoint_manager: CheckpointManager::new(now, term),
             recovery: Recovery::new(now, run_state),
             sums: SumTracker::default(),
+            sum_holders: SumHolders::default(),
+            departures: Departures::default(),
             built: built::BuiltModels::default(),
             unlogged_settings: BTreeMap::new(),
             votes: Votes::new(run_state),
@@ -170,9 +178,12 @@ impl Leader {
         &self.checkpoint_manager
     }
 
-    /// What an operator should know about stored sums, one sentence each.
-    pub fn stored_sum_warnings(&self, now: Now, run_state: &RunState) -> Vec<String> {
-        self.sums.warnings(self.view(now, run_state))
+    /// What an operator should know about stored sums and leaving hosts, one sentence each.
+    pub fn warnings(&self, now: Now, run_state: &RunState) -> Vec<String> {
+        let mut warnings = self.sums.warnings(self.view(now, run_state));
+        warnings.extend(self.sum_holders.warning(run_state));
+        warnings.extend(self.departures.warnings(run_state));
+        warnings
     }
 
     /// Whether the run should be training, and is not.
@@ -295,6 +306,11 @@ impl Leader {
     fn poll(&mut self, now: Now, run_state: &RunState) -> Now {
         if self.clock >= self.poll_at {
             self.poll_at = self.clock + WAKE_GAP_MIN + self.scan_gap();
+            let view = self.sessions.view(now, run_state);
+            self.departures.prune(view);
+            if self.sum_holders.wants_save(view) {
+                self.checkpoint_manager.request_save();
+            }
             let actions = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
                 checkpoint_manager.poll(now, cluster)
             });
@@ -322,6 +338,7 @@ impl Leader {
                 if let [Change::Refused(why)] = changes { Err(why.clone()) } else { Ok(()) };
             self.actions.push(Action::Answer(id, outcome));
         }
+        self.departures.going.clear();
         self.wake_now();
         let (mut is_new_round, mut is_new_step, mut is_routine) = (false, false, true);
         for change in changes {
@@ -422,7 +439,10 @@ impl Leader {
                 slot,
                 replaces: record.role.target_slot().filter(|_| slot.is_none()),
                 state_rank: view.holding(host).map(|held| held.rank),
-                alive: view.is_alive(host) && record.role != Role::Dismissed,
+                alive: view.is_alive(host)
+                    && record.role != Role::Dismissed
+                    && !self.departures.going.contains(&host),
+                leaving: view.is_leaving(host),
                 absent_for: view.session(host).silent_for(now),
                 current: is_working || slot.is_some() && view.is_current(host),
                 unsaved: view.session(host).report.unsaved,

@@ -6,7 +6,7 @@ use spareline_protocol::{
     Request, Vote,
 };
 
-use super::{Action, CommandId, Leader, LinkId};
+use super::{Action, CommandId, Leader, LinkId, departures::check_drain};
 use crate::run_state::{Entry, Role, RunState, Tier};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
@@ -41,6 +41,7 @@ impl Leader {
             }
             (Request::Sums(report), Some(host)) => {
                 let view = self.sessions.view(now, run_state);
+                self.sum_holders.on_report(view, host, &report);
                 self.sums.on_report(view, host, report);
             }
             (_, None) => {}
@@ -147,7 +148,10 @@ impl Leader {
             Command::Plan(change) => {
                 run_state.check_plan_change(change).map(|()| Entry::Plan(change))
             }
-            Command::Drain { host } => run_state.host_named(&host).map(Entry::Drain),
+            Command::Drain { host } => run_state
+                .host_named(&host)
+                .and_then(|host| check_drain(run_state, host).map(|()| Entry::Drain(host))),
+            Command::ForceOut { host } => run_state.host_named(&host).map(Entry::ForceOut),
         };
         match entry {
             Ok(entry) => self.commands.push_back((id, entry)),

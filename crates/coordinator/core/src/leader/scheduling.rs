@@ -7,6 +7,7 @@ use spareline_protocol::{HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slo
 use super::{
     Presence, View,
     copies::Copies,
+    departures::Departures,
     detector::{Severity, Suspicion, is_busy},
     response::replacement_timeout,
 };
@@ -20,13 +21,15 @@ use crate::{
 pub(super) struct Scheduler<'a> {
     pub view: View<'a>,
     pub suspicions: &'a [Suspicion],
+    pub departures: &'a Departures,
     pub starting_up: bool,
     pub expects_returns: bool,
 }
 
 impl Scheduler<'_> {
-    /// Adds the necessary changes to `membership`, and returns whether there were any.
-    pub fn plan(&self, membership: &mut Membership) -> bool {
+    /// Adds the necessary changes to `membership`. The hosts that it dismisses may still have to
+    /// wait for the sake of their disks.
+    pub fn plan(&self, membership: &mut Membership) {
         let view = self.view;
         let run_state = view.run_state;
         let is_whole = run_state.participants().len() == run_state.spec().groups as usize;
@@ -37,13 +40,13 @@ impl Scheduler<'_> {
         let leavers: Vec<_> = leavers.map(|(host, _)| host).collect();
         let has_replacements = !run_state.assignments().replacements().is_empty();
         if is_whole && leavers.is_empty() && self.suspicions.is_empty() && !has_replacements {
-            return false;
+            return;
         }
 
         // Each entry has only one kind of change, so that no change can undo another.
         let mut copies = Copies::of(view);
         if !self.review_replacements(&copies, membership) {
-            let occupancy = self.occupancy(&copies);
+            let mut occupancy = self.occupancy(&copies);
             if !is_whole {
                 membership.moves = self.protect_last_copies(&mut copies, occupancy.fill());
                 // A refilled slot loses its replacement, which was chosen for the former holder's
@@ -58,11 +61,10 @@ impl Scheduler<'_> {
             // No host is dismissed while the run is stopping, because the last save needs their
             // disks.
             if membership.moves.is_empty() && run_state.phase() != Phase::Stopping {
+                occupancy.spares.retain(|spare| !view.is_leaving(spare.host));
                 self.replace_or_dismiss(&occupancy, &leavers, &mut copies, membership);
             }
         }
-        let Membership { moves, replacements, dismissed, .. } = membership;
-        moves.len() + replacements.len() + dismissed.len() > 0
     }
 
     fn is_working(&self, slot: Slot) -> bool {
@@ -157,6 +159,18 @@ impl Scheduler<'_> {
             || (view.is_alive(host) && !view.has_copy(host))
     }
 
+    /// Whether a leaving host may still get a slot. A stop may need every host for a last restore.
+    /// And a run below its quorum cannot complete the save that the host itself waits for.
+    fn is_kept_at_work(&self, host: HostId) -> bool {
+        match self.view.run_state.phase() {
+            Phase::Stopping => true,
+            Phase::Starting | Phase::BelowQuorum | Phase::Loading(_) => {
+                self.departures.is_waiting(host)
+            }
+            Phase::Training | Phase::Replaying | Phase::Held | Phase::Ended(_) => false,
+        }
+    }
+
     fn occupancy(&self, copies: &Copies) -> Occupancy<'_> {
         let (view, run_state) = (self.view, self.view.run_state);
         let (spec, assignments) = (run_state.spec(), run_state.assignments());
@@ -175,11 +189,9 @@ impl Scheduler<'_> {
             record.role == Role::Spare
                 && view.is_alive(host)
                 && !view.is_quarantined(host)
-                // A leaving host may still get a slot during a stop, which may need every host for
-                // a last restore.
-                && (!view.is_leaving(host) || run_state.phase() == Phase::Stopping)
+                && (!view.is_leaving(host) || self.is_kept_at_work(host))
                 && !view.session(host).report.deaf
- && !is_busy(view, host)
+                && !is_busy(view, host)
         });
         let spares = idle.map(|(host, record)| Spare {
             host,
@@ -223,6 +235,10 @@ impl Scheduler<'_> {
             Presence::Alive
                 if record.is_unfit() && view.now < view.quarantined_until(host) + grace =>
             {
+                Health::Failed
+            }
+            // Its group need not stay out while its disk is being emptied.
+            Presence::Alive if self.departures.is_waiting(host) && !self.is_kept_at_work(host) => {
                 Health::Failed
             }
             Presence::Alive if self.suspicions.iter().any(is_stuck) => Health::Failed,

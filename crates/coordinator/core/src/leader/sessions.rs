@@ -283,6 +283,10 @@ impl<'a> View<'a> {
         session.report.leaving && is_settled() || self.run_state.assignments().host(host).draining
     }
 
+    pub(super) fn is_dismissed(&self, host: HostId) -> bool {
+        self.run_state.assignments().host(host).role == Role::Dismissed
+    }
+
     /// When the host's quarantine ends. This uses the current step time, because the fault may have
     /// distorted the step time at the moment of the failure.
     pub(super) fn quarantined_until(&self, host: HostId) -> Now {

@@ -73,7 +73,8 @@ impl RunState {
                 }
                 out.extend(change.map(Change::Catalog));
             }
-            Entry::Drain(host) => self.assignments.drain(host),
+            Entry::Drain(host) => self.assignments.drain(host, false),
+            Entry::ForceOut(host) => self.assignments.drain(host, true),
             Entry::LastStep(step) => {
                 self.last_step = Some(step);
                 self.set_participants(self.participants.clone(), false, out);

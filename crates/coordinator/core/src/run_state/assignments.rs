@@ -37,6 +37,8 @@ pub struct HostRecord {
     last_failed_step: Step,
     /// Whether an operator has asked for the host to be drained.
     pub draining: bool,
+    /// Whether that drain does not wait until the run can do without the host's disk.
+    pub is_forced_out: bool,
     /// What checks of its gradients have shown. A restart of its process does not reset this.
     pub trust: Trust,
 }
@@ -259,6 +261,7 @@ impl Assignments {
             failure_count: 0,
             last_failed_step: Step(0),
             draining: false,
+            is_forced_out: false,
             trust: Trust::default(),
         };
         if let Some(old) = self.hosts.get_mut(host.index()) {
@@ -358,7 +361,9 @@ impl Assignments {
         (0..ranks as u32).for_each(|rank| self.bump_lane_version(Rank(rank), index));
     }
 
-    pub(super) fn drain(&mut self, host: HostId) {
-        self.hosts[host.index()].draining = true;
+    pub(super) fn drain(&mut self, host: HostId, is_forced: bool) {
+        let record = &mut self.hosts[host.index()];
+        record.draining = true;
+        record.is_forced_out |= is_forced;
     }
 }

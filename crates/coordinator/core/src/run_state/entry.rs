@@ -67,6 +67,8 @@ pub enum Entry {
     ForgetStore,
     /// An operator has asked for this host to be replaced and dismissed.
     Drain(HostId),
+    /// Like `Drain`, but the host goes even if its disk is still needed.
+    ForceOut(HostId),
     /// The run stops cleanly after this step. Hosts that know it when they join say it in `Join`.
     LastStep(Step),
     /// Pauses the run between two steps.

@@ -49,6 +49,11 @@ impl StoredSums {
         self.steps.get(&step).map(|(sum, _)| sum)
     }
 
+    /// The stored sums of the steps after this one, oldest first.
+    pub fn after(&self, step: Step) -> impl Iterator<Item = (Step, &StoredSum)> {
+        self.steps.range(step.next()..).map(|(&step, (sum, _))| (step, sum))
+    }
+
     /// How many of the steps after `after`, up to and including `until`, have no stored sum.
     pub fn missing_count(&self, after: Step, until: Step) -> u64 {
         let stored = self.steps.range(after.next()..).take_while(|(step, _)| **step <= until);

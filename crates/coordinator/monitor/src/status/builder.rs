@@ -230,8 +230,7 @@ impl StatusBuilder<'_> {
         let mut warnings =
             leader.map(|leader| leader.checkpoint_manager().warnings(name)).unwrap_or_default();
         let led = self.coordinator.ok().and_then(|(it, now)| Some((it.leader()?, now)));
-        warnings
-            .extend(led.into_iter().flat_map(|(it, now)| it.stored_sum_warnings(now, run_state)));
+        warnings.extend(led.into_iter().flat_map(|(it, now)| it.warnings(now, run_state)));
         for CoordinatorStatus { name, address, role } in &status.coordinators {
             if matches!(role, CoordinatorRole::Gated | CoordinatorRole::Unreachable) && self.current
             {

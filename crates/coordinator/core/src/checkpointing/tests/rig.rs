@@ -64,6 +64,7 @@ impl Rig {
             domain: DomainId(slot.group.0),
             slot: Some(slot),
             alive: true,
+            leaving: false,
             absent_for: Duration::ZERO,
             current: true,
             replaces: None,

@@ -1,0 +1,127 @@
+//! Moves shards off the hosts that are leaving, and says which of those hosts are still needed.
+//!
+//! ```text
+//! leaving ──► Copy to hosts that stay ──► the catalog lists those hosts ──► the host may go
+//! ```
+//!
+//! A shard ends up with two copies on hosts that stay. If no such host can take another copy, one
+//! copy has to do. That may be on another leaving host, which then waits in its turn.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use spareline_protocol::{HostId, Job, Now, Shard, Source, Step};
+
+use super::{CheckpointManager, ClusterView, spread::Separation};
+use crate::run_state::{CatalogEntry, PlacedShard, Tier};
+
+/// The most copies that are under way at once, because they share the network with training.
+const COPIES_MAX: usize = 256;
+/// A pass visits every shard of every checkpoint, so passes are less frequent in a larger cluster.
+const PASS_GAP_PER_HOST: Duration = Duration::from_micros(400);
+
+#[derive(Default)]
+pub(super) struct Departures {
+    next_pass_at: Now,
+    /// The shards of which no host that stays could take another copy at the last pass.
+    without_taker: BTreeSet<Shard>,
+}
+
+impl CheckpointManager {
+    /// Has the shards of leaving hosts copied to hosts that stay, and lists the new holders.
+    pub(super) fn move_shards_off_leavers(&mut self, now: Now, cluster: &ClusterView) {
+        if now < self.departures.next_pass_at {
+            return;
+        }
+        self.departures.without_taker.clear();
+        if !cluster.living().any(|(_, view)| view.leaving) {
+            return;
+        }
+        self.departures.next_pass_at = now + PASS_GAP_PER_HOST * cluster.hosts.len() as u32;
+        let (separation, copying) = (Separation::of(cluster), self.copying());
+        let is_anyone_staying = cluster.living().any(|(_, view)| !view.leaving);
+        let mut allowed = COPIES_MAX.saturating_sub(copying.len());
+        for checkpoint in cluster.catalog.in_tier(Tier::Disks).rev() {
+            let mut moved = Vec::new();
+            for placed @ &PlacedShard { shard, .. } in checkpoint.shards.iter() {
+                let holders = self.inventories.holders(cluster, &shard);
+                let (leaving, staying): (Vec<_>, Vec<_>) =
+                    holders.iter().partition(|&&host| cluster.is_leaving(host));
+                let listed: Vec<_> =
+                    staying.iter().copied().filter(|host| placed.holders.contains(host)).collect();
+                if leaving.is_empty() || separation.pair(cluster, &listed).is_some() {
+                    continue;
+                }
+                if let Some(pair) = separation.pair(cluster, &staying) {
+                    moved.push((shard.id, pair));
+                    continue;
+                }
+                if allowed == 0 || copying.contains_key(&shard) {
+                    continue;
+                }
+                let taker = is_anyone_staying
+                    .then(|| {
+                        self.copy_targets.next(
+                            now,
+                            cluster,
+                            &self.inventories,
+                            separation,
+                            &staying,
+                        )
+                    })
+                    .flatten()
+                    .filter(|&host| !cluster.is_leaving(host));
+                if let Some(host) = taker {
+                    allowed -= 1;
+                    let source = Source { shard, holders: cluster.peers(&holders) };
+                    self.jobs.assign(now, cluster, host, Job::Copy(source));
+                } else {
+                    self.departures.without_taker.insert(shard);
+                    let best: Vec<_> = staying.iter().chain(&leaving).take(2).copied().collect();
+                    if !best.iter().all(|host| placed.holders.contains(host)) && best.len() == 2 {
+                        moved.push((shard.id, best));
+                    }
+                }
+            }
+            if !moved.is_empty() && !self.proposals.is_moving() {
+                self.proposals.add(CatalogEntry::Moved { step: checkpoint.step, holders: moved });
+            }
+        }
+    }
+
+    /// Those of `leavers` whose disks a checkpoint still needs, each with the step of one such
+    /// checkpoint. All the others may go at once.
+    pub fn needed_disks(
+        &self,
+        cluster: &ClusterView,
+        leavers: &BTreeSet<HostId>,
+    ) -> Vec<(HostId, Step)> {
+        let (separation, mut going, mut needed) =
+            (Separation::of(cluster), leavers.clone(), Vec::new());
+        let listed = cluster.catalog.in_tier(Tier::Disks).flat_map(|checkpoint| {
+            checkpoint.shards.iter().map(|placed| (placed, checkpoint.is_durable()))
+        });
+        let completing = self.proposals.completing_shards().map(|placed| (placed, false));
+        for (placed, is_durable) in listed.chain(completing) {
+            let holders = self.inventories.holders(cluster, &placed.shard);
+            // A host that is out of reach is taken to have what the catalog lists.
+            let silent = self.inventories.silent(cluster, placed);
+            let hosts: Vec<_> = holders.iter().copied().chain(silent).collect();
+            let listed = || holders.iter().copied().filter(|host| placed.holders.contains(host));
+            for host in hosts {
+                if !going.contains(&host) {
+                    continue;
+                }
+                let staying: Vec<_> = listed().filter(|&it| !cluster.is_leaving(it)).collect();
+                let can_improve = cluster.is_alive(host)
+                    && separation.pair(cluster, &staying).is_none()
+                    && !self.departures.without_taker.contains(&placed.shard);
+                let is_last = !is_durable && listed().all(|it| going.contains(&it));
+                if can_improve || is_last {
+                    going.remove(&host);
+                    needed.push((host, placed.shard.id.step));
+                }
+            }
+        }
+        needed
+    }
+}
