@@ -32,6 +32,9 @@ pub struct ShardId {
 }
 
 /// A safetensors file that holds one chunk.
+///
+/// All of this is the file's name, so a file never changes. A disk may have several with one ID,
+/// as when a replay has saved a step again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Shard {
     /// Which piece of state the file holds.
@@ -100,11 +103,10 @@ pub enum StorageTask {
         /// missing shard as damage.
         in_store: Vec<Step>,
     },
-    /// Remove these shards from the disk.
-    Remove(Vec<ShardId>),
-    /// Move these shards, which the log does not know, to a folder where nothing removes or
-    /// overwrites them.
-    SetAside(Vec<ShardId>),
+    /// Remove these shards from the disk. Nothing else removes a shard's file.
+    Remove(Vec<Shard>),
+    /// Move these shards, which the log does not know, to a folder where nothing removes them.
+    SetAside(Vec<Shard>),
     /// Drop the shards of [`Inventory::in_memory`].
     FreeMemory,
     /// Send the inventory again.
@@ -125,7 +127,7 @@ pub struct JobId {
 pub enum Job {
     /// Fetch a shard from another host, and write it to this host's disk.
     Copy(Source),
-    /// Read this step's shards back from the disk, and remove those that are damaged.
+    /// Read this step's shards back from the disk, to find those that are damaged.
     Verify(Step),
     /// Copy a shard from this host's disk to the store.
     Upload {
@@ -171,7 +173,7 @@ pub enum Job {
 pub enum Outcome {
     /// The job succeeded.
     Done,
-    /// The store has the whole object, and its bytes are wrong. Trying again will not help.
+    /// The store has the whole object, and its bytes are wrong.
     Damaged(String),
     /// The store is there, but the object is absent or too short. It may still be on its way, as
     /// when the store is being copied back.
@@ -189,6 +191,12 @@ pub enum Outcome {
 pub struct Inventory {
     /// The shards that are synced to disk, and were intact when they were last read.
     pub shards: Vec<Shard>,
+    /// The shards that this process has made from its own state, the latest for each ID. They tell
+    /// the file of a save from others of the same ID.
+    pub saved: Vec<Shard>,
+    /// The shards whose files were wrong or unreadable when they were last read. They do not count
+    /// as copies, but they stay on the disk, and count again if a later read succeeds.
+    pub damaged: Vec<Shard>,
     /// Downloaded shards that could not be written to disk. A restore can use them, but they do not
     /// count as copies.
     pub in_memory: Vec<Shard>,
@@ -196,8 +204,6 @@ pub struct Inventory {
     pub jobs: Vec<(JobId, Option<Outcome>)>,
     /// Why writes to the disk fail at present, if they do.
     pub disk_trouble: Option<String>,
-    /// How many shards this process has found damaged, and removed.
-    pub damaged_count: u64,
     /// The [`Manifest::log_id`]s that the store had when this host last looked. The coordinators
     /// read them too, but may not see the store that the hosts see.
     pub store_log_ids: Vec<LogId>,

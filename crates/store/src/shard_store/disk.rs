@@ -84,11 +84,14 @@ impl ShardStore {
             if arrival == Arrival::Saved {
                 shard_store.0.config.hooks.reach(Moment::Checkpoint);
             }
-            let replaced = shard_store.change(|state| {
+            shard_store.change(|state| {
                 state.disk_trouble = None;
-                state.shards.insert(shard.id, shard)
+                state.damaged.remove(&shard);
+                state.shards.insert(shard);
+                if arrival == Arrival::Saved {
+                    state.saved.insert(shard.id, shard);
+                }
             });
-            replaced.iter().for_each(|replaced| shard_store.unlink(replaced));
             Ok(())
         })
         .await
@@ -107,9 +110,11 @@ impl ShardStore {
 
     /// Removes shards from the inventory at once, and calls `dispose` on their files in the
     /// background.
-    pub(super) fn unlist(&self, ids: &[ShardId], dispose: fn(&Self, &Shard)) {
-        let removed: Vec<_> =
-            self.change(|state| ids.iter().filter_map(|id| state.shards.remove(id)).collect());
+    pub(super) fn unlist(&self, mut removed: Vec<Shard>, dispose: fn(&Self, &Shard)) {
+        self.change(|state| {
+            removed.retain(|shard| state.shards.remove(shard) || state.damaged.remove(shard));
+            state.saved.retain(|_, shard| !removed.contains(shard));
+        });
         let shard_store = self.clone();
         let dispose_all =
             move |shard_store: &Self| removed.iter().for_each(|shard| dispose(shard_store, shard));
@@ -201,28 +206,41 @@ impl ShardStore {
         Err(io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"))
     }
 
-    /// Reads a shard back and removes it if it is damaged. Returns whether it is still listed.
+    /// Every shard that has a file on this disk, sound or damaged, newest first.
+    pub(super) fn files(&self) -> Vec<Shard> {
+        let state = self.0.state.lock();
+        state.shards.iter().rev().chain(state.damaged.iter().rev()).copied().collect()
+    }
+
+    /// Reads a shard back, and lists it as sound or as damaged. Returns whether it is sound.
+    ///
+    /// A damaged file is kept. The error may pass, as when a tool is still copying the file back or
+    /// its permissions are wrong, and this may be the last copy.
     pub(super) async fn check(&self, shard: Shard, mode: CheckMode) -> bool {
-        if self.has(&shard)
-            && let Err(error) = self.read_back(shard, mode).await
-            && is_damage(&error)
-            && self.has(&shard)
-        {
-            self.remove_damaged(shard, &error).await;
+        let was_damaged = self.0.state.lock().damaged.contains(&shard);
+        if !was_damaged && !self.has(&shard) {
+            return false;
+        }
+        // The leader may have had the shard removed during the read. It is then in neither list.
+        match self.read_back(shard, mode).await {
+            Ok(()) if was_damaged => {
+                self.record_stored(&shard);
+                self.change(|state| state.shards.extend(state.damaged.take(&shard)));
+            }
+            Err(error) if is_damage(&error) && !was_damaged && self.has(&shard) => {
+                self.record_damaged(&shard, &error);
+                self.change(|state| state.damaged.extend(state.shards.take(&shard)));
+            }
+            _ => {}
         }
         self.has(&shard)
     }
 
-    async fn remove_damaged(&self, shard: Shard, error: &io::Error) {
-        tracing::warn!(path = %self.path_of(&shard).display(), %error, "removing a damaged shard");
+    fn record_damaged(&self, shard: &Shard, error: &io::Error) {
+        tracing::warn!(path = %self.path_of(shard).display(), %error, "a shard is damaged");
         let ShardId { step, rank, .. } = shard.id;
         let fields = serde_json::json!({"step": step, "rank": rank, "why": error.to_string()});
         self.0.config.history.note(self.0.log_index.load(Relaxed), "damaged", fields);
-        self.change(|state| {
-            state.damaged_count += 1;
-            state.shards.retain(|_, listed| *listed != shard);
-        });
-        self.run_locked(&self.0.writing, move |shard_store| shard_store.unlink(&shard)).await;
     }
 
     pub(super) async fn watch_disk(self) {
@@ -232,8 +250,7 @@ impl ShardStore {
             if self.0.state.lock().disk_trouble.is_some() {
                 self.run_locked(&self.0.writing, Self::try_writing).await;
             }
-            let shards: Vec<_> = self.0.state.lock().shards.values().rev().copied().collect();
-            for shard in shards {
+            for shard in self.files() {
                 self.check(shard, CheckMode::Scrub).await;
             }
         }
@@ -258,10 +275,7 @@ impl ShardStore {
                 tracing::warn!(%error, "cannot list the checkpoint shards on this disk");
                 Vec::new()
             });
-            for &shard in &found {
-                let replaced = shard_store.change(|state| state.shards.insert(shard.id, shard));
-                replaced.iter().for_each(|replaced| shard_store.unlink(replaced));
-            }
+            shard_store.change(|state| state.shards.extend(&found));
             found
         });
         for shard in found.await {
@@ -292,7 +306,7 @@ fn scan(folder: &Path) -> io::Result<Vec<Shard>> {
 }
 
 /// Whether a read error shows that the file is damaged. Running out of memory or descriptors does
-/// not, and must not remove a shard.
+/// not, and must not cost the shard its place as a copy.
 fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, IsADirectory, NotFound, PermissionDenied, UnexpectedEof};
     const EIO: i32 = 5;

@@ -86,7 +86,9 @@ pub(super) struct State {
     /// long as that check took, so a second one would be no fresher. After a blackout this saves
     /// the restore a pass over every shard.
     pub(super) trusted_until: Option<tokio::time::Instant>,
-    pub(super) shards: BTreeMap<ShardId, Shard>,
+    pub(super) shards: BTreeSet<Shard>,
+    pub(super) saved: BTreeMap<ShardId, Shard>,
+    pub(super) damaged: BTreeSet<Shard>,
     /// Downloads that could not be written to disk, all of one step. The leader says when to free
     /// them.
     pub(super) in_memory: BTreeMap<Shard, Bytes>,
@@ -95,7 +97,6 @@ pub(super) struct State {
     pub(super) in_store: Vec<Step>,
     pub(super) store_log_ids: Vec<LogId>,
     pub(super) disk_trouble: Option<String>,
-    pub(super) damaged_count: u64,
 }
 
 pub(super) struct RunningJob {
@@ -155,15 +156,17 @@ impl ShardStore {
     pub fn storage_task(&self, storage_task: StorageTask) {
         match storage_task {
             StorageTask::Jobs { jobs, in_store } => self.replace_jobs(jobs, in_store),
-            StorageTask::Remove(ids) => self.unlist(&ids, Self::unlink),
-            StorageTask::SetAside(ids) => self.unlist(&ids, Self::set_aside),
+            StorageTask::Remove(shards) => self.unlist(shards, Self::unlink),
+            StorageTask::SetAside(shards) => self.unlist(shards, Self::set_aside),
             StorageTask::FreeMemory => self.change(|state| state.in_memory.clear()),
             StorageTask::SendInventory => self.change(|_| {}),
         }
     }
 
-    pub(super) fn find(&self, id: ShardId) -> Option<Shard> {
-        self.0.state.lock().shards.get(&id).copied()
+    /// A sound file that holds the same state as `shard`, though perhaps in other bytes.
+    pub(super) fn find_equal(&self, shard: &Shard) -> Option<Shard> {
+        let is_equal = |other: &&Shard| (other.id, other.digest) == (shard.id, shard.digest);
+        self.0.state.lock().shards.iter().find(is_equal).copied()
     }
 
     pub(super) fn in_memory(&self, shard: &Shard) -> Option<Bytes> {
@@ -171,7 +174,7 @@ impl ShardStore {
     }
 
     pub(super) fn has(&self, shard: &Shard) -> bool {
-        self.find(shard.id) == Some(*shard)
+        self.0.state.lock().shards.contains(shard)
     }
 
     /// Changes the state and reports it under one lock, so that inventories stay in order.
@@ -180,11 +183,12 @@ impl ShardStore {
         let result = change(&mut state);
         if state.has_verified_existing {
             (self.0.on_event)(ShardStoreEvent::Inventory(Inventory {
-                shards: state.shards.values().copied().collect(),
+                shards: state.shards.iter().copied().collect(),
+                saved: state.saved.values().copied().collect(),
+                damaged: state.damaged.iter().copied().collect(),
                 in_memory: state.in_memory.keys().copied().collect(),
                 jobs: state.jobs.iter().map(|(&job_id, job)| (job_id, job.outcome())).collect(),
                 disk_trouble: state.disk_trouble.clone(),
-                damaged_count: state.damaged_count,
                 store_log_ids: state.store_log_ids.clone(),
             }));
         }

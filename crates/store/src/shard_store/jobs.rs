@@ -89,13 +89,12 @@ impl ShardStore {
         self.copy_in(&source).await.map_err(failed)
     }
 
-    /// Verifies the shards of one step. Damaged ones drop out of the inventory.
+    /// Verifies the shards of one step. The inventory then shows which are damaged.
     async fn verify(&self, step: Step) -> Result<(), Outcome> {
         if self.0.state.lock().trusted_until.is_some_and(|until| Instant::now() < until) {
             return Ok(());
         }
-        let shards: Vec<_> = self.0.state.lock().shards.values().copied().collect();
-        for shard in shards.into_iter().filter(|shard| shard.id.step == step) {
+        for shard in self.files().into_iter().filter(|shard| shard.id.step == step) {
             self.check(shard, CheckMode::Now).await;
         }
         Ok(())
@@ -104,7 +103,7 @@ impl ShardStore {
     async fn upload(&self, shard: Shard, bytes_per_s: u64) -> Result<(), Outcome> {
         let (run, store) = (self.0.config.run, self.present_store().await?);
         // Skip a shard that was uploaded under an earlier leader. Do not skip it if there is a
-        // manifest, because that checkpoint may have been retired for damage to this object.
+        // manifest, because that checkpoint may be uploaded again for damage to this object.
         if store.has(run, &shard).await? && !store.is_published(run, shard.id.step).await? {
             return Ok(());
         }

@@ -2,7 +2,8 @@
 //!
 //! The shard store makes no decisions. It stores, copies, uploads and removes as the leader tells
 //! it, and reports its inventory. A shard enters the inventory only after its file and its folder
-//! are synced and the history records it. It leaves the inventory as soon as any read shows damage.
+//! are synced and the history records it. It is listed as damaged as soon as any read fails, but
+//! only the leader's order removes its file.
 //!
 //! It runs as tasks on the host's runtime. Files and hashing go to the blocking pool.
 

@@ -90,7 +90,9 @@ impl ShardStore {
         match self.write_blocks(id, queue).await {
             // A replay saves a step again if its first save was incomplete. An equal shard from
             // that save is kept, because the leader may count on its copies.
-            Ok(Some((shard, _))) if self.find(id).is_some_and(|it| it.digest == shard.digest) => {}
+            Ok(Some((shard, _))) if let Some(equal) = self.find_equal(&shard) => {
+                self.change(|state| state.saved.insert(id, equal));
+            }
             Ok(Some((shard, partial))) => {
                 drop(self.persist_shard(shard, Ok(partial), Arrival::Saved).await)
             }

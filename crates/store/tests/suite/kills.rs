@@ -22,7 +22,7 @@ fn restart(dir: &Path) -> Inventory {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let mut host = Host::start(dir, None);
         let inventory = host.until(|_| true).await;
-        assert_eq!(host.files().len(), inventory.shards.len());
+        assert_eq!(host.files().len(), inventory.shards.len() + inventory.damaged.len());
         let history = fs::read_to_string(dir.join("history.jsonl")).unwrap();
         for listed in &inventory.shards {
             assert_eq!(*listed, shard(listed.id.step.0, SHARD_BYTES).0);
@@ -89,6 +89,6 @@ async fn victim() {
         let (shard, _) = host.save(step, SHARD_BYTES).await;
         println!("has {step}");
         host.shard_store
-            .storage_task(StorageTask::Remove(before.replace(shard.id).into_iter().collect()));
+            .storage_task(StorageTask::Remove(before.replace(shard).into_iter().collect()));
     }
 }

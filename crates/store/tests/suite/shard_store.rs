@@ -9,7 +9,7 @@ use spareline_host_core::SaveBudget;
 use spareline_net::{Network, Role, Security};
 use spareline_node::{History, Hooks};
 use spareline_protocol::{
-    Incarnation, Inventory, Job, JobId, Outcome, Peer, Shard, Source, Step, StorageTask,
+    Digest, Incarnation, Inventory, Job, JobId, Outcome, Peer, Shard, Source, Step, StorageTask,
 };
 use spareline_store::{
     ShardStore, ShardStoreEvent, Store,
@@ -185,7 +185,7 @@ async fn a_shard_is_copied_and_a_damaged_holder_is_passed_over() {
 
     a.corrupt();
     assert_eq!(c.fetch(shard, &[a.peer, b.peer]).await, Some(bytes.clone()));
-    assert_eq!(a.until(|inventory| inventory.damaged_count == 1).await.shards, []);
+    assert_eq!(a.until(|inventory| inventory.damaged.len() == 1).await.shards, []);
     assert_eq!(b.fetch(shard, &[]).await, Some(bytes));
     assert_eq!(c.fetch(shard, &[a.peer]).await, None);
 }
@@ -233,7 +233,44 @@ async fn the_scrub_finds_damage_that_nobody_reads() {
     let mut host = Host::start(dir.path(), None);
     host.save(5, 1000).await;
     host.corrupt();
-    assert_eq!(host.until(|inventory| inventory.damaged_count == 1).await.shards, []);
+    assert_eq!(host.until(|inventory| inventory.damaged.len() == 1).await.shards, []);
+}
+
+#[tokio::test]
+async fn a_shard_that_was_read_wrongly_stays_and_counts_again_once_it_is_right() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let (shard, _) = host.save(5, 1000).await;
+    host.corrupt();
+    host.until(|inventory| inventory.shards.is_empty()).await;
+    assert_eq!(host.run(Job::Verify(Step(5))).await, Outcome::Done);
+    // The same bit is flipped back.
+    host.corrupt();
+    host.until(|inventory| inventory.shards == [shard]).await;
+
+    host.corrupt();
+    host.until(|inventory| inventory.shards.is_empty()).await;
+    host.shard_store.storage_task(StorageTask::Remove(vec![shard]));
+    host.until(|inventory| inventory.damaged.is_empty()).await;
+    host.save(6, 1000).await;
+    assert_eq!(host.files().len(), 1);
+}
+
+#[tokio::test]
+async fn a_save_of_another_state_under_the_same_id_replaces_no_file() {
+    let dir = tempdir().unwrap();
+    let mut host = Host::start(dir.path(), None);
+    let (first, bytes) = host.save(5, 1000).await;
+    let other = Shard { digest: Digest(first.digest.0 ^ 1), ..first };
+    host.store(other, &bytes);
+    host.until(|inventory| inventory.shards.contains(&other)).await;
+    assert_eq!(host.fetch(first, &[]).await, Some(bytes.clone()));
+    // The inventory names the file of the latest save, even if the disk had it already.
+    host.store(first, &bytes);
+    host.until(|inventory| inventory.saved == [first]).await;
+
+    let mut restarted = Host::start(dir.path(), None);
+    assert_eq!(restarted.until(|_| true).await.shards.len(), 2);
 }
 
 #[tokio::test]
@@ -366,7 +403,7 @@ async fn a_shard_that_is_set_aside_outlives_a_new_save_of_its_step() {
     let (shard, bytes) = host.save(5, 1000).await;
     let path = host.files().remove(0);
     let aside = path.with_file_name("set-aside").join(path.file_name().unwrap());
-    host.shard_store.storage_task(StorageTask::SetAside(vec![shard.id]));
+    host.shard_store.storage_task(StorageTask::SetAside(vec![shard]));
     host.save(5, 2000).await;
     assert_eq!(fs::read(aside).unwrap(), bytes);
 }

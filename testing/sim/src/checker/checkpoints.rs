@@ -64,7 +64,7 @@ impl World {
                 let node = self.named(&record.name);
                 // The leader cannot know of damage until the host has found it.
                 let shards = |node: Node| &self.hosts[node.0].disk.shard_store.shards;
-                node.is_some_and(|node| shards(node).get(&shard.id) == Some(shard))
+                node.is_some_and(|node| shards(node).contains(shard))
             });
             hosts.map(|(host, _)| host).collect()
         };

@@ -86,7 +86,8 @@ impl World {
         let (catalog, exempt) = (listed().count(), exempt.count());
         let logs = self.coordinators.iter().map(|coordinator| coordinator.disk.entries.len());
         let steps_on_disk = self.hosts.iter().map(|host| {
-            BTreeSet::from_iter(host.disk.shard_store.shards.keys().map(|id| id.step)).len()
+            let disk = &host.disk.shard_store;
+            BTreeSet::from_iter(disk.shards.union(&disk.damaged).map(|shard| shard.id.step)).len()
         });
         let needed = self.checker.checkpoints.keys().rev().nth(9).copied().unwrap_or_default();
         // A host deletes sums when it has heard of a commit, and when its disk gets to that task.

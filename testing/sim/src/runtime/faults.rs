@@ -139,7 +139,7 @@ impl World {
         if !shard_store.shards.is_empty() {
             shard_store
                 .rotten
-                .insert(self.rng.pick(&Vec::from_iter(shard_store.shards.keys().copied())));
+                .insert(self.rng.pick(&Vec::from_iter(shard_store.shards.iter().copied())));
             let found_after = self.rng.between(secs(1), secs(30));
             self.keep_after(found_after, node, ShardStoreWork::Scrub);
         }

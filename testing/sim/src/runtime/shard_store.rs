@@ -69,10 +69,10 @@ impl World {
     pub(super) fn do_storage_task(&mut self, node: Node, storage_task: StorageTask) {
         let shard_store = &mut self.hosts[node.0].disk.shard_store;
         let known: Vec<_> = shard_store.open_jobs().map(|(job_id, _)| job_id).collect();
-        if let StorageTask::Remove(ids) | StorageTask::SetAside(ids) = &storage_task {
+        if let StorageTask::Remove(shards) | StorageTask::SetAside(shards) = &storage_task {
             self.checker
                 .copies
-                .retain(|(shard, holder)| *holder != node || !ids.contains(&shard.id));
+                .retain(|(shard, holder)| *holder != node || !shards.contains(shard));
         }
         shard_store.storage_task(storage_task);
         let open = Vec::from_iter(shard_store.open_jobs().map(|(id, job)| (id, job.clone())));
@@ -97,7 +97,7 @@ impl World {
         if source.holders.first().is_some_and(is_mute) { FETCH_TIME_MAX } else { Duration::ZERO }
     }
 
-    /// Whether some holder can serve the shard. A holder that finds its file damaged removes it.
+    /// Whether some holder can serve the shard. A holder that finds its file damaged reports that.
     fn can_fetch(&mut self, node: Node, source: &Source) -> bool {
         source.holders.iter().any(|&peer| {
             let holder = Self::node_of(peer);
@@ -118,7 +118,7 @@ impl World {
         match work {
             ShardStoreWork::Store(shard) => {
                 self.checker.written_at.insert(shard.id.step, self.now);
-                self.hosts[node.0].disk.shard_store.store(shard);
+                self.hosts[node.0].disk.shard_store.save(shard);
             }
             ShardStoreWork::Fetch(source) => {
                 let bytes =

@@ -40,8 +40,12 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             let (step, size) = (found.step.0, HumanBytes(found.size_bytes()).to_string());
             let (shards, tiers) = (found.shards.len(), tiers(found).join(", "));
             let pinned = if found.is_pinned { " (pinned)" } else { "" };
-            let abandoned = if found.is_abandoned { " (abandoned by a rewind)" } else { "" };
-            writeln!(out, "{step:>10}  {size:>12}  {shards:>6}  {tiers}{pinned}{abandoned}")?;
+            let label = match found {
+                Found { is_diverged: true, .. } => " (from before a replay diverged)",
+                Found { is_abandoned: true, .. } => " (abandoned by a rewind)",
+                _ => "",
+            };
+            writeln!(out, "{step:>10}  {size:>12}  {shards:>6}  {tiers}{pinned}{label}")?;
         }
     }
     Ok(Exit::Success)
@@ -64,5 +68,6 @@ fn to_json(found: &Found) -> Value {
         "tiers": tiers(found),
         "pinned": found.is_pinned,
         "abandoned": found.is_abandoned,
+        "diverged": found.is_diverged,
     })
 }

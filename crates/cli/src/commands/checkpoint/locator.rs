@@ -48,6 +48,8 @@ pub struct Found {
     pub is_pinned: bool,
     /// Whether a rewind has abandoned this step.
     pub is_abandoned: bool,
+    /// Whether a replay has gone on from other weights. Only a live run knows.
+    pub is_diverged: bool,
     pub shards: Vec<(Shard, Vec<Holder>)>,
 }
 
@@ -121,6 +123,7 @@ impl Locator {
                         in_store: true,
                         is_pinned: false,
                         is_abandoned: rewinds.is_abandoned(step),
+                        is_diverged: false,
                         shards: manifest.shards.into_iter().map(|shard| (shard, vec![])).collect(),
                     }),
                     Err(error) if store.is_published(run, step).await.with_context(context)? => {
@@ -157,6 +160,7 @@ impl Locator {
             in_store: checkpoint.in_store,
             is_pinned: checkpoint.is_pinned,
             is_abandoned: checkpoint.is_abandoned,
+            is_diverged: checkpoint.is_diverged,
             shards: (checkpoint.shards.iter())
                 .map(|placed| {
                     let holders = placed.holders.iter().filter(|_| checkpoint.on_disks);
@@ -174,8 +178,8 @@ impl Locator {
         }
     }
 
-    /// The checkpoint of this step, or the newest that is not abandoned. It fails if there are
-    /// several runs to choose from.
+    /// The checkpoint of this step, or the newest that is neither abandoned nor diverged. It fails if
+    /// there are several runs to choose from.
     pub fn pick(&self, step: Option<u64>, run_flag: &str) -> Result<&Found, Refusal> {
         for why in &self.unreadable {
             eprintln!("warning: {why}");
@@ -186,9 +190,10 @@ impl Locator {
             let cause = format!("the store has checkpoints of several runs: {}", runs.join(", "));
             return Err(Refusal::new(cause, format!("choose one with {run_flag} ID")));
         }
+        let is_current = |found: &Found| !found.is_abandoned && !found.is_diverged;
         let mut newest_first = self.checkpoints.iter().rev();
         newest_first
-            .find(|found| step.map_or(!found.is_abandoned, |step| found.step.0 == step))
+            .find(|found| step.map_or(is_current(found), |step| found.step.0 == step))
             .ok_or_else(|| {
                 let of_step = step.map(|step| format!(" of step {step}")).unwrap_or_default();
                 Refusal::new(

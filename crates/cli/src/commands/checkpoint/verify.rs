@@ -15,7 +15,7 @@ const SHARDS_AT_ONCE: usize = 4;
 
 /// Read every copy of every shard and check it; exit 1 unless all are sound
 ///
-/// In a live run each host reads its own copies. One that is damaged is removed, and made again.
+/// In a live run each host reads its own copies. One that is damaged is made again.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -25,13 +25,15 @@ pub struct Inventories {
 struct HostDisk {
     shards: BTreeSet<Shard>,
     in_memory: Vec<Shard>,
-    damaged_count: u64,
+    saved: Vec<Shard>,
+    damaged: Vec<Shard>,
 }
 
 impl Inventories {
     /// Returns whether the host has found more damage since its last inventory.
     pub fn update(&mut self, host: HostId, inventory: &Inventory) -> bool {
-        let damaged_before = self.disks.get(&host).map_or(0, |disk| disk.damaged_count);
+        let known = self.disks.get(&host).map_or(&[][..], |disk| &disk.damaged);
+        let has_new_damage = inventory.damaged.iter().any(|shard| !known.contains(shard));
         self.forget(host);
         let shards: BTreeSet<_> = inventory.shards.iter().copied().collect();
         for shard in &shards {
@@ -40,12 +42,12 @@ impl Inventories {
         }
         let in_memory = inventory.in_memory.clone();
         in_memory.iter().for_each(|shard| self.in_memory.entry(*shard).or_default().push(host));
-        self.disks
-            .insert(host, HostDisk { shards, in_memory, damaged_count: inventory.damaged_count });
+        let (saved, damaged) = (inventory.saved.clone(), inventory.damaged.clone());
+        self.disks.insert(host, HostDisk { shards, in_memory, saved, damaged });
         if let Some(trouble) = &inventory.disk_trouble {
             self.troubles.insert(host, trouble.clone());
         }
-        inventory.damaged_count > damaged_before
+        has_new_damage
     }
 
     pub fn forget(&mut self, host: HostId) {
@@ -69,19 +71,21 @@ impl Inventories {
         self.holders.keys().next_back().map(|shard| shard.id.step)
     }
 
-    /// Forgets the live hosts' copies of every `unwanted` shard, and returns them by host.
+    /// Forgets the live hosts' files of every `unwanted` shard, sound or damaged, and returns them by
+    /// host.
     pub fn take_unwanted(
         &mut self,
         cluster: &ClusterView,
         unwanted: impl Fn(&Shard) -> bool,
-    ) -> BTreeMap<HostId, Vec<ShardId>> {
-        let mut taken = BTreeMap::<_, Vec<_>>::new();
-        let shards: Vec<_> = self.holders.keys().copied().filter(unwanted).collect();
-        for shard in shards {
-            for host in self.holders(cluster, &shard) {
-                unlist(&mut self.holders, host, &shard);
-                self.disks.entry(host).and_modify(|disk| _ = disk.shards.remove(&shard));
-                taken.entry(host).or_default().push(shard.id);
+    ) -> BTreeMap<HostId, Vec<Shard>> {
+        let mut taken = BTreeMap::new();
+        for (&host, disk) in self.disks.iter_mut().filter(|(host, _)| cluster.is_alive(**host)) {
+            let mut files: Vec<_> = disk.shards.extract_if(.., &unwanted).collect();
+            files.iter().for_each(|shard| unlist(&mut self.holders, host, shard));
+            files.extend(disk.damaged.extract_if(.., |shard| unwanted(shard)));
+            if !files.is_empty() {
+                disk.saved.retain(|shard| !unwanted(shard));
+                taken.insert(host, files);
             }
         }
         taken
@@ -91,8 +95,9 @@ impl Inventories {
         self.disks.contains_key(&host)
     }
 
-    pub fn find(&self, host: HostId, id: ShardId) -> Option<Shard> {
-        self.disks.get(&host)?.shards.iter().find(|shard| shard.id == id).copied()
+    /// The file that the host last made of its own state under this ID.
+    pub fn saved(&self, host: HostId, id: ShardId) -> Option<Shard> {
+        self.disks.get(&host)?.saved.iter().find(|shard| shard.id == id).copied()
     }
 
     /// The live hosts that have exactly this file on disk, in ascending order.

@@ -80,7 +80,8 @@ impl CheckpointManager {
         if self.is_reading_back(cluster) || !self.is_disk_scan_due(now, cluster) {
             return;
         }
-        self.unavailable.clear();
+        let unreadable = cluster.catalog.iter().filter(|it| !it.on_disks && !it.is_durable());
+        self.unavailable = unreadable.map(|checkpoint| checkpoint.step).collect();
         self.under_replicated = 0;
         let mut tier: Vec<TierEntry> = Vec::new();
         let kept = match cluster.spec.store {
@@ -104,8 +105,8 @@ impl CheckpointManager {
             {
                 self.unavailable.insert(step);
             }
-            // An abandoned checkpoint is kept like any other, but replaces none.
-            let is_readable = is_readable && !checkpoint.is_abandoned;
+            // An abandoned or diverged checkpoint is kept like any other, but replaces none.
+            let is_readable = is_readable && checkpoint.is_restorable();
             if is_readable && step <= cluster.position {
                 self.last_loaded = self.last_loaded.filter(|&loaded| loaded >= step);
             }
@@ -183,8 +184,7 @@ impl CheckpointManager {
 
     /// Sets aside the shards of steps after `known_until`, which was the last committed step before
     /// the commit that has just been made. Such shards are from a log that has lost its last
-    /// entries. The run is about to reach their steps, where it would overwrite them or remove them
-    /// as failed saves.
+    /// entries. The run is about to reach their steps, where it would remove them as failed saves.
     pub(super) fn set_aside_unknown(
         &mut self,
         now: Now,
@@ -195,12 +195,12 @@ impl CheckpointManager {
         if self.inventories.newest_step() <= Some(known_until) {
             return;
         }
-        for (host, ids) in
+        for (host, shards) in
             self.inventories.take_unwanted(cluster, |shard| shard.id.step > known_until)
         {
             actions.push(CheckpointAction::Tell(
                 host,
-                CheckpointCommand::StorageTask(StorageTask::SetAside(ids)),
+                CheckpointCommand::StorageTask(StorageTask::SetAside(shards)),
             ));
             let what = "hosts have shards of steps that this log does not know; they are kept in \
                         each host's shards/RUN/set-aside until an operator removes them";
@@ -210,20 +210,21 @@ impl CheckpointManager {
 
     /// Removes the shards of retired checkpoints and of failed saves.
     fn clear_disks(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
-        let listed = cluster.catalog.in_tier(Tier::Disks).map(|checkpoint| checkpoint.step);
-        let mut wanted: Vec<Step> = listed.chain(self.last_loaded).collect();
-        wanted.extend(self.proposals.completing().chain(self.saves.iter().map(|save| save.step)));
-        self.jobs.cancel(
-            |_, job| matches!(job, Job::Copy(source) if !wanted.contains(&source.shard.id.step)),
-        );
+        let saving = self.proposals.completing().chain(self.saves.iter().map(|save| save.step));
+        let in_use: Vec<Step> = saving.chain(self.last_loaded).collect();
+        let is_wanted = |shard: &Shard| {
+            let checkpoint = cluster.catalog.get(shard.id.step).filter(|it| it.on_disks);
+            let listed = checkpoint.and_then(|it| it.shard(shard.id));
+            listed.is_some_and(|placed| placed.shard == *shard) || in_use.contains(&shard.id.step)
+        };
+        self.jobs.cancel(|_, job| matches!(job, Job::Copy(source) if !is_wanted(&source.shard)));
         // A step that the run has not passed may be saved again. A delayed removal could then
         // delete a shard that the new save has counted.
-        let unwanted =
-            |shard: &Shard| shard.id.step < cluster.position && !wanted.contains(&shard.id.step);
-        for (host, ids) in self.inventories.take_unwanted(cluster, unwanted) {
+        let unwanted = |shard: &Shard| shard.id.step < cluster.position && !is_wanted(shard);
+        for (host, shards) in self.inventories.take_unwanted(cluster, unwanted) {
             actions.push(CheckpointAction::Tell(
                 host,
-                CheckpointCommand::StorageTask(StorageTask::Remove(ids)),
+                CheckpointCommand::StorageTask(StorageTask::Remove(shards)),
             ));
         }
     }
@@ -250,7 +251,7 @@ impl CheckpointManager {
         }
         let mut on_disks = cluster.catalog.in_tier(Tier::Disks).rev();
         let Some(newest) =
-            on_disks.find(|it| !it.is_abandoned && self.is_on_live_disks(cluster, it))
+            on_disks.find(|it| it.is_restorable() && self.is_on_live_disks(cluster, it))
         else {
             return true;
         };

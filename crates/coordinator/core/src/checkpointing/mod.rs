@@ -82,7 +82,7 @@ pub struct CheckpointManager {
     saves_overtaken: u32,
     /// When a paused run may try to save again. A run that trains tries again at its next step.
     retry_at: Now,
-    /// The checkpoints that a restore could not use at present.
+    /// The checkpoints that a restore could not use at present. A replay saves their steps again.
     unavailable: BTreeSet<Step>,
     /// When the disks were last scanned, and a fingerprint of the inputs to that scan.
     last_disk_scan: Option<(Now, u64)>,
@@ -233,7 +233,9 @@ impl CheckpointManager {
             }
             _ => self.is_on_live_disks(cluster, checkpoint),
         };
-        let is_pointless = cluster.position == Step(0) || !cluster.has_two_disks();
+        let is_pointless = cluster.position == Step(0)
+            || !cluster.has_two_disks()
+            || cluster.catalog.get(cluster.position).is_some_and(|listed| listed.is_diverged);
         // The state of a rewind is in the checkpoint that it went back to.
         let is_present = |it: &&Checkpoint| cluster.rewinds.resumes_at(it.step) == cluster.position;
         is_pointless || cluster.catalog.restorable().filter(is_present).any(is_kept)

@@ -43,10 +43,12 @@ impl ModelStore {
 /// A host's shard store that records which shards it has, without their bytes.
 #[derive(Clone, Debug, Default)]
 pub struct ModelShardStore {
-    /// The shards on the disk.
-    pub shards: BTreeMap<ShardId, Shard>,
-    /// Damaged shards. The inventory lists them as intact until they are read.
-    pub rotten: BTreeSet<ShardId>,
+    /// The shards on the disk that the inventory lists as intact.
+    pub shards: BTreeSet<Shard>,
+    /// Those of them that are damaged, and have not been read since.
+    pub rotten: BTreeSet<Shard>,
+    /// The shards on the disk that a read has shown to be damaged.
+    pub damaged: BTreeSet<Shard>,
     /// Whether writes to the disk fail.
     pub is_full: bool,
     /// Downloaded shards that could not be written to the disk.
@@ -56,7 +58,7 @@ pub struct ModelShardStore {
     in_store: Vec<Step>,
     store_log_ids: Vec<LogId>,
     has_failed_write: bool,
-    damaged_count: u64,
+    saved: BTreeMap<ShardId, Shard>,
     jobs: BTreeMap<JobId, (Job, Option<Outcome>)>,
 }
 
@@ -65,18 +67,18 @@ impl ModelShardStore {
     #[must_use]
     pub fn restarted(mut self) -> Self {
         self.scrub();
-        let Self { shards, is_full, set_aside, .. } = self;
-        Self { shards, is_full, set_aside, ..Self::default() }
+        let Self { shards, damaged, is_full, set_aside, .. } = self;
+        Self { shards, damaged, is_full, set_aside, ..Self::default() }
     }
 
-    /// Reads every shard back, and removes the damaged ones.
+    /// Reads every shard back, to find the damaged ones.
     pub fn scrub(&mut self) {
         self.verify(|_| true);
     }
 
     /// Whether the disk has an intact copy of exactly this shard.
     pub fn has_sound(&self, shard: &Shard) -> bool {
-        self.shards.get(&shard.id) == Some(shard) && !self.rotten.contains(&shard.id)
+        self.shards.contains(shard) && !self.rotten.contains(shard)
     }
 
     /// Whether another host could fetch this shard from the disk or from memory.
@@ -90,9 +92,22 @@ impl ModelShardStore {
         if self.is_full {
             return Outcome::Failed("the disk is full".into());
         }
-        self.rotten.remove(&shard.id);
-        self.shards.insert(shard.id, shard);
+        self.unlist(&shard);
+        self.shards.insert(shard);
         Outcome::Done
+    }
+
+    /// Like [`Self::store`], for a snapshot of the host's own state.
+    pub fn save(&mut self, shard: Shard) {
+        if self.store(shard) == Outcome::Done {
+            self.saved.insert(shard.id, shard);
+        }
+    }
+
+    /// Returns whether the disk had the shard.
+    fn unlist(&mut self, shard: &Shard) -> bool {
+        self.rotten.remove(shard);
+        self.shards.remove(shard) || self.damaged.remove(shard)
     }
 
     /// Takes a command from the leader. Its jobs run only when [`Self::work`] is called.
@@ -104,13 +119,15 @@ impl ModelShardStore {
                 let keep = |(job_id, job)| (job_id, before.remove(&job_id).unwrap_or((job, None)));
                 self.jobs = jobs.into_iter().map(keep).collect();
             }
-            StorageTask::Remove(ids) => self.shards.retain(|id, _| !ids.contains(id)),
-            StorageTask::SetAside(ids) => {
-                self.set_aside.extend(ids.iter().filter_map(|id| self.shards.remove(id)));
+            StorageTask::Remove(shards) => shards.iter().for_each(|shard| _ = self.unlist(shard)),
+            StorageTask::SetAside(mut shards) => {
+                shards.retain(|shard| self.unlist(shard));
+                self.set_aside.extend(shards);
             }
             StorageTask::FreeMemory => self.in_memory.clear(),
             StorageTask::SendInventory => {}
         }
+        self.saved.retain(|_, shard| self.shards.contains(shard) || self.damaged.contains(shard));
     }
 
     /// The jobs that have no outcome yet.
@@ -199,8 +216,8 @@ impl ModelShardStore {
     }
 
     fn verify(&mut self, is_read: impl Fn(ShardId) -> bool) -> Outcome {
-        for id in self.rotten.extract_if(.., |&id| is_read(id)) {
-            self.damaged_count += u64::from(self.shards.remove(&id).is_some());
+        for shard in self.rotten.extract_if(.., |shard| is_read(shard.id)) {
+            self.damaged.extend(self.shards.take(&shard));
         }
         Outcome::Done
     }
@@ -208,7 +225,9 @@ impl ModelShardStore {
     /// The inventory that the host would send to the leader now.
     pub fn inventory(&self) -> Inventory {
         Inventory {
-            shards: self.shards.values().copied().collect(),
+            shards: self.shards.iter().copied().collect(),
+            saved: self.saved.values().copied().collect(),
+            damaged: self.damaged.iter().copied().collect(),
             jobs: self
                 .jobs
                 .iter()
@@ -216,7 +235,6 @@ impl ModelShardStore {
                 .collect(),
             disk_trouble: (self.is_full && self.has_failed_write).then(|| "it is full".into()),
             in_memory: self.in_memory.iter().copied().collect(),
-            damaged_count: self.damaged_count,
             store_log_ids: self.store_log_ids.clone(),
         }
     }

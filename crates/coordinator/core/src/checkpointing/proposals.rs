@@ -30,7 +30,7 @@ impl Proposals {
             CatalogEntry::Complete { step, ref shards, .. } => {
                 let hosts =
                     cluster.hosts.iter().map(|it| (it.domain, it.target_slot().map(|at| at.rank)));
-                catalog.get(step).is_none()
+                catalog.may_list(step, shards)
                     && are_apart(shards, cluster.spec.hosts_per_group, &Vec::from_iter(hosts))
             }
             CatalogEntry::Durable { step } => catalog.get(step).is_some_and(|c| !c.is_durable()),
@@ -39,7 +39,6 @@ impl Proposals {
                 catalog.record() != RecordState::Written && rewinds == cluster.rewinds.0.len()
             }
             CatalogEntry::Expire { step, tier } => catalog.may_expire(step, tier),
-            CatalogEntry::Retire { step, tier } => catalog.get(step).is_some_and(|c| c.is_in(tier)),
             CatalogEntry::Moved { step, ref holders } => catalog.get(step).is_some_and(|c| {
                 holders.iter().any(|(id, now)| c.shard(*id).is_some_and(|was| was.holders != *now))
             }),
@@ -89,10 +88,7 @@ impl Proposals {
     }
 
     pub fn is_retiring(&self, step: Step, tier: Tier) -> bool {
-        self.entries().any(|entry| {
-            [CatalogEntry::Retire { step, tier }, CatalogEntry::Expire { step, tier }]
-                .contains(entry)
-        })
+        self.entries().any(|entry| *entry == CatalogEntry::Expire { step, tier })
     }
 
     /// Whether a pending entry could change which checkpoints a restore may use.

@@ -2,8 +2,7 @@
 //!
 //! A wrong choice costs a second restore, and a needless wait stalls the whole run. So the choice
 //! waits only for answers that could change it, and no longer than replaying from the next older
-//! checkpoint would take. A checkpoint that is skipped stays in the catalog, unless a download has
-//! shown that it is damaged.
+//! checkpoint would take. A checkpoint that is skipped stays in the catalog.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,7 +12,7 @@ use super::{
     CheckpointAction, CheckpointManager, ClusterView,
     pending::{RestoreChoice, StoreWait},
 };
-use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
+use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard};
 
 /// A live host gets this many times as long to send its inventory as an absent one gets to return,
 /// because it is verifying its shards first.
@@ -254,8 +253,8 @@ impl CheckpointManager {
         }
     }
 
-    /// Frees what the last restore needed. A checkpoint that is damaged in the store is retired
-    /// only now, because the restore may have needed its intact shards.
+    /// Frees what the last restore needed. It labels the checkpoints that it could not read from the
+    /// store.
     pub(super) fn tidy_after_restore(
         &mut self,
         cluster: &ClusterView,
@@ -271,11 +270,9 @@ impl CheckpointManager {
             actions.extend(self.inventories.take_in_memory().into_iter().map(free));
             self.store_down_since = None;
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
-            for ShardId { step, .. } in std::mem::take(&mut self.missing_in_store).into_keys() {
+            let missing = std::mem::take(&mut self.missing_in_store).into_keys();
+            for ShardId { step, .. } in missing.chain(std::mem::take(&mut self.damaged_in_store)) {
                 self.proposals.add(CatalogEntry::Incomplete { step });
-            }
-            for ShardId { step, .. } in std::mem::take(&mut self.damaged_in_store) {
-                self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Store });
             }
         }
     }

@@ -62,7 +62,9 @@ impl CheckpointManager {
         if std::mem::take(&mut self.save_requested) {
             self.wanted = Some(step);
         }
-        let is_listed = cluster.catalog.get(step).is_some() && !self.unavailable.contains(&step);
+        // A step has one checkpoint. A diverged one keeps its place, and the next step is saved.
+        let is_listed = (cluster.catalog.get(step))
+            .is_some_and(|listed| listed.is_diverged || !self.unavailable.contains(&step));
         let taken = is_listed || self.is_saving(step);
         // A replay from far back passes steps whose digests the log no longer has. A save of such a
         // step could never be checked, and would block every later save.
@@ -107,7 +109,7 @@ impl CheckpointManager {
 
     /// A save is due at each multiple of the interval. If it fails, one is due at the next step.
     fn is_save_due(&self, cluster: &ClusterView) -> bool {
-        let complete = cluster.catalog.iter().map(|checkpoint| checkpoint.step);
+        let complete = cluster.catalog.restorable().map(|checkpoint| checkpoint.step);
         let last = complete
             .filter(|step| !self.unavailable.contains(step))
             .chain(self.proposals.completing())
@@ -167,15 +169,20 @@ impl CheckpointManager {
                     self.save_trouble = Some(format!("the save of step {step} failed: {why}"));
                     self.retry_at = now + cluster.timeouts().save_late / 4;
                 }
-                // The catalog already lists this step. If the listed checkpoint is unreadable, it
-                // is retired so that this save can take its place. Otherwise this save is dropped.
-                SaveProgress::Complete(_) if let Some(listed) = cluster.catalog.get(step) => {
-                    if !listed.in_store && !self.is_on_live_disks(cluster, listed) {
-                        self.proposals.add(CatalogEntry::Retire { step, tier: Tier::Disks });
-                        self.saves.push(save);
-                    }
+                // A step that is listed already is listed anew only if that gains something.
+                SaveProgress::Complete(shards)
+                    if !cluster.catalog.may_list(step, &shards)
+                        || cluster.catalog.get(step).is_some_and(|listed| {
+                            listed.on_disks && self.is_on_live_disks(cluster, listed)
+                        }) => {}
+                // The pending entry may be about the listed files, and must not vouch for these.
+                SaveProgress::Complete(_)
+                    if cluster.catalog.get(step).is_some() && self.proposals.is_publishing() =>
+                {
+                    self.saves.push(save)
                 }
                 SaveProgress::Complete(shards) => {
+                    self.abandon_upload_of(step);
                     self.saves.retain(|older| older.step > step);
                     self.proposals.add(CatalogEntry::Complete { step, term: self.term, shards });
                     (self.save_trouble, self.saves_overtaken) = (None, 0);
@@ -190,9 +197,9 @@ impl CheckpointManager {
         let copying = self.copying();
         let (mut placed, mut awaited) = (Vec::new(), Vec::new());
         for piece in &mut save.pieces {
-            // The writer may replace a file of this name from a failed attempt, so the shard is
-            // looked up each time.
-            piece.shard = self.inventories.find(piece.writer, piece.id).or(piece.shard);
+            // Until it has written this shard, the writer may report that of a failed attempt. So the
+            // shard is looked up each time.
+            piece.shard = self.inventories.saved(piece.writer, piece.id).or(piece.shard);
             let holders =
                 piece.shard.map_or(Vec::new(), |shard| self.inventories.holders(cluster, &shard));
             let Some(shard) = piece.shard.filter(|_| !holders.is_empty()) else {

@@ -78,9 +78,10 @@ impl CheckpointManager {
         }
         let newest_durable = cluster.catalog.newest_in(Tier::Store);
         let is_candidate = |checkpoint: &&Checkpoint| {
-            (Some(checkpoint.step) > newest_durable && !checkpoint.is_abandoned
+            (Some(checkpoint.step) > newest_durable && checkpoint.is_restorable()
                 || checkpoint.is_pinned_in(Tier::Disks))
                 && !self.occupied.contains(&checkpoint.step)
+                && !self.proposals.is_completing(checkpoint.step)
                 && !self.proposals.is_retiring(checkpoint.step, Tier::Disks)
         };
         let candidates = cluster.catalog.in_tier(Tier::Disks).rev().filter(is_candidate);
@@ -111,6 +112,13 @@ impl CheckpointManager {
             self.upload = step.map(|step| Upload { step, sent: BTreeSet::new() });
         }
         chosen
+    }
+
+    /// Ends the upload of this step, if there is one, because other files are about to be listed.
+    pub(super) fn abandon_upload_of(&mut self, step: Step) {
+        if self.upload.take_if(|upload| upload.step == step).is_some() {
+            self.jobs.cancel(|_, job| matches!(job, Job::Upload { .. } | Job::Publish { .. }));
+        }
     }
 
     pub(super) fn on_uploaded(&mut self, now: Now, id: ShardId) {
@@ -157,7 +165,7 @@ impl CheckpointManager {
     fn retire_from_store(&mut self, now: Now, cluster: &ClusterView) {
         let entry = |it: &Checkpoint| TierEntry {
             step: it.step,
-            is_readable: it.is_durable() && !it.is_abandoned,
+            is_readable: it.is_durable() && it.is_restorable(),
             is_in_use: it.is_pinned || self.last_loaded == Some(it.step),
         };
         let tier: Vec<_> = cluster.catalog.in_tier(Tier::Store).map(entry).collect();

@@ -48,11 +48,7 @@ impl RunState {
             {
                 self.note_digests(&digests, out);
             }
-            Entry::Restore { step }
-                if step <= self.committed() && !self.steps.rewinds().is_abandoned(step) =>
-            {
-                self.restore_from(step, out)
-            }
+            Entry::Restore { step } if self.may_restore(step) => self.restore_from(step, out),
             Entry::Loaded => {
                 self.loading = false;
                 self.set_participants(self.participants.clone(), true, out);
@@ -61,7 +57,7 @@ impl RunState {
             // have changed its slot, or a second domain may have joined, since the entry was
             // proposed.
             Entry::Catalog(CatalogEntry::Complete { shards, .. }) if !self.are_apart(&shards) => {}
-            Entry::ForgetStore => self.catalog.forget_store(log_id),
+            Entry::ForgetStore => self.catalog.forget_store(),
             Entry::Catalog(entry) => {
                 let change = self.catalog.apply(log_id, entry);
                 if let Some(CatalogChange::Complete { step, .. }) = change {
@@ -142,6 +138,12 @@ impl RunState {
             && (self.spec.accept_divergence || !self.contradicts(&vote_result.digests))
     }
 
+    fn may_restore(&self, step: Step) -> bool {
+        step <= self.committed()
+            && !self.steps.rewinds().is_abandoned(step)
+            && self.catalog.get(step).is_none_or(|checkpoint| !checkpoint.is_diverged)
+    }
+
     fn are_apart(&self, shards: &[PlacedShard]) -> bool {
         let hosts = self
             .assignments
@@ -158,10 +160,10 @@ impl RunState {
     fn note_digests(&mut self, digests: &[Digest], out: &mut Vec<Change>) {
         if self.contradicts(digests) {
             // The replay has diverged, so the later digests and checkpoints describe a state that
-            // no longer exists.
+            // the run no longer has.
             self.steps.forget_digests_from(self.position);
             self.stored_sums.forget_from(self.position);
-            self.catalog.forget_after(self.position.previous());
+            self.catalog.note_divergence(self.position);
             self.diverged.push(self.position);
             out.push(Change::Diverged { step: self.position });
         }

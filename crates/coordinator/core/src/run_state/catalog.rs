@@ -1,4 +1,8 @@
 //! The run state's record of complete checkpoints.
+//!
+//! Evidence against a checkpoint only labels it: as incomplete in the store, abandoned or diverged.
+//! A label decides whether the checkpoint counts as durable, and whether a restore may use it. Only
+//! `Catalog::remove` takes one out of a tier, for retention or on an operator's word.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -14,7 +18,7 @@ use spareline_protocol::{
 /// that has not been swept after this many further retirements stays there.
 const RETIRED_MAX: usize = 256;
 
-/// Every checkpoint that a restore may use.
+/// Every checkpoint that the run keeps.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     checkpoints: BTreeMap<Step, Checkpoint>,
@@ -56,13 +60,16 @@ pub struct Checkpoint {
     pub on_disks: bool,
     /// Whether the store has all of its shards and its manifest.
     pub in_store: bool,
-    /// A restore did not find all of it in the store. It stays listed there, because the rest may
-    /// turn up, but it does not count as durable.
+    /// A shard of it was missing or damaged in the store. It stays listed there, because a later read
+    /// may succeed, but it does not count as durable.
     pub is_incomplete_in_store: bool,
     /// Retention keeps it in the store, or on the disks until it is in the store.
     pub is_pinned: bool,
     /// A rewind has left its weights behind. No restore uses it, and it replaces no other.
     pub is_abandoned: bool,
+    /// A replay has gone on from other weights under `accept_divergence`, so the log no longer leads
+    /// to these. No restore or rewind uses it, and it replaces no other.
+    pub is_diverged: bool,
 }
 
 /// A shard, and the hosts that were last recorded as having it on disk.
@@ -86,7 +93,8 @@ pub enum Tier {
 /// A change to the catalog, as the log holds it. Applying one twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatalogEntry {
-    /// Every shard of a new checkpoint is on two hosts' disks.
+    /// Every shard of a checkpoint is on two hosts' disks. If the step is listed already, these files
+    /// take the place of the listed ones, as far as [`Checkpoint::may_be_replaced_by`] allows.
     Complete {
         /// The checkpoint's step.
         step: Step,
@@ -107,15 +115,7 @@ pub enum CatalogEntry {
         /// The shards that have moved, each with all of its current holders.
         holders: Vec<(ShardId, Vec<HostId>)>,
     },
-    /// A checkpoint leaves a tier. Its files are removed only after this has committed, so the
-    /// catalog never lists removed files.
-    Retire {
-        /// The checkpoint's step.
-        step: Step,
-        /// The tier that it leaves.
-        tier: Tier,
-    },
-    /// A restore did not find every shard of a checkpoint in the store.
+    /// A shard of a checkpoint was missing or damaged in the store.
     Incomplete {
         /// The checkpoint's step.
         step: Step,
@@ -125,8 +125,9 @@ pub enum CatalogEntry {
         /// How many rewinds that record has.
         rewinds: usize,
     },
-    /// Like `Retire`, for a checkpoint that newer ones have replaced. It changes nothing if a pin or a
-    /// rewind has come first.
+    /// A checkpoint that newer ones have replaced leaves a tier, unless a pin or a rewind has come
+    /// first. Its files are removed only after this has committed, so the catalog never lists
+    /// removed files.
     Expire {
         /// The checkpoint's step.
         step: Step,
@@ -157,13 +158,13 @@ impl Catalog {
     pub fn apply(&mut self, log_id: LogId, entry: CatalogEntry) -> Option<CatalogChange> {
         match entry {
             CatalogEntry::Complete { step, term, mut shards } => {
+                shards.sort_by_key(|placed| placed.shard.id);
                 let of_step = shards.iter().all(|placed| placed.shard.id.step == step);
-                if shards.is_empty() || !of_step || self.checkpoints.contains_key(&step) {
+                if shards.is_empty() || !of_step || !self.may_list(step, &shards) {
                     return None;
                 }
-                shards.sort_by_key(|placed| placed.shard.id);
                 let shards = Arc::new(shards);
-                let checkpoint = Checkpoint {
+                self.list(Checkpoint {
                     step,
                     term,
                     log_id,
@@ -173,8 +174,8 @@ impl Catalog {
                     is_incomplete_in_store: false,
                     is_pinned: false,
                     is_abandoned: false,
-                };
-                self.checkpoints.insert(step, checkpoint);
+                    is_diverged: false,
+                });
                 Some(CatalogChange::Complete { step, shards })
             }
             CatalogEntry::Durable { step } => {
@@ -187,9 +188,12 @@ impl Catalog {
                 self.checkpoints.get_mut(&step)?.is_incomplete_in_store = true;
                 None
             }
-            CatalogEntry::Expire { step, tier } => self
-                .may_expire(step, tier)
-                .then(|| self.apply(log_id, CatalogEntry::Retire { step, tier }))?,
+            CatalogEntry::Expire { step, tier } => {
+                if self.may_expire(step, tier) {
+                    self.remove(step, tier);
+                }
+                None
+            }
             CatalogEntry::Recorded { rewinds } => {
                 if rewinds == self.rewind_count {
                     self.record = RecordState::Written;
@@ -205,29 +209,48 @@ impl Catalog {
                 }
                 None
             }
-            CatalogEntry::Retire { step, tier } => {
-                let checkpoint = self.checkpoints.get_mut(&step)?;
-                match tier {
-                    Tier::Disks => checkpoint.on_disks = false,
-                    Tier::Store => checkpoint.in_store = false,
-                }
-                // Even a checkpoint that was only on disks is swept, because its upload may have
-                // finished before the log heard of it.
-                let swept = (!checkpoint.in_store).then(|| checkpoint.id());
-                if !checkpoint.on_disks && !checkpoint.in_store {
-                    self.checkpoints.remove(&step);
-                }
-                swept.into_iter().for_each(|id| self.note_retired(id));
-                None
-            }
         }
     }
 
-    /// Drops the checkpoints after `step`, which a diverged replay has made invalid.
-    pub fn forget_after(&mut self, step: Step) {
-        for checkpoint in self.checkpoints.split_off(&step.next()).values() {
-            self.note_retired(checkpoint.id());
+    /// Whether a `Complete` entry with these sorted shards would change the catalog.
+    pub fn may_list(&self, step: Step, shards: &[PlacedShard]) -> bool {
+        self.get(step).is_none_or(|listed| listed.may_be_replaced_by(shards))
+    }
+
+    fn list(&mut self, saved: Checkpoint) {
+        let checkpoint = match self.checkpoints.remove(&saved.step) {
+            None => saved,
+            Some(listed) if listed.has_files(&saved.shards) => {
+                Checkpoint { shards: saved.shards, on_disks: true, ..listed }
+            }
+            Some(listed) => {
+                // The store's manifest of the former files may be replaced once these are uploaded.
+                self.note_retired(listed.id());
+                Checkpoint { is_pinned: listed.is_pinned, ..saved }
+            }
+        };
+        self.checkpoints.insert(checkpoint.step, checkpoint);
+    }
+
+    /// Takes a checkpoint out of a tier, which lets hosts delete its files there.
+    fn remove(&mut self, step: Step, tier: Tier) {
+        let Some(checkpoint) = self.checkpoints.get_mut(&step) else { return };
+        match tier {
+            Tier::Disks => checkpoint.on_disks = false,
+            Tier::Store => checkpoint.in_store = false,
         }
+        // Even a checkpoint that was only on disks is swept, because its upload may have finished
+        // before the log heard of it.
+        let swept = (!checkpoint.in_store).then(|| checkpoint.id());
+        if !checkpoint.on_disks && !checkpoint.in_store {
+            self.checkpoints.remove(&step);
+        }
+        swept.into_iter().for_each(|id| self.note_retired(id));
+    }
+
+    /// Labels the checkpoints from `step` on, because a replay has reached another state there.
+    pub(super) fn note_divergence(&mut self, step: Step) {
+        self.checkpoints.range_mut(step..).for_each(|(_, it)| it.is_diverged = true);
     }
 
     /// Whether a checkpoint is in a tier, and may leave it for a newer one. So the target of a rewind
@@ -265,13 +288,13 @@ impl Catalog {
 
     /// The checkpoints that a restore may use, oldest first.
     pub fn restorable(&self) -> impl DoubleEndedIterator<Item = &Checkpoint> {
-        self.iter().filter(|checkpoint| !checkpoint.is_abandoned)
+        self.iter().filter(|checkpoint| checkpoint.is_restorable())
     }
 
-    pub(super) fn forget_store(&mut self, log_id: LogId) {
+    pub(super) fn forget_store(&mut self) {
         self.record = RecordState::NewStore;
         for step in self.steps_in(Tier::Store) {
-            self.apply(log_id, CatalogEntry::Retire { step, tier: Tier::Store });
+            self.remove(step, Tier::Store);
         }
     }
 
@@ -304,7 +327,7 @@ impl Catalog {
     /// The step of the newest checkpoint in a tier.
     pub fn newest_in(&self, tier: Tier) -> Option<Step> {
         let is_whole =
-            |it: &&Checkpoint| !it.is_abandoned && (tier == Tier::Disks || it.is_durable());
+            |it: &&Checkpoint| it.is_restorable() && (tier == Tier::Disks || it.is_durable());
         self.in_tier(tier).rfind(is_whole).map(|checkpoint| checkpoint.step)
     }
 
@@ -341,6 +364,11 @@ pub fn are_apart(shards: &[PlacedShard], ranks: u32, hosts: &[(DomainId, Option<
     })
 }
 
+fn digests_of(shards: &[PlacedShard]) -> Vec<Digest> {
+    let lanes = shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank);
+    lanes.map(|lane| lane.iter().map(|placed| placed.shard.digest).sum()).collect()
+}
+
 impl Checkpoint {
     /// The identity that tells this checkpoint from another of the same step.
     pub fn id(&self) -> CheckpointId {
@@ -362,8 +390,26 @@ impl Checkpoint {
 
     /// The digest of each rank's state.
     pub(super) fn digests(&self) -> Vec<Digest> {
-        let lanes = self.shards.chunk_by(|a, b| a.shard.id.rank == b.shard.id.rank);
-        lanes.map(|lane| lane.iter().map(|placed| placed.shard.digest).sum()).collect()
+        digests_of(&self.shards)
+    }
+
+    /// Whether the run's latest state descends from this checkpoint's.
+    pub fn is_restorable(&self) -> bool {
+        !self.is_abandoned && !self.is_diverged
+    }
+
+    /// Whether a new save of this step, with these sorted shards, may be listed in place of this
+    /// checkpoint's files. It must hold the same state, so a replacement never loses any weights.
+    pub fn may_be_replaced_by(&self, shards: &[PlacedShard]) -> bool {
+        let is_repeated = self.on_disks && self.has_files(shards);
+        !is_repeated
+            && !self.is_durable()
+            && !self.is_diverged
+            && self.digests() == digests_of(shards)
+    }
+
+    fn has_files(&self, shards: &[PlacedShard]) -> bool {
+        self.shards.iter().map(|placed| placed.shard).eq(shards.iter().map(|placed| placed.shard))
     }
 
     /// Whether the store has all of it, as far as the log knows.

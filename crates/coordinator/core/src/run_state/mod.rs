@@ -182,7 +182,7 @@ impl RunState {
         &self.assignments
     }
 
-    /// The checkpoints that a restore may use.
+    /// The checkpoints that the run keeps.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
     }

@@ -48,6 +48,14 @@ impl RunState {
                         "the script has declared training finished",
                         "wait until the run has stopped, and rewind it then",
                     )),
+                    None if self.catalog.get(to).is_some_and(|it| it.is_diverged) => {
+                        Err(Refusal::new(
+                            format!(
+                                "checkpoint {to} is from before a replay diverged, so this run's log no longer leads to it"
+                            ),
+                            "export it, or start a new run from it with --from-store and --from-step",
+                        ))
+                    }
                     None => self.check_listed(to),
                 }
             }

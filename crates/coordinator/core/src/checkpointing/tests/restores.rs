@@ -91,9 +91,9 @@ fn absent_holders_get_ten_seconds_or_what_the_replay_would_cost() {
 #[test]
 fn damage_that_nobody_has_noticed_does_not_mislead_the_choice() {
     let mut rig = rig();
-    let id = rig.first_shard(20).shard.id;
+    let shard = rig.first_shard(20).shard;
     for host in holders_of_first_shard(&rig, 20) {
-        rig.shard_stores[host].rotten.insert(id);
+        rig.shard_stores[host].rotten.insert(shard);
     }
     assert_eq!(rig.choose(5), Some((10, 0)));
     assert!(rig.warnings().contains(&"checkpoint 20 was not available for a restore".into()));
@@ -224,7 +224,7 @@ proptest! {
                 Fault::Full(host, full) => rig.shard_stores[host].is_full = full,
                 Fault::Rot(host) => {
                     let shard_store = &mut rig.shard_stores[host];
-                    shard_store.rotten.extend(shard_store.shards.keys().next_back());
+                    shard_store.rotten.extend(shard_store.shards.last());
                 }
                 Fault::StoreDown(down) => rig.store.is_down = down,
                 Fault::StoreAbsent(absent) => rig.store.is_absent = absent,
@@ -247,7 +247,7 @@ fn leave_only_an_unrecorded_copy(rig: &mut Rig, step: u64) -> usize {
     let (shard, recorded) = (rig.first_shard(step).shard, holders_of_first_shard(rig, step));
     let other = (0..12).find(|host| !recorded.contains(host)).unwrap();
     rig.shard_stores[other].store(shard);
-    recorded.into_iter().for_each(|host| _ = rig.shard_stores[host].shards.remove(&shard.id));
+    recorded.into_iter().for_each(|host| _ = rig.shard_stores[host].shards.remove(&shard));
     other
 }
 
@@ -356,4 +356,63 @@ fn a_checkpoint_that_is_half_in_the_store_is_passed_over_but_neither_retired_nor
     rig.store.shards.insert(late);
     rig.restart(0..12, false);
     assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+#[test]
+fn one_wrong_read_of_the_store_deletes_nothing() {
+    let mut rig = with_absent_store();
+    rig.store.is_absent = false;
+    rig.catalog.set_pinned(Step(20), true);
+    rig.spec.checkpoint_every_steps = 0;
+    let shard = rig.first_shard(20).shard;
+    rig.store.damaged.insert(shard);
+    assert_eq!(rig.choose(5), Some((10, 0)));
+    rig.load(10);
+    rig.store.damaged.clear();
+    rig.run_to(35);
+    assert_eq!(rig.catalog.newest_in(Tier::Store), Some(Step(10)));
+    rig.spec.checkpoint_every_steps = 10;
+    rig.run_to(69);
+    assert_eq!(rig.catalog.steps_in(Tier::Store), [20, 50, 60].map(Step));
+    assert!(rig.store.manifests.contains(&Step(20)) && rig.store.shards.contains(&shard));
+}
+
+#[test]
+fn a_replay_that_saves_another_state_leaves_the_files_of_the_listed_checkpoint() {
+    let mut rig = rig();
+    let listed = rig.catalog.get(Step(20)).unwrap().clone();
+    let late = holders_of_first_shard(&rig, 20);
+    rig.catalog.set_pinned(Step(20), true);
+    rig.kill(late.clone());
+    assert_eq!(rig.choose(60).map(|(step, _)| step), Some(10));
+    rig.load(10);
+    rig.flipped = (0..12).collect();
+    rig.run_to(25);
+    for placed in listed.shards.iter() {
+        assert!(
+            placed.holders.iter().all(|it| rig.shard_stores[it.index()].has_sound(&placed.shard))
+        );
+    }
+}
+
+#[test]
+fn a_stop_saves_its_step_anew_if_the_store_has_lost_a_shard_of_it() {
+    // The hosts that are left cut the state into the same shards, or into fewer.
+    for gone in [0..0, 9..12] {
+        let mut rig = with_absent_store();
+        rig.store.is_absent = false;
+        rig.catalog.set_pinned(Step(20), true);
+        rig.store.shards.pop_last();
+        rig.kill(gone);
+        assert_eq!(rig.choose(30).map(|(step, _)| step), Some(10));
+        rig.load(10);
+        rig.run_to(20);
+        rig.paused = true;
+        rig.checkpoint_manager.request_save();
+        rig.wait(5);
+        assert!(rig.ask(|manager, _, cluster| manager.is_saved(cluster)));
+        let saved = rig.catalog.get(Step(20)).unwrap();
+        assert!(saved.is_pinned);
+        assert!(saved.shards.iter().all(|placed| rig.store.shards.contains(&placed.shard)));
+    }
 }

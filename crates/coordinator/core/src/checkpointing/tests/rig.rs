@@ -160,7 +160,7 @@ impl Rig {
             let size_bytes = SHARD_BYTES;
             let shard = Shard { id, start: 0, stop: 0, size_bytes, digest, checksum: [0; 32] };
             if self.hosts[host].alive && !self.stuck.contains(&host) {
-                self.shard_stores[host].store(shard);
+                self.shard_stores[host].save(shard);
             }
         }
         for host in 0..self.hosts.len() {
@@ -236,11 +236,7 @@ impl Rig {
 
     pub fn check_copies(&self, PlacedShard { shard, holders }: &PlacedShard) {
         assert_eq!(holders.len(), self.hosts.len().min(2));
-        assert!(
-            holders
-                .iter()
-                .all(|host| self.shard_stores[host.index()].shards.contains_key(&shard.id))
-        );
+        assert!(holders.iter().all(|host| self.shard_stores[host.index()].shards.contains(shard)));
         if let [a, b] = holders[..] {
             let [a, b] = [a, b].map(|host| self.hosts[host.index()].slot.unwrap());
             assert!(a.group != b.group || self.spec.groups == 1, "{a} and {b} share a domain");
@@ -332,8 +328,10 @@ impl Rig {
     }
 
     pub fn steps_on_disks(&self) -> Vec<u64> {
-        let ids = self.shard_stores.iter().flat_map(|shard_store| shard_store.shards.keys());
-        Vec::from_iter(ids.map(|id| id.step.0).collect::<std::collections::BTreeSet<_>>())
+        let files = self.shard_stores.iter().flat_map(|it| it.shards.union(&it.damaged));
+        Vec::from_iter(
+            files.map(|shard| shard.id.step.0).collect::<std::collections::BTreeSet<_>>(),
+        )
     }
 
     pub fn first_shard(&self, step: u64) -> PlacedShard {

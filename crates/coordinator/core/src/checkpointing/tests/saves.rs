@@ -94,9 +94,9 @@ fn lost_and_damaged_copies_are_made_again() {
     let mut rig = Rig::new(4, 3);
     rig.run_to(15);
     rig.kill([11]);
-    let id = rig.first_shard(10).shard.id;
+    let shard = rig.first_shard(10).shard;
     let holder = rig.first_shard(10).holders[0];
-    rig.shard_stores[holder.index()].rotten.insert(id);
+    rig.shard_stores[holder.index()].rotten.insert(shard);
     rig.shard_stores[holder.index()].scrub();
     rig.wait(3);
     for placed in rig.catalog.get(Step(10)).unwrap().shards.iter() {
@@ -173,8 +173,10 @@ fn the_last_readable_checkpoint_stays_however_many_newer_ones_are_out_of_reach()
     for next in 16..=35 {
         rig.run_to(next);
         for step in rig.complete.clone().into_iter().skip(1) {
-            let id = rig.first_shard(step).shard.id;
-            rig.shard_stores.iter_mut().for_each(|shard_store| _ = shard_store.shards.remove(&id));
+            let shard = rig.first_shard(step).shard;
+            rig.shard_stores
+                .iter_mut()
+                .for_each(|shard_store| _ = shard_store.shards.remove(&shard));
         }
     }
     assert!(rig.complete.len() >= 5);
@@ -234,7 +236,7 @@ fn a_checkpoint_that_a_change_of_assignment_overtakes_is_saved_again() {
     rig.run_to(10);
     rig.loses_proposals = true;
     rig.run_to(11);
-    let shard = *rig.shard_stores[0].shards.values().next().unwrap();
+    let shard = *rig.shard_stores[0].shards.first().unwrap();
     let holders = (0..12).filter(|&host| rig.shard_stores[host as usize].has_sound(&shard));
     let [a, b] = holders.map(HostId).collect::<Vec<_>>().try_into().unwrap();
     move_into_rank_of(&mut rig, a, b);
@@ -250,7 +252,7 @@ fn an_unassigned_host_takes_no_copy_for_the_rank_whose_state_it_still_has() {
     rig.kill([3]);
     (rig.hosts[2].slot, rig.hosts[2].state_rank) = (None, Some(Rank(0)));
     rig.run_to(15);
-    assert!(rig.shard_stores[2].shards.keys().all(|id| id.rank == Rank(1)));
+    assert!(rig.shard_stores[2].shards.iter().all(|shard| shard.id.rank == Rank(1)));
     assert_eq!(rig.complete, []);
 }
 
@@ -281,5 +283,47 @@ fn a_log_that_has_lost_its_end_destroys_no_checkpoint_of_the_lost_steps() {
                 .all(|it| rig.shard_stores[it.index()].set_aside.contains(&placed.shard))
         );
     }
+    assert_eq!(rig.steps_on_disks(), [40, 50]);
+}
+
+#[test]
+fn the_sweep_spares_an_older_checkpoint_that_is_being_uploaded_for_its_pin() {
+    let mut rig = Rig::new(4, 2);
+    rig.store.is_down = true;
+    rig.run_to(25);
+    rig.store.is_down = false;
+    rig.wait(2);
+    assert_eq!(rig.durable, [20]);
+    // The upload takes several seconds, and a new leader sweeps in the middle of it.
+    rig.spec.store_mbit = 14;
+    rig.catalog.set_pinned(Step(10), true);
+    rig.wait(3);
+    let uploaded = rig.store.shards.clone();
+    assert!(uploaded.iter().any(|shard| shard.id.step == Step(10)) && rig.durable == [20]);
+    rig.fail_over();
+    while rig.durable.len() < 2 {
+        rig.tick();
+        assert!(rig.store.shards.is_superset(&uploaded));
+    }
+}
+
+#[test]
+fn damaged_checkpoints_stay_until_sound_ones_replace_them_and_then_leave_the_disks() {
+    let mut rig = Rig::new(3, 2);
+    rig.spec.store = None;
+    for step in 1..=35 {
+        rig.run_to(step);
+        let listed = rig.catalog.iter().map(|checkpoint| checkpoint.shards[0].shard);
+        for shard in listed.collect::<Vec<_>>() {
+            for shard_store in &mut rig.shard_stores {
+                shard_store.rotten.insert(shard);
+                shard_store.scrub();
+            }
+        }
+    }
+    assert!(rig.complete.len() > 5);
+    assert_eq!(rig.catalog.iter().count(), rig.complete.len());
+    rig.run_to(59);
+    assert_eq!(rig.catalog.steps_in(Tier::Disks), [Step(40), Step(50)]);
     assert_eq!(rig.steps_on_disks(), [40, 50]);
 }

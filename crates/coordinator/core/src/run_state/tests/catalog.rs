@@ -1,4 +1,4 @@
-use spareline_protocol::{Chunk, Shard, ShardId};
+use spareline_protocol::{Chunk, PlanChange, Shard, ShardId};
 
 use super::*;
 
@@ -55,24 +55,93 @@ fn a_move_changes_the_holders_of_one_shard() {
     assert_eq!(checkpoint.size_bytes(), 20);
 }
 
+fn expire(catalog: &mut Catalog, step: u64, tier: Tier) {
+    catalog.apply(Default::default(), CatalogEntry::Expire { step: Step(step), tier });
+}
+
 #[test]
 fn a_checkpoint_may_be_swept_only_once_it_has_left_the_store() {
     let mut catalog = in_both_tiers(&[10, 20, 30]);
-    catalog.apply(Default::default(), CatalogEntry::Retire { step: Step(10), tier: Tier::Disks });
+    expire(&mut catalog, 10, Tier::Disks);
     assert_eq!((retired(&catalog), catalog.oldest_step()), (vec![], Some(Step(10))));
-    catalog.apply(Default::default(), CatalogEntry::Retire { step: Step(30), tier: Tier::Store });
+    expire(&mut catalog, 20, Tier::Store);
     assert_eq!(catalog.steps_in(Tier::Disks), [Step(20), Step(30)]);
-    assert_eq!(catalog.newest_in(Tier::Store), Some(Step(20)));
-    catalog.apply(Default::default(), CatalogEntry::Retire { step: Step(10), tier: Tier::Store });
-    catalog.apply(Default::default(), CatalogEntry::Retire { step: Step(30), tier: Tier::Disks });
-    assert_eq!((retired(&catalog), catalog.iter().count()), (vec![10, 30], 1));
+    assert_eq!(catalog.steps_in(Tier::Store), [Step(10), Step(30)]);
+    expire(&mut catalog, 10, Tier::Store);
+    expire(&mut catalog, 20, Tier::Disks);
+    assert_eq!((retired(&catalog), catalog.iter().count()), (vec![10, 20], 1));
 }
 
 #[test]
 fn the_list_of_retired_checkpoints_is_bounded() {
-    let mut catalog = in_both_tiers(&Vec::from_iter(1..=300));
-    catalog.forget_after(Step(0));
+    let mut catalog = in_both_tiers(&Vec::from_iter(1..=301));
+    (1..=300).for_each(|step| expire(&mut catalog, step, Tier::Store));
     assert_eq!(retired(&catalog), Vec::from_iter(45..=300));
+}
+
+/// A run at step 4, with checkpoints of the first three steps in both tiers.
+fn with_three_checkpoints(accepts_divergence: bool) -> RunState {
+    let mut run_state = training(accepts_divergence);
+    (10..14).for_each(|digest| drop(step(&mut run_state, digest)));
+    run_state.catalog = in_both_tiers(&[1, 2, 3]);
+    run_state
+}
+
+fn rewind(to: u64) -> Entry {
+    Entry::Plan(PlanChange::Rewind { to: Step(to), earlier_rewinds: 0 })
+}
+
+fn restorable(run_state: &RunState) -> Vec<u64> {
+    run_state.catalog().restorable().map(|checkpoint| checkpoint.step.0).collect()
+}
+
+#[test]
+fn an_expiry_that_a_pin_or_a_rewind_has_overtaken_removes_nothing() {
+    for first in [Entry::Plan(PlanChange::Pin(Step(1))), rewind(1)] {
+        let mut run_state = with_three_checkpoints(false);
+        append(&mut run_state, first);
+        expire(&mut run_state.catalog, 1, Tier::Store);
+        assert_eq!(run_state.catalog().steps_in(Tier::Store), [1, 2, 3].map(Step));
+    }
+}
+
+#[test]
+fn a_save_that_a_rewind_has_overtaken_is_abandoned() {
+    let mut run_state = with_three_checkpoints(false);
+    append(&mut run_state, rewind(2));
+    append(&mut run_state, Entry::Catalog(complete(4)));
+    assert!(run_state.catalog().get(Step(4)).is_some());
+    assert_eq!(restorable(&run_state), [1, 2]);
+}
+
+#[test]
+fn a_pin_keeps_an_abandoned_checkpoint_and_an_unpinned_one_expires() {
+    let mut run_state = with_three_checkpoints(false);
+    append(&mut run_state, Entry::Plan(PlanChange::Pin(Step(3))));
+    append(&mut run_state, rewind(1));
+    append(&mut run_state, Entry::Catalog(complete(5)));
+    append(&mut run_state, Entry::Catalog(CatalogEntry::Durable { step: Step(5) }));
+    [2, 3].into_iter().for_each(|step| expire(&mut run_state.catalog, step, Tier::Store));
+    assert_eq!(run_state.catalog().steps_in(Tier::Store), [1, 3, 5].map(Step));
+}
+
+#[test]
+fn only_the_same_state_takes_the_place_of_a_listed_checkpoint_and_it_keeps_the_pin() {
+    let mut catalog = in_both_tiers(&[10]);
+    catalog.set_pinned(Step(10), true);
+    let save_again = |catalog: &mut Catalog, digest| {
+        let mut shards = vec![placed(10, 0, [0, 1]), placed(10, 1, [0, 1])];
+        (shards[0].shard.checksum, shards[0].shard.digest) = ([2; 32], Digest(digest));
+        let entry = CatalogEntry::Complete { step: Step(10), term: 2, shards };
+        catalog.apply(Default::default(), entry).is_some()
+    };
+    assert!(!save_again(&mut catalog, 0), "a durable checkpoint stays as it is");
+    catalog.apply(Default::default(), CatalogEntry::Incomplete { step: Step(10) });
+    assert!(!save_again(&mut catalog, 666));
+    assert!(save_again(&mut catalog, 0));
+    assert!(!save_again(&mut catalog, 0));
+    let listed = catalog.get(Step(10)).unwrap();
+    assert_eq!((listed.term, listed.is_pinned, listed.in_store), (2, true, false));
 }
 
 #[test]
@@ -102,15 +171,16 @@ fn a_checkpoint_with_both_copies_of_a_shard_in_one_rank_or_domain_is_refused() {
 }
 
 #[test]
-fn a_divergence_retires_the_checkpoints_from_that_step_on() {
-    let mut run_state = training(true);
-    (10..14).for_each(|digest| drop(step(&mut run_state, digest)));
-    run_state.catalog = in_both_tiers(&[1, 2, 3]);
+fn a_divergence_deletes_no_checkpoint_and_nothing_goes_back_to_those_from_that_step_on() {
+    let mut run_state = with_three_checkpoints(true);
     append(&mut run_state, Entry::Restore { step: Step(1) });
     reconfigure(&mut run_state, &[0, 1, 2]);
     [11, 666].into_iter().for_each(|digest| drop(step(&mut run_state, digest)));
-    assert_eq!(run_state.catalog().steps_in(Tier::Store), [Step(1)]);
-    assert_eq!(retired(run_state.catalog()), [2, 3]);
+    assert_eq!(run_state.catalog().steps_in(Tier::Store), [1, 2, 3].map(Step));
+    assert_eq!(retired(run_state.catalog()), []);
+    assert_eq!(restorable(&run_state), [1]);
+    assert!(append(&mut run_state, Entry::Restore { step: Step(3) }).is_empty());
+    assert!(matches!(append(&mut run_state, rewind(3))[..], [Change::Refused(_)]));
 }
 
 #[test]
