@@ -150,6 +150,8 @@ class Task:
     class End(Task):
         step: int | None
         is_finished: bool
+        has_final_state: bool
+        is_main_group: bool
 
 class Done:
     class Prepared(Done):

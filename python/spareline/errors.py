@@ -12,7 +12,7 @@ class ExitReason(Enum):
 
     #: The run was stopped before `steps`, by Ctrl-C or `spareline stop`. It can be resumed.
     STOPPED_EARLY = "the run was stopped before its last step"
-    #: This host was a spare, or was still catching up, when the run ended.
+    #: This host was a spare or still catching up when the run ended, or its state lost a vote.
     NO_FINAL_WEIGHTS = "the run has ended, and this host does not have the final weights"
     #: This host handed over its slot, as on SIGTERM. The run goes on without it.
     RELEASED = "this host has left the run, which goes on without it"

@@ -161,7 +161,8 @@ class Run:
         """Whether this process should log the latest step, or save the model after the loop.
 
         For each step that is rank 0 of the lowest group that computed it. So the duty moves to
-        another process when this one fails. It is already up to date inside `on_step`.
+        another process when this one fails. It is already up to date inside `on_step`. After the
+        loop it is in the lowest group that is still there, and whose weights a vote has confirmed.
         """
         return self.is_main_group and self._rank == 0
 
@@ -588,12 +589,12 @@ class Run:
 
     def _leave_unless_finished(self, end: Task.End, steps: int | None) -> None:
         """The code after the loop would take stale or half-trained weights for the result."""
-        commit = self._trainer.commit
+        commit, self._trainer.is_main_group = self._trainer.commit, end.is_main_group
         if end.step is None:
             raise RunExit(ExitReason.RELEASED)
         if steps is not None and end.step - self._unused_steps < steps and not end.is_finished:
             raise RunExit(ExitReason.STOPPED_EARLY)
-        if commit is None or commit.log_step != end.step:
+        if not end.has_final_state or commit is None or commit.log_step != end.step:
             raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
 
     def _close(self) -> None:

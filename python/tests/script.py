@@ -50,6 +50,8 @@ counters = {"batches": 0}
 
 def count(commit: spareline.Commit) -> None:
     counters["batches"] += commit.groups
+    if commit.step == args.steps and strikes("bad_last_update"):
+        workload.flip(model.wide.to_local() if args.fsdp else model.wide)
 
 
 def strikes(fault: str) -> bool:
@@ -105,4 +107,7 @@ weights = {
     for key, tensor in model.state_dict().items()
 }
 if not args.fsdp or dist.get_rank() == 0:
-    torch.save({"weights": weights, "counters": counters}, args.out / f"{name}.final.pt")
+    torch.save(
+        {"weights": weights, "counters": counters, "is_main": run.is_main},
+        args.out / f"{name}.final.pt",
+    )

@@ -72,4 +72,4 @@ class _Host:
             digest = applied.after
         run.step, run.digest = steps, digest
         run.shards = [self._view(index, 2).snapshot().bytes for index in range(2)]
-        yield Task.End(steps, is_finished)
+        yield Task.End(steps, is_finished, True, True)

@@ -112,3 +112,19 @@ def test_one_host_stops_the_run_while_the_leader_dies(cluster: Cluster, ranks: i
     cluster.start("", f"--steps {len(log) + 3}" + script_options)
     cluster.finish()
     assert len(cluster.log()) == len(log) + 3
+
+
+@pytest.mark.parametrize(("groups", "ranks"), [(3, 1), (2, 2)], ids=["outvoted", "a tie"])
+def test_a_wrong_last_update_of_the_main_process_reaches_no_save_and_no_script(
+    cluster: Cluster, groups: int, ranks: int
+):
+    (cluster.out / "h0.bad_last_update").touch()
+    options = f"--groups {groups} --hosts-per-group {ranks} --min-groups {groups}"
+    cluster.start(options, "--steps 8" + " --fsdp" * (ranks > 1))
+    cluster.finish()
+    assert "lost the vote" in cluster.output()
+    expected, _ = reference.follow(cluster.log(), groups, ranks)
+    finals = [torch.load(file) for file in cluster.out.glob("*.final.pt")]
+    assert sum(final["is_main"] for final in finals) == 1
+    for weights in [*(final["weights"] for final in finals), cluster.export()]:
+        torch.testing.assert_close(weights["wide"], expected["wide"], rtol=0, atol=0)

@@ -181,6 +181,9 @@ pub struct Holding {
     /// The furthest step that the host can reach without help, by applying the reduced gradients
     /// that it already has.
     pub reach: Step,
+    /// Whether the host applied `step` itself, so that its script has seen that step. If not, it
+    /// has loaded or copied the state.
+    pub is_applied: bool,
 }
 
 /// An error that a host reports. The leader's response changes the generation or the group's
@@ -301,8 +304,8 @@ pub enum Notice {
     },
     /// Save, load or move checkpoint shards.
     CheckpointCommand(CheckpointCommand),
-    /// The host has no more work.
-    End(Ending),
+    /// The host has no more work. A run that has stopped with a settled state says which that is.
+    End(Ending, Option<FinalState>),
     /// Which hosts have the stored sums of the host's lane. It is sent during a replay.
     SumSources(Vec<SumSource>),
 }
@@ -345,6 +348,18 @@ pub enum Ending {
     Failed(Refusal),
     /// The run stopped cleanly after this step, because its script declared training finished.
     Finished(Step),
+}
+
+/// The state that a run has stopped with. A script gets it as its result only from a host that has
+/// these digests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinalState {
+    /// The last step that the state includes.
+    pub step: Step,
+    /// The logged digest of each rank.
+    pub digests: Vec<Digest>,
+    /// The group whose script is to save the result. `None` if no whole group has applied the step.
+    pub main_group: Option<GroupId>,
 }
 
 /// What an operator can ask of the leader.

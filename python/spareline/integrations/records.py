@@ -66,6 +66,11 @@ class Records:
         self._latest, self._was_main_group = step, self._run.is_main_group
         return step > self._recorded
 
+    def take_over(self) -> None:
+        """Call it in the process that goes on after the loop. It may only now be the main one."""
+        if not self._was_main_group:
+            self.read()
+
     def is_superseded(self) -> bool:
         """Whether another process has gone further, as it may have while this one was paused."""
         return bool(_from_rank_0(lambda: self._step_in_file() > self._latest))

@@ -43,6 +43,7 @@ pub use self::{
         fault::{Disk, Fault, Flaw},
         node::Node,
         trace::{Detail, Line},
+        trainer::ScriptResult,
     },
     time::Time,
     world::World,

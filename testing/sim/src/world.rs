@@ -25,6 +25,7 @@ use crate::{
         node::Node,
         process::Process,
         trace::{Detail, Trace},
+        trainer::ScriptResult,
     },
     time::{Time, ms},
 };
@@ -45,6 +46,7 @@ pub struct World {
     pub(crate) files: BTreeMap<Shard, Bytes>,
     /// The faults in force, by number.
     pub(crate) faults: Vec<(u64, Fault)>,
+    pub(crate) script_results: Vec<ScriptResult>,
     pub(crate) checker: Checker,
     pub(crate) trace: Trace,
 }
@@ -67,6 +69,7 @@ impl World {
             store: ModelStore::default(),
             files: BTreeMap::new(),
             faults: Vec::new(),
+            script_results: Vec::new(),
             checker: Checker::new(&shape),
             trace: Trace::new(detail),
             shape,

@@ -129,6 +129,12 @@ pub enum Effect {
     },
     /// Append a line to the host's history, with the latest log ID.
     Record(LogId, Record),
+    /// The host has applied the run's last step and has the state that the log has for it, so its
+    /// script may use that as the result. This comes just before `End`, or not at all.
+    FinalState {
+        /// Whether this host's group is the one that is to save the result.
+        is_main_group: bool,
+    },
     /// The host has no more work, and its process should exit.
     End(Ending),
     /// Work on the files of the stored sums. These tasks are carried out in order, on another thread.

@@ -1,6 +1,6 @@
 //! Whether the host is still part of the run.
 
-use spareline_protocol::Ending;
+use spareline_protocol::{Ending, FinalState};
 
 #[derive(Debug, Default)]
 enum Stage {
@@ -17,6 +17,8 @@ enum Stage {
 pub struct Lifecycle {
     stage: Stage,
     wants_to_leave: bool,
+    /// The state that the leader says the run has stopped with.
+    pub final_state: Option<FinalState>,
 }
 
 impl Lifecycle {

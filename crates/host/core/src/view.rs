@@ -178,6 +178,12 @@ impl ClusterView {
         self.group().map(|group| group.slot)
     }
 
+    /// The group in which the host holds a slot. A replacement holds none yet.
+    pub fn member_of(&self) -> Option<GroupId> {
+        let Role::Member { group, .. } = &self.role else { return None };
+        Some(group.slot.group)
+    }
+
     /// The host's slot, if the host takes part in the current round.
     pub fn active_slot(&self) -> Option<Slot> {
         let Role::Member { group, since } = &self.role else { return None };

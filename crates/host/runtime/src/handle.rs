@@ -18,7 +18,7 @@ use crate::{
     progress::Progress,
     runtime::{Local, Runtime, RuntimeHandle, Setup},
     snapshotter::Snapshotter,
-    task_queue::{Cancel, Next, Plans, TaskQueue},
+    task_queue::{Cancel, Next, Plans, RunResult, TaskQueue},
 };
 
 /// Together with the threads of the trainer, the network and the snapshots, a host has at most six.
@@ -67,6 +67,11 @@ impl Host {
     /// Waits for the next task, for `timeout` at most.
     pub fn next_task(&self, timeout: Duration) -> Next {
         self.task_queue.next(timeout)
+    }
+
+    /// After [`Next::End`], whether the trainer may use its state as the result of the run.
+    pub fn result(&self) -> Option<RunResult> {
+        self.task_queue.result()
     }
 
     /// Answers the task that [`Self::next_task`] gave last.

@@ -41,4 +41,4 @@ pub use spareline_host_core::{
     Sum, Task,
 };
 pub use summary::summarize;
-pub use task_queue::{Cancel, Next, Plans};
+pub use task_queue::{Cancel, Next, Plans, RunResult};

@@ -18,6 +18,13 @@ pub enum Next {
     End(Ending),
 }
 
+/// Shows that the trainer has the state that the run stopped with, as a vote has confirmed.
+#[derive(Clone, Copy, Debug)]
+pub struct RunResult {
+    /// Whether this host's group is the one that is to save it.
+    pub is_main_group: bool,
+}
+
 use crate::early_blocks::EarlyBlocks;
 
 #[derive(Default)]
@@ -36,6 +43,7 @@ struct Shared {
     /// Whether the latest task is cancelled, whether or not the trainer has taken it.
     cancelled: bool,
     ending: Option<Ending>,
+    result: Option<RunResult>,
     group: Option<GroupMembers>,
     plan: Option<ExchangePlan>,
 }
@@ -67,6 +75,14 @@ impl TaskQueue {
 
     pub fn ending(&self) -> Option<Ending> {
         self.shared.lock().ending.clone()
+    }
+
+    pub fn set_result(&self, is_main_group: bool) {
+        self.shared.lock().result = Some(RunResult { is_main_group });
+    }
+
+    pub fn result(&self) -> Option<RunResult> {
+        self.shared.lock().result
     }
 
     pub fn group(&self) -> Option<GroupMembers> {

@@ -103,8 +103,8 @@ class Loop:
         self.is_running = True
         self.run.train(self._step, self._data.source(), steps=self._state.max_steps)
         self.is_running = False
-        if has_taken_over := self._finish.wait_for_turn(self._totals["step"]):
-            self.records.read()
+        has_taken_over = self._finish.wait_for_turn(self._totals["step"])
+        self.records.take_over()
         self._seek(self._totals["step"])
         if self._totals["step"] % self._steps_per_epoch:
             self._call_at_commit("on_epoch_end")

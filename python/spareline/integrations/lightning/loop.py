@@ -141,8 +141,8 @@ class Loop:
             finally:
                 self.is_running = False
             step = self._progress["step"]
-            if has_taken_over := self._finish.wait_for_turn(step):
-                self.records.read()
+            has_taken_over = self._finish.wait_for_turn(step)
+            self.records.take_over()
             if not self._position.ends_epoch(step):
                 self._position.after_update(step)
                 self._call_at_commit("on_train_epoch_end")

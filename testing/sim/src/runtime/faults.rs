@@ -56,6 +56,10 @@ impl World {
                 trainer.slice.flip(self.rng.any());
                 trainer.was_flipped = true;
             }
+            Fault::BadUpdate(node, step) => {
+                self.hosts[node.0].trainer.bad_update = Some(step);
+                self.checker.miscomputed_steps.insert(step);
+            }
             // After a loss of log entries, the checker may not know which batches have committed.
             Fault::BadBatch(group, flaw) if !self.checker.log.was_over_budget() => {
                 let batch = self.checker.replay.next_batch(group) + 1;

@@ -12,6 +12,7 @@ use crate::{
         connection::{ConnectionId, Packet, Purpose, Side},
         event::{BackgroundWork, Local},
         node::Node,
+        trainer::ScriptResult,
     },
     time::ms,
     world::World,
@@ -185,6 +186,7 @@ impl World {
                 disk.remembered = disk.remembered.map(|(run, _)| (run, log_id));
             }
             Effect::Record(log_id, record) => self.check_record(node, log_id, &record),
+            Effect::FinalState { is_main_group } => self.give_result(node, is_main_group),
             Effect::End(ending) => {
                 self.check_ending(node, &ending);
                 let delay = self.rng.between(ms(1), ms(300));
@@ -192,6 +194,18 @@ impl World {
             }
             Effect::Coordinators(_) | Effect::Exchanging(_) => {}
         }
+    }
+
+    fn give_result(&mut self, node: Node, is_main_group: bool) {
+        let slice = &self.hosts[node.0].trainer.slice;
+        let is_right =
+            self.checker.replay.digest(self.committed(), slice.rank()) == Some(slice.digest());
+        self.script_results.push(ScriptResult { node, is_main_group, is_right });
+    }
+
+    /// Every script that has gone on after its loop.
+    pub fn script_results(&self) -> &[ScriptResult] {
+        &self.script_results
     }
 
     fn send_up(&mut self, node: Node, route: Route, up: Up) {

@@ -305,6 +305,10 @@ impl World {
                 let version = trainer.settings_until.iter().filter(|&&last| last < step).count();
                 let before = slice.digest();
                 slice.update(&slice.unpack(&sum.blocks), sum.count, norm_squared, version);
+                if trainer.bad_update.take_if(|it| *it == step).is_some() {
+                    slice.flip(node.0 as u64);
+                    (trainer.was_flipped, self.checker.steps_since_loss) = (true, 0);
+                }
                 Done::Applied { before, after: slice.digest() }
             }
         }

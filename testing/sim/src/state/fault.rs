@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spareline_protocol::{GroupId, LogId};
+use spareline_protocol::{GroupId, LogId, Step};
 
 use crate::state::node::Node;
 
@@ -70,6 +70,9 @@ pub enum Fault {
     /// The trainer gives up on half of its tasks and snapshots.
     Flaky(Node),
     Flip(Node),
+    /// The host's update of this step goes wrong once, so its own digest shows nothing. No random
+    /// run draws this, because a group that trains alone has no other to outvote it.
+    BadUpdate(Node, Step),
     Nan(Node),
     /// The host's gradients are finite, but far too large.
     Miscompute(Node),
@@ -122,6 +125,7 @@ impl Fault {
             | Self::Slow(node, _)
             | Self::Flaky(node)
             | Self::Flip(node)
+            | Self::BadUpdate(node, _)
             | Self::Nan(node)
             | Self::Miscompute(node)
             | Self::WrongSign(node)

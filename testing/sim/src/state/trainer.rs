@@ -3,7 +3,7 @@
 use spareline_host_core::{GroupMembers, Task};
 use spareline_protocol::{Slot, Step};
 
-use crate::{model::Slice, time::Time};
+use crate::{model::Slice, state::node::Node, time::Time};
 
 #[derive(Default)]
 pub struct Trainer {
@@ -17,6 +17,8 @@ pub struct Trainer {
     pub is_unchecked: bool,
     /// A bit has flipped in this process at some time.
     pub was_flipped: bool,
+    /// The step whose update will go wrong.
+    pub bad_update: Option<Step>,
     /// A fault made the gradient of its last pass wrong.
     pub has_miscomputed: bool,
     /// The group that it last met with.
@@ -27,6 +29,15 @@ pub struct Trainer {
     pub running: Option<Running>,
     pub tasks_begun: u64,
     pub snapshots_open: u32,
+}
+
+/// A state that a host has given its script as the result of the run.
+#[derive(Clone, Copy, Debug)]
+pub struct ScriptResult {
+    pub node: Node,
+    pub is_main_group: bool,
+    /// Whether it is the state that a replay of the log gives.
+    pub is_right: bool,
 }
 
 /// Whether the script has called `run.stop()`.

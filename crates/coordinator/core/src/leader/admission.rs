@@ -157,7 +157,7 @@ impl Leader {
             return Some(Entry::Resume);
         }
         while let Some((&incarnation, _)) = self.pending_joins.first_key_value() {
-            self.reject_join(incarnation, Notice::End(ending.clone()));
+            self.reject_join(incarnation, Notice::End(ending.clone(), None));
         }
         None
     }
@@ -218,6 +218,7 @@ impl Leader {
         self.notify_changes(run_state, host);
         let records = run_state.records_since(hello.heard);
         self.tell(run_state, host, Notice::Advance { log_id, records, round: run_state.round() });
+        self.discard_if_outvoted(run_state, host);
         self.notify_if_dismissed(run_state, host);
     }
 
@@ -272,7 +273,9 @@ impl Leader {
             let was_drained = record.draining || self.sessions[host].report.leaving;
             let ending =
                 run_state.last_ending().filter(|_| !was_drained || run_state.ending().is_some());
-            self.tell(run_state, host, Notice::End(ending.cloned().unwrap_or(Ending::Drained)));
+            let final_state = ending.and(run_state.final_state()).cloned();
+            let end = Notice::End(ending.cloned().unwrap_or(Ending::Drained), final_state);
+            self.tell(run_state, host, end);
         }
     }
 

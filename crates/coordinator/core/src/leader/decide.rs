@@ -5,12 +5,13 @@
 //! - **A rejoin** begins in `schedule`, which gives a spare the slot. It ends in `commit`, which
 //!   adds each group that has the current state to the participants of the next step.
 
-use spareline_protocol::{Digest, Ending, GroupId, Notice, Now, Rank, Step};
+use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Rank, Step};
 
 use super::{
     Leader, View,
     detector::{Suspicion, detect, is_reduction_stalled},
-    recovery::{lost_lane, ready_groups, settled_digests},
+    last_vote,
+    recovery::{lost_lane, ready_groups},
     response::{evict, evict_above_quorum, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
@@ -18,7 +19,8 @@ use super::{
     votes::DigestCheck,
 };
 use crate::run_state::{
-    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Phase, Role, RunState, VoteResult,
+    Baseline, Cause, DeferredSkip, Entry, Evidence, Fault, Membership, Phase, Role, RunState,
+    VoteResult,
 };
 
 /// A fault during a sampled step must not put off the next sample without end.
@@ -84,19 +86,7 @@ impl Leader {
                     .or_else(|| review::sample(view, self.sample_cost))
                     .unwrap_or_else(|| self.commit(now, run_state, digests, norms))
             }
-            DigestCheck::Outvoted(hosts) => {
-                let mut membership = Membership::of(run_state);
-                for (host, digest) in hosts {
-                    self.tell(run_state, host, Notice::Discard { step, digest });
-                    self.sessions[host].report.holding = None;
-                    evict(
-                        self.sessions.view(now, run_state),
-                        &mut membership,
-                        Fault::new(host, Cause::Corrupt),
-                    );
-                }
-                reconfigure(run_state, membership)
-            }
+            DigestCheck::Outvoted(hosts) => outvote(self.sessions.view(now, run_state), hosts),
             DigestCheck::Diverged(rank) => diverge(self.sessions.view(now, run_state), rank),
         }
     }
@@ -213,14 +203,15 @@ impl Leader {
             self.stopping_since = None;
             return (!is_asked_to_stop && is_everyone_leaving(view)).then_some(stop);
         }
-        let digests = settled_digests(view);
-        if let Some(entry) = digests.as_deref().and_then(|it| log_digests(view, it)) {
+        let vote = self.last_vote(now, run_state);
+        let is_settled = vote.is_some();
+        if let Some(entry) = vote.and_then(|it| settle(self.sessions.view(now, run_state), it)) {
             return Some(entry);
         }
         let is_saved = self.with_cluster(now, run_state, |it, cluster| it.is_saved(cluster));
         let view = self.sessions.view(now, run_state);
         // Nothing is saved until a restore has ended, which it normally does with its first step.
-        if run_state.is_loading() && digests.is_some() && !is_saved {
+        if run_state.is_loading() && is_settled && !is_saved {
             return Some(Entry::Loaded);
         }
         if run_state.phase() != Phase::Stopping {
@@ -229,17 +220,26 @@ impl Leader {
         // A script that has reached its last step expects the final state in its model, even if
         // that needs a restore. An operator's stop waits only for the save.
         let is_arriving = run_state.is_starting_up() && self.recovery.participants(view).is_none();
-        if !is_asked_to_stop && (is_arriving || digests.is_none()) {
+        if !is_asked_to_stop && (is_arriving || !is_settled) {
             return None;
         }
         self.checkpoint_manager.request_save();
         let began =
             self.checkpoint_manager.progressed_at().max(*self.stopping_since.get_or_insert(now));
         let timeout =
-            if digests.is_some() { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
-        let is_over = is_saved || now > began + timeout + view.timing().step.get() * 2;
-        let ending = if run_state.is_finishing() { Ending::Finished } else { Ending::Stopped };
-        is_over.then_some(Entry::End(ending(step)))
+            if is_settled { view.timeouts().final_save } else { view.heartbeat_timeout * 2 };
+        let is_over =
+            is_saved && is_settled || now > began + timeout + view.timing().step.get() * 2;
+        is_over.then(|| Entry::Stop { main_group: last_vote::main_group(view) })
+    }
+
+    fn last_vote(&mut self, now: Now, run_state: &RunState) -> Option<DigestCheck> {
+        // A report from before its host heard of a tie could otherwise win the next vote alone.
+        if run_state.steps().digests(run_state.position()).is_none() {
+            let hosts = run_state.assignments().hosts();
+            hosts.for_each(|(host, _)| self.discard_if_outvoted(run_state, host));
+        }
+        last_vote::tally(self.sessions.view(now, run_state))
     }
 
     /// Restores a checkpoint if a rank has no live copy of its state, or an older one if the
@@ -313,14 +313,15 @@ impl Leader {
         {
             return None;
         }
-        let view = self.sessions.view(now, run_state);
         if run_state.is_before_abandoned_steps() {
             // A host that has not applied the step yet would lose its state.
-            let skip = Entry::SkipAbandonedSteps(run_state.position());
+            let vote = self.last_vote(now, run_state)?;
             let is_logged = run_state.steps().digests(run_state.position()).is_some();
-            let divergence = log_digests(view, &settled_digests(view)?).filter(|_| is_logged);
-            return Some(divergence.unwrap_or(skip));
+            let objection = settle(self.sessions.view(now, run_state), vote)
+                .filter(|entry| is_logged || !matches!(entry, Entry::LogDigests { .. }));
+            return Some(objection.unwrap_or(Entry::SkipAbandonedSteps(run_state.position())));
         }
+        let view = self.sessions.view(now, run_state);
         let participants = self.recovery.participants(view)?;
         // A leader that has stopped hearing the hosts pauses the run, and would then resume it with
         // whichever group it heard last. So each host must have reported since the pause began.
@@ -336,17 +337,28 @@ impl Leader {
     }
 }
 
-/// Logs the digests of a state from which no step is computed, so that no vote would check it.
-/// Returns `None` if the log has these digests already.
-fn log_digests(view: View, digests: &[Digest]) -> Option<Entry> {
-    let (run_state, step) = (view.run_state, view.run_state.position());
-    if let Some(logged) = run_state.steps().digests(step) {
-        let rank = run_state.spec().ranks().find(|it| logged[it.index()] != digests[it.index()])?;
-        if !run_state.spec().accept_divergence {
-            return Some(diverge(view, rank));
+/// What follows from the vote on a state from which no step is computed. Returns `None` if every
+/// voter has the state that the log has.
+fn settle(view: View, vote: DigestCheck) -> Option<Entry> {
+    let step = view.run_state.position();
+    match vote {
+        DigestCheck::Agreed(digests) if view.run_state.steps().digests(step) == Some(&digests) => {
+            None
         }
+        DigestCheck::Agreed(digests) => Some(Entry::LogDigests { step, digests }),
+        DigestCheck::Outvoted(hosts) => Some(outvote(view, hosts)),
+        DigestCheck::Diverged(rank) => Some(diverge(view, rank)),
     }
-    Some(Entry::LogDigests { step, digests: digests.to_vec() })
+}
+
+/// Evicts the hosts that have lost a vote. They discard their states once the log has this entry.
+fn outvote(view: View, hosts: Vec<(HostId, Digest)>) -> Entry {
+    let mut membership = Membership::of(view.run_state);
+    for (host, digest) in hosts {
+        let evidence = Evidence::Outvoted { step: view.run_state.position(), digest };
+        evict(view, &mut membership, Fault { host, cause: Cause::Corrupt, evidence });
+    }
+    reconfigure(view.run_state, membership)
 }
 
 fn diverge(view: View, rank: Rank) -> Entry {

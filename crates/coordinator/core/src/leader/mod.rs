@@ -11,6 +11,7 @@ mod copies;
 mod decide;
 mod departures;
 mod detector;
+mod last_vote;
 mod notify;
 mod recovery;
 mod requests;
@@ -374,6 +375,7 @@ impl Leader {
                     };
                     self.sessions[fault.host].quarantine =
                         (now, quarantine_steps(fault.cause, failures));
+                    self.discard_if_outvoted(run_state, fault.host);
                 }
                 Change::Ended(_) => {
                     self.inherited_ending = false;
@@ -401,7 +403,8 @@ impl Leader {
             match change {
                 Change::Dismissed(host) => self.notify_if_dismissed(run_state, *host),
                 Change::Ended(ending) => {
-                    self.actions.push(Action::Broadcast(Down::All(Notice::End(ending.clone()))));
+                    let end = Notice::End(ending.clone(), run_state.final_state().cloned());
+                    self.actions.push(Action::Broadcast(Down::All(end)));
                 }
                 _ => {}
             }

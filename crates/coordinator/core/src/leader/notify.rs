@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use spareline_protocol::{HostId, Notice, Now, Slot};
 
 use super::{Leader, copies::Copies};
-use crate::run_state::{Role, RunState};
+use crate::run_state::{Evidence, Role, RunState};
 
 /// Sending every host its lane costs the square of the number of groups. Doing that in one wake
 /// would block the leader of a large run for long enough to be deposed.
@@ -56,6 +56,17 @@ impl Leader {
             self.sessions[host].told_lane = 0;
         } else if !run_state.is_loading() || run_state.phase().is_working() {
             self.tell_lane(run_state, host);
+        }
+    }
+
+    /// Tells a host to discard its state, if the log says that this state has lost a vote.
+    pub(super) fn discard_if_outvoted(&mut self, run_state: &RunState, host: HostId) {
+        let (record, report) =
+            (run_state.assignments().host(host), &mut self.sessions[host].report);
+        if let (Some(_), Evidence::Outvoted { step, digest }) = (record.blamed, record.evidence)
+            && report.holding.take_if(|it| (it.step, it.digest) == (step, digest)).is_some()
+        {
+            self.tell(run_state, host, Notice::Discard { step, digest });
         }
     }
 

@@ -5,9 +5,9 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use spareline_protocol::{Digest, GroupSet, HostId, Now, Rank, Timeouts};
+use spareline_protocol::{GroupSet, HostId, Now, Rank, Timeouts};
 
-use super::{Presence, View, detector::check_last_copy, votes::majority};
+use super::{Presence, View, detector::check_last_copy};
 use crate::run_state::{Cause, RunState};
 
 #[derive(Debug)]
@@ -148,19 +148,4 @@ pub(super) fn lost_lane(view: View) -> Option<Rank> {
         })
         .collect();
     view.run_state.spec().ranks().find(|rank| !possible_copies.contains(rank))
-}
-
-/// By rank, the digests of a held run's state, once its hosts have caught up and agree.
-pub(super) fn settled_digests(view: View) -> Option<Vec<Digest>> {
-    let lane_digest = |rank: Rank| {
-        let lane = view.run_state.assignments().lane_hosts(rank);
-        let holders: Vec<_> = lane.filter(|&h| view.is_alive(h) && view.has_copy(h)).collect();
-        let digests = holders.iter().filter_map(|&host| Some(view.holding(host)?.digest));
-        let logged = view.run_state.steps().digests(view.run_state.position());
-        let logged =
-            logged.map(|it| it[rank.index()]).filter(|&it| digests.clone().any(|d| d == it));
-        let is_settled = holders.iter().all(|&host| view.is_current(host));
-        logged.or_else(|| majority(digests)).filter(|_| is_settled)
-    };
-    view.run_state.spec().ranks().map(lane_digest).collect()
 }

@@ -77,8 +77,13 @@ impl Cluster {
         timing.begin_step(NOW - ms(2000));
         timing.update(NOW, &spec.timeouts, 0);
         for (slot, session) in spec.slots().zip(&mut cluster.leader.sessions.all) {
-            let holding =
-                Some(Holding { rank: slot.rank, step: Step(1), digest: Digest(0), reach: Step(1) });
+            let holding = Some(Holding {
+                rank: slot.rank,
+                step: Step(1),
+                digest: Digest(0),
+                reach: Step(1),
+                is_applied: true,
+            });
             let computed = Some(Step(2));
             session.report = Report { holding, computed, ..Report::default() };
             for (phase, took) in [

@@ -101,34 +101,38 @@ impl Votes {
     }
 
     pub fn check_digests(&self, run_state: &RunState) -> DigestCheck {
+        DigestCheck::of(run_state, |rank| {
+            let vote = |group: GroupId| {
+                let host = run_state.assignments().holder(Slot { group, rank })?;
+                Some((host, self.by_group[group.index()][rank.index()]?.digest))
+            };
+            run_state.participants().iter().filter_map(vote).collect()
+        })
+    }
+}
+
+impl DigestCheck {
+    /// Compares the digests of each lane's voters with the log, or else with each other.
+    pub fn of(run_state: &RunState, voters: impl Fn(Rank) -> Vec<(HostId, Digest)>) -> Self {
         let logged = run_state.steps().digests(run_state.position());
         let (mut agreed, mut outvoted) = (Vec::new(), Vec::new());
         for rank in run_state.spec().ranks() {
-            let lane = run_state.participants().iter().filter_map(|group| {
-                let host = run_state.assignments().holder(Slot { group, rank })?;
-                Some((host, self.by_group[group.index()][rank.index()]?.digest))
-            });
-            let digests = lane.clone().map(|(_, digest)| digest);
+            let lane = voters(rank);
+            let digests = lane.iter().map(|&(_, digest)| digest);
             let right = match logged.map(|logged| logged[rank.index()]) {
                 Some(logged) if digests.clone().any(|digest| digest == logged) => Some(logged),
-                Some(_) if !run_state.spec().accept_divergence => {
-                    return DigestCheck::Diverged(rank);
-                }
+                Some(_) if !run_state.spec().accept_divergence => return Self::Diverged(rank),
                 _ => majority(digests),
             };
             agreed.extend(right);
-            outvoted.extend(lane.filter(|&(_, digest)| Some(digest) != right));
+            outvoted.extend(lane.into_iter().filter(|&(_, digest)| Some(digest) != right));
         }
-        if outvoted.is_empty() {
-            DigestCheck::Agreed(agreed)
-        } else {
-            DigestCheck::Outvoted(outvoted)
-        }
+        if outvoted.is_empty() { Self::Agreed(agreed) } else { Self::Outvoted(outvoted) }
     }
 }
 
 /// The value that more than half have, if there is one.
-pub(super) fn majority<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+fn majority<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values: Vec<_> = values.collect();
     values.sort_unstable();
     let middle = *values.get(values.len() / 2)?;

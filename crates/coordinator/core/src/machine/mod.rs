@@ -423,7 +423,7 @@ impl Coordinator {
             }
             return;
         };
-        if matches!(entry, Entry::End(_)) {
+        if matches!(entry, Entry::End(_) | Entry::Stop { .. }) {
             self.state.ended_index = log_id.index;
         }
         let is_catalog_entry = matches!(entry, Entry::Catalog(_));

@@ -1,7 +1,8 @@
 //! How each entry changes the run state.
 
 use spareline_protocol::{
-    Check, Digest, Ending, GroupId, GroupSet, HostId, Identity, LogId, Slot, Step, StepRecord,
+    Check, Digest, Ending, FinalState, GroupId, GroupSet, HostId, Identity, LogId, Slot, Step,
+    StepRecord,
 };
 
 use super::{
@@ -105,6 +106,13 @@ impl RunState {
                 self.set_participants(GroupSet::default(), true, out);
             }
             Entry::End(ending) => self.end(ending, out),
+            Entry::Stop { main_group } => {
+                let step = self.position;
+                let ending = if self.finishing { Ending::Finished } else { Ending::Stopped };
+                self.end(ending(step), out);
+                let digests = self.steps.digests(step).map(Vec::from);
+                self.final_state = digests.map(|digests| FinalState { step, digests, main_group });
+            }
             Entry::Resume => {
                 if let Some(ending) = self.ending.take() {
                     self.last_step = None;
@@ -455,7 +463,7 @@ impl RunState {
 
     pub(super) fn end(&mut self, ending: Ending, out: &mut Vec<Change>) {
         self.ending = Some(ending.clone());
-        self.last_ending = Some(ending.clone());
+        (self.last_ending, self.final_state) = (Some(ending.clone()), None);
         self.starting_up = true;
         self.set_participants(GroupSet::default(), false, out);
         let count = self.assignments.hosts().len() as u32;

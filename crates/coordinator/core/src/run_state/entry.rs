@@ -78,8 +78,14 @@ pub enum Entry {
         /// Whether to save a checkpoint and end the run once it has paused.
         then_stop: bool,
     },
-    /// Ends the run, and dismisses every host.
+    /// Ends the run without a result for its scripts, and dismisses every host.
     End(Ending),
+    /// Ends a run that has reached its last step or a stop. If the log has the digests of its state,
+    /// the scripts of the hosts that have that state get it as their result.
+    Stop {
+        /// The group whose script is to save the result.
+        main_group: Option<GroupId>,
+    },
     /// Undoes a `Hold` or an `End`.
     Resume,
     /// Takes over those keys of this spec that may change during a run.

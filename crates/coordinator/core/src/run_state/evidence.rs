@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use spareline_protocol::{GroupId, HostId, HostPhase, Slot, Step};
+use spareline_protocol::{Digest, GroupId, HostId, HostPhase, Slot, Step};
 
 /// The kind of fault that a host is blamed for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,6 +193,13 @@ pub enum Evidence {
         /// The first and the last committed step that may hold unchecked gradients of the host.
         unchecked: Option<(Step, Step)>,
     },
+    /// The host's state differs from the logged one, or has no majority in its lane.
+    Outvoted {
+        /// The last step that the state includes.
+        step: Step,
+        /// The state's digest.
+        digest: Digest,
+    },
 }
 
 impl Evidence {
@@ -249,6 +256,9 @@ impl Evidence {
                     format!("; its work in steps {first} to {last} was not checked")
                 });
                 format!("{cause}{error}, as {by} showed on batch {batch} of {group}{touched}")
+            }
+            Self::Outvoted { step, .. } => {
+                format!("{cause}: its digest after step {step} lost the vote of its lane")
             }
             Self::GaveUp { redos } => {
                 format!(

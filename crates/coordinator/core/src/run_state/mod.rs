@@ -25,8 +25,8 @@ pub use evidence::*;
 pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
-    Ending, Generation, GroupId, GroupSet, LogId, Model, Part, RestoreId, Round, RunId, RunSpec,
-    Step, StepRecord, StoredSum, StoredSumsMode, SumPlan,
+    Ending, FinalState, Generation, GroupId, GroupSet, LogId, Model, Part, RestoreId, Round, RunId,
+    RunSpec, Step, StepRecord, StoredSum, StoredSumsMode, SumPlan,
 };
 pub use step_log::*;
 pub use stored_sums::*;
@@ -81,6 +81,8 @@ pub struct RunState {
     ending: Option<Ending>,
     /// The last ending, for hosts that were away when it was announced.
     last_ending: Option<Ending>,
+    /// The result that goes with `last_ending`.
+    final_state: Option<FinalState>,
 }
 
 /// A request to pause the run between two steps.
@@ -153,6 +155,7 @@ impl RunState {
             hold: None,
             ending: None,
             last_ending: None,
+            final_state: None,
             spec,
         }
     }
@@ -244,6 +247,11 @@ impl RunState {
         &self.participants
     }
 
+    /// The participants or, in a paused run, the last that it has had since the latest restore.
+    pub fn last_participants(&self) -> &GroupSet {
+        &self.participants_before_pause
+    }
+
     /// The latest restore, or 0 if there has been none.
     pub fn restore(&self) -> RestoreId {
         self.restore
@@ -286,11 +294,6 @@ impl RunState {
         self.absences.len() as u32
     }
 
-    /// Whether a script has declared training finished, so that no further step will commit.
-    pub fn is_finishing(&self) -> bool {
-        self.finishing
-    }
-
     /// Whether a request to stop, which a script made during this step, ends the run now.
     pub fn accepts_stop(&self, asked_in: Step) -> bool {
         self.position == self.committed() && asked_in > self.stops_outdated_until
@@ -330,6 +333,11 @@ impl RunState {
     /// reconnects.
     pub fn last_ending(&self) -> Option<&Ending> {
         self.last_ending.as_ref()
+    }
+
+    /// The state that the run last stopped with, if a vote had settled it.
+    pub fn final_state(&self) -> Option<&FinalState> {
+        self.final_state.as_ref()
     }
 
     /// The records of the steps after `heard`, as far as they are still kept.

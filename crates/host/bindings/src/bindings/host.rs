@@ -142,21 +142,21 @@ impl Host {
     #[pyo3(signature = (on_idle=None))]
     fn next_task(&self, py: Python<'_>, on_idle: Option<&Bound<'_, PyAny>>) -> PyResult<Task> {
         let host = self.running()?;
+        let end = |step, is_finished| Task::End {
+            step,
+            is_finished,
+            has_final_state: host.result().is_some(),
+            is_main_group: host.result().is_some_and(|it| it.is_main_group),
+        };
         loop {
             match py.detach(|| host.next_task(SIGNAL_POLL)) {
                 Next::Idle => {
                     py.check_signals()?;
                     on_idle.map(PyAnyMethods::call0).transpose()?;
                 }
-                Next::End(Ending::Stopped(step)) => {
-                    return Ok(Task::End { step: Some(step.0), is_finished: false });
-                }
-                Next::End(Ending::Finished(step)) => {
-                    return Ok(Task::End { step: Some(step.0), is_finished: true });
-                }
-                Next::End(Ending::Drained) => {
-                    return Ok(Task::End { step: None, is_finished: false });
-                }
+                Next::End(Ending::Stopped(step)) => return Ok(end(Some(step.0), false)),
+                Next::End(Ending::Finished(step)) => return Ok(end(Some(step.0), true)),
+                Next::End(Ending::Drained) => return Ok(end(None, false)),
                 Next::End(Ending::Failed(refusal)) => return Err(failure(refusal)),
                 Next::Task(task) => return Ok(Task::new(task, self.peer)),
             }

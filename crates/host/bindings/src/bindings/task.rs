@@ -60,6 +60,10 @@ pub enum Task {
         step: Option<u64>,
         /// Whether a script asked for the stop.
         is_finished: bool,
+        /// Whether the host has applied `step`, and a vote has confirmed the state that it got.
+        has_final_state: bool,
+        /// Whether its group is the one that is to save that state.
+        is_main_group: bool,
     },
 }
 

@@ -206,7 +206,7 @@ impl Client {
                 self.session = self.route().map_or(self.session, Session::Open)
             }
             Notice::Unheard => self.unheard_at = Some(now),
-            Notice::Refused(_) | Notice::End(_) => {}
+            Notice::Refused(_) | Notice::End(..) => {}
             // Notices build on each other, and before the welcome the host may have missed some.
             _ => return self.is_open(),
         }

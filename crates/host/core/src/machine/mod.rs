@@ -274,7 +274,10 @@ impl Host {
                 self.out.push(Effect::StorageTask(task))
             }
             Notice::Refused(refusal) => self.lifecycle.finish(Ending::Failed(refusal)),
-            Notice::End(ending) => self.lifecycle.finish(ending),
+            Notice::End(ending, final_state) => {
+                self.lifecycle.final_state = final_state;
+                self.lifecycle.finish(ending);
+            }
             Notice::SumSources(sources) => self.stored_sums.loader.sources = sources,
             Notice::Unheard => {}
         }
@@ -592,8 +595,17 @@ impl Host {
         if (!self.replica.has_update_ready() || self.is_stuck(now) || self.lifecycle.is_failing())
             && let Some(ending) = self.lifecycle.end()
         {
+            self.out.extend(self.final_state());
             self.out.push(Effect::End(ending));
         }
+    }
+
+    fn final_state(&self) -> Option<Effect> {
+        let (settled, (at, digest)) = (self.lifecycle.final_state.as_ref()?, self.holds()?);
+        let is_final = at.step == settled.step && settled.digests[at.rank.index()] == digest;
+        let is_main_group = self.view.member_of().is_some_and(|it| Some(it) == settled.main_group);
+        (is_final && self.replica.verified()?.is_applied)
+            .then_some(Effect::FinalState { is_main_group })
     }
 
     /// If the optimizer calls collectives, a rank cannot apply steps until its process group has
@@ -808,7 +820,13 @@ impl Host {
     fn report(&self, now: Now) -> Report {
         let holding = self.replica.verified().zip(self.replica.rank()).map(|(state, rank)| {
             let reach = self.step.vote().map_or(self.replica.sums.reach(state.step), |it| it.step);
-            Holding { rank, step: state.step, digest: state.digest, reach }
+            Holding {
+                rank,
+                step: state.step,
+                digest: state.digest,
+                reach,
+                is_applied: state.is_applied,
+            }
         });
         let (received_permille, source) = self.replica.fetch_progress();
         Report {

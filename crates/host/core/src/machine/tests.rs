@@ -310,6 +310,6 @@ fn a_dismissed_host_gives_up_its_rendezvous() {
     let mut it = Fixture::with_layout(Layout { built: Some(built), ..layout() });
     it.advance(&[], round(&[1, 2], 5));
     it.tell(Notice::Rendezvous { group_version: 1 });
-    it.tell(Notice::End(Ending::Drained));
+    it.tell(Notice::End(Ending::Drained, None));
     assert!(it.effects.iter().any(|effect| matches!(effect, Effect::Cancel)));
 }

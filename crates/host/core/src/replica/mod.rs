@@ -51,6 +51,8 @@ enum State {
 pub struct Verified {
     pub step: Step,
     pub digest: Digest,
+    /// Whether the host got this state by an update, and not from a checkpoint or a peer.
+    pub is_applied: bool,
     verified_at: Now,
     /// The host has taken this state to another group, and its history does not say so yet.
     has_unrecorded_move: bool,
@@ -58,7 +60,7 @@ pub struct Verified {
 
 impl Verified {
     fn new(now: Now, step: Step, digest: Digest) -> Self {
-        Self { step, digest, verified_at: now, has_unrecorded_move: false }
+        Self { step, digest, is_applied: false, verified_at: now, has_unrecorded_move: false }
     }
 }
 
@@ -590,7 +592,8 @@ impl Replica {
             State::Resyncing(resync) => resync.on_applied(step),
             State::Verified(verified) if verified.digest == before => {
                 let has_unrecorded_move = verified.has_unrecorded_move;
-                *verified = Verified { has_unrecorded_move, ..Verified::new(now, step, digest) };
+                let updated = Verified::new(now, step, digest);
+                *verified = Verified { is_applied: true, has_unrecorded_move, ..updated };
                 let voted = self.sums.get(step).and_then(|it| Some((it.voted_as?, &it.record)));
                 let contributed =
                     voted.is_some_and(|(slot, it)| !it.is_loaded && it.groups.contains(slot.group));

@@ -1,0 +1,134 @@
+//! No later vote checks the state after a run's last step, so the leader holds a vote on it.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::Tier;
+use spareline_protocol::{Command, Step};
+use spareline_sim::{Detail, Disk, Fault, Node, Shape, World};
+
+const LAST: Step = Step(5);
+
+const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Groups of two ranks that are working on step `LAST`.
+fn in_last_step(groups: u32, last_step: Option<Step>) -> World {
+    let mut shape = Shape { last_step, ..Shape::plain(groups, 2) };
+    shape.spec.min_groups = 1;
+    let mut world = World::new(shape, 0, Detail::Nothing);
+    assert_eq!(world.run_until(secs(60), |world| world.committed() == LAST.previous()), Ok(true));
+    world
+}
+
+fn host(world: &World, slot: &str) -> Node {
+    world.holder(slot.parse().unwrap()).unwrap()
+}
+
+fn group(world: &World, group: u32) -> Vec<Node> {
+    (0..2).map(|rank| host(world, &format!("g{group}r{rank}"))).collect()
+}
+
+fn damage(world: &mut World, slot: &str) {
+    world.inflict(Fault::BadUpdate(host(world, slot), LAST), Duration::ZERO);
+}
+
+/// Runs until the hosts have heard of the end, and returns the newest checkpoint.
+#[track_caller]
+fn end(world: &mut World) -> Option<Step> {
+    let has_ended = |world: &World| world.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(secs(60), has_ended), Ok(true));
+    assert_eq!(world.run_for(secs(1)), Ok(()));
+    assert_eq!(world.committed(), LAST);
+    world.run_state().unwrap().catalog().newest_in(Tier::Disks)
+}
+
+/// The hosts whose scripts were told to save the result. No script may have got a wrong state.
+#[track_caller]
+fn main_hosts(world: &World) -> Vec<Node> {
+    let results = world.script_results();
+    assert!(results.iter().all(|it| it.is_right), "{results:?}");
+    let mut hosts = Vec::from_iter(results.iter().filter(|it| it.is_main_group).map(|it| it.node));
+    hosts.sort();
+    hosts
+}
+
+#[test]
+fn a_wrong_last_update_is_outvoted_and_another_group_becomes_the_main_one() {
+    for (slot, main) in [("g0r0", 1), ("g0r1", 1), ("g1r0", 0), ("g2r1", 0)] {
+        for is_stopped in [false, true] {
+            let mut world = in_last_step(3, Some(LAST).filter(|_| !is_stopped));
+            let main = group(&world, main);
+            damage(&mut world, slot);
+            if is_stopped {
+                world.command(Command::Stop);
+            }
+            assert_eq!(end(&mut world), Some(LAST));
+            assert_eq!(main_hosts(&world), main, "{slot}");
+            assert_eq!(world.run_state().unwrap().restore().0, 0);
+        }
+    }
+}
+
+#[test]
+fn a_tie_is_settled_by_a_replay() {
+    for slot in ["g0r0", "g1r1"] {
+        let mut world = in_last_step(2, Some(LAST));
+        damage(&mut world, slot);
+        assert_eq!(end(&mut world), Some(LAST));
+        assert_eq!(main_hosts(&world).len(), 2);
+    }
+}
+
+/// An operator's stop waits for no restore, because the job's time may be up.
+#[test]
+fn after_a_tie_in_a_stop_nothing_gets_the_state_and_the_next_start_replays_it() {
+    let mut world = in_last_step(2, None);
+    damage(&mut world, "g0r0");
+    world.command(Command::Stop);
+    assert!(end(&mut world) < Some(LAST));
+    assert!(world.script_results().is_empty());
+    for node in world.host_nodes() {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(1));
+    }
+    assert_eq!(world.run_until(secs(60), |world| world.committed() > LAST), Ok(true));
+}
+
+#[test]
+fn a_new_leader_does_not_believe_the_first_host_that_it_hears() {
+    for slot in ["g0r0", "g1r0", "g2r0"] {
+        let mut world = in_last_step(3, Some(LAST));
+        damage(&mut world, slot);
+        assert_eq!(world.run_until(secs(9), |world| world.committed() == LAST), Ok(true));
+        let node = world.leader().unwrap();
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(1));
+        for node in world.host_nodes().filter(|&it| it != host(&world, slot)).collect::<Vec<_>>() {
+            world.inflict(Fault::Lag(node, Duration::from_millis(150)), secs(9));
+        }
+        assert_eq!(end(&mut world), Some(LAST));
+        assert_eq!(main_hosts(&world).len(), 2);
+    }
+}
+
+#[test]
+fn another_group_becomes_the_main_one_if_the_first_dies_after_the_last_commit() {
+    let mut world = in_last_step(2, Some(LAST));
+    let (node, main) = (host(&world, "g0r0"), group(&world, 1));
+    assert_eq!(world.run_until(secs(9), |world| world.committed() == LAST), Ok(true));
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, secs(999));
+    assert_eq!(end(&mut world), Some(LAST));
+    assert_eq!(main_hosts(&world), main);
+}
+
+/// The bit flips after the host has taken the digest that it votes with.
+#[test]
+fn a_last_save_from_a_damaged_state_is_made_again_by_another_host() {
+    for slot in ["g0r0", "g1r0"] {
+        let mut world = in_last_step(2, None);
+        world.command(Command::Hold { after: None });
+        assert_eq!(world.run_for(secs(1)), Ok(()));
+        world.inflict(Fault::Flip(host(&world, slot)), Duration::ZERO);
+        world.command(Command::Stop);
+        assert_eq!(end(&mut world), Some(LAST));
+    }
+}
