@@ -19,6 +19,8 @@ class Check(StrEnum):
     SAMPLER = "sampler"
     CONTEXT_PARALLEL = "context-parallel"
     OPTIMIZER_STEP = "optimizer-step"
+    GRADIENT_EDITS = "gradient-edits"
+    HIDDEN_STATE = "hidden-state"
     OPTIMIZER_TENSORS = "optimizer-tensors"
 
     @property

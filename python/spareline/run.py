@@ -5,6 +5,7 @@ from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, nullcontext, suppress
 from copy import deepcopy
 from dataclasses import replace
+from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, get_args
 
 import torch
@@ -316,12 +317,12 @@ class Run:
     def _step(self, batch_id: BatchId, metrics: Metrics) -> Commit | None:
         trainer = self._trainer
         trainer.checks.end_body(self.current_step)
-        if self._connection is None:
+        if self._connection is None and trainer.findings is None:
             if self._source is not None and trainer.sharding is not None:
                 self._source.check_ranks(trainer.sharding.group.gather)
             trainer.finish_warmup_pass(metrics)
             return None
-        if batch_id is self._warmup_id:
+        if self._connection is None or batch_id is self._warmup_id:
             trainer.gradients.end_backward()  # So that the first step's buckets leave early too.
             trainer.clear()
             return None
@@ -414,6 +415,7 @@ class Run:
         """Runs the first pass, and returns the facts that the hosts must share."""
         trainer = self._trainer
         batch, data_facts = load.probe(self._warmup_id)
+        trainer.probes.offer = partial(self._offer_again, load, _copy(batch))
         shared = trainer.facts() + data_facts
         # A sharded model's host has joined already, so its facts are compared at a resync.
         own = [] if trainer.sharding is None else facts(self._setup.model)
@@ -424,11 +426,35 @@ class Run:
             # Compiling and autotuning happen now, while no other group waits for this one.
             yield from self._offer(batch, self._warmup_id)
             trainer.check_unchanged()
+            yield from trainer.probes.check_warmup()
+            trainer.end_warmup()
         return shared
 
-    def _compute(self, load: Source, task: Task.Compute) -> Iterator[Any]:
+    def _offer_again(
+        self, load: Source, batch: Any, *, is_other_batch: bool = False
+    ) -> Iterator[Any]:
+        """The body gets a copy of the warm-up batch, because it may write into it."""
+        if is_other_batch:
+            batch = load.warmup_batch(self._warmup_id.following())
+        else:
+            batch = load.warmup_batch(self._warmup_id) if batch is None else deepcopy(batch)
+        yield from self._offer(batch, self._warmup_id)
+
+    def _probe(self, task: Task.Compute) -> Generator[Any, None, bool]:
+        """Tests what the last pass did, while the other groups wait. Returns whether to go on."""
+        step = task.step - task.unused_steps
+        self.current_step, self._script_step = step - 1, None
+        try:
+            with self._reporting("user_code"):
+                yield from self._trainer.probes.settle_doubts(step)
+        except GroupBroken:
+            return False
+        return True
+
+    def _compute(self, load: Source, task: Task.Compute) -> Generator[Any, None, None]:
         self.group = self._assigned_group = task.members.group
-        if batch_id := self._trainer.begin(task):
+        batch_id = self._trainer.begin(task)
+        if batch_id and (not self._trainer.must_probe or (yield from self._probe(task))):
             self.current_log_step = self._script_step = task.step
             self._unused_steps = task.unused_steps
             self.current_step = task.step - task.unused_steps
@@ -523,7 +549,7 @@ class Run:
         self, batch: Any, batch_id: BatchId, task: Task.Compute | None = None
     ) -> Iterator[Any]:
         self._trainer.begin_pass(task)
-        self._trainer.checks.begin_body(is_warmup=self._connection is None)
+        self._trainer.checks.begin_body(None if task is None else self.current_step)
         seed_everything(batch_id.seed)
         self._batch_id = batch_id
         yield batch
@@ -607,6 +633,12 @@ class Run:
             self._connection.close()
             self._connection = None
         self._trainer.close()
+
+
+def _copy(batch: Any) -> Any:
+    """`None` for a batch that cannot be copied."""
+    with suppress(Exception):
+        return deepcopy(batch)
 
 
 def _log_failure(what: str, batch_id: BatchId) -> None:

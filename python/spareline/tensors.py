@@ -44,6 +44,12 @@ def local(tensor: Tensor, *, detach: bool = True) -> Tensor:
     return tensor.detach() if detach else tensor
 
 
+def spread(tensor: Tensor, count: int) -> Tensor:
+    """Up to `count` elements, from all over the tensor."""
+    # An odd stride does not keep to one column of a matrix whose width is a power of two.
+    return tensor.flatten()[:: tensor.numel() // count | 1][:count]
+
+
 def storage_address(tensor: Tensor) -> int:
     """The same for a tensor and all views of it."""
     return local(tensor).untyped_storage().data_ptr()

@@ -32,7 +32,10 @@ class Source(ABC):
         """
 
     def warmup_batch(self, batch_id: BatchId) -> Any:
-        """The batch that `probe` gave, for another pass that will be thrown away."""
+        """The batch that `probe` gave, for another pass that will be thrown away.
+
+        The `following` batch of that one gives some other batch.
+        """
         return self(batch_id)
 
     def steps_in_epoch(self, size: int) -> int | None:

@@ -59,7 +59,7 @@ class StreamSource(Source):
         self._points = points
         #: By group. There are several only while this host computes absent groups' batches.
         self._shards: dict[int, _OpenShard] = {}
-        self._warmup_batch: Any = None
+        self._warmup_batches: list[Any] = []
         self._first_checksum = ""
         self._state_is_exact = False
 
@@ -93,7 +93,7 @@ class StreamSource(Source):
             with closing(ShardReader(self._stream, first, point)) as reader:
                 self._state_is_exact = reader.matches(point)
         self._warn_of_costs(has_all_shards=has_all_shards)
-        self._warmup_batch = other if batch_id.rank else batch
+        self._warmup_batches = [other, batch] if batch_id.rank else [batch, other]
         return self.warmup_batch(batch_id), [
             ("the checksum of the stream's first batch", self._first_checksum),
             ("the checksum of the stream's next batches", point.checksum),
@@ -108,7 +108,7 @@ class StreamSource(Source):
             )
 
     def warmup_batch(self, batch_id: BatchId) -> Any:
-        return copy.deepcopy(self._warmup_batch)
+        return copy.deepcopy(self._warmup_batches[batch_id.batch])
 
     def __call__(self, batch_id: BatchId) -> Any:
         try:

@@ -3,7 +3,7 @@
 import json
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import wait
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -185,14 +185,18 @@ class ReplicaGroup:
 
     def all_have(self, *values: int) -> bool:
         """Whether every rank passed these same values."""
+        return self.compare(values, flag=False)[0]
+
+    def compare(self, values: Sequence[int], flag: bool) -> tuple[bool, bool]:
+        """Whether every rank passed these same values, and whether any has set `flag`."""
         # Always of one size, because ranks that disagree may be at different calls of this.
         padded = [*values, *[-1] * (_AGREED_VALUES_MAX - len(values))]
-        both = torch.tensor([*padded, *(-value for value in padded)], device=self._own_device())
-        largest = both.clone()
+        both = [*padded, *(-value for value in padded)]
+        largest = torch.tensor([*both, int(flag)], device=self._own_device())
         dist.all_reduce(largest, dist.ReduceOp.MAX, self._own)
-        is_equal = largest.equal(both)
+        *theirs, any_flag = largest.tolist()
         self.router.check()
-        return is_equal
+        return theirs == both, bool(any_flag)
 
     def all_wait_at(self, step: int, patience_s: float) -> bool:
         """Whether all ranks are about to apply `step`. Unlike a collective, this cannot hang."""

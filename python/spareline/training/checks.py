@@ -5,16 +5,13 @@ up. So it must only compute a gradient. These checks look for the usual ways in 
 """
 
 import gc
-import math
-import sys
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
 from typing import Any
 from weakref import WeakSet
 
 import torch
 from torch import nn
-from torch.nn.utils import clip_grad
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
@@ -22,19 +19,13 @@ from spareline.errors import refusal
 from spareline.state.attributes import Value, differences, is_progression
 from spareline.state.model import Place
 from spareline.state.state import State
-from spareline.training.gradient_edits import GradientEdits
+from spareline.training.probes import Probes
 from spareline.training.unsaved_weights import UnsavedWeights
-
-# Each of torch's clipping functions calls this helper, under whatever name the script imported it.
-_CLIPPING_HELPER = "_group_tensors_by_device_and_dtype"
-_CLIPPING_FUNCTIONS = ("_clip_grads_with_norm_", "clip_grad_value_")
 
 
 class LoopChecks:
-    def __init__(self, model: nn.Module, state: State) -> None:
-        self._model, self._state = model, state
-        #: Only during the first warm-up pass.
-        self._edits: GradientEdits | None = None
+    def __init__(self, model: nn.Module, state: State, probes: Probes) -> None:
+        self._model, self._state, self._probes = model, state, probes
         self._unsaved_weights: UnsavedWeights | None = None
         #: The modes when `run.step` returned, and whether that was in a warm-up pass.
         self._modes_after_step: tuple[list[bool], bool] | None = None
@@ -44,13 +35,12 @@ class LoopChecks:
         self._hooks = ExitStack()
         self._other_optimizers: WeakSet[Optimizer] = WeakSet()
 
-    def begin_body(self, *, is_warmup: bool) -> None:
+    def begin_body(self, step: int | None) -> None:
+        """A warm-up pass has no step."""
         self._in_body.begin()
-        self._hooks.enter_context(self._refusing_clipping())
-        if is_warmup:
+        self._hooks.enter_context(self._probes.body(step))
+        if step is None:
             self._hooks.enter_context(register_optimizer_step_pre_hook(self._note_optimizer))
-            self._edits = GradientEdits(self._state.parameters, self._state.device)
-            self._hooks.callback(self._edits.close)
 
     def end_body(self, step: int) -> None:
         self._hooks.close()
@@ -71,9 +61,7 @@ class LoopChecks:
                 "the loop scales its loss with a GradScaler, which Spareline does not support",
                 "use bfloat16 autocast, which needs no scaling, and GradScaler(enabled=False)",
             )
-        if self._edits is not None:
-            self._edits.check()
-        self._edits, self._unsaved_weights = None, UnsavedWeights(self._model, self._state)
+        self._unsaved_weights = UnsavedWeights(self._model, self._state)
         ours = set(self._state.parameters.values())
         for optimizer in self._other_optimizers:
             stepped = (p for group in optimizer.param_groups for p in group["params"])
@@ -141,30 +129,6 @@ class LoopChecks:
 
     def _note_optimizer(self, optimizer: Optimizer, *_: object) -> None:
         self._other_optimizers.add(optimizer)
-
-    @contextmanager
-    def _refusing_clipping(self) -> Iterator[None]:
-        helper = getattr(clip_grad, _CLIPPING_HELPER)
-
-        def checked(lists: Any, *args: Any, **kwargs: Any) -> Any:
-            caller = sys._getframe(1)
-            # With an infinite limit, `clip_grad_norm_` only measures the norm.
-            limit = caller.f_locals.get("max_norm")
-            if caller.f_code.co_name in _CLIPPING_FUNCTIONS and limit != math.inf:
-                gradients = {id(p.grad) for p in self._state.parameters.values()}
-                if any(id(gradient) in gradients for gradient in lists[0]):
-                    raise refusal(
-                        "the loop clips its gradient before the groups' gradients are averaged, "
-                        "whereas DistributedDataParallel clips the average",
-                        "pass Run(clip_norm=...), or clip in optimizer.register_step_pre_hook",
-                    )
-            return helper(lists, *args, **kwargs)
-
-        setattr(clip_grad, _CLIPPING_HELPER, checked)
-        try:
-            yield
-        finally:
-            setattr(clip_grad, _CLIPPING_HELPER, helper)
 
 
 class _Counters:

@@ -3,73 +3,67 @@
 Under DistributedDataParallel such code sees the averaged gradient, but here it sees one group's.
 To scale or mask before averaging gives the same result. To clip or to add noise does not.
 
-The warm-up pass is thrown away, so its gradients can be used as a test. Each is made very large as
-soon as it has been accumulated, and one element is set to zero. Scaling and masking leave it large
-or zero. Any kind of clipping makes it small, even if real gradients would not reach the limit yet,
-and noise shows in the element that was zero. It does not matter how the loop writes to `grad`.
+`Enlarged` tells the two apart in a pass that is thrown away. It makes each gradient very large as
+soon as autograd has produced it, and sets one element to zero. What scaling and masking leave is in
+proportion to that size, and what clipping leaves is not. Noise shows in the element that was zero.
+It does not matter how the loop writes to `grad`.
+
+An edit may begin at any step. So `EditWatch` looks in every pass for one that has not been tested.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
-from spareline.errors import refusal
 from spareline.tensors import local
 
 # The sum of the squares of a whole model's gradient stays finite in float32.
-_LARGE = 2.0**40
-# Limits for clipping are below this. A gradient that is divided by a count of tokens stays above.
-_SMALL = 2.0**8
-_TINY = torch.finfo(torch.float32).tiny
-_REMEDY = (
-    "pass Run(clip_norm=...), or move that code into optimizer.register_step_pre_hook, which sees "
-    "the average; if each group should edit its own gradient, skip it when run.is_warmup_pass"
-)
+_LARGE_NORM = 2.0**40
+_LARGE_NORM_FLOAT16 = 2.0**12
+# Noise is smaller than this.
+_NOISE_MAX = 2.0**8
+_WATCHED_ELEMENTS = 1 << 14
 
 
-class GradientEdits:
-    """Tests one warm-up pass."""
+class Enlarged:
+    """One pass whose gradients are made large. `size` is a share of the largest safe norm."""
 
-    def __init__(self, parameters: Mapping[str, nn.Parameter], device: torch.device) -> None:
-        self._device = device
+    def __init__(self, device: torch.device, size: float) -> None:
+        self._device, self._size = device, size
         self._enlarged: dict[str, nn.Parameter] = {}
         self._generators = self._read_generators()
-        self._hooks = [
-            parameter.register_post_accumulate_grad_hook(partial(self._enlarge, name))
-            for name, parameter in parameters.items()
-            if parameter.requires_grad
-        ]
+        #: The norm that the loop has left of each gradient, as a share of the largest safe norm.
+        self.left: dict[str, float] = {}
+        self.noisy: list[str] = []
 
-    def check(self) -> None:
-        """Call this when the loop's body has ended. It leaves the gradients at a usual size."""
+    @contextmanager
+    def body(
+        self, parameters: Mapping[str, nn.Parameter], assigned: Collection[str]
+    ) -> Iterator[None]:
+        """Lasts from the start of the loop's body to `run.step`."""
+        with _on_gradients(parameters, assigned, self._enlarge):
+            yield
         has_drawn = self._read_generators() != self._generators
         for name, parameter in self._enlarged.items():
-            if (values := _values(parameter)) is None:
+            if (values := _values(parameter.grad)) is None:
+                self.left[name] = 0.0
                 continue
-            if has_drawn and 0 < float(_first(values).abs()) < _SMALL:
-                raise _refuse(f"adds noise to the gradient of `{name}`")
-            if 0 < float(values.abs().max()) < _SMALL:
-                raise _refuse(f"clips or normalizes the gradient of `{name}`")
-            values.mul_(2.0**-7 / _LARGE)
+            self.left[name] = float(_norm(values)) / _large_norm(parameter)
+            if has_drawn and values.numel() > 1 and 0 < abs(float(_first(values))) < _NOISE_MAX:
+                self.noisy.append(name)
 
-    def close(self) -> None:
-        for hook in self._hooks:
-            hook.remove()
-
-    def _enlarge(self, name: str, parameter: nn.Parameter) -> None:
+    def _enlarge(self, name: str, parameter: nn.Parameter, values: Tensor) -> None:
         self._generators = self._read_generators()
         self._enlarged.pop(name, None)
-        if (values := _values(parameter)) is None:
-            return
         if values.numel() > 1:
             _first(values).zero_()
-        if _TINY < (largest := float(values.abs().max())) < math.inf:
-            # A power of two keeps the digits, by which the ranks' gradients are compared later.
-            values.div_(2.0 ** (math.frexp(largest)[1] - 1)).mul_(_LARGE)
+        if 0 < (norm := float(_norm(values))) < math.inf:
+            values.copy_(values.float().div(norm).mul_(self._size * _large_norm(parameter)))
             self._enlarged[name] = parameter
 
     def _read_generators(self) -> list[bytes]:
@@ -80,22 +74,102 @@ class GradientEdits:
         return [np.asarray(each).tobytes() for each in (keys, position, *map(Tensor.numpy, states))]
 
 
-def _values(parameter: nn.Parameter) -> Tensor | None:
-    """This rank's part of the gradient, unless it cannot be made large."""
-    gradient = parameter.grad
-    if gradient is None or gradient.layout != torch.strided or gradient.requires_grad:
+class EditWatch:
+    """Describes what the loop does to its gradients, cheaply enough for every step.
+
+    Autograd counts the writes to each gradient, which shows torch's own clipping functions at once.
+    It misses `.data` and numpy, so each step also compares a part of one gradient before and after.
+    """
+
+    def __init__(self, parameters: Mapping[str, nn.Parameter]) -> None:
+        self._parameters, self._names = parameters, list(parameters)
+        #: The parameters whose `grad` the script assigns, from `torch.autograd.grad`.
+        self.assigned: set[str] = set()
+        self._writes: list[tuple[str, int]] = []
+        self._norms: list[tuple[Tensor, Tensor | None]] = []
+
+    @contextmanager
+    def body(self, step: int | None) -> Iterator[None]:
+        """Without a step, it watches every gradient."""
+        names = self._names if step is None else [self._names[step % len(self._names)]]
+        watched = {name: self._parameters[name] for name in names}
+        before: dict[str, Tensor] = {}
+
+        def measure(name: str, _: nn.Parameter, values: Tensor) -> None:
+            before[name] = _norm_of_part(values)
+
+        with _on_gradients(watched, self.assigned, measure):
+            yield
+        gradients = {name: each.grad for name, each in self._parameters.items()}
+        self._writes = [(k, g._version) for k, g in gradients.items() if g is not None]
+        after = {name: _values(gradients[name]) for name in watched}
+        self._norms = [
+            (norm, None if (values := after[name]) is None else _norm_of_part(values))
+            for name, norm in before.items()
+        ]
+        if step is None:
+            self.assigned |= {k for k in watched if after[k] is not None and k not in before}
+
+    def take_edits(self) -> set[Hashable]:
+        """The kinds of edit in the latest pass. It waits for the device, so ask after a commit."""
+        edits: set[Hashable] = {each for each in self._writes if each[1]}
+        for norms in self._norms:
+            before, after = (0.0 if each is None else float(each) for each in norms)
+            if before != after and math.isfinite(before + after):
+                # Factors within a half power of two of one another count as the same edit.
+                edits.add(round(2 * math.log2(after / before)) if before and after else "masked")
+        self._writes, self._norms = [], []
+        return edits
+
+
+@contextmanager
+def _on_gradients(
+    parameters: Mapping[str, nn.Parameter],
+    assigned: Collection[str],
+    call: Callable[[str, nn.Parameter, Tensor], None],
+) -> Iterator[None]:
+    """Calls `call` with each gradient that autograd produces. It may write to the gradient."""
+
+    def on_accumulated(name: str, parameter: nn.Parameter) -> None:
+        if (values := _values(parameter.grad)) is not None:
+            call(name, parameter, values)
+
+    def on_returned(name: str, gradient: Tensor | None) -> Tensor | None:
+        # Autograd may hand the same tensor to several parameters.
+        if gradient is not None and (values := _values(gradient := gradient.clone())) is not None:
+            call(name, parameters[name], values)
+        return gradient
+
+    with ExitStack() as hooks:
+        for name, each in parameters.items():
+            if each.requires_grad and name in assigned:
+                hooks.enter_context(each.register_hook(partial(on_returned, name)))
+            elif each.requires_grad:
+                hook = partial(on_accumulated, name)
+                hooks.enter_context(each.register_post_accumulate_grad_hook(hook))
+        yield
+
+
+def _values(gradient: Tensor | None) -> Tensor | None:
+    """This rank's part of the gradient, unless it is sparse or will be differentiated again."""
+    if gradient is None or gradient.requires_grad or gradient.layout != torch.strided:
         return None
     values = local(gradient)
-    return values if values.numel() and values.dtype != torch.float16 else None
+    return values if values.numel() else None
+
+
+def _norm(values: Tensor) -> Tensor:
+    norm: Tensor = torch.linalg.vector_norm(values, dtype=torch.float32)
+    return norm
+
+
+def _norm_of_part(values: Tensor) -> Tensor:
+    return _norm(values.flatten()[:_WATCHED_ELEMENTS])
+
+
+def _large_norm(parameter: nn.Parameter) -> float:
+    return _LARGE_NORM_FLOAT16 if parameter.dtype == torch.float16 else _LARGE_NORM
 
 
 def _first(values: Tensor) -> Tensor:
     return values[(0,) * values.dim()]
-
-
-def _refuse(what: str) -> Exception:
-    return refusal(
-        f"the loop {what} before the groups' gradients are averaged, whereas under "
-        "DistributedDataParallel it would change the average",
-        _REMEDY,
-    )

@@ -27,6 +27,7 @@ from spareline.state.state import State
 from spareline.tensors import is_sharded
 from spareline.training.checks import LoopChecks
 from spareline.training.metrics import Metrics, MetricsFormat
+from spareline.training.probes import Probes
 from spareline.training.schedulers import Schedulers
 from spareline.training.update import Commit, Update
 
@@ -73,7 +74,13 @@ class Trainer:
         self.gradients = Gradients(self.state, setup.wire_dtype)
         #: How many floats after the metrics carry a stream's resume points.
         self.stream_floats = 0
-        self.checks = LoopChecks(setup.model, self.state)
+        gather = (lambda ours: [ours]) if setup.group is None else setup.group.gather
+        self.probes = Probes(self.state, gather)
+        self.checks = LoopChecks(setup.model, self.state, self.probes)
+        #: What the first warm-up pass showed about the script. `None` before that pass.
+        self.findings: dict[str, Any] | None = None
+        #: Whether probes must come before the pass that `begin` was asked for.
+        self.must_probe = False
         self._folder = folder
         self._setup = setup
         #: For a host that joined before it knew this, and so tells the leader later.
@@ -202,8 +209,11 @@ class Trainer:
 
     def begin(self, task: Task.Compute) -> BatchId | None:
         """The batch to compute, or `None` if the group cannot."""
-        if self.sharding is not None and not self.sharding.agrees_on(task):
-            return None
+        self.must_probe = self.probes.has_doubts(task.step - task.unused_steps)
+        if self.sharding is not None:
+            agrees, self.must_probe = self.sharding.agrees_on(task, self.must_probe)
+            if not agrees:
+                return None
         batch_id = self.batch_id(task.group, task.batch)
         if task.dealt is None:
             return batch_id
@@ -237,6 +247,8 @@ class Trainer:
         """Undoes what earlier passes left behind, an evaluation's included."""
         self.gradients.clear()
         self.state.buffers.reset()
+        # Around the whole loop, autocast would keep its casts of weights that a resync replaces.
+        torch.clear_autocast_cache()
         if self.sharding is not None:
             self.sharding.reshard()
 
@@ -303,8 +315,13 @@ class Trainer:
         changed_buffers += [place for place, _ in unsaved.values()]
         self.checks.check_no_lazy_init(changed_buffers, changed_attributes)
         self._fix_layout(unsaved, merged)
-        if self.sharding is not None:
-            self.sharding.complete_setup({"buffers": list(unsaved), "metrics": merged})
+        self.findings = {"buffers": list(unsaved), "metrics": merged}
+
+    def end_warmup(self) -> None:
+        """Follows the first warm-up pass and the probes."""
+        self.check_unchanged()
+        if self.sharding is not None and self.findings is not None:
+            self.sharding.complete_setup(self.findings)
 
     def skip_warmup_pass(self, findings: Any) -> None:
         """For a rank whose group is not there to run the pass. Its predecessor found these."""

@@ -1,0 +1,192 @@
+"""Tests the loop's body by what it does, in extra warm-up passes that are thrown away.
+
+The same batch and weights must give the same gradient, however many passes a host has run before.
+Otherwise the script has state that a host which joins later would lack. And the loop may do to a
+gradient only what commutes with averaging it.
+
+All ranks of a group run these passes together, so each decision rests on what `gather` returns.
+"""
+
+import math
+from collections.abc import Callable, Generator, Hashable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from itertools import pairwise
+from typing import Any, Protocol, TypeAlias, TypeVar
+
+import torch
+from torch import Tensor
+
+from spareline.heuristics import Check
+from spareline.state.state import State
+from spareline.tensors import local, spread
+from spareline.training.gradient_edits import EditWatch, Enlarged
+
+_T = TypeVar("_T")
+#: Yields batches to the loop's body, and then returns a result.
+Passes: TypeAlias = Generator[Any, None, _T]
+
+#: Kernels that are not deterministic may change a gradient by this share of its norm.
+TOLERANCE = 0.03
+_SAMPLED_ELEMENTS = 1024
+# A smaller change is no noise either if it repeats this often, each time within a quarter.
+_STEADY_CHANGES = 4
+_STEADY_WITHIN = 0.25
+# A gradient that has kept this share of its norm has not been halved.
+_NOT_HALVED = 0.75
+
+_KEEP_IT_IN_THE_RUN = (
+    "make such a value a buffer, and pass its module as part of the model, as in "
+    "Run(nn.ModuleList([model, criterion]), ...); or keep it in Run(state=...) and change it in "
+    "Run(on_step=...); or compute it from run.current_step and run.batch_id"
+)
+_EDIT_THE_AVERAGE = (
+    "pass Run(clip_norm=...), or move that code into optimizer.register_step_pre_hook, which sees "
+    "the average"
+)
+
+
+class Offer(Protocol):
+    def __call__(self, *, is_other_batch: bool = False) -> Iterator[Any]:
+        """Has the loop's body run on a copy of the warm-up batch, or on another batch."""
+
+
+class Probes:
+    def __init__(self, state: State, gather: Callable[[Any], list[Any]]) -> None:
+        self._state, self._gather = state, gather
+        #: `Run` sets this when the loop begins.
+        self.offer: Offer
+        self._trained = {k: p for k, p in state.parameters.items() if k not in state.frozen}
+        self._edits = EditWatch(self._trained)
+        self._tested_edits: set[Hashable] = set()
+        #: Set during a pass that tests the loop's edits.
+        self._enlarged: Enlarged | None = None
+        self._has_trained = False
+        #: Some elements of each gradient, in the latest warm-up pass and in the first.
+        self._latest = self.first = torch.empty(0, device="cpu")
+        #: The step of the latest pass, unless that was a warm-up pass.
+        self._step: int | None = None
+        self._untested_edits: set[Hashable] = set()
+        self._edit_tests = 0
+        self._next_edit_test = 0
+
+    @contextmanager
+    def body(self, step: int | None) -> Iterator[None]:
+        """Lasts from the start of the loop's body to `run.step`. A warm-up pass has no step."""
+        self._step, self._has_trained = step, self._has_trained or step is not None
+        is_first_warmup = not self._has_trained and self._enlarged is None
+        with ExitStack() as watching:
+            if self._enlarged is not None:
+                watching.enter_context(self._enlarged.body(self._trained, self._edits.assigned))
+            elif Check.GRADIENT_EDITS.is_on and (is_first_warmup or step is not None):
+                watching.enter_context(self._edits.body(step))
+            yield
+        if is_first_warmup:
+            self._tested_edits |= self._edits.take_edits()
+        if step is None:
+            self._latest = self._sample()
+
+    def check_warmup(self) -> Passes[None]:
+        """Follows the first warm-up pass."""
+        self.first = self._latest
+        if Check.HIDDEN_STATE.is_on and (change := (yield from self._find_hidden_state())):
+            Check.HIDDEN_STATE.refuse(
+                f"the same batch and weights gave gradients that differ by {change:.2g} of their "
+                "norm. So the loop's body depends on something that earlier passes have changed, "
+                "such as a variable, a criterion's buffer, an iterator or a generator of its own, "
+                "and a host that joins later would compute something else",
+                _KEEP_IT_IN_THE_RUN,
+            )
+        if Check.GRADIENT_EDITS.is_on:
+            yield from self._test_edits()
+
+    def has_doubts(self, step: int) -> bool:
+        """Whether the pass of the step before this one has shown something that needs a test."""
+        if self._step != step - 1:
+            return False
+        edits = self._edits.take_edits() - self._tested_edits
+        self._untested_edits = edits if step >= self._next_edit_test else set()
+        return bool(self._untested_edits)
+
+    def settle_doubts(self, step: int) -> Passes[None]:
+        """The loop must take these passes for those of the step before this one."""
+        edits, self._untested_edits = self._untested_edits, set()
+        if any(self._gather(bool(edits))):
+            self._tested_edits |= edits
+            # A loop whose passes all look different must not be tested in every step.
+            self._next_edit_test = step + 2**self._edit_tests
+            self._edit_tests += 1
+            yield from self._test_edits()
+
+    def run_pass(self, *, is_other_batch: bool = False) -> Passes[Tensor]:
+        """Runs one more warm-up pass, and returns a sample of its gradient."""
+        yield from self.offer(is_other_batch=is_other_batch)
+        return self._latest
+
+    def distance(self, sample: Tensor, other: Tensor) -> float:
+        """How far apart two gradients of the whole group are, as a share of the larger norm."""
+        ours = [float(each.square().sum()) for each in (sample - other, sample, other)]
+        apart, *sizes = map(math.fsum, zip(*self._gather(ours), strict=True))
+        return math.sqrt(apart / max(sizes)) if apart > 0 else 0.0
+
+    def _find_hidden_state(self) -> Passes[float]:
+        """By how much a pass changes the gradient of the next, unless that is only noise."""
+        samples = [self.first, (yield from self.run_pass())]
+        if not (change := self.distance(*samples)):
+            return 0.0
+        if change > TOLERANCE:
+            # That may be set-up, which every host does in its first pass. Later ones must agree.
+            yield from self.run_pass(is_other_batch=True)
+            change = self.distance(samples[1], (yield from self.run_pass()))
+            return change if change > TOLERANCE else 0.0
+        # A counter or a slow average moves the gradient the same way each time. Noise does not.
+        while len(samples) <= _STEADY_CHANGES:
+            samples.append((yield from self.run_pass()))
+            if self.distance(*(b - a for a, b in pairwise(samples[-3:]))) > _STEADY_WITHIN:
+                return 0.0
+        return change
+
+    def _test_edits(self) -> Passes[None]:
+        full = yield from self._run_enlarged(1.0)
+        if noisy := self._of_all_ranks(full.noisy):
+            _refuse_edit(f"adds noise to the gradient of `{noisy[0]}`")
+        left = self._of_all_ranks(list(full.left.values()))
+        if left and not any(left):
+            _refuse_edit("drops a gradient that is too large")
+        if not any(0 < share < _NOT_HALVED for share in left):
+            return
+        half = yield from self._run_enlarged(0.5)
+        clipped = [k for k, v in half.left.items() if v > _NOT_HALVED * full.left.get(k, v) > 0]
+        if len(clipped := self._of_all_ranks(clipped)) == len(left):
+            _refuse_edit("clips its gradient")
+        elif clipped:
+            _refuse_edit(f"clips or normalizes the gradient of `{clipped[0]}`")
+
+    def _run_enlarged(self, size: float) -> Passes[Enlarged]:
+        enlarged = self._enlarged = Enlarged(self._state.device, size)
+        try:
+            yield from self.offer()
+        finally:
+            self._enlarged = None
+        return enlarged
+
+    def _of_all_ranks(self, ours: Sequence[_T]) -> list[_T]:
+        return [item for items in self._gather(ours) for item in items]
+
+    def _sample(self) -> Tensor:
+        pieces = []
+        for parameter in self._trained.values():
+            # A partial sum on one rank can have another shape than the rank's shard.
+            piece = torch.zeros(_SAMPLED_ELEMENTS, device=self._state.device)
+            if parameter.grad is not None:
+                values = spread(local(parameter.grad).to_dense(), _SAMPLED_ELEMENTS)
+                piece[: len(values)] = values
+            pieces.append(piece)
+        return torch.cat(pieces).cpu().double().nan_to_num(0, 0, 0)
+
+
+def _refuse_edit(what: str) -> None:
+    Check.GRADIENT_EDITS.refuse(
+        f"the loop {what} before the groups' gradients are averaged, whereas under "
+        "DistributedDataParallel it would do that to the average",
+        _EDIT_THE_AVERAGE,
+    )
