@@ -22,6 +22,7 @@ class Check(StrEnum):
     GRADIENT_EDITS = "gradient-edits"
     HIDDEN_STATE = "hidden-state"
     OPTIMIZER_TENSORS = "optimizer-tensors"
+    UNSAVED_TENSORS = "unsaved-tensors"
 
     @property
     def is_on(self) -> bool:

@@ -337,7 +337,7 @@ class Run:
             trainer.gradients.copy_kept(task.step)
         if not (isinstance(task, Task.Apply) and task.is_participant):
             return None
-        trainer.checks.after_commit()
+        trainer.checks.after_commit(partial(self._reporting, "user_code"))
         return trainer.commit
 
     def stop(self) -> None:
@@ -549,7 +549,8 @@ class Run:
         self, batch: Any, batch_id: BatchId, task: Task.Compute | None = None
     ) -> Iterator[Any]:
         self._trainer.begin_pass(task)
-        self._trainer.checks.begin_body(None if task is None else self.current_step)
+        step = None if task is None else self.current_step
+        self._trainer.checks.begin_body(step, self._trainer.last_step)
         seed_everything(batch_id.seed)
         self._batch_id = batch_id
         yield batch

@@ -1,5 +1,6 @@
 """A script with state that Spareline does not know gives plain PyTorch's result, or is refused."""
 
+import copy
 import os
 
 import pytest
@@ -215,6 +216,155 @@ class SkippingSpikesBySettingNone(SkippingSpikes):
     to_none = True
 
 
+@refused(r"changed the attribute `1\.p` on this host only")
+class RateThatIsSetOnce(Stepped):
+    def loss(self, batch):
+        if self.step == 3:
+            self.model[1].p = 0.5
+        return super().loss(batch)
+
+
+@supported
+class RateThatIsSetInEveryLaterPass(Stepped):
+    def loss(self, batch):
+        if self.step >= 2:
+            self.model[1].p = 0.5
+        return super().loss(batch)
+
+
+@refused(r"changed the attribute `1\.p` on this host only")
+class RateThatIsSetOnlyDuringARamp(Stepped):
+    steps = 70
+
+    def loss(self, batch):
+        if self.step <= 40:
+            self.model[1].p = self.step**2 / 4000
+        return super().loss(batch)
+
+
+@refused("changed the attribute `is_doubled` on this host only")
+class FlagThatAppearsAfterAStep(Stepped):
+    def loss(self, batch):
+        return super().loss(batch) * (1 + getattr(self.model, "is_doubled", False))
+
+    def after_step(self, commit):
+        if commit.step == 2:
+            self.model.is_doubled = True
+
+
+@supported
+class NoteThatTheGradientDoesNotDependOn(Stepped):
+    def after_step(self, commit):
+        if commit.step in (1, 4):
+            self.model.best_step = commit.step
+
+
+@refused(r"changed `1\.training`, after run\.step\(\), on this host only")
+class EvalModeAfterAStep(Stepped):
+    def after_step(self, commit):
+        if commit.step == 3:
+            self.model[1].eval()
+
+
+@supported
+class EvalModeThatTheGradientDoesNotDependOn(EvalModeAfterAStep):
+    def change_model(self, model):
+        model[1].p = 0
+
+
+@supported
+class EvaluationJustBeforeALayerIsFrozen(Stepped):
+    def loss(self, batch):
+        self.model.train()[1].train(self.step <= 4)
+        return super().loss(batch)
+
+    def after_step(self, commit):
+        self.model.eval()
+
+
+@refused(r"changed a `Linear\.weight` outside the model or a `Linear\.bias`")
+class SlowTargetNetwork(Stepped):
+    steps = 290
+
+    def set_up(self):
+        self.target = copy.deepcopy(self.model[0]).requires_grad_(False)
+
+    def loss(self, batch):
+        return (self.model(batch) - self.target(batch)).square().mean()
+
+    def after_step(self, commit):
+        if commit.step % 150 == 0:
+            self.target.load_state_dict(self.model[0].state_dict())
+
+
+@supported
+class TargetNetworkInTheState(SlowTargetNetwork):
+    def set_up(self):
+        super().set_up()
+        self.options = {"state": {"target": self.target}, "on_step": self.refresh}
+
+    def refresh(self, commit):
+        self.target.weight.lerp_(self.model[0].weight.data, 0.5)
+
+
+@supported
+class CopyOfTheWeightsForAnEvaluation(SlowTargetNetwork):
+    def loss(self, batch):
+        return self.model(batch).square().mean()
+
+    def after_step(self, commit):
+        if commit.step == 4:
+            self.target.load_state_dict(self.model[0].state_dict())
+
+
+@refused(r"changed a `CentredLoss\.centre` outside the model")
+class BufferOfACriterionFromALaterStep(BufferOfACriterion):
+    def loss(self, batch):
+        output = self.model(batch)
+        return self.criterion(output) if self.step >= 3 else output.square().mean()
+
+
+@refused(r"a tensor like `2\.weight` outside the model changes")
+class AverageInAPlainDict(Stepped):
+    def set_up(self):
+        self.average = copy.deepcopy(self.model.state_dict())
+
+    def after_step(self, commit):
+        for name, value in self.model.state_dict().items():
+            self.average[name].lerp_(value, 0.01)
+
+
+@refused(r"a tensor like `2\.weight` outside the model changes")
+class AverageThatBeginsLaterAndIsReplaced(Stepped):
+    steps, average = 100, None
+
+    def loss(self, batch):
+        return super().loss(batch) / 100
+
+    def after_step(self, commit):
+        if commit.step >= 20 and commit.step % 5 == 0:
+            now = self.model.state_dict()
+            self.average = {k: 0.9 * v + 0.1 * now[k] for k, v in (self.average or now).items()}
+
+
+@supported
+class AverageInADictOfTheState(AverageInAPlainDict):
+    def set_up(self):
+        super().set_up()
+        self.options = {"state": {"average": self.average}, "on_step": super().after_step}
+
+    def after_step(self, commit): ...
+
+    def result(self):
+        return super().result(), self.average
+
+
+@supported
+class CopyOfTheWeightsForMeasuringTheUpdate(Stepped):
+    def after_backward(self):
+        self.before = [each.detach().clone() for each in self.model.parameters()]
+
+
 @pytest.mark.parametrize("script", SUPPORTED)
 def test_it_trains_as_in_plain_pytorch_across_a_change_of_host(script):
     script().train(STEPS // 2)
@@ -240,7 +390,12 @@ def test_kernels_that_are_not_deterministic_are_accepted():
 
 @pytest.mark.parametrize(
     ("check", "script"),
-    [("hidden-state", GeneratorOfItsOwn), ("gradient-edits", ClippingFromALaterStep)],
+    [
+        ("hidden-state", GeneratorOfItsOwn),
+        ("hidden-state", RateThatIsSetOnce),
+        ("gradient-edits", ClippingFromALaterStep),
+        ("unsaved-tensors", AverageInAPlainDict),
+    ],
 )
 def test_a_check_can_be_skipped(check, script):
     spareline.skip_checks(check)

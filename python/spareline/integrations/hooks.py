@@ -104,6 +104,10 @@ class HookChecks:
         """Call it after code that may set attributes, such as a forward pass or a commit."""
         self._expected = self._attributes.read()
 
+    def accept_on_every_host(self, attributes: list[str]) -> None:
+        """For changes that a host which joins later makes too."""
+        self._run._trainer.checks.ignore_attributes(attributes)
+
     def changed_attributes(self) -> list[str]:
         changed = differences(self._expected, self._attributes.read())
         return [name for name in changed if name.rpartition(".")[2] not in _TRAINERS_OWN]
@@ -152,7 +156,8 @@ class EpochStarts:
             self._latest += 1
             self._checks.accept_changes()
             self._begin(self._latest)
-            self._have_changed_the_model |= bool(self._checks.changed_attributes())
+            self._have_changed_the_model |= bool(changed := self._checks.changed_attributes())
+            self._checks.accept_on_every_host(changed)
             self._checks.accept_changes()
             if self._latest == epoch:
                 self._checks.check("a hook at the start of an epoch", thorough=True)

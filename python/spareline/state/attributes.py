@@ -55,7 +55,7 @@ class Attributes:
             modes.append(is_on := share == 1 if was_on else share > 0)
             if is_on != was_on:
                 self._changed[name] = is_on
-        self._set_modes(modes)
+        self.set_modes(modes)
 
     def read(self) -> dict[str, Value]:
         values: dict[str, Value] = {
@@ -70,6 +70,15 @@ class Attributes:
                 if type(value) in _TYPES and not (key.startswith("_") and type(value) is bool):
                     values[prefix + key] = value
         return values
+
+    def read_unsaved(self) -> dict[str, Value]:
+        """Leaves out the modes, and has the initial value for each attribute that is saved."""
+        initial = {k: v for k, v in self._initial.items() if k in self._changed}
+        unsaved = {k: v for k, v in self.read().items() if k not in self._changed} | initial
+        return {k: v for k, v in unsaved.items() if k not in self._default_modes}
+
+    def modules(self) -> list[nn.Module]:
+        return list(self._modules.values())
 
     @contextmanager
     def saving_changes(self) -> Iterator[None]:
@@ -88,13 +97,13 @@ class Attributes:
         for name in (self._changed.keys() | saved.keys()) - self._default_modes.keys():
             self._set(name, saved.get(name, self._initial.get(name)))
         self._changed = dict(saved)
-        self._set_modes([bool(saved.get(k, default)) for k, default in self._default_modes.items()])
+        self.set_modes([bool(saved.get(k, default)) for k, default in self._default_modes.items()])
 
     def owner(self, name: str) -> object:
         prefix = name[: name.rfind(".") + 1]
         return (self._modules | self._optimizers | self._parameters).get(prefix)
 
-    def _set_modes(self, modes: Sequence[bool]) -> None:
+    def set_modes(self, modes: Sequence[bool]) -> None:
         for name, now, wanted in zip(self.mode_names, self.modes(), modes, strict=True):
             if now != wanted:
                 self._set(name, wanted)
@@ -118,6 +127,6 @@ def is_progression(first: object, second: object, third: object) -> bool:
     """Whether three values are those of a counter, or of a geometric decay."""
     if not (isinstance(first, int | float) and isinstance(second, int | float)):
         return False
-    if not isinstance(third, int | float) or first in (second, third):
+    if not isinstance(third, int | float) or len({first, second, third}) < 3:
         return False
     return math.isclose(second - first, third - second) or math.isclose(second**2, first * third)

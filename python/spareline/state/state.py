@@ -141,6 +141,11 @@ class State:
         # Compared as text, because a NaN does not equal itself.
         return [name for name in now if repr(now[name].values) != repr(self._extras[name].values)]
 
+    @property
+    def tensors(self) -> Mapping[str, Tensor]:
+        """All of them, as `refresh` found them."""
+        return self._tensors
+
     def versions(self) -> dict[str, int]:
         """Autograd's count of the writes to each tensor."""
         return {name: tensor._version for name, tensor in self._tensors.items()}

@@ -4,10 +4,9 @@ The loop's body runs any number of times for one step, and not at all on a host 
 up. So it must only compute a gradient. These checks look for the usual ways in which it does more.
 """
 
-import gc
-from collections.abc import Mapping, Sequence
-from contextlib import ExitStack
-from typing import Any
+import logging
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from weakref import WeakSet
 
 import torch
@@ -15,18 +14,38 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
+from spareline._native import SparelineError
 from spareline.errors import refusal
+from spareline.heuristics import Check
 from spareline.state.attributes import Value, differences, is_progression
 from spareline.state.model import Place
 from spareline.state.state import State
-from spareline.training.probes import Probes
-from spareline.training.unsaved_weights import UnsavedWeights
+from spareline.training.probes import Probes, Suspect
+from spareline.training.unsaved_attributes import UnsavedAttributes
+from spareline.training.unsaved_tensors import UnsavedTensors, find_instances
+
+# Reading all attributes and sampling other modules takes a millisecond or more, so after a host's
+# first steps it is done only this often. Searching the heap takes a tenth of a second.
+_LOOK_EVERY_STEPS = 32
+_SEARCH_EVERY_STEPS = 1024
+
+_Block = Callable[[], AbstractContextManager[None]]
+
+_log = logging.getLogger(__name__)
 
 
 class LoopChecks:
     def __init__(self, model: nn.Module, state: State, probes: Probes) -> None:
         self._model, self._state, self._probes = model, state, probes
-        self._unsaved_weights: UnsavedWeights | None = None
+        #: These exist once this process has run a pass.
+        self._attributes: UnsavedAttributes | None = None
+        self._tensors: UnsavedTensors | None = None
+        self._step: int | None = None
+        self._commits = 0
+        #: The attributes before the pass, in a step in which the checks look at them.
+        self._before_pass: dict[str, Value] | None = None
+        #: The earlier value of each mode that the loop switched after the latest step.
+        self._switched: dict[str, bool] = {}
         #: The modes when `run.step` returned, and whether that was in a warm-up pass.
         self._modes_after_step: tuple[list[bool], bool] | None = None
         self._in_body = _Counters(state)
@@ -35,8 +54,13 @@ class LoopChecks:
         self._hooks = ExitStack()
         self._other_optimizers: WeakSet[Optimizer] = WeakSet()
 
-    def begin_body(self, step: int | None) -> None:
+    def begin_body(self, step: int | None, last_step: int | None) -> None:
         """A warm-up pass has no step."""
+        if step is not None and step != self._step:
+            is_due = (self._commits + 1).bit_count() == 1 and self._commits < _LOOK_EVERY_STEPS
+            is_due |= step % _LOOK_EVERY_STEPS == 0 or step + 1 == last_step
+            self._before_pass = self._state.attributes.read() if is_due else None
+            self._step = step
         self._in_body.begin()
         self._hooks.enter_context(self._probes.body(step))
         if step is None:
@@ -55,13 +79,12 @@ class LoopChecks:
 
     def end_warmup(self) -> None:
         """Looks for objects that the warm-up pass used, and that `Run` knows nothing of."""
-        scalers = _instances(torch.amp.GradScaler)
+        (scalers,) = find_instances(torch.amp.GradScaler)
         if any(scaler.is_enabled() and scaler._scale is not None for scaler in scalers):
             raise refusal(
                 "the loop scales its loss with a GradScaler, which Spareline does not support",
                 "use bfloat16 autocast, which needs no scaling, and GradScaler(enabled=False)",
             )
-        self._unsaved_weights = UnsavedWeights(self._model, self._state)
         ours = set(self._state.parameters.values())
         for optimizer in self._other_optimizers:
             stepped = (p for group in optimizer.param_groups for p in group["params"])
@@ -90,13 +113,35 @@ class LoopChecks:
                     "forward pass before building the Run",
                 )
 
-    def after_commit(self) -> None:
+    def after_commit(self, taking_long: _Block) -> None:
+        """The latest pass's step has been applied. The other groups wait inside `taking_long`."""
         self._after_step.begin()
-        if self._unsaved_weights is not None:
-            self._unsaved_weights.after_commit()
+        self._commits += 1
+        assert self._attributes is not None and self._step is not None
+        switched, self._switched, suspects = self._switched, {}, self._probes.suspects
+        if switched:
+            suspects += self._attributes.of_modes(switched)
+        if self._before_pass is not None:
+            suspects += self._attributes.look(self._before_pass)
+        if self._tensors is not None:
+            with self._watching_tensors():
+                suspects += self._look_at_tensors(self._tensors, self._step, taking_long)
+        if not Check.HIDDEN_STATE.is_on:
+            suspects.clear()
 
     def after_step(self, *, is_warmup: bool) -> None:
         self._modes_after_step = self._state.attributes.modes(), is_warmup
+        if self._attributes is None:
+            self._attributes = UnsavedAttributes(self._state.attributes)
+            if Check.UNSAVED_TENSORS.is_on:
+                with self._watching_tensors():
+                    self._tensors = UnsavedTensors(self._model, self._state)
+                    self._tensors.search()
+
+    def ignore_attributes(self, names: Iterable[str]) -> None:
+        """For attributes that every host sets by itself, also if it has missed steps."""
+        if self._attributes is not None:
+            self._attributes.ignored.update(names)
 
     def before_next_batch(self) -> None:
         self._check_modes()
@@ -110,6 +155,31 @@ class LoopChecks:
     def close(self) -> None:
         self._hooks.close()
 
+    def _look_at_tensors(
+        self, tensors: UnsavedTensors, step: int, taking_long: _Block
+    ) -> list[Suspect]:
+        tensors.note_weight()
+        if self._before_pass is None:
+            return []
+        # A script may create its average at its first step, or at any later one.
+        is_round = step >= _LOOK_EVERY_STEPS and step.bit_count() == 1
+        is_round |= step % _SEARCH_EVERY_STEPS == 0
+        if is_round or self._commits == 4 or tensors.must_search:
+            with taking_long():
+                tensors.search()
+        return tensors.look(step)
+
+    @contextmanager
+    def _watching_tensors(self) -> Iterator[None]:
+        """The heap can hold anything, and what cannot be read must not end the run."""
+        try:
+            yield
+        except SparelineError:
+            raise
+        except Exception:
+            _log.exception("tensors outside the state are no longer watched")
+            self._tensors = None
+
     def _check_modes(self) -> None:
         """A host that joins begins with the modes that the last pass had at `run.step`."""
         noted, self._modes_after_step = self._modes_after_step, None
@@ -119,8 +189,12 @@ class LoopChecks:
         for name, was_on, is_on in zip(
             attributes.mode_names, before, attributes.modes(), strict=True
         ):
-            # An evaluation may switch `training`, but no pass may rely on being switched back.
-            if is_on != was_on and (name.endswith("requires_grad") or (is_warmup and is_on)):
+            if is_on == was_on:
+                continue
+            # An evaluation may switch `training`, if the next pass does not rely on that.
+            if not is_warmup:
+                self._switched[name] = was_on
+            if name.endswith("requires_grad") or (is_warmup and is_on and not self._commits):
                 raise refusal(
                     f"the loop switched `{name}` after run.step(), which a host that joins with "
                     "the next step would miss",
@@ -160,8 +234,3 @@ class _Counters:
                     "make it a buffer, compute it from run.current_step, or advance it in "
                     "Run(on_step=...)",
                 )
-
-
-def _instances(base: type) -> list[Any]:
-    referrers = gc.get_referrers(base, *base.__subclasses__())
-    return [each for each in referrers if issubclass(type(each), base)]

@@ -9,9 +9,9 @@ All ranks of a group run these passes together, so each decision rests on what `
 
 import math
 from collections.abc import Callable, Generator, Hashable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from itertools import pairwise
-from typing import Any, Protocol, TypeAlias, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import torch
 from torch import Tensor
@@ -31,6 +31,11 @@ _SAMPLED_ELEMENTS = 1024
 # A smaller change is no noise either if it repeats this often, each time within a quarter.
 _STEADY_CHANGES = 4
 _STEADY_WITHIN = 0.25
+# Kernels that repeat themselves exactly may still round differently once they are compiled anew.
+_ROUNDING = 1e-4
+_NOISE_MARGIN = 10
+# A suspect that has been cleared is tested again when the run is this many times as old.
+_RETEST_FACTOR = 8
 # A gradient that has kept this share of its norm has not been halved.
 _NOT_HALVED = 0.75
 
@@ -48,6 +53,16 @@ _EDIT_THE_AVERAGE = (
 class Offer(Protocol):
     def __call__(self, *, is_other_batch: bool = False) -> Iterator[Any]:
         """Has the loop's body run on a copy of the warm-up batch, or on another batch."""
+
+
+class Suspect(NamedTuple):
+    """Something that the script has changed outside a commit, which the gradient may depend on."""
+
+    key: Hashable
+    what: str
+    remedy: str
+    #: Surrounds a pass, and restores the value after it. If the flag is set, it alters it first.
+    during_pass: Callable[[bool], AbstractContextManager[None]]
 
 
 class Probes:
@@ -68,11 +83,15 @@ class Probes:
         self._untested_edits: set[Hashable] = set()
         self._edit_tests = 0
         self._next_edit_test = 0
+        #: What the latest pass, and the code after it, have given reason to test.
+        self.suspects: list[Suspect] = []
+        self._cleared_in: dict[Hashable, int] = {}
 
     @contextmanager
     def body(self, step: int | None) -> Iterator[None]:
         """Lasts from the start of the loop's body to `run.step`. A warm-up pass has no step."""
         self._step, self._has_trained = step, self._has_trained or step is not None
+        self.suspects = []
         is_first_warmup = not self._has_trained and self._enlarged is None
         with ExitStack() as watching:
             if self._enlarged is not None:
@@ -102,14 +121,29 @@ class Probes:
     def has_doubts(self, step: int) -> bool:
         """Whether the pass of the step before this one has shown something that needs a test."""
         if self._step != step - 1:
+            self.suspects = []
             return False
         edits = self._edits.take_edits() - self._tested_edits
         self._untested_edits = edits if step >= self._next_edit_test else set()
-        return bool(self._untested_edits)
+        cleared_in = self._cleared_in
+        self.suspects = [
+            s for s in self.suspects if step >= cleared_in.get(s.key, 0) * _RETEST_FACTOR
+        ]
+        return bool(self._untested_edits or self.suspects)
 
     def settle_doubts(self, step: int) -> Passes[None]:
         """The loop must take these passes for those of the step before this one."""
         edits, self._untested_edits = self._untested_edits, set()
+        suspects = self.suspects
+        if accused := self._of_all_ranks([[each.what, each.remedy] for each in suspects]):
+            if (yield from self._gradient_depends_on(suspects)):
+                names = list(dict.fromkeys(what for what, _ in accused))
+                Check.HIDDEN_STATE.refuse(
+                    f"the loop has changed {' or '.join(names[:3])} on this host only, and the "
+                    "gradient depends on that, so a host that joins later would compute another",
+                    accused[0][1],
+                )
+            self._cleared_in |= {each.key: step for each in suspects}
         if any(self._gather(bool(edits))):
             self._tested_edits |= edits
             # A loop whose passes all look different must not be tested in every step.
@@ -144,6 +178,21 @@ class Probes:
             if self.distance(*(b - a for a, b in pairwise(samples[-3:]))) > _STEADY_WITHIN:
                 return 0.0
         return change
+
+    def _gradient_depends_on(self, suspects: Sequence[Suspect]) -> Passes[bool]:
+        theirs = yield from self._run_with(suspects, are_altered=True)
+        ours = yield from self._run_with(suspects, are_altered=False)
+        if (change := self.distance(ours, theirs)) <= _ROUNDING:
+            return False
+        noise = self.distance(ours, (yield from self._run_with(suspects, are_altered=False)))
+        return noise == 0 or change > max(TOLERANCE, _NOISE_MARGIN * noise)
+
+    def _run_with(self, suspects: Sequence[Suspect], *, are_altered: bool) -> Passes[Tensor]:
+        with ExitStack() as changes:
+            changes.callback(self._state.attributes.set_modes, self._state.attributes.modes())
+            for each in suspects:
+                changes.enter_context(each.during_pass(are_altered))
+            return (yield from self.run_pass())
 
     def _test_edits(self) -> Passes[None]:
         full = yield from self._run_enlarged(1.0)

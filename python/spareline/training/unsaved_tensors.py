@@ -1,0 +1,202 @@
+"""Finds tensors that follow the training but are not saved, such as an EMA or a target network.
+
+A test of the gradient cannot find these by itself. An average of the weights feeds no gradient, and
+a target network may not change for thousands of steps. So this searches the heap for them.
+"""
+
+import gc
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
+from math import dist, hypot
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from spareline.heuristics import Check
+from spareline.state.model import is_excluded
+from spareline.state.state import State
+from spareline.tensors import is_sharded, local, spread, storage_address
+from spareline.training.probes import Suspect
+
+_SAMPLED_ELEMENTS = 16
+# Two changes within this many steps are training. A single change may be the loading of weights.
+_REPEATED_WITHIN_STEPS = 64
+# An average of a weight is closer to it than this share of its norm.
+_NEAR = 0.5
+# Each one is copied for the test.
+_SUSPECTS_MAX = 16
+_SAVE_IT = (
+    "put it in Run(state=...) and update it in Run(on_step=...), or call "
+    "spareline.exclude_from_state(module) if each host may have its own"
+)
+
+_Sample = tuple[float, ...]
+
+
+@dataclass(eq=False)
+class _Watched:
+    name: str
+    get: Callable[[], Tensor | None]
+    is_parameter: bool
+    first: _Sample | None = None
+    latest: _Sample | None = None
+    changed_in: int | None = None
+
+
+def find_instances(*bases: type) -> list[list[Any]]:
+    """For each class, all of its objects in this process."""
+    everything = gc.get_objects()
+    # `isinstance` would run the code of proxies, and is much slower.
+    kinds = {kind for kind in set(map(type, everything)) if issubclass(kind, bases)}
+    found = [each for each in everything if type(each) in kinds]
+    return [[each for each in found if issubclass(type(each), base)] for base in bases]
+
+
+class UnsavedTensors:
+    """Watches the tensors of modules outside the model, and all that resemble a weight."""
+
+    def __init__(self, model: nn.Module, state: State) -> None:
+        self._model, self._state = model, state
+        self._watched: dict[tuple[int, str], _Watched] = {}
+        trained = [k for k, p in state.parameters.items() if k not in state.frozen]
+        trained = [k for k in trained if any(_sample(state.parameters[k]) or ())]
+        # The last matrix is the least likely to be frozen, or to resemble another by chance.
+        self._name = max(trained[::-1], key=lambda k: state.parameters[k].dim() > 1, default=None)
+        #: Every value that this weight has had here, so that a mere copy passes for no average.
+        self._past: set[int] = set()
+        self._lookalikes: list[weakref.ref[Tensor]] = []
+        #: The values at the latest look of those that were no copies.
+        self._averages: set[_Sample] = set()
+        #: Whether that look found a new one. The script may replace it, instead of writing to it.
+        self.must_search = False
+        self.note_weight()
+
+    def note_weight(self) -> None:
+        if self._name is not None:
+            self._past.add(hash(_sample(self._state.parameters[self._name])))
+
+    def search(self) -> None:
+        modules, tensors = find_instances(nn.Module, Tensor)
+        inside = set(map(id, self._model.modules()))
+        ours = [*self._state.tensors.values(), *self._model.buffers()]
+        saved = set(map(storage_address, ours))
+        ignored: set[int] = set()
+        for module in modules:
+            if "_buffers" not in vars(module):  # Its constructor has failed.
+                continue
+            own = [*module.named_parameters(recurse=False), *module.named_buffers(recurse=False)]
+            if id(module) in inside or is_excluded(module):
+                ignored.update(map(id, [*dict(own).values(), *vars(module).values()]))
+                continue
+            for key, tensor in own:
+                if (sample := _sample(tensor)) and storage_address(tensor) not in saved:
+                    self._watch(module, key, tensor, sample)
+        if self._name is not None:
+            weight = self._state.parameters[self._name]
+            others = (each for each in tensors if id(each) not in ignored)
+            alike = _resembling(weight, others)
+            self._lookalikes = [weakref.ref(it) for it in alike if storage_address(it) not in saved]
+
+    def look(self, step: int) -> list[Suspect]:
+        """Refuses weights that are trained outside the state. Returns those that have changed."""
+        samples = {each: _sample(each.get()) for each in self._watched.values()}
+        changed = [each for each, now in samples.items() if now and now != each.first]
+        copies = [_sample(each()) for each in self._lookalikes]
+        averages = {each for each in copies if each and hash(each) not in self._past}
+        saved = self._saved_samples() if changed or averages else set()
+        changed = [each for each in changed if samples[each] not in saved]
+        for each in changed:
+            if each.is_parameter and samples[each] != each.latest:
+                if each.changed_in and 0 <= step - each.changed_in <= _REPEATED_WITHIN_STEPS:
+                    _refuse_average(f"a `{each.name}` outside the model")
+                each.latest, each.changed_in = samples[each], step
+        earlier, self._averages = self._averages, averages - saved
+        self.must_search = bool(self._averages - earlier)
+        if self.must_search and earlier - self._averages:
+            _refuse_average(f"a tensor like `{self._name}` outside the model")
+        some = changed[:: len(changed) // _SUSPECTS_MAX + 1]
+        return [
+            Suspect(each, f"a `{each.name}` outside the model", _SAVE_IT, partial(_preserved, each))
+            for each in some
+        ]
+
+    def _watch(self, module: nn.Module, key: str, tensor: Tensor, sample: _Sample) -> None:
+        known = self._watched.get((id(module), key))
+        if known is not None and known.get() is not None:
+            return
+        owner = weakref.ref(module)
+        # FSDP2 swaps a module's parameters back and forth, whereas a pass may replace a buffer.
+        is_parameter = isinstance(tensor, nn.Parameter)
+        get = weakref.ref(tensor) if is_parameter else partial(_buffer, owner, key, tensor.shape)
+        name = f"{type(module).__name__}.{key}"
+        self._watched[id(module), key] = _Watched(name, get, is_parameter, sample, sample)
+
+    def _saved_samples(self) -> set[_Sample | None]:
+        """A `state_dict` may return copies, so saved tensors are recognized by their values too."""
+        entries = self._state.extras.read().values()
+        extras = (tensor for entry in entries for tensor in entry.tensors.values())
+        return set(map(_sample, [*self._state.parameters.values(), *extras]))
+
+
+def _refuse_average(what: str) -> None:
+    Check.UNSAVED_TENSORS.refuse(
+        f"{what} changes during training, as an EMA does, but a host that joins later would not "
+        "get it",
+        _SAVE_IT,
+    )
+
+
+def _buffer(owner: "weakref.ref[nn.Module]", key: str, shape: torch.Size) -> Tensor | None:
+    """One that has changed its shape is a cache."""
+    tensor = getattr(owner(), key, None)
+    return tensor if isinstance(tensor, Tensor) and tensor.shape == shape else None
+
+
+def _resembling(weight: Tensor, tensors: Iterable[Tensor]) -> Iterator[Tensor]:
+    ours, shape = _sample(weight) or (), local(weight).shape
+    for each in filter(_is_plain, tensors):
+        is_candidate = each.shape == shape and each.dtype in (weight.dtype, torch.float32)
+        theirs = _sample(each) if is_candidate and each.grad_fn is None else None
+        if theirs and dist(ours, theirs) < _NEAR * hypot(*ours):
+            yield each
+
+
+@contextmanager
+def _preserved(watched: _Watched, is_altered: bool) -> Iterator[None]:
+    """Its earlier values are gone, but any others show whether the gradient depends on it."""
+    if (tensor := watched.get()) is None or _sample(tensor) is None:
+        yield
+        return
+    values = local(tensor).data
+    kept = values.to("cpu", copy=True)
+    if is_altered:
+        values.mul_(0.5).add_(0.25)
+    try:
+        yield
+    finally:
+        if (tensor := watched.get()) is not None:
+            local(tensor).data.copy_(kept)
+
+
+def _is_plain(tensor: Tensor) -> bool:
+    """Leaves out the stand-ins with which torch.compile and torch.func trace."""
+    if type(tensor) not in (Tensor, nn.Parameter) or tensor.is_meta or tensor.is_nested:
+        return False
+    try:
+        # FSDP2 frees the memory of gathered weights, and leaves their shapes.
+        return tensor.layout == torch.strided and tensor.untyped_storage().data_ptr() != 0
+    except (NotImplementedError, RuntimeError):
+        return False
+
+
+def _sample(tensor: Tensor | None) -> _Sample | None:
+    """A few values, or `None` if there are none to read."""
+    if tensor is not None and is_sharded(tensor):
+        tensor = local(tensor)
+    if tensor is None or not (_is_plain(tensor) and tensor.is_floating_point()):
+        return None
+    return tuple(spread(tensor.detach(), _SAMPLED_ELEMENTS).float().nan_to_num().tolist())
