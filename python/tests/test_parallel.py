@@ -1,5 +1,7 @@
 """The parts of `spareline.parallel` that need no cluster, with threads for ranks."""
 
+import io
+import pickle
 import subprocess
 import sys
 import threading
@@ -7,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -19,6 +22,7 @@ from spareline._native import Peer
 from spareline.parallel import lockstep
 from spareline.parallel.communicator import Backends, Communicator, PeerLostError
 from spareline.parallel.setup import session_to_keep
+from spareline.parallel.setup_record import _without_padding
 from spareline.parallel.store import StoreServer
 from spareline.parallel.topology import DataRank, Topology
 from spareline.state import boxes
@@ -243,3 +247,11 @@ def test_ranks_with_the_same_tokens_count_a_statistic_once():
     loss, floats = formats[0].pack(ranks[0], lambda _: sum(sent))
     assert (loss, floats[0]) == (8, 4)
     assert formats[1].unpack(floats) == {"load": 2, "tokens": 8}
+
+
+@pytest.mark.parametrize("save", [pickle.dump, torch.save])
+def test_the_padding_of_a_gathered_object_is_not_recorded(save):
+    save({"plan": torch.arange(3), "name": "a.b"}, file := io.BytesIO())
+    padded = np.frombuffer(file.getvalue() + b"stale bytes" + file.getvalue(), np.uint8)
+    assert _without_padding(padded).tobytes() == file.getvalue()
+    assert len(_without_padding(padded[1:])) == len(padded) - 1

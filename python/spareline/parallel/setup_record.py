@@ -6,11 +6,13 @@ other ranks would have answered as they did then. So it is given those answers. 
 difference that no longer holds, and the whole group has to run set-up again.
 """
 
+import io
 import json
-import sys
+import pickle
+import pickletools
+from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import blake2b
-from traceback import walk_stack
 from typing import Any
 
 import numpy as np
@@ -19,17 +21,14 @@ import torch.distributed as dist
 from torch import Tensor, nn
 
 from spareline.parallel.process_group import Call, tensors_in
-from spareline.tensors import memory, overwrite
+from spareline.tensors import Memory, memory, overwrite
 
 #: A rank that receives more than this during set-up keeps no record. Three processes hold each.
 RECORD_BYTES_MAX = 128 << 20
 _CHUNK_BYTES = 4 << 20  # A TCPStore refuses values of more than 8 MiB.
-#: The variable in which each of these functions of PyTorch has the true sizes of what it sends.
-_PICKLE_SIZES = {
-    "all_gather_object": "local_size",
-    "gather_object": "local_size",
-    "scatter_object_list": "tensor_sizes",
-}
+# An object is sent as a pickle, or with `weights_only` as the zip file of `torch.save`.
+_PICKLE_START = pickle.dumps(None)[:2]
+_ZIP_START, _ZIP_END, _ZIP_END_BYTES = b"PK\x03\x04", b"PK\x05\x06", 22
 
 
 @dataclass
@@ -111,20 +110,24 @@ class Signer:
             return None
         arguments = [_describe(each) for each in [*call.args, *call.kwargs.values()]]
         digest = blake2b(f"{call.subgroup.name}{arguments}".encode(), digest_size=16)
-        for tensor in _without_padding(call.inputs()):
-            digest.update(memory(tensor.detach().cpu()).data)
+        for tensor in call.inputs():
+            data = memory(tensor.detach().cpu())
+            digest.update((_without_padding(data) if tensor.dtype == torch.uint8 else data).data)
         return f"{call.method}:{digest.hexdigest()}"
 
 
-def _without_padding(inputs: list[Tensor]) -> list[Tensor]:
-    """To gather or scatter objects, PyTorch pads their pickles with arbitrary bytes."""
-    if inputs and all(tensor.dtype == torch.uint8 for tensor in inputs):
-        for frame, _ in walk_stack(sys._getframe()):
-            if variable := _PICKLE_SIZES.get(frame.f_code.co_name):
-                sizes = list(tensors_in([frame.f_locals.get(variable)]))
-                if len(sizes) == len(inputs):
-                    return [each[: int(size)] for each, size in zip(inputs, sizes, strict=True)]
-    return inputs
+def _without_padding(data: Memory) -> Memory:
+    """To gather or scatter objects, PyTorch pads their files with arbitrary bytes."""
+    start = data[:4].tobytes()
+    if start.startswith(_PICKLE_START):
+        stream = io.BytesIO(data.data)
+        with suppress(ValueError):
+            for _ in pickletools.genops(stream):  # This only parses, up to the pickle's end.
+                pass
+            return data[: stream.tell()]
+    if start == _ZIP_START and (end := data.tobytes().find(_ZIP_END)) > 0:
+        return data[: end + _ZIP_END_BYTES]
+    return data
 
 
 def _describe(argument: object) -> object:
