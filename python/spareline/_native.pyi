@@ -168,11 +168,13 @@ class Done:
     class Changed(Done): ...
 
     class Digest(Done):
+        digest: int
         def __init__(self, digest: int) -> None: ...
 
     class Rendezvous(Done): ...
 
     class Computed(Done):
+        digest: int
         def __init__(
             self,
             summary: tuple[float, float],

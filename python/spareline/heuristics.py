@@ -22,6 +22,7 @@ class Check(StrEnum):
     GRADIENT_EDITS = "gradient-edits"
     HIDDEN_STATE = "hidden-state"
     OPTIMIZER_TENSORS = "optimizer-tensors"
+    STRAY_WRITES = "stray-writes"
     UNSAVED_TENSORS = "unsaved-tensors"
 
     @property

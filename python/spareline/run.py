@@ -27,6 +27,7 @@ from spareline.parallel import replica_group
 from spareline.state.model import facts, join_parts
 from spareline.training.loop import Batches
 from spareline.training.metrics import Metrics, Number
+from spareline.training.stray_writes import StrayWrites
 from spareline.training.trainer import Setup, Trainer, Transport
 from spareline.training.update import Commit
 
@@ -117,6 +118,7 @@ class Run:
                 "move the model to a GPU, or leave `exchange` out",
             )
         self._health_check = health_check
+        self._stray_writes = StrayWrites()
         self._connection: Connection | None = None
         #: This rank could not load its batch, and runs the pass only for the other ranks' sake.
         self._has_raised = False
@@ -330,6 +332,7 @@ class Run:
         if stream is not None:
             for_stream = stream.floats_to_send(batch_id, self.current_step, trainer.stream_floats)
         done = trainer.finish(metrics, for_stream, self._stop_to_send)
+        self._check_digest(done)
         is_void = self._has_raised and isinstance(done, Done.Computed)
         self._finish_task(Done.Raised() if is_void else done)
         task = self._serve(self._connection, until_applied=True)
@@ -612,7 +615,15 @@ class Run:
                 self._health_check()
         if isinstance(task, Task.Rendezvous | Task.Digest):
             self._prepare_stream(task)
-        return self._trainer.serve(task)
+        if isinstance(task, Task.Exchange):
+            self._stray_writes.plan = task.plan
+        self._check_digest(done := self._trainer.serve(task))
+        return done
+
+    def _check_digest(self, done: Done) -> None:
+        """The host would blame the machine for any digest but that of the latest commit."""
+        if isinstance(done, Done.Computed | Done.Digest) and self._trainer.digest is not None:
+            self._stray_writes.check(self._trainer.digest, done.digest, self.current_step)
 
     def _leave_unless_finished(self, end: Task.End, steps: int | None) -> None:
         """The code after the loop would take stale or half-trained weights for the result."""

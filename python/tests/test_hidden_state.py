@@ -2,6 +2,7 @@
 
 import copy
 import os
+from pathlib import Path
 
 import pytest
 import torch
@@ -9,11 +10,13 @@ from torch import nn
 from torch.nn.utils import clip_grad_norm_
 
 import spareline
+from cluster import PATIENCE_S, Cluster
 from spareline import SparelineError
 from test_plain_pytorch import STEPS, Script, stub_run  # noqa: F401
 
 SUPPORTED: list[type["Stepped"]] = []
 REFUSED: dict[type["Stepped"], str] = {}
+SCRIPT = Path(__file__).with_name("hidden_state_script.py")
 DIFFERS = "the same batch and weights gave gradients that differ"
 
 
@@ -58,6 +61,13 @@ class BufferOfACriterion(Stepped):
 
     def loss(self, batch):
         return self.criterion(self.model(batch))
+
+
+@refused(r"changed `criterion` outside a commit(?=.*nn\.ModuleList)")
+class ReplacedBufferInTheState(BufferOfACriterion):
+    def set_up(self):
+        super().set_up()
+        self.options["state"] = {"criterion": self.criterion}
 
 
 @supported
@@ -400,3 +410,28 @@ def test_kernels_that_are_not_deterministic_are_accepted():
 def test_a_check_can_be_skipped(check, script):
     spareline.skip_checks(check)
     script().train(STEPS)
+
+
+@pytest.mark.parametrize(
+    ("mistake", "options", "cause"),
+    [
+        ("prune-once", "--groups 2 --min-groups 2", "in the same way on another host"),
+        ("clamp", "--groups 1", "again each time that it was repaired"),
+    ],
+)
+def test_a_write_through_data_is_not_blamed_on_the_machine(
+    cluster: Cluster, mistake: str, options: str, cause: str
+):
+    cluster.launch(f"{options} --spares 0", SCRIPT, mistake)
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert cause in cluster.output()
+    assert "Run(on_step=...)" in cluster.output()
+
+
+def test_the_ranks_of_a_group_test_a_late_change_together(cluster: Cluster):
+    """Only one rank has a reason for each test. The first changes are harmless."""
+    options = "--groups 2 --min-groups 2 --hosts-per-group 2 --spares 0"
+    cluster.launch(options, SCRIPT, "sharded")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "changed the attribute `scale` on this host only" in cluster.output()
+    assert max(cluster.commits()) == 64

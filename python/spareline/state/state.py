@@ -24,7 +24,7 @@ from spareline.state.model import parameters
 from spareline.state.optimizers import owners_of
 from spareline.state.settings import Facts, Settings
 from spareline.state.shard import Content, Piece, Shard
-from spareline.tensors import Staging, is_sharded, local
+from spareline.tensors import Staging, as_bytes, is_sharded, local
 
 # Optimizer state appears only with the first step, so its size is guessed: Adam's two moments.
 _STATE_PER_PARAMETER = 3
@@ -136,10 +136,9 @@ class State:
         return any(t.numel() > 1 for c in self._extras.values() for t in c.tensors.values())
 
     def changed_extras(self) -> list[str]:
-        """The names of those whose values, tensors aside, have changed since `refresh`."""
+        """The names of those that have changed since `refresh` in a way that no digest sees."""
         now = self.extras.read()
-        # Compared as text, because a NaN does not equal itself.
-        return [name for name in now if repr(now[name].values) != repr(self._extras[name].values)]
+        return [name for name in now if _has_changed(now[name], self._extras[name])]
 
     @property
     def tensors(self) -> Mapping[str, Tensor]:
@@ -263,6 +262,16 @@ class State:
 
 def _path(name: str) -> str:
     return f"optimizer.{name}"
+
+
+def _has_changed(now: Content, noted: Content) -> bool:
+    """The digest reads the noted tensors, which the script may have replaced by others."""
+    # Compared as text, because a NaN does not equal itself.
+    if repr(now.values) != repr(noted.values):
+        return True
+    pairs = ((tensor, noted.tensors[name]) for name, tensor in now.tensors.items())
+    replaced = [pair for pair in pairs if pair[0].data_ptr() != pair[1].data_ptr()]
+    return not all(as_bytes(new.detach()).equal(as_bytes(old.detach())) for new, old in replaced)
 
 
 def _check_same_facts(ours: Mapping[str, str], theirs: Mapping[str, str]) -> None:

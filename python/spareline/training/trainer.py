@@ -40,7 +40,8 @@ Transport = Literal["auto", "gloo", "nccl"]
 
 _CHANGE_IT_AT_A_COMMIT = (
     "run.step() advances the schedulers; make other changes in Run(on_step=...), which every host "
-    "calls once for each step, or before building the Run"
+    "calls once for each step, or before building the Run; a module whose forward pass changes its "
+    "buffers belongs in the model, as in Run(nn.ModuleList([model, criterion]), ...)"
 )
 
 
@@ -109,6 +110,11 @@ class Trainer:
     @property
     def run_id(self) -> str | None:
         return None if self._slot is None else f"{self._slot.run:016x}"
+
+    @property
+    def digest(self) -> int | None:
+        """That of the state as the latest commit or resync left it."""
+        return self._digest
 
     def find_changes(self) -> list[str]:
         state = self.state

@@ -1,0 +1,35 @@
+"""A loop whose mistakes begin only after many steps."""
+
+import sys
+
+import torch
+import torch.distributed as dist
+from torch import nn
+
+import spareline
+
+mistake = sys.argv[1]
+torch.manual_seed(0)
+model = nn.Linear(4, 2)
+model.scale = 1.0
+if mistake == "sharded":
+    from torch.distributed.fsdp import fully_shard
+
+    spareline.init_process_group("gloo")
+    fully_shard(model)
+run = spareline.Run(model, torch.optim.SGD(model.parameters(), lr=0.1))
+
+for batch in run.batches(lambda _: torch.randn(8, 4), steps=100):
+    loss = model(batch).square().mean() * model.scale - model(batch * 0).mean()
+    loss.backward()
+    is_last_rank = mistake == "sharded" and dist.get_rank() == 1
+    if is_last_rank and run.current_step >= 10:
+        model.weight.grad.mul_(0.5)
+        model.note = "harmless"
+    if is_last_rank and run.current_step == 40:
+        model.scale = 2.0
+    commit = run.step(loss)
+    if mistake == "clamp" and commit and commit.step > 30:
+        model.bias.data.clamp_(max=0.1)
+    if mistake == "prune-once" and commit and commit.step == 30:
+        model.weight.data[0] = 0
