@@ -141,7 +141,11 @@ impl World {
         if let Some((newer, _)) = newer.find(|(_, shards)| is_fresh && self.is_at_hand(shards)) {
             self.breach(Rule::Checkpoint, format!("step {step} is restored, with {newer} at hand"));
         }
-        if is_fresh && self.shape.spec.ranks().all(|rank| self.has_live_copy(rank)) {
+        let shortens_replay = step > self.checker.position;
+        if is_fresh
+            && !shortens_replay
+            && self.shape.spec.ranks().all(|rank| self.has_live_copy(rank))
+        {
             self.breach(Rule::NeedlessRestore, "every slice had a live copy".into());
         }
         // One step may still commit after a loss, with votes that were cast before it.
