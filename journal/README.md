@@ -37,6 +37,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [What may give up a checkpoint](absent-is-not-damaged.md) | An absent store, full disks, and a shard on a host that the log does not name. |
 | [Rewinds, resizes and new settings](changing-a-run.md) | Each is a log entry, and a replay crosses it. |
 | [A replayed step is an ordinary round](replay-is-a-round.md) | No second protocol. |
+| [Only retention deletes, and a restore can change its mind](only-retention-deletes.md) | Labels in place of four deletions, no ceiling on a restore, and a rewind that is checked first. |
 | [Replaying from stored sums](stored-sums.md) | A restore without deterministic kernels, and what a vote can afford to wait for. |
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |

@@ -313,7 +313,7 @@ impl World {
         let machine = self
             .leader()
             .and_then(|it| self.coordinators[it.0 - self.hosts.len()].machine.as_ref());
-        let wait = machine.and_then(|it| it.leader()?.checkpoint_manager().store_wait());
+        let wait = machine.and_then(|it| it.leader()?.checkpoint_manager().shard_wait());
         let shards = wait
             .filter(|it| it.fallback == Step(0) || self.checker.log.was_over_budget())
             .and_then(|it| self.checker.checkpoints.get(&it.step));

@@ -52,6 +52,7 @@ pub enum Command {
     },
     /// Go back to the state of a checkpoint, and train on with batches that no step has used yet
     ///
+    /// Hosts first read the checkpoint, while training goes on. If they cannot, nothing changes.
     /// The rewind takes the next step number, so step numbers still only rise. It deletes no
     /// checkpoint, and a later rewind can undo it.
     #[command(after_help = "Example:\n  spareline rewind --to 5000 --config run.toml --wait")]
@@ -132,6 +133,9 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
             }
             Command::Rewind { to, options } => {
                 let status = options.cluster.client()?.status(Detail::Summary).await?;
+                if matches!(status.state, State::Stopped | State::Halted) {
+                    super::checkpoint::verify_without_hosts(&options.cluster, to).await?;
+                }
                 let is_rewind = |it: &&PlanEvent| matches!(it.kind, PlanEventKind::RewoundTo(_));
                 let earlier_rewinds = status.plan_events.iter().filter(is_rewind).count();
                 let is_loaded = |status: &Status| {

@@ -1,6 +1,6 @@
 //! Rewinding, resizing and pinning, with real processes.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use crate::{
     cluster::{COORDINATORS, Cluster},
@@ -80,5 +80,48 @@ fn a_coordinator_that_was_replaced_after_a_resize_can_restart() {
     cluster.start(&COORDINATORS);
     cluster.until("training resumes", |status| status.current && status.step.0 > step.0 + 5);
     assert_eq!(cluster.until_whole().groups, 4);
+    cluster.audit();
+}
+
+#[test]
+fn a_rewind_to_a_checkpoint_that_cannot_be_read_is_refused_and_deletes_nothing() {
+    let mut cluster = Cluster::new();
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    let config = config.replace("every_steps = 20", "every_steps = 5\nstore = 'store'");
+    fs::write(cluster.path("run.toml"), config).unwrap();
+    cluster.start(&["c0", "c1", "c2", "h0", "h1", "h2"]);
+    cluster.run("init");
+    cluster.until_whole();
+    cluster.run("hold --wait");
+    let step: u64 = cluster.run("checkpoint save --durable").trim().parse().unwrap();
+    cluster.run(&format!("checkpoint pin {step}"));
+    cluster.run("resume");
+    cluster.until("newer checkpoints replace it on the disks", |status| status.step.0 > step + 15);
+    let files = |folder: PathBuf| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let run = cluster.until_whole().run_id.unwrap();
+    eventually("it is only in the store", || {
+        let mut shards = ["h0", "h1", "h2"]
+            .into_iter()
+            .flat_map(|host| files(cluster.path(&format!("{host}/shards/{run}"))));
+        shards.all(|it| !it.to_string_lossy().contains(&format!("step-{step}."))).then_some(())
+    });
+    let shard = files(cluster.path(&format!("store/{run}/step-{step:012}"))).max().unwrap();
+    let bytes = fs::read(&shard).unwrap();
+    fs::write(&shard, vec![0; bytes.len()]).unwrap();
+
+    let rewind = format!("rewind --to {step}");
+    assert!(cluster.refusal(&rewind).contains("so the run stays as it is"));
+    assert_eq!(cluster.until_whole().plan_events, []);
+    cluster.run("stop --wait");
+    assert!(cluster.refusal(&rewind).contains("has the wrong checksum"));
+
+    fs::write(&shard, bytes).unwrap();
+    let hosts = ["h0", "h1", "h2"];
+    hosts.iter().for_each(|host| _ = cluster.exit_code(host));
+    cluster.run("resume");
+    cluster.start(&hosts);
+    cluster.until_whole();
+    cluster.run(&rewind);
+    assert_eq!(cluster.until_whole().plan_events.len(), 1);
     cluster.audit();
 }

@@ -66,6 +66,10 @@ impl Found {
 }
 
 impl Location {
+    pub fn of_run(cluster: options::Cluster) -> Self {
+        Self { cluster, store: None, run: None }
+    }
+
     pub async fn search(&self) -> anyhow::Result<Locator> {
         let mut locator = match &self.store {
             Some(location) => Locator::of_store(location).await?,

@@ -8,7 +8,7 @@ mod progress_bar;
 mod save;
 mod verify;
 
-pub use self::origin::FromStore;
+pub use self::{origin::FromStore, verify::verify_without_hosts};
 use crate::{exit::Exit, runtime};
 
 /// List, verify, save, pin or export checkpoints

@@ -1,14 +1,14 @@
 use std::io::{self, Write};
 
 use futures_util::{StreamExt, stream};
-use spareline_protocol::Shard;
+use spareline_protocol::{Refusal, Shard};
 use spareline_store::{RateLimit, check_remote};
 
 use super::{
     locator::{Found, Holder, Location, Locator, describe},
     progress_bar::bytes_bar,
 };
-use crate::exit::Exit;
+use crate::{exit::Exit, options::Cluster};
 
 /// The number of shards that are checked at once. Each check may hold a whole shard in memory.
 const SHARDS_AT_ONCE: usize = 4;
@@ -58,6 +58,26 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         writeln!(io::stdout(), "run {} step {}: {verdict}", found.run, found.step)?;
     }
     Ok(Exit::from_verdict(all_sound))
+}
+
+/// Checks the target of a rewind of a run that has ended, which has no host that could do that. It
+/// fails if the store has the only copy, and that is bad.
+pub async fn verify_without_hosts(cluster: &Cluster, step: u64) -> anyhow::Result<()> {
+    let locator = Location::of_run(cluster.clone()).search().await?;
+    // The leader refuses a step that it does not list.
+    let Some(found) = locator.checkpoints.iter().find(|found| found.step.0 == step) else {
+        return Ok(());
+    };
+    if found.on_disks || locator.store.is_none() {
+        eprintln!(
+            "warning: no host is running, so checkpoint {step} is read only when the run resumes"
+        );
+    } else if let Some(problem) = verify(&locator, found).await.first() {
+        let cause =
+            format!("checkpoint {step} cannot be read, so the run stays as it is: {problem}");
+        anyhow::bail!(Refusal::new(cause, "repair the store, or choose another checkpoint"));
+    }
+    Ok(())
 }
 
 fn scope(locator: &Locator, found: &Found) -> &'static str {

@@ -1,6 +1,6 @@
 //! The input and the output of the checkpoint manager.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
     CheckpointCommand, Digest, DomainId, GroupSet, HostId, Peer, Rank, RestoreId, Rewinds, RunId,
@@ -121,6 +121,12 @@ impl ClusterView<'_> {
 
     pub(super) fn living(&self) -> impl Iterator<Item = (HostId, &HostView)> {
         (0..).map(HostId).zip(self.hosts).filter(|(_, view)| view.alive)
+    }
+
+    /// The ranks in which a live host that holds or is taking over a slot meets the condition.
+    pub(super) fn ranks_where(&self, holds: impl Fn(&HostView) -> bool) -> BTreeSet<Rank> {
+        let hosts = self.living().filter(|(_, view)| holds(view));
+        hosts.filter_map(|(_, view)| Some(view.target_slot()?.rank)).collect()
     }
 
     pub(super) fn peers(&self, hosts: &[HostId]) -> Vec<Peer> {

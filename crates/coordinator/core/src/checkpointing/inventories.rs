@@ -118,14 +118,17 @@ impl Inventories {
             .is_some_and(|hosts| hosts.iter().any(|&host| cluster.is_alive(host)))
     }
 
-    /// The holders in the catalog that are absent, or have not sent an inventory yet.
+    /// The hosts that have this shard according to the catalog or their last inventory, but are absent
+    /// or have not sent an inventory in their present session.
     pub fn silent<'a>(
         &'a self,
         cluster: &'a ClusterView,
         placed: &'a PlacedShard,
     ) -> impl Iterator<Item = HostId> + 'a {
-        let recorded = placed.holders.iter().copied();
-        recorded.filter(|&host| !(cluster.is_alive(host) && self.has_reported(host)))
+        let reported = self.holders.get(&placed.shard).into_iter().flatten();
+        let unrecorded = reported.filter(|host| !placed.holders.contains(host));
+        let known = placed.holders.iter().chain(unrecorded).copied();
+        known.filter(|&host| !(cluster.is_alive(host) && self.has_reported(host)))
     }
 
     pub fn troubles(&self) -> &BTreeMap<HostId, String> {

@@ -1,14 +1,21 @@
 //! Tells each host where the shards of its rank are, while a checkpoint is being chosen or loaded.
 
-use std::collections::{BTreeSet, btree_map::Entry};
+use std::{
+    collections::{BTreeSet, btree_map::Entry},
+    time::Duration,
+};
 
-use spareline_protocol::{HostId, Job, Now, Rank, RestoreId};
+use spareline_protocol::{HostId, Job, Now, Rank, RestoreId, Shard};
 
 use super::{
     CheckpointAction, CheckpointManager, ClusterView,
     load_plan::{Holders, LaneSources},
 };
 use crate::run_state::{Checkpoint, PlacedShard};
+
+/// How often a shard that was missing or damaged in the store is read again, while a replay could
+/// still be shortened by it.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 impl CheckpointManager {
     pub(super) fn advance_load(
@@ -20,11 +27,12 @@ impl CheckpointManager {
         let Some(checkpoint) = cluster.loading.and_then(|step| cluster.catalog.get(step)) else {
             return;
         };
-        // If the leader is already considering an older checkpoint, downloads of this one would
-        // cancel the downloads of that one.
-        let expected = self.choice.as_ref().and_then(|choice| choice.expected);
-        if checkpoint.in_store && expected.is_none_or(|step| step == checkpoint.step) {
-            self.download(now, cluster, &self.missing_for_restore(cluster, checkpoint));
+        // If the leader is considering another checkpoint, downloads of this one would cancel the
+        // downloads of that one.
+        if checkpoint.in_store && self.candidate().is_none_or(|step| step == checkpoint.step) {
+            let mut missing = self.missing(cluster, checkpoint, true);
+            missing.retain(|placed| !self.bad_in_store.contains_key(&placed.shard.id));
+            self.download(now, cluster, &missing);
         }
         self.load_plan.set_target(cluster.restore, checkpoint.step);
         for (rank, shards) in by_rank(checkpoint) {
@@ -41,9 +49,8 @@ impl CheckpointManager {
     /// Lets hosts start fetching the checkpoint that is likely to be chosen, while its holders
     /// verify it.
     pub(super) fn prefetch(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
-        let expected = self.choice.as_ref().filter(|_| cluster.loading.is_none());
-        let Some(checkpoint) = expected.and_then(|choice| cluster.catalog.get(choice.expected?))
-        else {
+        let expected = self.candidate().filter(|_| self.is_choosing() && cluster.loading.is_none());
+        let Some(checkpoint) = expected.and_then(|step| cluster.catalog.get(step)) else {
             return;
         };
         let restore = RestoreId(cluster.restore.0 + 1);
@@ -70,21 +77,55 @@ impl CheckpointManager {
     /// other holder.
     pub(super) fn download(&mut self, now: Now, cluster: &ClusterView, missing: &[&PlacedShard]) {
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| *shard).collect();
+        // A holder that is about to report saves a download, unless its disk is stuck.
+        let is_due = |&host: &HostId| {
+            !cluster.is_alive(host)
+                || self.unreported_for(now, host) < cluster.timeouts().store_wait
+        };
         let waiting = missing.iter().filter(|placed| {
             !moving.contains(&placed.shard)
-                && !self.damaged_in_store.contains(&placed.shard.id)
-                && self.expected_back(cluster, placed).is_empty()
+                && !self.expected_back(cluster, placed).iter().any(is_due)
         });
         let waiting: Vec<_> = waiting.map(|placed| placed.shard).collect();
         let Some(step) = waiting.first().map(|shard| shard.id.step) else { return };
         if !self.store.may_try(now) {
             return;
         }
-        // The run is paused until these downloads finish, so they get the store's whole bandwidth.
+        // The run or an operator waits for these downloads, so they get the store's whole bandwidth.
         self.jobs.cancel(|_, job| match job {
             Job::Download { shard, .. } => shard.id.step != step,
             _ => matches!(job, Job::Upload { .. }),
         });
+        self.assign_downloads(now, cluster, waiting);
+    }
+
+    /// Keeps trying a checkpoint that the store has failed to give, without displacing other
+    /// transfers: now and then with the shards that failed, or with one if the whole store did.
+    pub(super) fn probe_store(
+        &mut self,
+        now: Now,
+        cluster: &ClusterView,
+        missing: &[&PlacedShard],
+    ) {
+        let first = missing[0].shard;
+        if !self.store.may_try(now)
+            || self.jobs.transfers().any(|(it, _)| it.id.step == first.id.step)
+        {
+            return;
+        }
+        let (mut due, mut has_bad) = (Vec::new(), false);
+        for placed in missing {
+            let Some(read) = self.bad_in_store.get_mut(&placed.shard.id) else { continue };
+            has_bad = true;
+            if now >= read.last + READ_AGAIN_AFTER {
+                read.last = now;
+                due.push(placed.shard);
+            }
+        }
+        self.assign_downloads(now, cluster, if has_bad { due } else { vec![first] });
+    }
+
+    fn assign_downloads(&mut self, now: Now, cluster: &ClusterView, waiting: Vec<Shard>) {
         let (count, bytes_per_s) = self.jobs.allowance(cluster, &waiting);
         for shard in waiting.into_iter().take(count) {
             // A host with a full disk is eligible too, because it can serve the shard from memory.

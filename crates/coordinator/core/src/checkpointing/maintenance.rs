@@ -59,7 +59,7 @@ impl CheckpointManager {
         checkpoint.shards.iter().all(|placed| self.inventories.is_held(cluster, &placed.shard))
     }
 
-    /// The holders in the catalog that have sent no inventory, but will probably do so soon.
+    /// The holders that have sent no inventory, but will probably do so soon.
     pub(super) fn expected_back(&self, cluster: &ClusterView, placed: &PlacedShard) -> Vec<HostId> {
         let is_expected = |&host: &HostId| {
             cluster.host(host).is_some_and(|view| {
@@ -110,8 +110,9 @@ impl CheckpointManager {
             if is_readable && step <= cluster.position {
                 self.last_loaded = self.last_loaded.filter(|&loaded| loaded >= step);
             }
-            let is_in_use =
-                is_pinned || self.upload.as_ref().is_some_and(|upload| upload.step == step);
+            let is_in_use = is_pinned
+                || self.candidate() == Some(step)
+                || self.upload.as_ref().is_some_and(|upload| upload.step == step);
             tier.push(TierEntry { step, is_readable, is_in_use });
         }
         // Nothing is removed during a restore, which may still have to use any older checkpoint.
@@ -211,7 +212,7 @@ impl CheckpointManager {
     /// Removes the shards of retired checkpoints and of failed saves.
     fn clear_disks(&mut self, cluster: &ClusterView, actions: &mut Vec<CheckpointAction>) {
         let saving = self.proposals.completing().chain(self.saves.iter().map(|save| save.step));
-        let in_use: Vec<Step> = saving.chain(self.last_loaded).collect();
+        let in_use: Vec<Step> = saving.chain(self.last_loaded).chain(self.candidate()).collect();
         let is_wanted = |shard: &Shard| {
             let checkpoint = cluster.catalog.get(shard.id.step).filter(|it| it.on_disks);
             let listed = checkpoint.and_then(|it| it.shard(shard.id));

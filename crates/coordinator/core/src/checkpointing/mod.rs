@@ -35,14 +35,14 @@ use spareline_protocol::{
 pub use self::{
     cluster_view::{CheckpointAction, ClusterView, HostView},
     model::{ModelShardStore, ModelStore},
-    pending::StoreWait,
+    pending::{Choice, ShardWait},
 };
 use self::{
     departures::Departures,
     inventories::Inventories,
     jobs::{Ended, Jobs},
     load_plan::LoadPlan,
-    pending::{RestoreChoice, Save, SaveProgress, Upload},
+    pending::{BadRead, Save, SaveProgress, Search, Upload},
     proposals::Proposals,
     spread::RoundRobin,
     store_health::StoreHealth,
@@ -94,15 +94,14 @@ pub struct CheckpointManager {
     /// Steps for which the store has a checkpoint that the log does not know.
     occupied: BTreeSet<Step>,
 
-    choice: Option<RestoreChoice>,
+    search: Option<Search>,
     load_plan: LoadPlan,
     /// The checkpoint of the last restore. It is kept in both tiers until a newer one is on the
     /// disks, in case the replay fails too.
     last_loaded: Option<Step>,
     store_down_since: Option<Now>,
-    damaged_in_store: BTreeSet<ShardId>,
-    /// The shards that the present restore has not found in the store, and since when.
-    missing_in_store: BTreeMap<ShardId, Now>,
+    /// The shards that the present search has failed to read from the store.
+    bad_in_store: BTreeMap<ShardId, BadRead>,
     /// Since when a change of assignment has been waiting for copies, and when it last asked.
     move_wait: Option<(Now, Now)>,
 
@@ -146,12 +145,11 @@ impl CheckpointManager {
             swept: Vec::new(),
             progress: SaveProgress::default(),
             occupied: BTreeSet::new(),
-            choice: None,
+            search: None,
             load_plan: LoadPlan::default(),
             last_loaded: None,
             store_down_since: None,
-            damaged_in_store: BTreeSet::new(),
-            missing_in_store: BTreeMap::new(),
+            bad_in_store: BTreeMap::new(),
             move_wait: None,
             save_trouble: None,
             under_replicated: 0,
@@ -199,7 +197,7 @@ impl CheckpointManager {
             self.set_aside_unknown(now, cluster, before, &mut actions);
         }
         self.sync_with_log(now, cluster);
-        self.choice = None;
+        self.search.take_if(|search| search.blocks_run);
         // A save that has finished or failed is removed first, so that it does not block this
         // step's.
         self.advance_saves(now, cluster);
@@ -280,10 +278,11 @@ impl CheckpointManager {
         if self.restore.replace(cluster.restore) != Some(cluster.restore) {
             self.saves.clear();
             self.load_plan = LoadPlan::default();
+            self.search.iter_mut().for_each(|search| search.candidate = None);
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. } | Job::Copy(_)));
         }
         self.last_loaded = cluster.loading.or(self.last_loaded);
-        self.drop_lapsed_choice(now, cluster);
+        self.drop_lapsed_search(now, cluster);
     }
 
     fn advance_all(
@@ -304,7 +303,7 @@ impl CheckpointManager {
         self.advance_saves(now, cluster);
         self.prefetch(cluster, actions);
         self.advance_load(now, cluster, actions);
-        self.tidy_after_restore(cluster, actions);
+        self.tidy_after_search(cluster, actions);
         self.scan_disks(now, cluster, actions);
         self.advance_upload(now, cluster);
         self.jobs.send(cluster, actions);

@@ -1,4 +1,4 @@
-//! The state of the saves, the upload and the choice of a restore that are in progress.
+//! The state of the saves, the upload and the search for a checkpoint that are in progress.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -50,22 +50,49 @@ pub struct Upload {
     pub sent: BTreeSet<ShardId>,
 }
 
-/// The state of choosing which checkpoint to restore.
-pub struct RestoreChoice {
-    pub began: Now,
-    pub last_asked: Now,
-    /// The checkpoints whose holders have been told to verify them.
-    pub verified: BTreeSet<Step>,
-    /// The checkpoint that has been chosen, or that will be chosen if it proves readable.
-    pub expected: Option<Step>,
-    pub store_wait: Option<StoreWait>,
+/// The result of looking for a checkpoint that hosts can load. It may depend on jobs, so
+/// the manager must be polled while it is undecided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choice {
+    /// Live hosts have a verified copy of every shard of this checkpoint.
+    Usable(Step),
+    /// Shards are being read, or are worth waiting for.
+    Undecided,
+    /// No checkpoint in question can be loaded at present.
+    Nothing,
 }
 
-/// A restore is waiting for a store that is absent or failing.
+/// The state of looking for a checkpoint that hosts can load.
+#[derive(Default)]
+pub struct Search {
+    pub began: Now,
+    pub last_asked: Now,
+    /// Whether the run cannot go on without the result. Otherwise the search is for a checkpoint
+    /// ahead of a replay, or for the target of a rewind.
+    pub blocks_run: bool,
+    /// The checkpoints whose holders have been told to verify them.
+    pub verified: BTreeSet<Step>,
+    /// The checkpoint that has been found, or that will be if it proves readable.
+    pub candidate: Option<Step>,
+    pub wait: Option<ShardWait>,
+}
+
+/// The store was there, and a shard was not or had the wrong bytes.
+#[derive(Clone, Copy)]
+pub struct BadRead {
+    pub since: Now,
+    /// When the shard was last tried.
+    pub last: Now,
+    pub is_damaged: bool,
+}
+
+/// A restore is waiting for shards that no live host has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StoreWait {
-    /// The checkpoint that the restore needs from the store.
+pub struct ShardWait {
+    /// The checkpoint that the shards belong to.
     pub step: Step,
+    /// An absent host that has one, or `None` if the store is absent or failing.
+    pub holder: Option<HostId>,
     /// The older checkpoint that is restored instead if the wait runs out.
     pub fallback: Step,
     /// How long the wait may still last, or `None` if it has no limit.

@@ -1,75 +1,73 @@
-//! Chooses the checkpoint to restore.
+//! Chooses the checkpoint to restore: the newest that is usable now, whatever was chosen before.
 //!
 //! A wrong choice costs a second restore, and a needless wait stalls the whole run. So the choice
 //! waits only for answers that could change it, and no longer than replaying from the next older
-//! checkpoint would take. A checkpoint that is skipped stays in the catalog.
+//! checkpoint would take. A checkpoint that was passed over is not waited for again, but the leader
+//! keeps looking at it, and restores it if it becomes usable before the replay has got there.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{CheckpointCommand, Job, Now, Outcome, ShardId, Step, StorageTask};
+use spareline_protocol::{
+    CheckpointCommand, HostId, Job, Now, Outcome, ShardId, Step, StorageTask,
+};
 
 use super::{
     CheckpointAction, CheckpointManager, ClusterView,
-    pending::{RestoreChoice, StoreWait},
+    pending::{BadRead, Choice, Search, ShardWait},
 };
-use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard};
+use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 
 /// A live host gets this many times as long to send its inventory as an absent one gets to return,
 /// because it is verifying its shards first.
 const REPORT_TIMEOUT_FACTOR: u32 = 6;
-/// A choice is abandoned if the leader has not asked for it in this long.
-const CHOICE_LAPSES_AFTER: Duration = Duration::from_secs(3);
-
-#[derive(PartialEq, Eq)]
-enum Availability {
-    Usable,
-    Undecided,
-    Lost,
-}
+/// A search is abandoned if the leader has not asked for it in this long.
+const SEARCH_LAPSES_AFTER: Duration = Duration::from_secs(3);
 
 impl CheckpointManager {
-    /// Returns the newest checkpoint that can be loaded, step 0 for the seed, or `None` if the
-    /// choice is not made yet.
-    ///
-    /// While a checkpoint is loading, an older step means that the checkpoint has become
-    /// unreadable. The answer may depend on jobs, so [`Self::poll`] must be called meanwhile.
+    /// For a run that cannot go on without a restore: returns the newest checkpoint that can be
+    /// loaded, step 0 for the seed, or `None` if the choice is not made yet.
     pub fn choose_restore(&mut self, now: Now, cluster: &ClusterView) -> Option<Step> {
-        self.sync_with_log(now, cluster);
+        self.continue_search(now, cluster, true);
         // Saves are abandoned, because one that completed after the choice would make the choice
         // out of date.
         self.saves.clear();
-        let choice = RestoreChoice {
-            began: now,
-            last_asked: now,
-            verified: BTreeSet::new(),
-            expected: None,
-            store_wait: None,
-        };
-        let choice = self.choice.get_or_insert(choice);
-        (choice.last_asked, choice.store_wait) = (now, None);
         if self.proposals.is_unsettled() {
             return None;
         }
-        let ceiling = cluster.loading.unwrap_or(Step(u64::MAX));
-        for checkpoint in cluster.catalog.restorable().rev().filter(|c| c.step <= ceiling) {
-            self.choice.iter_mut().for_each(|it| it.expected = Some(checkpoint.step));
-            match self.availability(now, cluster, checkpoint) {
-                Availability::Usable => return Some(checkpoint.step),
-                Availability::Undecided => return None,
-                Availability::Lost => {
-                    let step = checkpoint.step;
-                    self.report(now, format!("checkpoint {step} was not available for a restore"));
-                }
+        match self.first_usable(now, cluster, cluster.catalog.restorable().rev()) {
+            Choice::Usable(step) => Some(step),
+            Choice::Undecided => None,
+            Choice::Nothing => {
+                let wait = self.wait_instead_of_origin(cluster);
+                self.search.iter_mut().for_each(|search| search.wait = wait);
+                wait.is_none().then_some(Step(0))
             }
         }
-        self.choice.iter_mut().for_each(|it| it.expected = Some(Step(0)));
-        self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
-        Some(Step(0))
     }
 
-    /// What the choice of a checkpoint is waiting for, if that is the store.
-    pub fn store_wait(&self) -> Option<StoreWait> {
-        self.choice.as_ref()?.store_wait
+    /// For a run that is loading or replaying: looks for a checkpoint that is further on.
+    pub fn look_ahead(&mut self, now: Now, cluster: &ClusterView) -> Choice {
+        self.continue_search(now, cluster, false);
+        let ahead = cluster.catalog.restorable().rev().take_while(|it| it.step > cluster.position);
+        self.first_usable(now, cluster, ahead)
+    }
+
+    /// Forgets what earlier reads have shown, so that [`Self::check_target`] reads every shard anew.
+    pub fn begin_check(&mut self, step: Step) {
+        self.search.iter_mut().for_each(|search| _ = search.verified.remove(&step));
+        self.bad_in_store.retain(|id, _| id.step != step);
+        self.store_down_since = None;
+    }
+
+    /// Whether hosts could load the target of a rewind. Training and saves go on meanwhile.
+    pub fn check_target(&mut self, now: Now, cluster: &ClusterView, step: Step) -> Choice {
+        self.continue_search(now, cluster, false);
+        self.first_usable(now, cluster, cluster.catalog.get(step).into_iter())
+    }
+
+    /// What a restore is waiting for, if an operator could help.
+    pub fn shard_wait(&self) -> Option<ShardWait> {
+        self.search.as_ref()?.wait
     }
 
     /// Whether hosts still need checkpoint shards. The log alone cannot tell: if the run is held
@@ -81,85 +79,99 @@ impl CheckpointManager {
     }
 
     pub(super) fn is_restoring(&self, cluster: &ClusterView) -> bool {
-        self.choice.is_some() || cluster.loading.is_some()
+        self.is_choosing() || cluster.loading.is_some()
     }
 
-    pub(super) fn drop_lapsed_choice(&mut self, now: Now, cluster: &ClusterView) {
-        let lapsed = |choice: &mut RestoreChoice| now > choice.last_asked + CHOICE_LAPSES_AFTER;
+    /// Whether the run waits for [`Self::choose_restore`].
+    pub(super) fn is_choosing(&self) -> bool {
+        self.search.as_ref().is_some_and(|search| search.blocks_run)
+    }
+
+    /// The checkpoint that the search is reading or has found. Retention leaves it alone.
+    pub(super) fn candidate(&self) -> Option<Step> {
+        self.search.as_ref()?.candidate
+    }
+
+    pub(super) fn drop_lapsed_search(&mut self, now: Now, cluster: &ClusterView) {
         if cluster.loading.is_none() {
-            self.choice.take_if(lapsed);
+            self.search.take_if(|search| now > search.last_asked + SEARCH_LAPSES_AFTER);
         }
     }
 
-    fn availability(
+    fn continue_search(&mut self, now: Now, cluster: &ClusterView, blocks_run: bool) {
+        self.sync_with_log(now, cluster);
+        // An earlier look ahead has waited for nothing, and what it verified may be old.
+        if blocks_run && !self.is_restoring(cluster) {
+            (self.search, self.store_down_since) = (None, None);
+            self.bad_in_store.clear();
+        }
+        let search = self.search.get_or_insert_with(|| Search { began: now, ..Search::default() });
+        (search.last_asked, search.blocks_run, search.wait) = (now, blocks_run, None);
+    }
+
+    fn first_usable<'a>(
         &mut self,
         now: Now,
         cluster: &ClusterView,
-        checkpoint: &Checkpoint,
-    ) -> Availability {
-        let step = checkpoint.step;
-        let missing = self.missing_for_restore(cluster, checkpoint);
-        if missing.is_empty() {
-            return self.verify(now, cluster, checkpoint);
-        }
-        let fallback = self.fallback(cluster, step);
-        let wait_limit = replay_time(cluster, fallback, step).max(cluster.timeouts().holder_wait);
-        // The restore that is being repeated has waited for the newer checkpoints already.
-        let was_passed_over = cluster.retried_restore.is_some_and(|chosen| step > chosen);
-        let is_damaged = |placed: &&PlacedShard| self.damaged_in_store.contains(&placed.shard.id);
-        if checkpoint.in_store && !missing.iter().any(is_damaged) {
-            let limit = match fallback {
-                _ if was_passed_over => Some(Duration::ZERO),
-                // Step 0 is another run's checkpoint, which that run may have removed since. So the
-                // wait has no limit.
-                Step(0) if cluster.spec.origin.is_some() => None,
-                Step(0) => Some(wait_limit.max(cluster.timeouts().store_wait)),
-                _ => Some(wait_limit),
-            };
-            // Waiting costs nothing while too few hosts are alive to replay.
-            let limit = limit.filter(|_| self.quorate_since.is_some());
-            let left_since =
-                |since: Now| limit.map(|it| it.saturating_sub(now.saturating_sub(since)));
-            let missing_since =
-                missing.iter().filter_map(|it| self.missing_in_store.get(&it.shard.id));
-            let missing_since = missing_since.min().copied();
-            // Only a download proves that the store has the bytes, so it comes before the choice. Once
-            // this checkpoint has been passed over, its downloads would displace those of the next.
-            if missing_since.and_then(left_since) != Some(Duration::ZERO) {
-                self.download(now, cluster, &missing);
+        checkpoints: impl Iterator<Item = &'a Checkpoint>,
+    ) -> Choice {
+        for checkpoint in checkpoints {
+            let step = checkpoint.step;
+            self.search.iter_mut().for_each(|search| search.candidate = Some(step));
+            match self.examine(now, cluster, checkpoint) {
+                Choice::Nothing => {}
+                choice => return choice,
             }
-            let Some(since) = missing_since.into_iter().chain(self.store_down_since).min() else {
-                return Availability::Undecided;
-            };
-            let time_left = left_since(since);
-            if time_left != Some(Duration::ZERO) {
-                let wait = Some(StoreWait { step, fallback, time_left });
-                self.choice.iter_mut().for_each(|choice| choice.store_wait = wait);
-                return Availability::Undecided;
+            self.search.iter_mut().for_each(|search| _ = search.verified.remove(&step));
+            if self.is_choosing() {
+                self.report(now, format!("checkpoint {step} was not available for a restore"));
             }
         }
-        if !was_passed_over
-            && missing.iter().all(|placed| self.may_reappear(now, cluster, placed, wait_limit))
-        {
-            Availability::Undecided
-        } else {
-            Availability::Lost
-        }
+        self.search.iter_mut().for_each(|search| search.candidate = None);
+        Choice::Nothing
     }
 
-    /// The shards that no live host has, except those of lanes that have finished loading them.
-    pub(super) fn missing_for_restore<'a>(
+    fn examine(&mut self, now: Now, cluster: &ClusterView, checkpoint: &Checkpoint) -> Choice {
+        let step = checkpoint.step;
+        if [Tier::Disks, Tier::Store].into_iter().any(|it| self.proposals.is_retiring(step, it)) {
+            return Choice::Undecided;
+        }
+        let is_loading = self.is_choosing() && cluster.loading == Some(step);
+        let missing = self.missing(cluster, checkpoint, is_loading);
+        if missing.is_empty() {
+            return if is_loading {
+                Choice::Usable(step)
+            } else {
+                self.verify(now, cluster, checkpoint)
+            };
+        }
+        // Only a run that has nothing else to do waits, and it waits once for each checkpoint.
+        let was_passed_over =
+            cluster.loading.or(cluster.retried_restore).is_some_and(|it| step > it);
+        let fallback = self.fallback(cluster, step);
+        let patience = (self.is_choosing() && !was_passed_over)
+            .then(|| replay_time(cluster, fallback, step).max(cluster.timeouts().holder_wait));
+        let may_come = checkpoint.in_store
+            && self.try_store(now, cluster, &missing, fallback, patience)
+            || self.may_be_on_unheard_host(now, cluster, patience)
+            || missing.iter().all(|placed| self.may_reappear(now, cluster, placed, patience));
+        if may_come { Choice::Undecided } else { Choice::Nothing }
+    }
+
+    /// The shards that no live host has. For a checkpoint that `is_loading`, the lanes that have
+    /// finished need none.
+    pub(super) fn missing<'a>(
         &self,
         cluster: &ClusterView,
         checkpoint: &'a Checkpoint,
+        is_loading: bool,
     ) -> Vec<&'a PlacedShard> {
-        let ranks_where = |needs_state: bool| -> BTreeSet<_> {
-            let hosts = cluster.living().filter(|(_, view)| view.needs_state == needs_state);
-            hosts.filter_map(|(_, view)| Some(view.target_slot()?.rank)).collect()
+        let loaded = if is_loading {
+            &cluster.ranks_where(|view| !view.needs_state)
+                - &cluster.ranks_where(|view| view.needs_state)
+        } else {
+            BTreeSet::new()
         };
-        let is_loading = cluster.loading == Some(checkpoint.step);
-        let loaded =
-            if is_loading { &ranks_where(false) - &ranks_where(true) } else { BTreeSet::new() };
         let needed = checkpoint.shards.iter().filter(|p| !loaded.contains(&p.shard.id.rank));
         needed
             .filter(|placed| self.inventories.sources(cluster, &placed.shard).is_empty())
@@ -177,38 +189,126 @@ impl CheckpointManager {
         fallback.map_or(Step(0), |checkpoint| checkpoint.step)
     }
 
+    /// Downloads the missing shards of one checkpoint, because only that proves that the store has
+    /// them. Returns whether they are still expected to arrive.
+    fn try_store(
+        &mut self,
+        now: Now,
+        cluster: &ClusterView,
+        missing: &[&PlacedShard],
+        fallback: Step,
+        patience: Option<Duration>,
+    ) -> bool {
+        let bad = missing.iter().filter_map(|placed| self.bad_in_store.get(&placed.shard.id));
+        let is_damaged = bad.clone().any(|read| read.is_damaged);
+        let Some(since) = bad.map(|read| read.since).chain(self.store_down_since).min() else {
+            self.download(now, cluster, missing);
+            return patience.is_some()
+                || cluster.living().any(|(host, _)| self.inventories.has_reported(host));
+        };
+        let time_left = match patience.filter(|_| !is_damaged) {
+            None => Some(Duration::ZERO),
+            // Waiting costs nothing while too few hosts are alive to replay.
+            Some(_) if self.quorate_since.is_none() => None,
+            Some(mut limit) => {
+                if fallback == Step(0) {
+                    limit = limit.max(cluster.timeouts().store_wait);
+                }
+                Some(limit.saturating_sub(now.saturating_sub(since)))
+            }
+        };
+        if time_left == Some(Duration::ZERO) {
+            self.probe_store(now, cluster, missing);
+            return false;
+        }
+        self.download(now, cluster, missing);
+        let time_left = time_left.filter(|_| fallback > Step(0) || cluster.spec.origin.is_none());
+        let wait = ShardWait { step: missing[0].shard.id.step, holder: None, fallback, time_left };
+        self.search.iter_mut().for_each(|search| search.wait = Some(wait));
+        true
+    }
+
+    /// Whether a host that is known to have had this shard is still worth waiting for.
     fn may_reappear(
         &self,
         now: Now,
         cluster: &ClusterView,
         placed: &PlacedShard,
-        wait_limit: Duration,
+        patience: Option<Duration>,
     ) -> bool {
-        // Waiting costs nothing while too few hosts are alive to replay. After a blackout, the
-        // absent hosts get `holder_wait` from the moment that enough hosts are back.
-        let quorate_for = self.quorate_since.map_or(Duration::ZERO, |at| now.saturating_sub(at));
+        let timeouts = cluster.timeouts();
         self.inventories.silent(cluster, placed).any(|host| match cluster.host(host) {
             Some(view) if view.alive => {
-                let welcomed = self.unreported.get(&host).map(|waiting| waiting.since);
-                let since = welcomed.or(self.choice.as_ref().map(|choice| choice.began));
-                let limit = wait_limit.saturating_mul(REPORT_TIMEOUT_FACTOR);
-                since.is_none_or(|since| now.saturating_sub(since) < limit)
+                let limit = patience.unwrap_or(timeouts.holder_wait);
+                self.unreported_for(now, host) < limit.saturating_mul(REPORT_TIMEOUT_FACTOR)
             }
+            // Even a search that does not wait allows a holder the time to reconnect.
             Some(view) => {
-                view.absent_for < wait_limit || quorate_for < cluster.timeouts().holder_wait
+                view.absent_for < patience.unwrap_or(timeouts.holder_absence)
+                    || patience.is_some() && self.is_after_blackout(now, cluster)
             }
             None => false,
         })
     }
 
+    /// Whether hosts are still arriving whose disks this leader knows nothing about. The log does not
+    /// name every holder: a restore or a replay may have left copies on any host.
+    fn may_be_on_unheard_host(
+        &self,
+        now: Now,
+        cluster: &ClusterView,
+        patience: Option<Duration>,
+    ) -> bool {
+        let timeouts = cluster.timeouts();
+        let limit = if patience.is_some() { timeouts.holder_wait } else { timeouts.holder_absence };
+        let mut hosts = (0..).map(HostId).zip(cluster.hosts);
+        self.search.as_ref().is_some_and(|search| now < search.began + limit)
+            && hosts
+                .any(|(host, view)| !self.inventories.has_reported(host) && view.absent_for < limit)
+    }
+
+    /// Waiting costs nothing while too few hosts are alive to replay. After a blackout, the absent
+    /// hosts get `holder_wait` from the moment that enough hosts are back.
+    fn is_after_blackout(&self, now: Now, cluster: &ClusterView) -> bool {
+        self.quorate_since.is_none_or(|since| now < since + cluster.timeouts().holder_wait)
+    }
+
+    /// For how long a live host has owed its inventory.
+    pub(super) fn unreported_for(&self, now: Now, host: HostId) -> Duration {
+        let welcomed = self.unreported.get(&host).map(|waiting| waiting.since);
+        let since = welcomed.or(self.search.as_ref().map(|search| search.began));
+        now.saturating_sub(since.unwrap_or(now))
+    }
+
+    /// Step 0 of a run that began from another's checkpoint may have been cleared away since, and
+    /// hosts that cannot load it exit. So it is not chosen while the return of a host or of the store
+    /// could make one of the run's own checkpoints usable.
+    fn wait_instead_of_origin(&self, cluster: &ClusterView) -> Option<ShardWait> {
+        let loaded = cluster.ranks_where(|view| cluster.loading.is_some() && !view.needs_state);
+        if cluster.spec.origin.is_none() || loaded.len() == cluster.spec.hosts_per_group as usize {
+            return None;
+        }
+        cluster.catalog.restorable().rev().find_map(|checkpoint| {
+            // `None` stands for the store.
+            let source = |placed: &PlacedShard| {
+                let bad = self.bad_in_store.get(&placed.shard.id);
+                if checkpoint.in_store && bad.is_none_or(|read| !read.is_damaged) {
+                    return Some(None);
+                }
+                self.inventories.silent(cluster, placed).find(|_| checkpoint.on_disks).map(Some)
+            };
+            let missing = self.missing(cluster, checkpoint, false);
+            let sources: Vec<_> = missing.into_iter().map(source).collect::<Option<_>>()?;
+            let holder = sources.into_iter().max()?;
+            Some(ShardWait { step: checkpoint.step, holder, fallback: Step(0), time_left: None })
+        })
+    }
+
     /// Has the holders verify their shards. Damage that the periodic scrub has not reached yet
     /// would otherwise show only halfway through loading. Reading also fills their page caches.
-    fn verify(&mut self, now: Now, cluster: &ClusterView, checkpoint: &Checkpoint) -> Availability {
+    fn verify(&mut self, now: Now, cluster: &ClusterView, checkpoint: &Checkpoint) -> Choice {
         let step = checkpoint.step;
-        let Some(choice) = self.choice.as_mut().filter(|_| cluster.loading != Some(step)) else {
-            return Availability::Usable;
-        };
-        if choice.verified.insert(step) {
+        if self.search.as_mut().is_some_and(|search| search.verified.insert(step)) {
             let holders = checkpoint.shards.iter();
             let holders: BTreeSet<_> = holders
                 .flat_map(|placed| self.inventories.holders(cluster, &placed.shard))
@@ -225,55 +325,53 @@ impl CheckpointManager {
             let holders = self.inventories.sources(cluster, &placed.shard);
             !holders.is_empty() && holders.iter().all(|host| reading.contains(host))
         });
-        if in_doubt { Availability::Undecided } else { Availability::Usable }
+        if in_doubt { Choice::Undecided } else { Choice::Usable(step) }
     }
 
     pub(super) fn on_downloaded(&mut self, now: Now, id: ShardId, outcome: &Outcome) {
-        let step = id.step;
         match outcome {
-            Outcome::Done => {
-                self.store_down_since = None;
-                self.missing_in_store.remove(&id);
-            }
-            Outcome::Missing(_) => {
-                self.store_down_since = None;
-                self.missing_in_store.entry(id).or_insert(now);
-            }
-            Outcome::Damaged(why) => {
-                self.store_down_since = None;
-                self.damaged_in_store.insert(id);
-                self.report(
-                    now,
-                    format!("the store's copy of checkpoint {step} is damaged: {why}"),
-                );
+            Outcome::Done => _ = self.bad_in_store.remove(&id),
+            Outcome::Missing(_) | Outcome::Damaged(_) => {
+                let since = self.bad_in_store.get(&id).map_or(now, |read| read.since);
+                let is_damaged = matches!(outcome, Outcome::Damaged(_));
+                self.bad_in_store.insert(id, BadRead { since, last: now, is_damaged });
             }
             Outcome::StoreFailed(_) | Outcome::Failed(_) | Outcome::Occupied => {
                 self.store_down_since.get_or_insert(now);
+                return;
             }
+        }
+        self.store_down_since = None;
+        if let Outcome::Damaged(why) = outcome {
+            let step = id.step;
+            self.report(now, format!("the store's copy of checkpoint {step} is damaged: {why}"));
         }
     }
 
-    /// Frees what the last restore needed. It labels the checkpoints that it could not read from the
-    /// store.
-    pub(super) fn tidy_after_restore(
+    /// Labels the checkpoints that could not be read from the store, once no restore is waiting for
+    /// them, and frees what no search needs any more.
+    pub(super) fn tidy_after_search(
         &mut self,
         cluster: &ClusterView,
         actions: &mut Vec<CheckpointAction>,
     ) {
-        if !self.is_restoring(cluster) {
-            let free = |host| {
-                CheckpointAction::Tell(
-                    host,
-                    CheckpointCommand::StorageTask(StorageTask::FreeMemory),
-                )
-            };
-            actions.extend(self.inventories.take_in_memory().into_iter().map(free));
-            self.store_down_since = None;
-            self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
-            let missing = std::mem::take(&mut self.missing_in_store).into_keys();
-            for ShardId { step, .. } in missing.chain(std::mem::take(&mut self.damaged_in_store)) {
+        if self.is_restoring(cluster) {
+            return;
+        }
+        for &ShardId { step, .. } in self.bad_in_store.keys() {
+            if cluster.catalog.get(step).is_some_and(Checkpoint::is_durable) {
                 self.proposals.add(CatalogEntry::Incomplete { step });
             }
+        }
+        if self.candidate().is_none() {
+            let free = CheckpointCommand::StorageTask(StorageTask::FreeMemory);
+            let hosts = self.inventories.take_in_memory().into_iter();
+            actions.extend(hosts.map(|host| CheckpointAction::Tell(host, free.clone())));
+        }
+        if self.search.is_none() {
+            self.store_down_since = None;
+            self.bad_in_store.clear();
+            self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
         }
     }
 }

@@ -24,6 +24,12 @@ impl CheckpointManager {
             RecordState::Written => {}
         }
         self.retire_from_store(now, cluster);
+        // Downloads for a search would cancel the uploads again.
+        if self.candidate().is_some()
+            && self.jobs.iter().any(|(_, job)| matches!(job, Job::Download { .. }))
+        {
+            return;
+        }
         let Some(checkpoint) = self.choose_upload(cluster) else { return };
         let Some(upload) = &self.upload else { return };
         let moving: BTreeSet<_> = self.jobs.transfers().map(|(shard, _)| shard.id).collect();
@@ -142,7 +148,7 @@ impl CheckpointManager {
     pub(super) fn on_published(&mut self, now: Now, step: Step, outcome: &Outcome) {
         match outcome {
             Outcome::Done => {
-                self.missing_in_store.retain(|id, _| id.step != step);
+                self.bad_in_store.retain(|id, _| id.step != step);
                 self.proposals.add(CatalogEntry::Durable { step });
             }
             // The store lacks a shard that was uploaded, so the upload starts again. Shards that
@@ -166,7 +172,8 @@ impl CheckpointManager {
         let entry = |it: &Checkpoint| TierEntry {
             step: it.step,
             is_readable: it.is_durable() && it.is_restorable(),
-            is_in_use: it.is_pinned || self.last_loaded == Some(it.step),
+            is_in_use: it.is_pinned
+                || [self.last_loaded, self.candidate()].contains(&Some(it.step)),
         };
         let tier: Vec<_> = cluster.catalog.in_tier(Tier::Store).map(entry).collect();
         for step in retention::expired(&tier, cluster.spec.keep_last_checkpoints as usize) {

@@ -5,13 +5,12 @@
 //! - **A rejoin** begins in `schedule`, which gives a spare the slot. It ends in `commit`, which
 //!   adds each group that has the current state to the participants of the next step.
 
-use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Rank, Step};
+use spareline_protocol::{Digest, Ending, GroupId, HostId, Now, Rank};
 
 use super::{
     Leader, View,
     detector::{Suspicion, detect, is_reduction_stalled},
     last_vote,
-    recovery::{lost_lane, ready_groups},
     response::{evict, evict_above_quorum, ready_replacements, respond},
     review::{self, Need, StepResults},
     scheduling::Scheduler,
@@ -242,31 +241,6 @@ impl Leader {
         last_vote::tally(self.sessions.view(now, run_state))
     }
 
-    /// Restores a checkpoint if a rank has no live copy of its state, or an older one if the
-    /// checkpoint that is loading cannot be read.
-    fn restore(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
-        let view = self.sessions.view(now, run_state);
-        let is_loading = run_state.is_loading() && run_state.position() > Step(0);
-        let is_wanted = self.recovery.needs_restore(view)
-            || run_state.must_retry_replay()
-            || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
-        // While most hosts are absent, so are their disks, and an intact checkpoint would seem to
-        // be lost.
-        if !is_wanted || !view.has_hosts_for_quorum() {
-            return None;
-        }
-        let step = self.with_cluster(now, run_state, |checkpoint_manager, cluster| {
-            checkpoint_manager.choose_restore(now, cluster)
-        })?;
-        if is_loading && step >= run_state.restored_from() {
-            None
-        } else if is_loading && lost_lane(self.sessions.view(now, run_state)).is_none() {
-            Some(Entry::Loaded)
-        } else {
-            Some(Entry::Restore { step })
-        }
-    }
-
     /// Gives vacant slots to spares, and prepares replacements for hosts that are to leave.
     fn schedule(
         &mut self,
@@ -310,6 +284,7 @@ impl Leader {
     fn unpause(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         if !matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_))
             || run_state.must_retry_replay()
+            || self.may_choose_again
         {
             return None;
         }

@@ -16,6 +16,7 @@ mod notify;
 mod recovery;
 mod requests;
 mod response;
+mod restores;
 mod review;
 mod scheduling;
 mod sessions;
@@ -79,6 +80,14 @@ pub(crate) enum Action {
     Answer(CommandId, Result<(), Refusal>),
 }
 
+/// An operator's rewind whose target is being verified.
+#[derive(Clone, Copy)]
+struct PendingRewind {
+    id: CommandId,
+    to: Step,
+    earlier_rewinds: usize,
+}
+
 /// The state of the coordinator that leads. None of it is replicated: a new leader rebuilds it from
 /// the run state and from the hosts' reports.
 pub struct Leader {
@@ -89,6 +98,10 @@ pub struct Leader {
     hellos: BTreeSet<(LinkId, Incarnation)>,
     checkpoint_manager: CheckpointManager,
     recovery: Recovery,
+    /// A newer checkpoint than the one that is loaded is being verified. The replay does not begin
+    /// meanwhile, because with kernels that are not deterministic it could halt or diverge.
+    may_choose_again: bool,
+    rewind: Option<PendingRewind>,
     sums: SumTracker,
     sum_holders: SumHolders,
     departures: Departures,
@@ -143,6 +156,8 @@ impl Leader {
             hellos: BTreeSet::new(),
             checkpoint_manager: CheckpointManager::new(now, term),
             recovery: Recovery::new(now, run_state),
+            may_choose_again: false,
+            rewind: None,
             sums: SumTracker::default(),
             sum_holders: SumHolders::default(),
             departures: Departures::default(),
@@ -233,7 +248,9 @@ impl Leader {
 
     /// Ends this leader, and returns the commands that it has not answered.
     pub(crate) fn resign(self) -> impl Iterator<Item = CommandId> {
-        self.proposal.flatten().into_iter().chain(self.commands.into_iter().map(|(id, _)| id))
+        let waiting = self.commands.into_iter().map(|(id, _)| id);
+        let rewind = self.rewind.map(|rewind| rewind.id);
+        self.proposal.flatten().into_iter().chain(waiting).chain(rewind)
     }
 
     /// Updates the clock. Call this before every other method.
@@ -293,7 +310,8 @@ impl Leader {
     }
 
     fn propose(&mut self, now: Now, run_state: &RunState) {
-        let command = self.commands.pop_front().map(|(id, entry)| (Some(id), entry));
+        let command = self.commands.pop_front().or_else(|| self.verified_rewind(now, run_state));
+        let command = command.map(|(id, entry)| (Some(id), entry));
         if let Some((id, entry)) = command.or_else(|| Some((None, self.decide(now, run_state)?))) {
             #[cfg(feature = "sabotage")]
             self.actions

@@ -1,4 +1,5 @@
-//! Decides how a pause ends: with the groups that are ready, or by restoring a checkpoint.
+//! Decides how a pause ends: with the groups that are ready, or by restoring a checkpoint. `restores`
+//! goes on from there.
 //!
 //! One group's return to a run that is training is not here. See `scheduling`, and `commit` in
 //! `decide`.

@@ -2,8 +2,8 @@
 //! and decides on its next wake.
 
 use spareline_protocol::{
-    Activity, Blocker, Command, HostId, Incarnation, Now, PassOutcome, Passes, Refusal, Report,
-    Request, Vote,
+    Activity, Blocker, Command, HostId, Incarnation, Now, PassOutcome, Passes, PlanChange, Refusal,
+    Report, Request, Vote,
 };
 
 use super::{Action, CommandId, Leader, LinkId, departures::check_drain};
@@ -145,6 +145,12 @@ impl Leader {
             Command::Hold { after } => Ok(run_state.hold_entry(after, false)),
             Command::Stop => Ok(run_state.hold_entry(None, true)),
             Command::Resume => Ok(Entry::Resume),
+            Command::Plan(PlanChange::Rewind { to, earlier_rewinds }) => {
+                match self.on_rewind(run_state, id, to, earlier_rewinds).transpose() {
+                    Some(entry) => entry,
+                    None => return self.wake_now(),
+                }
+            }
             Command::Plan(change) => {
                 run_state.check_plan_change(change).map(|()| Entry::Plan(change))
             }

@@ -2,7 +2,7 @@
 
 use spareline_consensus::{Gated, ReplicaRole};
 use spareline_coordinator_core::{
-    checkpointing::StoreWait,
+    checkpointing::ShardWait,
     leader::View,
     machine::Coordinator,
     run_state::{self, Phase, RunState},
@@ -89,20 +89,29 @@ impl StatusBuilder<'_> {
         }
         (status.state, status.summary, status.hint) = match run_state {
             Some(run_state) if self.current => {
-                self.store_wait(run_state).unwrap_or_else(|| of_run(&status, run_state))
+                self.shard_wait(run_state).unwrap_or_else(|| of_run(&status, run_state))
             }
             _ => self.of_coordinators(&status, replica.as_ref()),
         };
         status
     }
 
-    /// The diagnosis of a run whose restore is waiting for the store.
-    fn store_wait(&self, run_state: &RunState) -> Option<Diagnosis> {
+    /// The diagnosis of a run whose restore is waiting for the store or for a host.
+    fn shard_wait(&self, run_state: &RunState) -> Option<Diagnosis> {
         let checkpoint_manager = self.coordinator.ok()?.0.leader()?.checkpoint_manager();
         let is_paused =
             matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_));
-        let StoreWait { step, fallback, time_left } =
-            checkpoint_manager.store_wait().filter(|_| is_paused)?;
+        let ShardWait { step, holder, fallback, time_left } =
+            checkpoint_manager.shard_wait().filter(|_| is_paused)?;
+        if let Some(holder) = holder {
+            let name = &run_state.assignments().host(holder).name;
+            let summary = format!("waiting for {name}, to restore the checkpoint of step {step}");
+            let hint = format!(
+                "start {name} with its folder; if that is gone for good, start a host of that name \
+                 with an empty one, and the run replays from the checkpoint that it began with"
+            );
+            return Some((State::Paused, summary, Some(hint)));
+        }
         let limit = time_left.map_or(String::new(), |left| {
             format!("; in {} s the run replays from step {fallback} instead", left.as_secs())
         });

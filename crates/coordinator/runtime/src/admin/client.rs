@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use spareline_coordinator_core::run_state::Catalog;
 use spareline_net::{Connection, DialError, Network, Purpose};
-use spareline_protocol::{Command, Refusal};
+use spareline_protocol::{Command, PlanChange, Refusal};
 use tokio::{
     sync::{Mutex, mpsc},
     time::{Instant, sleep, timeout, timeout_at},
@@ -98,8 +98,19 @@ impl Client {
     }
 
     /// Returns once the command is in the log.
+    ///
+    /// The leader answers a rewind only when hosts have read its target, which may take minutes. So
+    /// that command is repeated for as long as there is a leader.
     pub async fn command(&self, command: Command) -> Result<(), Error> {
-        self.ask_leader(AdminRequest::Command(command)).await.map(drop)
+        let is_rewind = matches!(command, Command::Plan(PlanChange::Rewind { .. }));
+        loop {
+            match self.ask_leader(AdminRequest::Command(command.clone())).await {
+                Err(Error::Unavailable(_))
+                    if is_rewind
+                        && self.status(Detail::Summary).await.is_ok_and(|it| it.current) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
     }
 
     /// Lets gated coordinators serve with the logs that they have. Returns their addresses.

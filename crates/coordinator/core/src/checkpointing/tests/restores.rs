@@ -2,7 +2,10 @@ use proptest::prelude::*;
 use spareline_protocol::{Origin, RunId, Step};
 
 use super::rig::Rig;
-use crate::{checkpointing::CheckpointManager, run_state::Tier};
+use crate::{
+    checkpointing::{CheckpointManager, Choice},
+    run_state::Tier,
+};
 
 /// Four groups of three, at step 25: 10 is in both tiers, and 20 on the disks alone.
 fn rig() -> Rig {
@@ -289,11 +292,11 @@ fn with_absent_store() -> Rig {
 fn a_store_that_comes_late_is_waited_for() {
     let mut rig = with_absent_store();
     assert_eq!(rig.choose(100), None);
-    let wait = rig.checkpoint_manager.store_wait().unwrap();
+    let wait = rig.checkpoint_manager.shard_wait().unwrap();
     assert_eq!((wait.step, wait.fallback), (Step(20), Step(0)));
     rig.store.is_absent = false;
     assert_eq!(rig.choose(5), Some((20, 0)));
-    assert_eq!(rig.checkpoint_manager.store_wait(), None);
+    assert_eq!(rig.checkpoint_manager.shard_wait(), None);
 }
 
 #[test]
@@ -318,7 +321,7 @@ fn a_run_that_began_from_another_saves_at_once_and_never_gives_up_on_its_store()
     rig.store.is_absent = true;
     rig.restart(0..12, false);
     assert_eq!(rig.choose(600), None);
-    assert_eq!(rig.checkpoint_manager.store_wait().unwrap().time_left, None);
+    assert_eq!(rig.checkpoint_manager.shard_wait().unwrap().time_left, None);
 }
 
 #[test]
@@ -415,4 +418,62 @@ fn a_stop_saves_its_step_anew_if_the_store_has_lost_a_shard_of_it() {
         assert!(saved.is_pinned);
         assert!(saved.shards.iter().all(|placed| rig.store.shards.contains(&placed.shard)));
     }
+}
+
+#[test]
+fn a_restore_that_is_loading_goes_back_up_to_a_checkpoint_whose_holders_have_returned() {
+    let mut rig = rig();
+    let late = holders_of_first_shard(&rig, 20);
+    rig.kill(late.clone());
+    assert_eq!(rig.choose(60).map(|(step, _)| step), Some(10));
+    rig.load(10);
+    rig.loading = Some(Step(10));
+    assert_eq!(rig.choose(5), Some((10, 0)), "it does not wait a second time");
+    rig.restart(late, true);
+    assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+#[test]
+fn a_replay_reads_a_bad_shard_again_now_and_then_and_gets_its_checkpoint_once_it_is_right() {
+    let mut rig = with_absent_store();
+    rig.store.is_absent = false;
+    let shard = rig.first_shard(20).shard;
+    rig.store.damaged.insert(shard);
+    assert_eq!(rig.choose(5), Some((10, 0)));
+    rig.load(10);
+    let look_ahead_for_a_minute = |rig: &mut Rig| {
+        (0..1200).any(|_| {
+            rig.tick();
+            rig.ask(CheckpointManager::look_ahead) == Choice::Usable(Step(20))
+        })
+    };
+    assert!(!look_ahead_for_a_minute(&mut rig));
+    let reads = rig.downloads.iter().filter(|&&id| id == shard.id).count();
+    assert!((2..15).contains(&reads), "{reads}");
+    rig.store.damaged.clear();
+    assert!(look_ahead_for_a_minute(&mut rig));
+}
+
+#[test]
+fn a_run_that_began_from_another_goes_back_to_it_only_when_its_own_checkpoints_are_gone() {
+    for (keeps_disk, chosen) in [(true, 10), (false, 0)] {
+        let mut rig = Rig::new(4, 3);
+        rig.spec.store = None;
+        rig.spec.origin = Some(Origin { store: "other".into(), run: RunId(2), step: Step(7) });
+        rig.run_to(15);
+        let late = [1, 10].map(|step| holders_of_first_shard(&rig, step)).concat();
+        rig.kill(late.clone());
+        assert_eq!(rig.choose(600), None);
+        assert!(rig.checkpoint_manager.shard_wait().unwrap().holder.is_some());
+        rig.restart(late, keeps_disk);
+        assert_eq!(rig.choose(5), Some((chosen, 0)));
+    }
+}
+
+#[test]
+fn a_holder_that_never_reports_its_disk_does_not_keep_a_restore_from_the_store() {
+    let mut rig = with_absent_store();
+    rig.store.is_absent = false;
+    rig.mute = holders_of_first_shard(&rig, 20);
+    assert_eq!(rig.choose(600).map(|(step, _)| step), Some(20));
 }

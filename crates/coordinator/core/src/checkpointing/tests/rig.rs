@@ -31,6 +31,8 @@ pub struct Rig {
     pub checkpoint_manager: CheckpointManager,
     /// Hosts whose shard stores finish nothing.
     pub stuck: Vec<usize>,
+    /// Hosts whose shard stores send no inventory.
+    pub mute: Vec<usize>,
     /// Hosts whose snapshots hold a flipped bit.
     pub flipped: Vec<usize>,
     pub loses_proposals: bool,
@@ -86,6 +88,7 @@ impl Rig {
             catalog: Catalog::default(),
             checkpoint_manager: CheckpointManager::new(Now::ZERO, 0),
             stuck: Vec::new(),
+            mute: Vec::new(),
             flipped: Vec::new(),
             loses_proposals: false,
             complete: Vec::new(),
@@ -164,6 +167,9 @@ impl Rig {
             }
         }
         for host in 0..self.hosts.len() {
+            if self.mute.contains(&host) {
+                continue;
+            }
             if self.hosts[host].alive {
                 self.work(host);
                 let inventory = self.shard_stores[host].inventory();

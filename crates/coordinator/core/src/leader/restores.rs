@@ -1,0 +1,118 @@
+//! Decides when the run goes back to a checkpoint: because it has lost its state, because a replay
+//! can be cut short, or because an operator asks for a rewind.
+//!
+//! Each of these discards the hosts' state. So none is logged until the checkpoint manager has found
+//! a verified copy of every shard.
+
+use spareline_protocol::{Now, PlanChange, Refusal, Step};
+
+use super::{
+    Action, CommandId, Leader, PendingRewind,
+    recovery::{lost_lane, ready_groups},
+};
+use crate::{
+    checkpointing::Choice,
+    run_state::{Entry, Role, RunState},
+};
+
+impl Leader {
+    /// Restores the newest usable checkpoint, if the run has no state to go on with or if that
+    /// checkpoint is ahead of its replay.
+    pub(super) fn restore(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        self.may_choose_again = false;
+        let view = self.sessions.view(now, run_state);
+        let is_loading = run_state.is_loading() && run_state.position() > Step(0);
+        let is_needed = self.recovery.needs_restore(view)
+            || run_state.must_retry_replay()
+            || is_loading && view.is_paused() && ready_groups(view).len() < view.quorum();
+        let is_behind = run_state.replay_start() > run_state.position();
+        // While most hosts are absent, so are their disks, and an intact checkpoint would seem to
+        // be lost. A rewind would make any restore needless.
+        if !(is_needed || is_behind) || !view.has_hosts_for_quorum() || self.rewind.is_some() {
+            return None;
+        }
+        if !is_needed {
+            let choice =
+                self.with_cluster(now, run_state, |it, cluster| it.look_ahead(now, cluster));
+            self.may_choose_again = run_state.is_loading() && choice == Choice::Undecided;
+            let Choice::Usable(step) = choice else { return None };
+            return Some(Entry::Restore { step });
+        }
+        let step =
+            self.with_cluster(now, run_state, |it, cluster| it.choose_restore(now, cluster))?;
+        if !is_loading || step > run_state.restored_from() {
+            Some(Entry::Restore { step })
+        } else if step == run_state.restored_from() {
+            None
+        } else if lost_lane(self.sessions.view(now, run_state)).is_none() {
+            Some(Entry::Loaded)
+        } else {
+            Some(Entry::Restore { step })
+        }
+    }
+
+    /// Takes an operator's rewind, and returns its entry if the target need not be verified first.
+    pub(super) fn on_rewind(
+        &mut self,
+        run_state: &RunState,
+        id: CommandId,
+        to: Step,
+        earlier_rewinds: usize,
+    ) -> Result<Option<Entry>, Refusal> {
+        let change = PlanChange::Rewind { to, earlier_rewinds };
+        run_state.check_plan_change(change)?;
+        let view = self.sessions.view(self.now(), run_state);
+        let mut hosts = run_state.assignments().hosts();
+        let has_hosts = hosts.any(|(host, it)| it.role != Role::Dismissed && view.is_alive(host));
+        // A run that has ended has no host that could read the target, and no state to lose.
+        let has_ended = run_state.is_starting_up() && !has_hosts;
+        if has_ended || earlier_rewinds < run_state.steps().rewinds().0.len() {
+            return Ok(Some(Entry::Plan(change)));
+        }
+        match self.rewind {
+            None => self.checkpoint_manager.begin_check(to),
+            // The client repeats its request while it waits, and listens only to the latest.
+            Some(earlier) if earlier.to == to => {
+                let refusal = Refusal::unavailable(
+                    "the same rewind has been asked for again, and its target is still being read",
+                    "`spareline status` shows the rewind once it has happened",
+                );
+                self.actions.push(Action::Answer(earlier.id, Err(refusal)));
+            }
+            Some(other) => {
+                return Err(Refusal::new(
+                    format!("checkpoint {} is being read for another rewind", other.to),
+                    "wait until that rewind has happened or has been refused",
+                ));
+            }
+        }
+        self.rewind = Some(PendingRewind { id, to, earlier_rewinds });
+        Ok(None)
+    }
+
+    /// Returns the pending rewind once its target has been verified, or refuses it.
+    pub(super) fn verified_rewind(
+        &mut self,
+        now: Now,
+        run_state: &RunState,
+    ) -> Option<(CommandId, Entry)> {
+        let PendingRewind { id, to, earlier_rewinds } = self.rewind?;
+        let choice =
+            self.with_cluster(now, run_state, |it, cluster| it.check_target(now, cluster, to));
+        self.rewind.take_if(|_| choice != Choice::Undecided)?;
+        if choice == Choice::Nothing {
+            let refusal = Refusal::new(
+                format!(
+                    "the live hosts cannot read all of checkpoint {to}, so the run stays as it is"
+                ),
+                format!(
+                    "`spareline checkpoint verify --step {to}` shows what is missing; if no host \
+                     can run, `spareline stop` first"
+                ),
+            );
+            self.actions.push(Action::Answer(id, Err(refusal)));
+            return None;
+        }
+        Some((id, Entry::Plan(PlanChange::Rewind { to, earlier_rewinds })))
+    }
+}

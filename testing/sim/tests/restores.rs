@@ -1,0 +1,182 @@
+//! Which checkpoint a run ends up on, when disks, hosts and the store come and go around a restore.
+
+mod staging;
+
+use std::time::Duration;
+
+use spareline_coordinator_core::run_state::{Change, RunState};
+use spareline_protocol::{Command, PlanChange, Step, StoredSumsMode};
+use spareline_sim::{Determinism, Disk, Fault, Node, Shape, World};
+use staging::{FOR_GOOD, at_step, holder};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Two groups of one host, each with a spare, that save every five steps.
+fn start(seed: u64, step: u64, amend: impl FnOnce(&mut Shape)) -> World {
+    let mut shape = Shape::plain(2, 1);
+    (shape.spec.checkpoint_every_steps, shape.spec.min_groups) = (5, 1);
+    amend(&mut shape);
+    at_step(shape, seed, step)
+}
+
+fn assigned(world: &World) -> [Node; 2] {
+    ["g0r0", "g1r0"].map(|slot| holder(world, slot))
+}
+
+fn crash(world: &mut World, nodes: impl IntoIterator<Item = Node>, disk: Disk, time: Duration) {
+    for node in nodes {
+        world.inflict(Fault::Crash { node, disk, loses_power: false }, time);
+    }
+}
+
+fn until(world: &mut World, holds: impl Fn(&RunState) -> bool) {
+    assert_eq!(world.run_until(FOR_GOOD, |world| world.run_state().is_some_and(&holds)), Ok(true));
+}
+
+fn train(world: &mut World, steps: u64) {
+    let last = Step(world.committed().0 + steps);
+    until(world, |run| run.committed() >= last);
+}
+
+/// The steps that were restored since the last call, and how many were replayed.
+fn recovery(world: &mut World) -> (Vec<u64>, usize) {
+    let changes = world.take_changes();
+    let restores = changes.iter().filter_map(|change| match change {
+        Change::Restore { step, .. } => Some(step.0),
+        _ => None,
+    });
+    (restores.collect(), changes.iter().filter(|it| matches!(it, Change::Replayed { .. })).count())
+}
+
+fn listed(world: &World) -> Vec<u64> {
+    world.run_state().unwrap().catalog().iter().map(|it| it.step.0).collect()
+}
+
+fn rewind(world: &mut World, to: u64) {
+    let earlier_rewinds = world.run_state().unwrap().steps().rewinds().0.len();
+    world.command(Command::Plan(PlanChange::Rewind { to: Step(to), earlier_rewinds }));
+}
+
+#[test]
+fn a_second_outage_brings_back_the_holders_and_no_step_before_their_checkpoint_is_replayed() {
+    for seed in 0..5 {
+        let mut world = start(seed, 12, |shape| shape.warm_time = 3 * SECOND);
+        let (holders, newest) = (assigned(&world), listed(&world).pop().unwrap());
+        crash(&mut world, holders, Disk::Kept, FOR_GOOD);
+        until(&mut world, |run| run.restore().0 == 1);
+        let others: Vec<_> = world.nodes().filter(|node| !holders.contains(node)).collect();
+        crash(&mut world, others, Disk::Kept, FOR_GOOD);
+        world.run_for(SECOND).unwrap();
+        world.heal();
+        train(&mut world, 1);
+        assert_eq!(recovery(&mut world), (vec![0, newest], 12 - newest as usize));
+    }
+}
+
+#[test]
+fn a_replay_is_cut_short_when_the_store_comes_back() {
+    let mut world = start(0, 42, |shape| {
+        (shape.spec.store, shape.spec.checkpoint_every_steps) = (Some("store".into()), 20);
+        shape.spec.stored_sums = StoredSumsMode::Off;
+    });
+    world.inflict(Fault::StoreAbsent, FOR_GOOD);
+    let hosts = world.host_nodes();
+    crash(&mut world, hosts, Disk::Empty, SECOND);
+    until(&mut world, |run| run.position() == Step(3));
+    world.heal();
+    train(&mut world, 1);
+    assert_eq!(recovery(&mut world).0, [0, 40]);
+}
+
+/// The replay has written checkpoint 5 again, and its holders are away for a moment.
+#[test]
+fn a_replay_that_is_retried_allows_holders_to_reconnect() {
+    let mut world = start(0, 12, |shape| shape.determinism = Determinism::AsLastResort);
+    let hosts = world.host_nodes();
+    crash(&mut world, hosts, Disk::Empty, SECOND);
+    until(&mut world, RunState::must_retry_replay);
+    let holders = assigned(&world);
+    crash(&mut world, holders, Disk::Kept, SECOND / 2);
+    train(&mut world, 1);
+    assert_eq!(recovery(&mut world).0, [0, 5]);
+}
+
+/// The replay has written checkpoint 5 again on other hosts, and the log does not name those yet.
+#[test]
+fn a_new_leader_hears_every_returning_host_before_it_gives_up_on_a_checkpoint() {
+    let mut world = start(0, 12, |shape| shape.spec.stored_sums = StoredSumsMode::Off);
+    let recorded = assigned(&world);
+    crash(&mut world, recorded, Disk::Empty, 13 * SECOND);
+    until(&mut world, |run| run.position() == Step(5));
+    // This is long enough to write the shard. No second copy follows, so the log never names one.
+    world.run_for(Duration::from_millis(40)).unwrap();
+    world.host_nodes().for_each(|node| world.inflict(Fault::DiskFull(node), 30 * SECOND));
+    let (writers, coordinators) = (assigned(&world), world.coordinator_nodes());
+    assert!(writers.iter().all(|writer| !recorded.contains(writer)));
+    crash(&mut world, writers, Disk::Kept, SECOND / 10);
+    until(&mut world, |run| run.restore().0 == 2);
+    crash(&mut world, coordinators, Disk::Kept, SECOND);
+    crash(&mut world, writers, Disk::Kept, 8 * SECOND);
+    train(&mut world, 1);
+    assert_eq!(recovery(&mut world).0, [0, 5]);
+}
+
+#[test]
+fn a_rewind_to_a_checkpoint_that_is_gone_changes_nothing() {
+    let mut world = start(0, 7, |_| {});
+    world.command(Command::Plan(PlanChange::Pin(Step(5))));
+    // Nobody has read the files since, so only the check of the rewind finds the damage.
+    for node in world.host_nodes() {
+        world.inflict(Fault::Rot(node), SECOND);
+    }
+    rewind(&mut world, 5);
+    train(&mut world, 20);
+    assert_eq!(world.run_state().unwrap().plan_events(), []);
+    assert_eq!(recovery(&mut world), (vec![], 0));
+    assert_eq!(listed(&world), [5, 20, 25]);
+}
+
+#[test]
+fn a_rewind_into_the_store_is_refused_while_that_is_down_and_works_afterwards() {
+    let mut world = start(0, 7, |shape| shape.spec.store = Some("store".into()));
+    world.command(Command::Plan(PlanChange::Pin(Step(5))));
+    train(&mut world, 20);
+    world.inflict(Fault::StoreDown, 2 * SECOND);
+    rewind(&mut world, 5);
+    train(&mut world, 5);
+    assert_eq!(recovery(&mut world), (vec![], 0), "the store was down");
+    rewind(&mut world, 5);
+    train(&mut world, 5);
+    assert_eq!(recovery(&mut world), (vec![5], 0));
+}
+
+#[test]
+fn the_sums_of_abandoned_steps_are_not_kept_for_a_replay_that_would_skip_them() {
+    let mut world = start(0, 7, |shape| shape.spec.checkpoint_every_steps = 0);
+    world.command(Command::Save);
+    train(&mut world, 20);
+    let target = listed(&world)[0];
+    rewind(&mut world, target);
+    train(&mut world, 5);
+    let run_state = world.run_state().unwrap();
+    assert_eq!(run_state.stored_sums().retired(), run_state.plan_events()[0].step);
+}
+
+#[test]
+fn a_dozen_damaged_checkpoints_all_expire_once_two_sound_ones_follow() {
+    let mut world = start(0, 1, |shape| shape.spec.checkpoint_every_steps = 0);
+    while listed(&world).len() < 12 {
+        world.command(Command::Save);
+        train(&mut world, 3);
+        for node in world.host_nodes() {
+            (0..5).for_each(|_| world.inflict(Fault::Rot(node), SECOND));
+        }
+        train(&mut world, 1);
+    }
+    train(&mut world, 35);
+    for _ in 0..2 {
+        world.command(Command::Save);
+        train(&mut world, 3);
+    }
+    assert_eq!(listed(&world).len(), 2);
+}
