@@ -142,7 +142,7 @@ impl RunState {
         // Spikes must not be measured against the steps of the abandoned weights.
         (self.reviews.baseline.loss, self.reviews.baseline.grad_norm) = (None, None);
         // A request to stop was made by a script that saw the abandoned weights.
-        self.stops_outdated_until = step;
+        (self.stops_outdated_until, self.finishing) = (step, false);
     }
 
     /// The hosts keep the state that they have, under the number of the rewind that leads back to it.

@@ -2,6 +2,7 @@ mod assigned_slots;
 mod catalog;
 mod faults;
 mod phases;
+mod plan;
 mod steps;
 mod stored_sums;
 
