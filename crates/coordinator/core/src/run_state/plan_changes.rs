@@ -158,12 +158,14 @@ impl RunState {
     }
 
     /// Brings about the wanted number of groups, if the groups that stay can train on at once.
-    /// It must follow a step's first commit: after a replayed one, the next step may already have
-    /// skipped batches of the old deal.
+    ///
+    /// The next step must not have skipped a batch yet, so that all of its skips are of the new
+    /// deal. The log's record of that step would otherwise not say which batches it used.
     pub(super) fn resize_if_wanted(&mut self, out: &mut Vec<Change>) {
         let Some(groups) = self.plan.wanted_groups else { return };
         let staying: GroupSet = self.participants.iter().filter(|it| it.0 < groups).collect();
-        if staying.len() < self.spec.min_groups as usize {
+        let has_skipped = self.steps.skipped().last().is_some_and(|it| it.step > self.position);
+        if staying.len() < self.spec.min_groups as usize || has_skipped {
             return;
         }
         let removed = self.assignments.hosts().filter(|(_, record)| {

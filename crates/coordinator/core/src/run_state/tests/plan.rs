@@ -1,4 +1,4 @@
-use spareline_protocol::{Chunk, PlanChange, Shard, ShardId};
+use spareline_protocol::{Check, Chunk, PlanChange, Shard, ShardId};
 
 use super::*;
 
@@ -24,4 +24,35 @@ fn a_rewind_withdraws_a_finish_that_a_stop_has_overtaken() {
         append(&mut run_state, entry);
     }
     assert_eq!(run_state.phase(), Phase::Loading(Step(1)));
+}
+
+/// A run whose g1 has failed on a batch and sits out. The batch is skipped by the second commit
+/// from now, which shows that g0, on which it has failed too, is sound.
+fn with_deferred_skip() -> RunState {
+    let mut run_state = training(false);
+    step(&mut run_state, 0);
+    let check = Check { of: GroupId(1), by: GroupId(0) };
+    let skip = DeferredSkip { step: Step(2), check, reason: SkipReason::NotFinite };
+    let membership = Membership { participants: set(&[0, 2]), ..Membership::default() };
+    let (generation, review) = (run_state.generation(), Review::Defer(vec![skip]));
+    append(&mut run_state, Entry::Review { generation, review, membership });
+    run_state
+}
+
+#[test]
+fn a_resize_drops_a_deferred_skip_which_would_hit_a_batch_of_the_new_deal() {
+    let mut run_state = with_deferred_skip();
+    append(&mut run_state, Entry::Plan(PlanChange::Resize(4)));
+    (0..2).for_each(|_| drop(step(&mut run_state, 0)));
+    assert_eq!((run_state.spec().groups, run_state.steps().skipped()), (4, &[][..]));
+}
+
+#[test]
+fn a_resize_waits_for_a_commit_that_skips_no_batch() {
+    let mut run_state = with_deferred_skip();
+    step(&mut run_state, 0);
+    append(&mut run_state, Entry::Plan(PlanChange::Resize(4)));
+    (0..2).for_each(|_| drop(step(&mut run_state, 0)));
+    let (skip, resize) = (run_state.steps().skipped()[0], run_state.plan_events()[0]);
+    assert_eq!((skip.step, resize.step), (Step(4), Step(5)));
 }
