@@ -23,6 +23,7 @@ fn a_run_that_was_rewound_and_resized_equals_the_replay_of_its_log() {
     cluster.run(&format!("checkpoint pin {good}"));
     assert!(cluster.refusal("rewind --to 99999").contains("no checkpoint of step 99999"));
     assert!(cluster.refusal("resize --groups 1").contains("min_groups is 2"));
+    assert!(cluster.refusal("resize --groups 1000000").contains("has hosts for 4 groups"));
     assert!(cluster.refusal("resume --new-settings").contains("only after the run has stopped"));
     assert_eq!(cluster.until_whole().plan_events, []);
 

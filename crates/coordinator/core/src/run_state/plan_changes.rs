@@ -5,7 +5,11 @@ use spareline_protocol::{
     RunSpec, Settings, SettingsVersion, Step,
 };
 
-use super::{Change, RunState};
+use super::{Change, Role, RunState};
+
+/// A resize may ask for this many groups beyond those that the run has hosts for. Every group costs
+/// the leader time, so a mistyped number must not get into the log.
+const GROUPS_WITHOUT_HOSTS_MAX: u32 = 64;
 
 impl RunState {
     /// The changes of plan that have taken effect, oldest first.
@@ -88,6 +92,16 @@ impl RunState {
             ));
         }
         RunSpec { groups, ..self.spec.unresized() }.validate()?;
+        let hosts = self.assignments.hosts().filter(|(_, it)| it.role != Role::Dismissed).count();
+        let fillable = hosts as u32 / self.spec.hosts_per_group;
+        if groups > self.spec.groups.max(fillable + GROUPS_WITHOUT_HOSTS_MAX) {
+            return Err(Refusal::new(
+                format!(
+                    "the run has hosts for {fillable} groups, which is far fewer than {groups}"
+                ),
+                "start the hosts of the new groups first",
+            ));
+        }
         // By then every rank has said what its data is.
         if self.committed() == Step(0) {
             return Err(Refusal::new(
