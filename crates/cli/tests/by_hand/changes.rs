@@ -2,6 +2,8 @@
 
 use std::{fs, path::PathBuf};
 
+use spareline_protocol::Step;
+
 use crate::{
     cluster::{COORDINATORS, Cluster},
     command::eventually,
@@ -125,4 +127,24 @@ fn a_rewind_to_a_checkpoint_that_cannot_be_read_is_refused_and_deletes_nothing()
     cluster.run(&rewind);
     assert_eq!(cluster.until_whole().plan_events.len(), 1);
     cluster.audit();
+}
+
+#[test]
+fn only_a_job_that_starts_again_as_a_whole_changes_the_last_step() {
+    let (mut cluster, hosts) = (Cluster::new(), ["h0", "h1", "h2"]);
+    cluster.start(&COORDINATORS);
+    hosts.iter().for_each(|name| cluster.start_with(name, "--steps 100000"));
+    cluster.run("init");
+    cluster.until_whole();
+    for steps in [2, 200_000] {
+        cluster.start_with("h3", &format!("--steps {steps}"));
+        assert_eq!(cluster.exit_code("h3"), Some(2));
+        assert!(cluster.log_of("h3").contains(&format!("ends after {steps} steps")));
+    }
+    assert_eq!(cluster.until_whole().last_step, Some(Step(100_000)));
+
+    cluster.kill(&hosts);
+    hosts.iter().for_each(|name| cluster.start_with(name, "--steps 50000"));
+    cluster.until("the new last step holds", |status| status.last_step == Some(Step(50_000)));
+    cluster.until_whole();
 }

@@ -113,7 +113,7 @@ impl Leader {
     pub(super) fn admit(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
         let mut model = run_state.model().cloned();
         let (mut hosts, mut refused, mut stale) = (Vec::new(), Vec::new(), Vec::new());
-        let mut names = BTreeMap::new();
+        let (mut names, mut last_step) = (BTreeMap::new(), None);
         let view = self.sessions.view(now, run_state);
         for PendingJoin { hello, since, .. } in
             self.pending_joins.values().take(self.room(now, run_state))
@@ -128,6 +128,12 @@ impl Leader {
                 if now > *since + view.timeouts().duplicate_name {
                     refused.push((identity.peer.incarnation, name_taken(hello)));
                 }
+            } else if let Some(why) =
+                identity.last_step.and_then(|it| view.check_last_step(it).err())
+            {
+                refused.extend(why.map(|why| (identity.peer.incarnation, why)));
+            } else if identity.last_step.is_some_and(|own| *last_step.get_or_insert(own) != own) {
+                // It is checked again once the hosts that disagree with it have joined.
             } else if let Some(chosen_since) = names.get(&identity.name) {
                 // Two waiting processes have this name. The older one is dropped, because it has
                 // probably lost power and would otherwise displace its successor later.
@@ -165,6 +171,7 @@ impl Leader {
     pub(super) fn on_joined(&mut self, now: Now, run_state: &RunState, host: HostId) {
         let mut session = Session::awaited(now);
         self.unlogged_settings.remove(&host);
+        self.built.forget(host);
         if let Some(former) = self.sessions.all.get_mut(host.index()) {
             session.quarantine = former.quarantine;
             *former = session;
@@ -195,6 +202,7 @@ impl Leader {
             link: Some(link),
             number: hello.session,
             relayed: hello.relayed,
+            last_step: hello.identity.last_step,
             report: hello.report,
             quarantine: session.quarantine,
             assigned_at: session.assigned_at,

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{BuiltModel, HostId, NeedsGroup, Rank, Step};
+use spareline_protocol::{BuiltModel, HostId, NeedsGroup, Notice, Now, Rank, Step};
 
-use super::View;
+use super::{Leader, View};
 use crate::run_state::{Entry, RunState};
 
 impl View<'_> {
@@ -16,31 +16,53 @@ impl View<'_> {
 #[derive(Debug, Default)]
 pub(super) struct BuiltModels {
     parameters: BTreeMap<Rank, u64>,
-    /// The last step according to the host that built its model most recently. For other hosts, the
-    /// one that joined most recently decides it in the same way.
-    last_step: Option<Step>,
+    /// The last steps that hosts have named, until they are logged or refused.
+    last_steps: BTreeMap<HostId, Step>,
 }
 
 impl BuiltModels {
     /// Call this once for each session, when its host first reports a model.
     pub fn note(&mut self, run_state: &RunState, host: HostId, built: Option<BuiltModel>) {
         let Some(built) = built else { return };
-        self.last_step = built.last_step.or(self.last_step);
+        self.last_steps.extend(built.last_step.map(|last| (host, last)));
         if let Some(slot) = run_state.assignments().host(host).slot() {
             self.parameters.insert(slot.rank, built.rank_parameters);
         }
     }
 
-    /// The entry that must be in the log before any of these hosts is asked for a step.
-    pub fn entry(&mut self, run_state: &RunState) -> Option<Entry> {
-        self.last_step
-            .take_if(|&mut step| run_state.last_step() == Some(run_state.step_of_update(step)));
-        self.last_step.map(Entry::LastStep)
+    /// Call this when a new process takes the host's name.
+    pub fn forget(&mut self, host: HostId) {
+        self.last_steps.remove(&host);
     }
 
     /// The number of parameters in a checkpoint.
     pub fn parameters(&self, run_state: &RunState) -> u64 {
         let known = run_state.model().filter(|model| !model.is_pending());
         known.map_or_else(|| self.parameters.values().sum(), |model| model.parameters)
+    }
+}
+
+impl Leader {
+    /// The entry that must be in the log before a host that has built its model is asked for a step.
+    pub(super) fn log_last_step(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let mut entry = None;
+        for (host, last) in std::mem::take(&mut self.built.last_steps) {
+            let view = self.sessions.view(now, run_state);
+            if view.is_dismissed(host)
+                || run_state.last_step() == Some(run_state.step_of_update(last))
+            {
+                continue;
+            }
+            match view.check_last_step(last) {
+                Ok(()) => _ = entry.get_or_insert(Entry::LastStep(last)),
+                Err(None) => {}
+                Err(Some(why)) => {
+                    self.tell(run_state, host, Notice::Refused(why));
+                    continue;
+                }
+            }
+            self.built.last_steps.insert(host, last);
+        }
+        entry
     }
 }

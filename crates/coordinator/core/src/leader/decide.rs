@@ -31,7 +31,9 @@ impl Leader {
             return self.reopen(run_state, ending);
         }
         // Hosts of a sharded model join before they have a model, and describe it later.
-        if let Some(entry) = self.built.entry(run_state).or_else(|| self.log_settings(run_state)) {
+        if let Some(entry) =
+            self.log_last_step(now, run_state).or_else(|| self.log_settings(run_state))
+        {
             return Some(entry);
         }
         let view = self.sessions.view(now, run_state);

@@ -11,6 +11,7 @@ mod copies;
 mod decide;
 mod departures;
 mod detector;
+mod last_step;
 mod last_vote;
 mod notify;
 mod recovery;

@@ -7,7 +7,7 @@ use std::{
 
 use spareline_protocol::{
     Activity, GroupId, GroupSet, Hello, Holding, HostId, HostPhase, Incarnation, Now, Passes, Rank,
-    Report, Timeouts, TroubleKind,
+    Report, Step, Timeouts, TroubleKind,
 };
 
 use super::timing::TimingStats;
@@ -38,6 +38,8 @@ pub struct Session {
     /// Whether the host's own connection has closed, which nearly always means that its process
     /// died.
     pub(super) closed: bool,
+    /// The last step of the host's script, if it knew that when it joined.
+    pub(super) last_step: Option<Step>,
     /// The host's latest report.
     pub report: Report,
     /// When it last connected, was assigned, or was told to restore a checkpoint.

@@ -1,0 +1,44 @@
+//! Which hosts may set the step after which the run ends.
+//!
+//! The scripts name that step, so a job that is started again may name another. But one host among
+//! others that go on may not: it would end their run early, or train it for longer than they ask.
+
+use spareline_protocol::{HostId, Refusal, Step};
+
+use super::{Presence, View};
+
+impl View<'_> {
+    /// Whether a new host's script may end after this many updates. The error is `None` while the
+    /// leader has yet to hear from the hosts that may disagree.
+    pub(super) fn check_last_step(&self, updates: Step) -> Result<(), Option<Refusal>> {
+        let run_state = self.run_state;
+        let step = run_state.step_of_update(updates);
+        if run_state.last_step() == Some(step) {
+            return Ok(());
+        }
+        let hosts = || {
+            let all = run_state.assignments().hosts().map(|(host, _)| host);
+            all.filter(|&host| !self.is_dismissed(host))
+        };
+        let disagrees = |host: HostId| {
+            let session = self.session(host);
+            match session.last_step.or(session.report.built.and_then(|it| it.last_step)) {
+                Some(other) => Some(run_state.step_of_update(other)) == run_state.last_step(),
+                None => self.holding(host).is_some(),
+            }
+        };
+        let cause = if let Some(other) = hosts().find(|&it| self.is_alive(it) && disagrees(it)) {
+            format!("that of {} does not", run_state.assignments().host(other).name)
+        } else if step < run_state.committed() && !run_state.is_starting_up() {
+            "the run is already past that".into()
+        } else if hosts().any(|host| self.presence(host) == Presence::Awaited) {
+            return Err(None);
+        } else {
+            return Ok(());
+        };
+        Err(Some(Refusal::new(
+            format!("this host's script ends after {updates} steps, but {cause}"),
+            "give every host the same number of steps; to change it, stop the run first",
+        )))
+    }
+}
