@@ -21,6 +21,9 @@ pub struct Cluster {
     /// The folder with this node's or operator's credentials, from `spareline credentials`
     #[arg(long, env = "SPARELINE_CREDENTIALS", value_name = "DIR")]
     pub credentials: Option<PathBuf>,
+    /// Let nodes listen beyond loopback without credentials: whoever reaches them controls the run
+    #[arg(long, env = "SPARELINE_INSECURE_NETWORK", value_parser = BoolishValueParser::new())]
+    pub insecure_network: bool,
 }
 
 /// What every long-running node takes.
@@ -35,9 +38,6 @@ pub struct Node {
     /// Append this node's events to a file, for `spareline audit`
     #[arg(long, env = "SPARELINE_HISTORY", value_name = "FILE")]
     pub history: Option<PathBuf>,
-    /// Listen beyond loopback without credentials: whoever reaches the port controls the run
-    #[arg(long, env = "SPARELINE_INSECURE_NETWORK", value_parser = BoolishValueParser::new())]
-    pub insecure_network: bool,
     /// Take faults from the drill behind this socket
     #[arg(long, hide = true, value_name = "SOCKET")]
     pub hooks: Option<PathBuf>,
@@ -66,7 +66,11 @@ impl Cluster {
 
     /// The network through which an operator reaches any node.
     pub fn network(&self) -> Result<Network, Refusal> {
-        let security = Security::from_flags(self.credentials.as_deref(), Role::Operator, false)?;
+        let security = Security::from_flags(
+            self.credentials.as_deref(),
+            Role::Operator,
+            self.insecure_network,
+        )?;
         Ok(Network::new("operator", security))
     }
 }

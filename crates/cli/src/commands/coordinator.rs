@@ -69,7 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         coordinators: file.coordinators,
         listen,
         http,
-        security: Security::from_flags(credentials, Role::Coordinator, node.insecure_network)?,
+        security: Security::from_flags(credentials, Role::Coordinator, cluster.insecure_network)?,
         history: node.history,
         hooks: node.hooks,
     };

@@ -72,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         jitter: args.jitter,
         warmup: Duration::from_secs_f64(args.warmup_s),
     };
-    let Node { name, dir, history, insecure_network, hooks } = args.node;
+    let Node { name, dir, history, hooks } = args.node;
     let options = Options {
         coordinators: file.coordinators.into_values().collect(),
         domain: args.domain.unwrap_or_else(|| name.clone()),
@@ -88,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         advertise: args.advertise,
         trainer_port: 0,
         credentials: args.cluster.credentials,
-        insecure_network,
+        insecure_network: args.cluster.insecure_network,
         history,
         hooks,
         leave_on_sigterm: true,

@@ -33,7 +33,7 @@ fn an_operator_holds_drains_stops_and_starts_again() {
     let mut cluster = Cluster::training();
     cluster.run("hold --wait");
     let log = cluster.run("log --json");
-    assert!(cluster.run("status").starts_with("held: "));
+    assert!(cluster.run("status --insecure-network").starts_with("held: "));
     assert_eq!(cluster.run("log --json"), log);
     cluster.run("resume --wait");
 
