@@ -322,6 +322,14 @@ mod tests {
         assert_eq!(waits(true, (40, 60))[199], Some(60));
     }
 
+    /// The next commit logs the digest that a replay must reproduce from this step's sum.
+    #[test]
+    fn a_vote_waits_until_the_sum_of_the_step_before_is_synced() {
+        // The first sum is synced 1,400 ms after its exchange. The second exchange ends sooner.
+        let [first, second] = [0, 1].map(|nth| waits(false, (1, 1400))[nth].unwrap());
+        assert_eq!(first + 1000 + second, 1400);
+    }
+
     #[test]
     fn a_disk_that_cannot_keep_up_is_skipped() {
         for sync_ms in [1400, 5000, 1_000_000] {

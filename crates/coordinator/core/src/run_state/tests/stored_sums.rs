@@ -1,6 +1,6 @@
 use spareline_protocol::StoredLane;
 
-use super::*;
+use super::{plan::save, *};
 
 /// Commits a step whose sum has this checksum and this squared norm.
 fn stored_step(run_state: &mut RunState, digest: u64, checksum: u32) {
@@ -70,4 +70,17 @@ fn an_accepted_divergence_voids_the_sums_from_that_step_on() {
     append(&mut run_state, Entry::Recompute(Step(3)));
     step(&mut run_state, 666);
     assert_eq!([1, 2, 3].map(|step| checksum(&run_state, step)), [Some(1), None, None]);
+}
+
+#[test]
+fn sums_stay_for_a_replay_from_the_second_newest_checkpoint() {
+    let mut run_state = training(false);
+    for nth in 1..=5 {
+        stored_step(&mut run_state, 0, nth);
+        if nth % 2 == 0 {
+            save(&mut run_state);
+        }
+    }
+    assert_eq!([2, 3, 4].map(|step| checksum(&run_state, step)), [None, Some(3), Some(4)]);
+    assert_eq!(run_state.round().sums_retired, Step(2));
 }
