@@ -262,6 +262,9 @@ pub struct RunRecord {
     pub has_begun: bool,
     /// They show which checkpoints have abandoned weights.
     pub rewinds: Rewinds,
+    /// The end of the log that has those rewinds, if a leader has written the record. A coordinator whose log lacks
+    /// this entry does not lead, and a record never replaces one with a later entry.
+    pub log_id: Option<LogId>,
 }
 
 impl RunRecord {
@@ -274,6 +277,13 @@ impl RunRecord {
             origin,
             has_begun: true,
             rewinds: Rewinds::default(),
+            log_id: None,
         }
+    }
+
+    /// This record with the rewinds that the log has up to the entry `log_id`.
+    #[must_use]
+    pub fn with_rewinds(self, rewinds: &Rewinds, log_id: LogId) -> Self {
+        Self { rewinds: rewinds.clone(), log_id: Some(log_id), ..self }
     }
 }

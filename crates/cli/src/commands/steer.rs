@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use spareline_coordinator::{
     admin::{Client, Error},
-    status::{Condition, Detail, State, Status},
+    status::{Checkpoints, Condition, Detail, State, Status},
 };
 use spareline_protocol::{PlanChange, PlanEvent, PlanEventKind, Refusal, Step};
 
@@ -14,6 +14,8 @@ const POLL_GAP: Duration = Duration::from_millis(200);
 /// How long `--wait` goes on without an answer. That is enough for the coordinators to restart, and
 /// it still ends if their job has ended.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// How long a rewind waits for the store to record it.
+const RECORD_WAIT_MAX: Duration = Duration::from_secs(20);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -138,11 +140,14 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                 }
                 let is_rewind = |it: &&PlanEvent| matches!(it.kind, PlanEventKind::RewoundTo(_));
                 let earlier_rewinds = status.plan_events.iter().filter(is_rewind).count();
-                let is_loaded = |status: &Status| {
-                    matches!(
-                        status.state,
+                // A run that has ended loads the checkpoint only when it resumes.
+                let was_halted = status.state == State::Halted;
+                let is_loaded = |status: &Status| match status.state {
+                    State::Halted => was_halted,
+                    state => matches!(
+                        state,
                         State::Training | State::Reduced | State::Held | State::Stopped
-                    )
+                    ),
                 };
                 let message = format!("the run goes on from the state of step {to}");
                 options
@@ -151,7 +156,9 @@ pub fn run(command: Command) -> anyhow::Result<Exit> {
                         &message,
                         is_loaded,
                     )
-                    .await
+                    .await?;
+                let must_know = options.wait || was_halted || status.state == State::Stopped;
+                wait_until_store_knows(&options.cluster.client()?, must_know).await
             }
             Command::Resize { groups, options } => {
                 let is_whole =
@@ -212,6 +219,25 @@ impl Options {
             tokio::time::sleep(POLL_GAP).await;
         }
     }
+}
+
+/// Waits until the store has the latest rewind. If it stays without, that is an error if it
+/// `must_know`, and otherwise a warning: the hosts of a live run go on trying.
+async fn wait_until_store_knows(client: &Client, must_know: bool) -> anyhow::Result<()> {
+    let deadline = Instant::now() + if must_know { RECORD_WAIT_MAX } else { POLL_GAP * 10 };
+    let knows = |status: Status| status.current && !status.checkpoints.store_lacks_rewind;
+    while !client.status(Detail::Summary).await.is_ok_and(knows) {
+        if Instant::now() >= deadline {
+            let what = format!("the rewind is logged, but {}", Checkpoints::UNRECORDED_REWIND);
+            let hint = "keep the coordinators running, and let them or a host write to the store; \
+                        `spareline status` warns until then";
+            anyhow::ensure!(!must_know, "{what}\n\nhint: {hint}");
+            eprintln!("warning: {what}");
+            break;
+        }
+        tokio::time::sleep(POLL_GAP).await;
+    }
+    Ok(())
 }
 
 /// Fails unless the last step of a run that has stopped is in every tier.

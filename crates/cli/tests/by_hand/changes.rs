@@ -33,9 +33,7 @@ fn a_run_that_was_rewound_and_resized_equals_the_replay_of_its_log() {
     cluster.run("hold --wait");
     cluster.run(&format!("rewind --to {good} --wait"));
     let is_marked = |line: &str| line.contains(&format!(" {bad} ")) && line.contains("abandoned");
-    eventually("the store knows", || {
-        cluster.run("checkpoint list --store store").lines().any(is_marked).then_some(())
-    });
+    assert!(cluster.run("checkpoint list --store store").lines().any(is_marked));
     let exported = cluster.try_run("checkpoint export out --store store").stderr;
     assert!(String::from_utf8_lossy(&exported).contains(&format!("step {good}")));
 
@@ -147,4 +145,41 @@ fn only_a_job_that_starts_again_as_a_whole_changes_the_last_step() {
     hosts.iter().for_each(|name| cluster.start_with(name, "--steps 50000"));
     cluster.until("the new last step holds", |status| status.last_step == Some(Step(50_000)));
     cluster.until_whole();
+}
+
+#[test]
+fn the_store_knows_of_a_rewind_without_hosts_and_vetoes_a_log_that_lacks_it() {
+    let (mut cluster, hosts) = (Cluster::new(), ["h0", "h1", "h2"]);
+    let config = fs::read_to_string(cluster.path("run.toml")).unwrap();
+    fs::write(cluster.path("run.toml"), config.replace("steps = 20", "steps = 0\nstore = 'store'"))
+        .unwrap();
+    cluster.start(&[&COORDINATORS[..], &hosts].concat());
+    cluster.run("init");
+    cluster.until_whole();
+    let good = cluster.run("checkpoint save --durable").trim().to_owned();
+    cluster.until_whole();
+    cluster.run("stop --wait");
+    hosts.iter().for_each(|name| _ = cluster.exit_code(name));
+    let copy_logs = |cluster: &mut Cluster, from: &str, to: &str| {
+        cluster.kill(&COORDINATORS);
+        for dir in COORDINATORS.map(|name| cluster.path(name)) {
+            fs::copy(dir.join(from), dir.join(to)).unwrap();
+        }
+        cluster.start(&COORDINATORS);
+    };
+    copy_logs(&mut cluster, "log.redb", "old");
+    cluster.until("a leader is back", |status| status.current);
+
+    cluster.run(&format!("rewind --to {good}"));
+    let exported = cluster.try_run("checkpoint export out --store store").stderr;
+    assert!(String::from_utf8_lossy(&exported).contains(&format!("step {good} ")));
+
+    copy_logs(&mut cluster, "old", "log.redb");
+    cluster.until("the store vetoes", |status| status.summary.contains("the store"));
+    eventually("the loss is accepted", || {
+        cluster.try_run("accept-loss --yes").status.success().then_some(())
+    });
+    eventually("the store has forgotten the rewind too", || {
+        (!cluster.run("checkpoint list --store store").contains("abandoned")).then_some(())
+    });
 }

@@ -1,7 +1,8 @@
 //! Reads the store, which can show that a log is behind or that a run is not new.
 //!
 //! This has a thread of its own, so that a slow store or a large manifest never delays a step. It
-//! writes only for `spareline init`: the folder of a new store, and the run's record.
+//! writes only the folder of a new store, and the run's record: for `spareline init`, and after a
+//! rewind, when no host may be there to do it.
 
 use std::{io, sync::Arc, thread, time::Duration};
 
@@ -27,12 +28,13 @@ const FIRST_READ_MAX: Duration = Duration::from_secs(3);
 const CHECKS_WAITING_MAX: usize = 16;
 
 /// The driver's handle on the thread, which ends when this is dropped.
-pub struct StoreWatch(mpsc::Sender<Check>);
+pub struct StoreWatch(mpsc::Sender<Task>);
 
-/// `spareline init` asks whether the store lacks the run.
-struct Check {
-    question: StoreRequest,
-    asker: oneshot::Sender<Reply>,
+enum Task {
+    /// A request of `spareline init`.
+    Check { question: StoreRequest, asker: oneshot::Sender<Reply> },
+    /// Replace the run's record with this one.
+    Amend(RunRecord),
 }
 
 struct Watcher {
@@ -70,14 +72,19 @@ impl StoreWatch {
 
     /// Answers [`Reply::Done`] if the request succeeds. If too many are waiting, `asker` is dropped.
     pub fn check(&self, question: StoreRequest, asker: oneshot::Sender<Reply>) {
-        let _ = self.0.try_send(Check { question, asker });
+        let _ = self.0.try_send(Task::Check { question, asker });
+    }
+
+    /// Replaces the run's record, if it can. The read that follows shows whether it has.
+    pub fn amend(&self, record: RunRecord) {
+        let _ = self.0.try_send(Task::Amend(record));
     }
 }
 
 impl Watcher {
     async fn run(
         mut self,
-        mut checks: mpsc::Receiver<Check>,
+        mut checks: mpsc::Receiver<Task>,
         inbox: Inbox,
         has_read: oneshot::Sender<()>,
     ) {
@@ -92,7 +99,7 @@ impl Watcher {
             drop(has_read.take());
             let gap = (began.elapsed() / 10).clamp(READ_GAP_MIN, READ_GAP_MAX);
             match timeout(gap, checks.recv()).await {
-                Ok(Some(Check { question, asker })) => {
+                Ok(Some(Task::Check { question, asker })) => {
                     let verdict = match question {
                         StoreRequest::Check { may_create, own } => {
                             self.check(may_create, own).await
@@ -102,6 +109,12 @@ impl Watcher {
                         }
                     };
                     let _ = asker.send(verdict.map_or_else(Reply::Refused, |()| Reply::Done));
+                }
+                Ok(Some(Task::Amend(record))) => {
+                    // The status warns for as long as the record is out of date.
+                    if let Err(error) = self.amend(&record).await {
+                        tracing::debug!(%error, "cannot write the run's record");
+                    }
                 }
                 Ok(None) => return,
                 Err(_) => {}
@@ -174,6 +187,15 @@ format!("cannot write the run's record to the store: {error}"),
 ))
     }
 
+    /// A store without a record may be a bare mount point, so nothing is written to it.
+    async fn amend(&mut self, record: &RunRecord) -> Result<(), StoreError> {
+        let Ok(Some(store)) = self.open(Store::open) else { return Ok(()) };
+        match store.record(record.run).await {
+            Ok(Some(_)) | Err(StoreError::Damaged(_)) => store.write_record(record).await,
+            other => other.map(drop),
+        }
+    }
+
     fn open(&mut self, open: fn(&str) -> Result<Store, Refusal>) -> Result<Option<Store>, Refusal> {
         let Some(location) = &self.spec.store else { return Ok(None) };
         let store = self.bucket.take().map_or_else(|| open(location), Ok)?;
@@ -238,6 +260,7 @@ mod tests {
             origin: origin.map(RunId),
             step: Some(Step(5)),
             log_ids: [LogId::default()].into(),
+            rewinds: None,
         };
         let runs = [stored(1, "gpt", None), stored(2, "gpt", Some(1)), stored(3, "other", Some(2))];
         let in_the_way = |origin: Option<u64>| {

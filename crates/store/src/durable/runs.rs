@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use object_store::ObjectStoreExt;
-use spareline_protocol::{LogId, RunId, RunRecord, Step};
+use spareline_protocol::{LogId, Rewinds, RunId, RunRecord, Step};
 
 use super::store::{Store, StoreError, record_path, unavailable};
 use crate::blocking::blocking;
@@ -19,9 +19,11 @@ pub struct StoredRun {
     pub origin: Option<RunId>,
     /// The step of its latest checkpoint, if it has one.
     pub step: Option<Step>,
-    /// The log entries that its manifests prove to be committed. All are needed, not only the
-    /// latest: a log that lost entries and continued has newer entries than those it lost.
+    /// The log entries that its manifests and its record prove to be committed. All are needed, not
+    /// only the latest: a log that lost entries and continued has newer entries than those it lost.
     pub log_ids: BTreeSet<LogId>,
+    /// The rewinds in its record, if that can be read.
+    pub rewinds: Option<Rewinds>,
 }
 
 /// The manifests that have been read so far, so that each is downloaded only once.
@@ -47,7 +49,8 @@ impl RunIndex {
                 Ok(manifest) => {
                     let origin = manifest.origin.map(|origin| origin.run);
                     let (name, log_ids) = (manifest.run_name, [manifest.log_id].into());
-                    let run = StoredRun { id, name, origin, step: Some(step), log_ids };
+                    let run =
+                        StoredRun { id, name, origin, step: Some(step), log_ids, rewinds: None };
                     self.0.insert((id, step), run);
                 }
                 Err(error @ StoreError::Unavailable(_)) => return Err(error),
@@ -57,20 +60,20 @@ impl RunIndex {
         // After an accepted loss, the highest step need not be the latest in the log.
         let manifests = self.0.values().filter(|run| run.id == id);
         let latest = manifests.clone().max_by_key(|run| &run.log_ids);
-        let log_ids = manifests.flat_map(|run| run.log_ids.iter().copied()).collect();
+        let record = match store.record(id).await {
+            Err(StoreError::Damaged(_)) if latest.is_some() => None,
+            record => record?,
+        };
+        let log_ids = manifests.flat_map(|run| run.log_ids.iter().copied());
+        let log_ids = log_ids.chain(record.as_ref().and_then(|it| it.log_id)).collect();
+        let rewinds = record.as_ref().map(|record| record.rewinds.clone());
         match (latest, damage) {
             (None, Some(error)) => Err(error),
-            (Some(latest), _) => Ok(Some(StoredRun { log_ids, ..latest.clone() })),
-            (None, None) => {
-                let record = store.record(id).await?.filter(|record| record.has_begun);
-                Ok(record.map(|RunRecord { run_name: name, origin, .. }| StoredRun {
-                    id,
-                    name,
-                    origin,
-                    step: None,
-                    log_ids,
-                }))
-            }
+            (Some(latest), _) => Ok(Some(StoredRun { log_ids, rewinds, ..latest.clone() })),
+            (None, None) => Ok(record.filter(|record| record.has_begun).map(|record| {
+                let RunRecord { run_name: name, origin, .. } = record;
+                StoredRun { id, name, origin, step: None, log_ids, rewinds }
+            })),
         }
     }
 }
@@ -96,7 +99,7 @@ impl Store {
             return Err(unavailable("its folder does not exist; is it mounted?"));
         }
         // A host that was paused may run an old job after a newer record has been written.
-        let is_newer = |it: RunRecord| it.rewinds.0.len() > record.rewinds.0.len();
+        let is_newer = |it: RunRecord| it.log_id > record.log_id;
         if self.record(record.run).await.ok().flatten().is_some_and(is_newer) {
             return Ok(());
         }

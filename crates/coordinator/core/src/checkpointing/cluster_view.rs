@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use spareline_protocol::{
-    CheckpointCommand, Digest, DomainId, GroupSet, HostId, Peer, Rank, RestoreId, Rewinds, RunId,
-    RunSpec, Slot, Step, Timeouts,
+    CheckpointCommand, Digest, DomainId, GroupSet, HostId, LogId, Peer, Rank, RestoreId, Rewinds,
+    RunId, RunSpec, Slot, Step, Timeouts,
 };
 
 use crate::run_state::{Catalog, CatalogEntry};
@@ -16,6 +16,8 @@ pub struct ClusterView<'a> {
     pub spec: &'a RunSpec,
     /// The run's ID, which manifests record.
     pub run: RunId,
+    /// The last entry that has been applied.
+    pub log_id: LogId,
     /// The number of parameters in the model.
     pub parameters: u64,
     /// The checkpoints that the log lists.

@@ -66,10 +66,8 @@ impl CheckpointManager {
     fn write_record(&mut self, now: Now, cluster: &ClusterView, is_new_store: bool) {
         let is_writing = self.jobs.iter().any(|(_, job)| matches!(job, Job::Record { .. }));
         if !is_writing && !self.proposals.is_recording() {
-            let record = Box::new(RunRecord {
-                rewinds: cluster.rewinds.clone(),
-                ..RunRecord::new(cluster.run, cluster.spec)
-            });
+            let record = RunRecord::new(cluster.run, cluster.spec);
+            let record = Box::new(record.with_rewinds(cluster.rewinds, cluster.log_id));
             self.assign_store_job(now, cluster, Job::Record { record, is_new_store });
         }
     }

@@ -476,6 +476,7 @@ impl Leader {
         let cluster = ClusterView {
             spec: run_state.spec(),
             run: run_state.run(),
+            log_id: run_state.log_id(),
             parameters: self.built.parameters(run_state),
             catalog: run_state.catalog(),
             restore: run_state.restore(),

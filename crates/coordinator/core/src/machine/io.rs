@@ -56,6 +56,11 @@ pub enum Event {
     /// A manifest in the store proves that an entry was committed. A coordinator whose log lacks it
     /// does not lead.
     CommitEvidence(CommitEvidence),
+    /// The run's record in the store has the log's rewinds.
+    Recorded {
+        /// How many rewinds those are.
+        rewinds: usize,
+    },
     /// An operator accepts that the log may have lost its end.
     AcceptLoss,
 }

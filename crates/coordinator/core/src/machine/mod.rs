@@ -21,7 +21,7 @@ pub use self::io::*;
 use self::links::HostLinks;
 use crate::{
     leader::{Action, Leader},
-    run_state::{Change, Entry, RunState},
+    run_state::{CatalogEntry, Change, Entry, RunState},
 };
 
 /// How often a follower tells the leader about the hosts that hear no leader.
@@ -142,6 +142,9 @@ impl Coordinator {
                 self.effects.extend(self.announcement().map(Effect::Broadcast));
             }
             Event::CommitEvidence(evidence) => self.replica.note_evidence(evidence),
+            Event::Recorded { rewinds } => {
+                self.propose(now, Entry::Catalog(CatalogEntry::Recorded { rewinds }))
+            }
             // The runtime has asked the replica beforehand whether it would decline these.
             Event::Init(run) => _ = self.replica.init(run),
             Event::HandOver => _ = self.replica.hand_over(None),

@@ -120,7 +120,7 @@ pub enum CatalogEntry {
         /// The checkpoint's step.
         step: Step,
     },
-    /// A host has written the run's record to the store.
+    /// A host or the leader has written the run's record to the store.
     Recorded {
         /// How many rewinds that record has.
         rewinds: usize,

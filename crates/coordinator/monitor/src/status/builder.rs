@@ -5,7 +5,7 @@ use spareline_coordinator_core::{
     checkpointing::ShardWait,
     leader::View,
     machine::Coordinator,
-    run_state::{self, Phase, RunState},
+    run_state::{self, Phase, RecordState, RunState},
 };
 use spareline_protocol::{Ending, Now, Refusal, RunSpec, Step};
 
@@ -248,6 +248,9 @@ impl StatusBuilder<'_> {
         }
         warnings.extend(self.view(run_state).and_then(|view| overdue_step(status, view)));
         warnings.extend(data_warnings(status, run_state));
+        if status.checkpoints.store_lacks_rewind {
+            warnings.push(Checkpoints::UNRECORDED_REWIND.into());
+        }
         if let Some(step) = run_state.diverged().last() {
             warnings.push(format!("a replay diverged from the logged state at step {step}"));
         }
@@ -310,6 +313,8 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         every_steps: run_state.spec().checkpoint_every_steps,
         pinned: run_state.catalog().iter().filter(|it| it.is_pinned).map(|it| it.step).collect(),
         steps_without_stored_sum: run_state.steps_without_stored_sum(),
+        store_lacks_rewind: run_state.spec().store.is_some()
+            && run_state.catalog().record() == RecordState::Outdated,
         disks: tier(run_state::Tier::Disks),
         store: run_state.spec().store.is_some().then(|| tier(run_state::Tier::Store)),
     };

@@ -6,6 +6,7 @@
 mod admin_handler;
 mod effects;
 mod requests;
+mod run_record;
 mod start;
 mod startup;
 
@@ -52,6 +53,9 @@ pub struct Driver {
     recorder: Recorder,
     admin_handler: AdminHandler,
     startup: Startup,
+    /// What `update_run_record` last acted on, and when: whether the store's record was right, and
+    /// the number of rewinds.
+    record_task: Option<((Option<bool>, usize), Instant)>,
     /// Set once a leader has been told to stop.
     hand_over_by: Option<Instant>,
     is_stopping: bool,
@@ -99,6 +103,7 @@ impl Driver {
             recorder: Recorder::new(history),
             admin_handler: AdminHandler::default(),
             startup: Startup::default(),
+            record_task: None,
             hand_over_by: None,
             is_stopping: false,
         };
@@ -135,6 +140,7 @@ impl Driver {
                     },
                 }
             }
+            self.update_run_record().await;
             self.log_wait();
             self.serve_admin_handler();
         }

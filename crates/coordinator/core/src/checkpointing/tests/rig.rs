@@ -116,6 +116,7 @@ impl Rig {
             restore: self.restore,
             rewinds: &Default::default(),
             save_early: self.spec.origin.as_ref().map(|_| Step(1)),
+            log_id: Default::default(),
             groups_max: self.spec.groups,
             position,
             committed: self.committed,

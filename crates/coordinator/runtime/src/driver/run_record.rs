@@ -1,0 +1,42 @@
+//! Keeps the run's record in the store up to date with the log's rewinds.
+//!
+//! `export` and `--from-store` learn from that record which checkpoints are abandoned. Hosts write
+//! it too, since coordinators may not see the store. But a run that has stopped has no hosts.
+
+use std::time::Duration;
+
+use spareline_coordinator_core::{machine::Event, run_state::RecordState};
+use spareline_protocol::RunRecord;
+use tokio::time::Instant;
+
+use super::Driver;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+impl Driver {
+    /// Has the record written if this coordinator leads, and the store's lacks a rewind or has one
+    /// that `accept-loss` gave up. Once a read shows the right record, the log is told.
+    pub(super) async fn update_run_record(&mut self) {
+        let Ok(instance) = &self.instance else { return };
+        let leading = instance.coordinator.leader().and(instance.coordinator.run_state());
+        let (Some(run_state), Some(store)) = (leading, &self.startup.store) else { return };
+        let stored = self.startup.stored.iter().find(|it| it.id == run_state.run());
+        let rewinds = run_state.steps().rewinds();
+        let is_right = stored.and_then(|it| it.rewinds.as_ref()).map(|it| it == rewinds);
+        let is_outdated = run_state.catalog().record() == RecordState::Outdated;
+        let task = (is_right, rewinds.0.len());
+        let is_repeated = |(last, at)| last == task && Instant::now() < at + RETRY_AFTER;
+        if !is_outdated && is_right != Some(false) || self.record_task.is_some_and(is_repeated) {
+            return;
+        }
+        self.record_task = Some((task, Instant::now()));
+        if is_right == Some(true) {
+            self.feed(Event::Recorded { rewinds: task.1 }).await;
+        } else {
+            let record = RunRecord::new(run_state.run(), run_state.spec());
+            // This entry is of the leader's own term, and so later than any that was given up.
+            let log_id = instance.coordinator.replica().status().commit;
+            store.amend(record.with_rewinds(rewinds, log_id));
+        }
+    }
+}
