@@ -37,6 +37,7 @@ if TYPE_CHECKING:
 
 Data = DataLoader[Any] | IterableDataset[Any] | Stream | Callable[[BatchId], Any]
 
+_ERROR_LENGTH_MAX = 300
 _WARMUP_BATCH = BatchId(group=0, batch=0, rank=0, groups=1, ranks=1, run_seed=0)
 
 _log = logging.getLogger(__name__)
@@ -575,7 +576,13 @@ class Run:
         trainer.connect(connection.host)
         can_be_resharded = self._source is None or self._source.can_be_resharded
         fixed_source = None if can_be_resharded else "a stream (an IterableDataset or a Stream)"
-        connection.host.report_settings(self._rank, trainer.own_settings.encode(), fixed_source)
+        connection.host.report_settings(
+            self._rank,
+            trainer.own_settings.encode(),
+            fixed_source,
+            trainer.gradients.layout.summed_bytes,
+            trainer.optimizer_state,
+        )
         connection.host.serve_snapshots(trainer.state.view)
         self._connection = connection
         return connection
@@ -595,7 +602,15 @@ class Run:
                 self._waiting = task
                 return task
             self._waiting = None
-            connection.host.answer(self._answer(task))
+            try:
+                done = self._answer(task)
+            except Exception as error:
+                # The step has committed, so the run must know if no host can ever apply it.
+                if isinstance(task, Task.Apply):
+                    why = f"{type(error).__name__}: {error}".splitlines()[0]
+                    connection.host.report_failed_update(task.step, why[:_ERROR_LENGTH_MAX])
+                raise
+            connection.host.answer(done)
             if until_applied and isinstance(task, Task.Apply) and task.whole:
                 return task
 

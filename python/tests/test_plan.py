@@ -153,6 +153,45 @@ def test_new_settings_apply_from_a_logged_step_also_in_a_replay(cluster: Cluster
     check(cluster, follow(cluster, 2, ranks, settings)[0])
 
 
+# Its arguments: the steps, the schedule's decay as Python, and any of `amsgrad` and `stats`.
+STEPPED = """
+import sys, torch, spareline
+steps, gamma, *flags = sys.argv[1:]
+model = torch.nn.Linear(1, 1, bias=False)
+torch.nn.init.zeros_(model.weight)
+optimizer = torch.optim.Adam(model.parameters(), 1.0, amsgrad="amsgrad" in flags)
+scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1, eval(gamma))
+run = spareline.Run(model, optimizer, state={"scheduler": scheduler})
+for _ in run.batches(lambda batch: torch.tensor(batch.seed % 999), steps=int(steps)):
+    model.weight.sum().backward()
+    run.step(stats={"tokens": 1} if "stats" in flags else None)
+"""
+
+
+def test_settings_that_cannot_work_are_refused_or_can_be_corrected(cluster: Cluster):
+    script = cluster.out / "stepped.py"
+    script.write_text(STEPPED)
+
+    def run(options: str, arguments: str, code: int) -> str:
+        cluster.launch(options, script, *arguments.split())
+        cluster.finish(code)
+        return cluster.output()
+
+    run("--groups 2 --min-groups 2 --coordinators 1", "2 1", 0)
+    assert "the bytes of the gradient" in run("", "4 1 stats", 1)
+    assert "needs `max_exp_avg_sq`" in run("--new-settings", "4 1 amsgrad", 1)
+    run("", "4 1", 0)
+
+    # Only an update finds out that the decay is a string, as a YAML file may give it.
+    halt = run("--new-settings", "6 '5e-1'", 3)
+    assert "TypeError" in halt
+    run("--new-settings", "6 0.5", 0)
+    # Under a constant gradient, each of Adam's updates is the learning rate.
+    assert cluster.export()["weight"].item() == pytest.approx(-(4 + 0.5**4 + 0.5**5))
+    log = lines(cluster.dir / "steps.jsonl")
+    assert [line["step"] for line in log if "settings_version" in line] == [3, 5]
+
+
 def test_a_run_that_reads_a_stream_is_not_resized(cluster: Cluster):
     script = cluster.out / "stream.py"
     script.write_text(

@@ -79,6 +79,8 @@ pub enum Request {
     Settings(Rank, Box<Settings>),
     /// News about the sums on the host's disk.
     Sums(SumReport),
+    /// The host's script has raised this error while it applied this step. The process then ends.
+    UpdateFailed(Step, String),
 }
 
 /// Opens a session. A host sends it when it starts, to each new leader, and whenever its route to

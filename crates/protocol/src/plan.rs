@@ -22,7 +22,7 @@ pub enum PlanChange {
     },
     /// Train with this many groups, from the next commit on.
     Resize(u32),
-    /// Let the hosts that start next bring other [`Settings`]. The run must have stopped.
+    /// Let the hosts that start next bring other [`Settings`]. No host may be training.
     NewSettings,
 }
 
@@ -127,6 +127,23 @@ pub struct Settings {
     pub values: Vec<(String, String)>,
     /// The source of data, if what is left of it cannot be dealt to another number of groups.
     pub fixed_data_source: Option<String>,
+    /// The length of what the host sends in each step: its gradient, metrics and buffers.
+    pub sum_bytes: u64,
+    /// For each group of parameters, its name and the entries of the optimizer's state that an
+    /// update with these settings keeps for it.
+    pub optimizer_state: Vec<(String, Vec<String>)>,
+}
+
+impl Settings {
+    /// A group of parameters, with an entry that these settings need and a state made under
+    /// `earlier` ones lacks. Optimizers make all entries in their first update, and only then.
+    pub fn entry_missing_from(&self, earlier: &Self) -> Option<(&str, &str)> {
+        self.optimizer_state.iter().find_map(|(group, needed)| {
+            let (_, kept) = earlier.optimizer_state.iter().find(|(name, _)| name == group)?;
+            let missing = needed.iter().find(|entry| !kept.is_empty() && !kept.contains(entry))?;
+            Some((group.as_str(), missing.as_str()))
+        })
+    }
 }
 
 /// The settings that apply to the steps after `after`, until the next version.

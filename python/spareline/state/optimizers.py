@@ -43,6 +43,30 @@ def _tensors_in(value: object, depth: int = 3) -> Iterator[Tensor]:
             yield from _tensors_in(item, depth - 1)
 
 
+def describe_state(optimizers: Sequence[Optimizer]) -> list[tuple[str, list[str]]]:
+    """For each parameter group, the kinds of entries that its parameters have in the state."""
+    described = []
+    for index, optimizer in enumerate(optimizers):
+        for number, group in enumerate(optimizer.param_groups):
+            entries = {
+                f"`{key}`{_describe_tensor(value, parameter)}"
+                for parameter in group["params"]
+                for key, value in optimizer.state.get(parameter, {}).items()
+                if value is not None
+            }
+            described.append((f"optimizer[{index}].param_groups[{number}]", sorted(entries)))
+    return described
+
+
+def _describe_tensor(value: object, parameter: Tensor) -> str:
+    if not isinstance(value, Tensor):
+        return ""
+    shape = "" if value.shape in ((), parameter.shape) else f" of shape {list(value.shape)}"
+    # Fused and capturable optimizers need their step counts on the GPU, and others on the CPU.
+    place = " on the GPU" if value.dim() == 0 and not value.is_cpu else ""
+    return f" as {value.dtype}{shape}{place}"
+
+
 def owners_of(
     named: Mapping[str, nn.Parameter], optimizers: Sequence[Optimizer]
 ) -> dict[str, Optimizer]:

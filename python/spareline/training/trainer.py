@@ -21,6 +21,7 @@ from spareline.state.attributes import Value, differences
 from spareline.state.digest import Pending
 from spareline.state.initial import InitialState
 from spareline.state.model import Place
+from spareline.state.optimizers import describe_state
 from spareline.state.settings import Facts, SettingsHistory
 from spareline.state.shard import Content
 from spareline.state.state import State
@@ -102,6 +103,8 @@ class Trainer:
         #: The settings of this script. The state follows them from the step that the log names.
         self.own_settings = self.state.settings
         self._history = SettingsHistory(self.own_settings)
+        #: What the warm-up pass has shown an update to keep in the optimizers' state.
+        self.optimizer_state: list[tuple[str, list[str]]] = []
         #: The step that led to the present state, if this host applied it to a whole slice.
         self.commit: Commit | None = None
         #: Whether this host's group was the lowest of those that computed that step.
@@ -314,6 +317,7 @@ class Trainer:
         with watching, self.gradients.averaged(total) as average:
             state.buffers.commit(average.carried)
             self._update.try_optimizers()
+        self.optimizer_state = describe_state(self._setup.optimizers)
         state.refresh()
         self._initial.install()
 

@@ -46,7 +46,7 @@ pub enum Command {
     #[command(after_help = "Example:\n  spareline resume --config run.toml")]
     Resume {
         /// Let the hosts that start next have other hyperparameters, from the next step on. The run
-        /// must have stopped
+        /// must have stopped, or have no live host
         #[arg(long)]
         new_settings: bool,
         #[command(flatten)]

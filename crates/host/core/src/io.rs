@@ -73,6 +73,8 @@ pub enum Event {
     /// The trainer has these settings, and has built this rank. It must say so before its first task
     /// with the model state.
     Settings(Rank, Box<Settings>),
+    /// The trainer has raised this error while it applied this step, and is about to exit.
+    UpdateFailed(Step, String),
     /// The disk has news about the stored sums.
     SumDisk(SumDiskEvent),
     /// The trainer has reduced this block of a file's sum. Its exchange may yet change the block.

@@ -119,6 +119,11 @@ impl Host {
         self.tell(Local::Event(Event::Settings(rank, Box::new(settings))));
     }
 
+    /// Tells the leader that the trainer cannot apply this step, before the host is dropped.
+    pub fn report_failed_update(&self, step: Step, why: String) {
+        self.tell(Local::Event(Event::UpdateFailed(step, why)));
+    }
+
     /// Why the host has ended, if it has.
     pub fn ending(&self) -> Option<Ending> {
         self.task_queue.ending()

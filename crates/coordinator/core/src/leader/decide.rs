@@ -30,6 +30,9 @@ impl Leader {
         if let Some(ending) = run_state.ending() {
             return self.reopen(run_state, ending);
         }
+        if let Some(failed) = self.failed_update.take().filter(|it| run_state.is_new_failure(it)) {
+            return Some(Entry::UpdateFailed(failed));
+        }
         // Hosts of a sharded model join before they have a model, and describe it later.
         if let Some(entry) =
             self.log_last_step(now, run_state).or_else(|| self.log_settings(run_state))

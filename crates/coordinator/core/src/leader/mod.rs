@@ -53,7 +53,7 @@ use self::{
 };
 use crate::{
     checkpointing::{CheckpointAction, CheckpointManager, ClusterView, HostView},
-    run_state::{Change, Entry, Phase, Role, RunState},
+    run_state::{Change, Entry, FailedUpdate, Phase, Role, RunState},
 };
 
 /// A poll scans every host, so a larger run is polled less often.
@@ -109,6 +109,8 @@ pub struct Leader {
     built: built::BuiltModels,
     /// What hosts have reported for ranks whose settings the log does not have yet.
     unlogged_settings: BTreeMap<HostId, (Rank, Settings)>,
+    /// A host's report that is not in the log yet.
+    failed_update: Option<FailedUpdate>,
 
     votes: Votes,
     /// When the step in flight began. `None` if it began under another leader, or was interrupted
@@ -164,6 +166,7 @@ impl Leader {
             departures: Departures::default(),
             built: built::BuiltModels::default(),
             unlogged_settings: BTreeMap::new(),
+            failed_update: None,
             votes: Votes::new(run_state),
             step_began: None,
             stragglers: Stragglers::default(),

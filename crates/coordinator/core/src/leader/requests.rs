@@ -6,8 +6,10 @@ use spareline_protocol::{
     Report, Request, Vote,
 };
 
-use super::{Action, CommandId, Leader, LinkId, departures::check_drain};
-use crate::run_state::{Entry, Role, RunState, Tier};
+use super::{
+    Action, CommandId, Leader, LinkId, departures::check_drain, settings::check_new_settings,
+};
+use crate::run_state::{Entry, FailedUpdate, Role, RunState, Tier};
 
 const COMMANDS_WAITING_MAX: usize = 4096;
 
@@ -43,6 +45,13 @@ impl Leader {
                 let view = self.sessions.view(now, run_state);
                 self.sum_holders.on_report(view, host, &report);
                 self.sums.on_report(view, host, report);
+            }
+            (Request::UpdateFailed(step, why), Some(host)) => {
+                let (restore, record) =
+                    (self.sessions[host].report.restore, run_state.assignments().host(host));
+                let why = format!("{} raised `{why}`", record.name);
+                self.failed_update = Some(FailedUpdate { restore, step, why });
+                self.wake_now();
             }
             (_, None) => {}
         }
@@ -150,6 +159,10 @@ impl Leader {
                     Some(entry) => entry,
                     None => return self.wake_now(),
                 }
+            }
+            Command::Plan(change @ PlanChange::NewSettings) => {
+                check_new_settings(self.sessions.view(self.now(), run_state))
+                    .map(|()| Entry::Plan(change))
             }
             Command::Plan(change) => {
                 run_state.check_plan_change(change).map(|()| Entry::Plan(change))

@@ -1,8 +1,9 @@
-//! Logs the script's settings, and refuses a host whose settings differ from the logged ones.
+//! Logs the script's settings, and refuses a host whose settings differ from the logged ones or
+//! do not fit the run's state.
 
-use spareline_protocol::{HostId, Model, Notice, Rank, Refusal, Settings};
+use spareline_protocol::{HostId, Model, Notice, Rank, Refusal, RefusalKind, Settings};
 
-use super::Leader;
+use super::{Leader, Presence, View};
 use crate::run_state::{Entry, RunState};
 
 impl Leader {
@@ -13,17 +14,15 @@ impl Leader {
         rank: Rank,
         settings: Settings,
     ) {
-        let Some(logged) = run_state.settings(rank) else {
-            if rank.0 < run_state.spec().hosts_per_group {
-                self.unlogged_settings.insert(host, (rank, settings));
-            }
-            return;
+        let logged = run_state.settings(rank);
+        let verdict = match logged {
+            Some(logged) => check_equal(&settings, logged),
+            None => check_fit(run_state, rank, &settings),
         };
-        let model = |it: &Settings| Model { parameters: 0, facts: it.values.clone() };
-        if let Some(difference) = model(&settings).difference(&model(logged)) {
-            let hint = "set it as it was; or, to change it from the next step on, stop the run and \
-                        resume it with --new-settings";
-            self.tell(run_state, host, Notice::Refused(Refusal::new(difference, hint)));
+        if let Err(refusal) = verdict {
+            self.tell(run_state, host, Notice::Refused(refusal));
+        } else if logged.is_none() && rank.0 < run_state.spec().hosts_per_group {
+            self.unlogged_settings.insert(host, (rank, settings));
         }
     }
 
@@ -38,5 +37,48 @@ impl Leader {
         ranks.sort_unstable();
         ranks.dedup();
         Some(Entry::Settings(ranks, first.clone()))
+    }
+}
+
+fn check_equal(own: &Settings, logged: &Settings) -> Result<(), Refusal> {
+    let model = |it: &Settings| {
+        let name = "the bytes of the gradient, its metrics and its buffers".into();
+        let facts = it.values.iter().cloned().chain([(name, it.sum_bytes.to_string())]);
+        Model { parameters: 0, facts: facts.collect() }
+    };
+    let hint = "set it as it was; or, to change it from the next step on, stop the run and \
+                resume it with --new-settings";
+    model(own).difference(&model(logged)).map_or(Ok(()), |cause| Err(Refusal::new(cause, hint)))
+}
+
+/// Refuses new settings under which an update would fail, which would be after its commit. They
+/// must fit the state of every earlier version, because a rewind may bring any of those back.
+fn check_fit(run_state: &RunState, rank: Rank, own: &Settings) -> Result<(), Refusal> {
+    let mut earlier = run_state.settings_versions().iter().filter_map(|version| version.of(rank));
+    let Some((group, entry)) = earlier.find_map(|it| own.entry_missing_from(it)) else {
+        return Ok(());
+    };
+    Err(Refusal::new(
+        format!("with this script's settings, {group} needs {entry}, which the run's state lacks"),
+        "set the optimizer's flag as it was, and start the hosts again; the run has not taken \
+         these settings",
+    ))
+}
+
+/// New settings end the run without a save, so they are for a run in which no host can be training.
+pub(super) fn check_new_settings(view: View) -> Result<(), Refusal> {
+    let hosts = || view.run_state.assignments().hosts().map(|(host, _)| view.presence(host));
+    if view.run_state.is_starting_up() {
+        Ok(())
+    } else if hosts().any(|presence| presence == Presence::Alive) {
+        Err(Refusal::new(
+            "the script's settings can change only after the run has stopped",
+            "let it run with the settings that it has, and end it with `spareline stop --wait`",
+        ))
+    } else if hosts().any(|presence| presence == Presence::Awaited) {
+        Err(Refusal::new("the leader has yet to hear from the hosts", "try again in a moment")
+            .of_kind(RefusalKind::NotLeader))
+    } else {
+        Ok(())
     }
 }

@@ -426,11 +426,11 @@ impl Coordinator {
             }
             return;
         };
-        if matches!(entry, Entry::End(_) | Entry::Stop { .. }) {
-            self.state.ended_index = log_id.index;
-        }
         let is_catalog_entry = matches!(entry, Entry::Catalog(_));
         let changes = run_state.apply(log_id, entry);
+        if changes.iter().any(|change| matches!(change, Change::Ended(_))) {
+            self.state.ended_index = log_id.index;
+        }
         if let Some((leader, run_state)) = self.leading().filter(|_| !is_catalog_entry) {
             leader.on_applied(run_state, &changes);
         }

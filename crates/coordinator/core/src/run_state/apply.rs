@@ -85,6 +85,7 @@ impl RunState {
                 self.set_participants(GroupSet::default(), true, out);
             }
             Entry::Plan(change) => self.change_plan(change, out),
+            Entry::UpdateFailed(failed) => self.note_failed_update(failed, out),
             Entry::Settings(ranks, settings) => self.note_settings(ranks, settings),
             Entry::SkipAbandonedSteps(step)
                 if step == self.position && self.is_before_abandoned_steps() =>
@@ -176,6 +177,7 @@ impl RunState {
             out.push(Change::Diverged { step: self.position });
         }
         self.steps.note_digests(self.position, digests);
+        self.failed_update.take_if(|failed| failed.step <= self.position);
     }
 
     fn apply_commit(&mut self, vote_result: VoteResult, out: &mut Vec<Change>) {

@@ -8,7 +8,7 @@ use spareline_protocol::{
     Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
 };
 
-use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch, WrittenSum};
+use super::{CatalogChange, CatalogEntry, FailedUpdate, Fault, Review, SkippedBatch, WrittenSum};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The run state ignores an entry that an earlier one has made
@@ -96,6 +96,8 @@ pub enum Entry {
     Plan(PlanChange),
     /// The first hosts of these ranks have reported their script's settings.
     Settings(Vec<Rank>, Settings),
+    /// A host's script has raised an error while it applied a committed step.
+    UpdateFailed(FailedUpdate),
     /// A replay has arrived at this step, and goes on after the rewind that abandoned the next.
     SkipAbandonedSteps(Step),
     /// Acts on doubtful gradients, and starts a new round of the same step.

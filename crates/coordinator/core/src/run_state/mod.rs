@@ -8,6 +8,7 @@ mod assignments;
 mod catalog;
 mod entry;
 mod evidence;
+mod failed_update;
 mod hosts;
 mod plan;
 mod plan_changes;
@@ -22,6 +23,7 @@ pub use assignments::*;
 pub use catalog::*;
 pub use entry::*;
 pub use evidence::*;
+pub use failed_update::FailedUpdate;
 pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
@@ -67,6 +69,7 @@ pub struct RunState {
     /// The latest faults, oldest first.
     faults: VecDeque<FaultRecord>,
     diverged: Vec<Step>,
+    failed_update: Option<FailedUpdate>,
     loss: Option<f32>,
     timings: Timings,
 
@@ -147,6 +150,7 @@ impl RunState {
             recent: VecDeque::new(),
             faults: VecDeque::new(),
             diverged: Vec::new(),
+            failed_update: None,
             loss: None,
             timings: Timings::default(),
             last_step: None,

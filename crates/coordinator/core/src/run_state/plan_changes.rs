@@ -64,11 +64,8 @@ impl RunState {
                 }
             }
             PlanChange::Resize(groups) => self.check_resize(groups),
-            PlanChange::NewSettings if self.starting_up => Ok(()),
-            PlanChange::NewSettings => Err(Refusal::new(
-                "the script's settings can change only after the run has stopped",
-                "let it run with the settings that it has, and end it with `spareline stop --wait`",
-            )),
+            // Only the leader knows whether hosts are alive.
+            PlanChange::NewSettings => Ok(()),
         }
     }
 
@@ -157,6 +154,7 @@ impl RunState {
         (self.reviews.baseline.loss, self.reviews.baseline.grad_norm) = (None, None);
         // A request to stop was made by a script that saw the abandoned weights.
         (self.stops_outdated_until, self.finishing) = (step, false);
+        self.failed_update = None;
     }
 
     /// The hosts keep the state that they have, under the number of the rewind that leads back to it.
@@ -215,13 +213,16 @@ impl RunState {
     }
 
     fn begin_settings_version(&mut self, out: &mut Vec<Change>) {
-        let after = self.committed();
+        let after = self.last_settled_step();
         // Hosts learn the versions only when they join, so none may stay.
         if self.ending.is_none() {
-            self.end(Ending::Stopped(after), out);
+            self.end(Ending::Stopped(self.committed()), out);
         }
-        // A version that no step has used is replaced.
-        let is_replaced = self.plan.settings.pop_if(|last| last.after == after).is_some();
+        // A version that no update has used is replaced. The first is also part of the initial
+        // state, whose digest the first commit has logged.
+        let is_initial = self.plan.settings.len() == 1 && self.committed() > Step(0);
+        let is_replaced =
+            self.plan.settings.pop_if(|last| last.after == after && !is_initial).is_some();
         self.plan.settings.push(SettingsVersion { after, by_rank: Vec::new() });
         if !is_replaced {
             let kind = PlanEventKind::SettingsVersion(self.plan.settings.len() - 1);

@@ -235,9 +235,16 @@ impl Host {
         rank: u32,
         values: Vec<(String, String)>,
         fixed_data_source: Option<String>,
+        sum_bytes: u64,
+        optimizer_state: Vec<(String, Vec<String>)>,
     ) -> PyResult<()> {
-        let settings = spareline_protocol::Settings { values, fixed_data_source };
+        let settings =
+            spareline_protocol::Settings { values, fixed_data_source, sum_bytes, optimizer_state };
         self.running().map(|host| host.report_settings(spareline_protocol::Rank(rank), settings))
+    }
+
+    fn report_failed_update(&self, step: u64, why: String) -> PyResult<()> {
+        self.running().map(|host| host.report_failed_update(Step(step), why))
     }
 
     fn leave(&self) -> PyResult<()> {

@@ -224,6 +224,9 @@ impl Host {
             }
             Event::SumDisk(event) => self.stored_sums.on_disk_event(now, &self.view, event, out),
             Event::Leave => self.lifecycle.request_leave(),
+            Event::UpdateFailed(step, why) => {
+                self.control.send(Request::UpdateFailed(step, why), out)
+            }
             Event::Settings(rank, settings) => {
                 let request = self.reporter.settings.insert(Request::Settings(rank, settings));
                 self.control.send(request.clone(), out);

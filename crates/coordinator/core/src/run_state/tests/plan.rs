@@ -56,3 +56,30 @@ fn a_resize_waits_for_a_commit_that_skips_no_batch() {
     let (skip, resize) = (run_state.steps().skipped()[0], run_state.plan_events()[0]);
     assert_eq!((skip.step, resize.step), (Step(4), Step(5)));
 }
+
+#[test]
+fn an_update_that_fails_again_after_a_restore_halts_the_run_and_takes_new_settings() {
+    let mut run_state = training(false);
+    let fail = |run_state: &mut RunState| {
+        let (restore, step, why) = (run_state.restore(), run_state.position(), String::new());
+        append(run_state, Entry::UpdateFailed(FailedUpdate { restore, step, why }));
+    };
+    let replay = |run_state: &mut RunState| {
+        append(run_state, Entry::Restore { step: Step(0) });
+        reconfigure(run_state, &[0, 1, 2]);
+        (0..run_state.committed().0).for_each(|_| drop(step(run_state, 0)));
+    };
+    // The next commit shows that some host has applied the step.
+    step(&mut run_state, 0);
+    fail(&mut run_state);
+    replay(&mut run_state);
+    step(&mut run_state, 0);
+    (0..2).for_each(|_| fail(&mut run_state));
+    assert_eq!(run_state.ending(), None);
+
+    replay(&mut run_state);
+    fail(&mut run_state);
+    assert!(matches!(run_state.ending(), Some(Ending::Failed(_))));
+    append(&mut run_state, Entry::Plan(PlanChange::NewSettings));
+    assert_eq!(run_state.plan_events()[0].step, Step(2));
+}
