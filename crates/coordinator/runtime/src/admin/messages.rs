@@ -81,7 +81,8 @@ impl Span {
 }
 
 /// Writes a log as `steps.jsonl` has it: a line for each step, with `step` and `groups`. From the
-/// first skip on, a line also has `batches`, the batch number that each group used.
+/// first skip on, a line also has `batches`, the batch number that each group used. The line
+/// of a skip has `skipped`, the groups whose next batches were passed over before that step.
 pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
     let mut has_skips = false;
     let mut used = BTreeMap::<GroupId, u64>::new();
@@ -99,6 +100,10 @@ pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
             if has_skips {
                 write!(out, r#","batches":{}"#, serde_json::to_string(&batches)?)?;
             }
+            if step == span.first && !span.skipped.is_empty() {
+                let groups = Vec::from_iter(span.skipped.iter().map(|it| it.group));
+                write!(out, r#","skipped":{}"#, serde_json::to_string(&groups)?)?;
+            }
             for event in span.events.iter().filter(|event| event.step == step) {
                 // It is an object with one field, such as `rewound_to`.
                 let object = serde_json::to_string(&event.kind)?;
@@ -113,6 +118,7 @@ pub fn write_steps(log: &[Span], mut out: impl io::Write) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use spareline_coordinator_core::run_state::SkipReason;
 
     use super::*;
 
@@ -126,6 +132,21 @@ mod tests {
                 let _ = postcard::from_bytes::<Reply>(&bytes);
             }
         }
+    }
+
+    /// A resize may remove that group, so that no later `batches` shows the skip.
+    #[test]
+    fn the_skip_of_a_group_that_sits_out_is_on_its_steps_line() {
+        let (first, last, reason) = (Step(1), Step(2), SkipReason::NotFinite);
+        let skipped = vec![SkippedBatch { step: first, group: GroupId(1), batch: 0, reason }];
+        let (groups, mut out) = (vec![GroupId(0)], Vec::new());
+        write_steps(&[Span { first, last, groups, events: Vec::new(), skipped }], &mut out)
+            .unwrap();
+        let lines = [
+            r#"{"step":1,"groups":[0],"batches":[0],"skipped":[1]}"#,
+            r#"{"step":2,"groups":[0],"batches":[1]}"#,
+        ];
+        assert!(str::from_utf8(&out).unwrap().lines().eq(lines));
     }
 
     #[test]
