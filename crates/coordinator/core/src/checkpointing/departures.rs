@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use spareline_protocol::{HostId, Job, Now, Shard, Source, Step};
+use spareline_protocol::{HostId, Job, Now, Source, Step};
 
 use super::{CheckpointManager, ClusterView, spread::Separation};
 use crate::run_state::{CatalogEntry, PlacedShard, Tier};
@@ -18,13 +18,6 @@ use crate::run_state::{CatalogEntry, PlacedShard, Tier};
 const COPIES_MAX: usize = 256;
 /// A pass visits every shard of every checkpoint, so passes are less frequent in a larger cluster.
 const PASS_GAP_PER_HOST: Duration = Duration::from_micros(400);
-
-#[derive(Default)]
-pub(super) struct Departures {
-    next_pass_at: Now,
-    /// The shards of which no host that stays could take another copy at the last pass.
-    without_taker: BTreeSet<Shard>,
-}
 
 impl CheckpointManager {
     /// Has the shards of leaving hosts copied to hosts that stay, and lists the new holders.

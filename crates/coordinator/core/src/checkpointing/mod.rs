@@ -38,11 +38,10 @@ pub use self::{
     pending::{Choice, ShardWait},
 };
 use self::{
-    departures::Departures,
     inventories::Inventories,
     jobs::{Ended, Jobs},
     load_plan::LoadPlan,
-    pending::{BadRead, Save, SaveProgress, Search, Upload},
+    pending::{BadRead, Departures, Save, SaveProgress, Search, Upload},
     proposals::Proposals,
     spread::RoundRobin,
     store_health::StoreHealth,

@@ -116,3 +116,11 @@ impl SaveProgress {
         }
     }
 }
+
+/// What is known of the shards on hosts that are leaving.
+#[derive(Default)]
+pub struct Departures {
+    pub next_pass_at: Now,
+    /// The shards of which no host that stays could take another copy at the last pass.
+    pub without_taker: BTreeSet<Shard>,
+}

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use spareline_protocol::{BuiltModel, HostId, NeedsGroup, Notice, Now, Rank, Step};
+use spareline_protocol::{BuiltModel, HostId, NeedsGroup, Rank, Step};
 
-use super::{Leader, View};
-use crate::run_state::{Entry, RunState};
+use super::View;
+use crate::run_state::RunState;
 
 impl View<'_> {
     pub(super) fn needs_group(&self, host: HostId) -> NeedsGroup {
@@ -17,7 +17,7 @@ impl View<'_> {
 pub(super) struct BuiltModels {
     parameters: BTreeMap<Rank, u64>,
     /// The last steps that hosts have named, until they are logged or refused.
-    last_steps: BTreeMap<HostId, Step>,
+    pub last_steps: BTreeMap<HostId, Step>,
 }
 
 impl BuiltModels {
@@ -39,30 +39,5 @@ impl BuiltModels {
     pub fn parameters(&self, run_state: &RunState) -> u64 {
         let known = run_state.model().filter(|model| !model.is_pending());
         known.map_or_else(|| self.parameters.values().sum(), |model| model.parameters)
-    }
-}
-
-impl Leader {
-    /// The entry that must be in the log before a host that has built its model is asked for a step.
-    pub(super) fn log_last_step(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
-        let mut entry = None;
-        for (host, last) in std::mem::take(&mut self.built.last_steps) {
-            let view = self.sessions.view(now, run_state);
-            if view.is_dismissed(host)
-                || run_state.last_step() == Some(run_state.step_of_update(last))
-            {
-                continue;
-            }
-            match view.check_last_step(last) {
-                Ok(()) => _ = entry.get_or_insert(Entry::LastStep(last)),
-                Err(None) => {}
-                Err(Some(why)) => {
-                    self.tell(run_state, host, Notice::Refused(why));
-                    continue;
-                }
-            }
-            self.built.last_steps.insert(host, last);
-        }
-        entry
     }
 }

@@ -257,7 +257,7 @@ impl Leader {
         let scheduler = Scheduler {
             view,
             suspicions,
-            departures: &self.departures,
+            leavers: &self.leavers,
             starting_up: self.recovery.is_starting_up(view),
             expects_returns: self.recovery.expects_returns(now),
         };
@@ -266,7 +266,7 @@ impl Leader {
         let leavers = std::mem::take(&mut membership.dismissed);
         membership.dismissed = self.release_disks(now, run_state, leavers);
         if !membership.dismissed.is_empty() {
-            self.departures.going.extend(&membership.dismissed);
+            self.leavers.going.extend(&membership.dismissed);
             return Some(reconfigure(run_state, membership));
         }
         if membership.moves.len() + membership.replacements.len() > 0 {

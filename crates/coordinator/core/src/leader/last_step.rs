@@ -3,9 +3,10 @@
 //! The scripts name that step, so a job that is started again may name another. But one host among
 //! others that go on may not: it would end their run early, or train it for longer than they ask.
 
-use spareline_protocol::{HostId, Refusal, Step};
+use spareline_protocol::{HostId, Notice, Now, Refusal, Step};
 
-use super::{Presence, View};
+use super::{Leader, Presence, View};
+use crate::run_state::{Entry, RunState};
 
 impl View<'_> {
     /// Whether a new host's script may end after this many updates. The error is `None` while the
@@ -40,5 +41,30 @@ impl View<'_> {
             format!("this host's script ends after {updates} steps, but {cause}"),
             "give every host the same number of steps; to change it, stop the run first",
         )))
+    }
+}
+
+impl Leader {
+    /// The entry that must be in the log before a host that has built its model is asked for a step.
+    pub(super) fn log_last_step(&mut self, now: Now, run_state: &RunState) -> Option<Entry> {
+        let mut entry = None;
+        for (host, last) in std::mem::take(&mut self.built.last_steps) {
+            let view = self.sessions.view(now, run_state);
+            if view.is_dismissed(host)
+                || run_state.last_step() == Some(run_state.step_of_update(last))
+            {
+                continue;
+            }
+            match view.check_last_step(last) {
+                Ok(()) => _ = entry.get_or_insert(Entry::LastStep(last)),
+                Err(None) => {}
+                Err(Some(why)) => {
+                    self.tell(run_state, host, Notice::Refused(why));
+                    continue;
+                }
+            }
+            self.built.last_steps.insert(host, last);
+        }
+        entry
     }
 }

@@ -13,6 +13,7 @@ mod departures;
 mod detector;
 mod last_step;
 mod last_vote;
+mod leavers;
 mod notify;
 mod recovery;
 mod requests;
@@ -41,8 +42,8 @@ use spareline_protocol::{
 
 pub use self::sessions::{LinkId, Presence, Session, View};
 use self::{
-    departures::Departures,
     detector::Stragglers,
+    leavers::Leavers,
     recovery::Recovery,
     response::quarantine_steps,
     sessions::{PendingJoin, Sessions},
@@ -105,7 +106,7 @@ pub struct Leader {
     rewind: Option<PendingRewind>,
     sums: SumTracker,
     sum_holders: SumHolders,
-    departures: Departures,
+    leavers: Leavers,
     built: built::BuiltModels,
     /// What hosts have reported for ranks whose settings the log does not have yet.
     unlogged_settings: BTreeMap<HostId, (Rank, Settings)>,
@@ -163,7 +164,7 @@ impl Leader {
             rewind: None,
             sums: SumTracker::default(),
             sum_holders: SumHolders::default(),
-            departures: Departures::default(),
+            leavers: Leavers::default(),
             built: built::BuiltModels::default(),
             unlogged_settings: BTreeMap::new(),
             failed_update: None,
@@ -202,7 +203,7 @@ impl Leader {
     pub fn warnings(&self, now: Now, run_state: &RunState) -> Vec<String> {
         let mut warnings = self.sums.warnings(self.view(now, run_state));
         warnings.extend(self.sum_holders.warning(run_state));
-        warnings.extend(self.departures.warnings(run_state));
+        warnings.extend(self.leavers.warnings(run_state));
         warnings
     }
 
@@ -330,7 +331,7 @@ impl Leader {
         if self.clock >= self.poll_at {
             self.poll_at = self.clock + WAKE_GAP_MIN + self.scan_gap();
             let view = self.sessions.view(now, run_state);
-            self.departures.prune(view);
+            self.leavers.prune(view);
             if self.sum_holders.wants_save(view) {
                 self.checkpoint_manager.request_save();
             }
@@ -361,7 +362,7 @@ impl Leader {
                 if let [Change::Refused(why)] = changes { Err(why.clone()) } else { Ok(()) };
             self.actions.push(Action::Answer(id, outcome));
         }
-        self.departures.going.clear();
+        self.leavers.going.clear();
         self.wake_now();
         let (mut is_new_round, mut is_new_step, mut is_routine) = (false, false, true);
         for change in changes {
@@ -466,7 +467,7 @@ impl Leader {
                 state_rank: view.holding(host).map(|held| held.rank),
                 alive: view.is_alive(host)
                     && record.role != Role::Dismissed
-                    && !self.departures.going.contains(&host),
+                    && !self.leavers.going.contains(&host),
                 leaving: view.is_leaving(host),
                 absent_for: view.session(host).silent_for(now),
                 current: is_working || slot.is_some() && view.is_current(host),

@@ -7,8 +7,8 @@ use spareline_protocol::{HostId, HostPhase, NeedsGroup, PlacementHint, Rank, Slo
 use super::{
     Presence, View,
     copies::Copies,
-    departures::Departures,
     detector::{Severity, Suspicion, is_busy},
+    leavers::Leavers,
     response::replacement_timeout,
 };
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
 pub(super) struct Scheduler<'a> {
     pub view: View<'a>,
     pub suspicions: &'a [Suspicion],
-    pub departures: &'a Departures,
+    pub leavers: &'a Leavers,
     pub starting_up: bool,
     pub expects_returns: bool,
 }
@@ -165,7 +165,7 @@ impl Scheduler<'_> {
         match self.view.run_state.phase() {
             Phase::Stopping => true,
             Phase::Starting | Phase::BelowQuorum | Phase::Loading(_) => {
-                self.departures.is_waiting(host)
+                self.leavers.is_waiting(host)
             }
             Phase::Training | Phase::Replaying | Phase::Held | Phase::Ended(_) => false,
         }
@@ -238,7 +238,7 @@ impl Scheduler<'_> {
                 Health::Failed
             }
             // Its group need not stay out while its disk is being emptied.
-            Presence::Alive if self.departures.is_waiting(host) && !self.is_kept_at_work(host) => {
+            Presence::Alive if self.leavers.is_waiting(host) && !self.is_kept_at_work(host) => {
                 Health::Failed
             }
             Presence::Alive if self.suspicions.iter().any(is_stuck) => Health::Failed,

@@ -8,7 +8,7 @@ use spareline_protocol::{
     Rank, Refusal, RestoreId, RunId, RunSpec, Settings, Slot, Step,
 };
 
-use super::{CatalogChange, CatalogEntry, FailedUpdate, Fault, Review, SkippedBatch, WrittenSum};
+use super::{CatalogChange, CatalogEntry, Fault, Review, SkippedBatch, WrittenSum};
 use crate::placement::Move;
 
 /// One entry of the replicated log. The run state ignores an entry that an earlier one has made
@@ -116,6 +116,17 @@ pub enum Entry {
     /// Computing this step again has given another state than the log has. The run restores once
     /// more, and then waits for the hosts that may have the stored sum.
     RetryReplay(Step),
+}
+
+/// An error in the update of a step, which no host has been seen to apply since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FailedUpdate {
+    /// The restore that the host's state belonged to.
+    pub restore: RestoreId,
+    /// The step.
+    pub step: Step,
+    /// The host and its error, in words.
+    pub why: String,
 }
 
 /// The outcome of a round in which every host voted.

@@ -3,21 +3,9 @@
 //! An error on some hosts costs only those hosts, and one on all of them costs a restore. If the
 //! replay fails at the same step, further restores would not help, and the run halts.
 
-use serde::{Deserialize, Serialize};
-use spareline_protocol::{Ending, Refusal, RestoreId, Step};
+use spareline_protocol::{Ending, Refusal, Step};
 
-use super::{Change, RunState};
-
-/// An error in the update of a step, which no host has been seen to apply since.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FailedUpdate {
-    /// The restore that the host's state belonged to.
-    pub restore: RestoreId,
-    /// The step.
-    pub step: Step,
-    /// The host and its error, in words.
-    pub why: String,
-}
+use super::{Change, FailedUpdate, RunState};
 
 impl RunState {
     /// Whether this is the first error in the latest step since the latest restore.

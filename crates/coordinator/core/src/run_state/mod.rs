@@ -23,7 +23,6 @@ pub use assignments::*;
 pub use catalog::*;
 pub use entry::*;
 pub use evidence::*;
-pub use failed_update::FailedUpdate;
 pub use review::*;
 use serde::{Deserialize, Serialize};
 use spareline_protocol::{
