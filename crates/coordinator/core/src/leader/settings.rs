@@ -65,20 +65,13 @@ fn check_fit(run_state: &RunState, rank: Rank, own: &Settings) -> Result<(), Ref
     ))
 }
 
-/// New settings end the run without a save, so they are for a run in which no host can be training.
+/// Refuses new settings while hosts are at work, and puts them off while that is not known.
 pub(super) fn check_new_settings(view: View) -> Result<(), Refusal> {
-    let hosts = || view.run_state.assignments().hosts().map(|(host, _)| view.presence(host));
-    if view.run_state.is_starting_up() {
-        Ok(())
-    } else if hosts().any(|presence| presence == Presence::Alive) {
-        Err(Refusal::new(
-            "the script's settings can change only after the run has stopped",
-            "let it run with the settings that it has, and end it with `spareline stop --wait`",
-        ))
-    } else if hosts().any(|presence| presence == Presence::Awaited) {
-        Err(Refusal::new("the leader has yet to hear from the hosts", "try again in a moment")
-            .of_kind(RefusalKind::NotLeader))
-    } else {
-        Ok(())
-    }
+    let run_state = view.run_state;
+    let is_any =
+        |presence| run_state.assignments().hosts().any(|(it, _)| view.presence(it) == presence);
+    run_state.check_new_settings(is_any(Presence::Alive))?;
+    let is_unsure = is_any(Presence::Awaited) || !run_state.participants().is_empty();
+    // A client repeats a command that is refused in this way.
+    run_state.check_new_settings(is_unsure).map_err(|why| why.of_kind(RefusalKind::NotLeader))
 }

@@ -64,9 +64,19 @@ impl RunState {
                 }
             }
             PlanChange::Resize(groups) => self.check_resize(groups),
-            // Only the leader knows whether hosts are alive.
-            PlanChange::NewSettings => Ok(()),
+            PlanChange::NewSettings => self.check_new_settings(!self.participants.is_empty()),
         }
+    }
+
+    /// New settings end the run without a save, so it must have ended already or lost its hosts.
+    pub(crate) fn check_new_settings(&self, has_live_hosts: bool) -> Result<(), Refusal> {
+        if self.starting_up || !has_live_hosts {
+            return Ok(());
+        }
+        Err(Refusal::new(
+            "the script's settings can change only after the run has stopped",
+            "let it run with the settings that it has, and end it with `spareline stop --wait`",
+        ))
     }
 
     fn check_listed(&self, step: Step) -> Result<(), Refusal> {
