@@ -155,6 +155,24 @@ fn the_holders_of_the_stored_sums_leave_only_after_a_save() {
 }
 
 #[test]
+fn holders_of_stored_sums_that_a_new_leader_has_never_heard_leave_only_after_a_save() {
+    let (mut world, step) = pinned(1);
+    let (gone, leader) = (sum_holders(&world), world.leader().unwrap());
+    for node in [gone[0], gone[1], leader] {
+        world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: true }, FOR_GOOD);
+    }
+    assert_eq!(world.run_until(LIMIT, |it| it.leader().is_some_and(|it| it != leader)), Ok(true));
+    world.run_for(SECOND / 10).unwrap();
+    gone.iter().for_each(|&node| world.command(Command::Drain { host: world.name(node).into() }));
+    let is_dismissal = |change: &Change| matches!(change, Change::Dismissed(_));
+    while !world.take_changes().iter().any(is_dismissal) {
+        assert!(world.committed() < Step(50));
+        world.run_for(SECOND / 100).unwrap();
+    }
+    assert!(world.run_state().unwrap().replay_start() > step);
+}
+
+#[test]
 fn a_save_follows_the_death_of_both_holders_of_a_stripe() {
     let (mut world, step) = pinned(1);
     let gone = sum_holders(&world);

@@ -16,6 +16,8 @@ const SEARCH_GAP: Duration = Duration::from_secs(1);
 pub(super) struct SumHolders {
     /// Each host's files, and the process that has listed its disk.
     disks: BTreeMap<HostId, (Option<Peer>, Vec<SumSpan>)>,
+    /// For a leaving host that has never reported to this leader, the last step that it can have.
+    unheard_until: BTreeMap<HostId, Step>,
     /// The latest step of which no live host has some stripe, at the last search.
     lost: Option<Step>,
     next_search_at: Now,
@@ -51,9 +53,14 @@ impl SumHolders {
         self.disks.get(&host).is_some_and(|(listed_by, _)| *listed_by == Some(peer))
     }
 
-    /// The latest step after the newest checkpoint of which the host has a stripe.
-    pub fn last_needed_on(&self, view: View, host: HostId) -> Option<Step> {
+    /// The latest step after the newest checkpoint of which the host has a stripe, or may have one.
+    pub fn last_needed_on(&mut self, view: View, host: HostId) -> Option<Step> {
         let (run_state, saved) = (view.run_state, view.run_state.replay_start());
+        if self.disks.get(&host).is_none_or(|(listed_by, _)| listed_by.is_none()) {
+            let until = *self.unheard_until.entry(host).or_insert(run_state.committed());
+            let steps = run_state.stored_sums().after(saved).map(|(step, _)| step);
+            return steps.take_while(|&step| step <= until).last();
+        }
         let last_of = |span: &SumSpan| {
             let generation = span.first.generation;
             // A sum that has just committed may not be listed yet.
