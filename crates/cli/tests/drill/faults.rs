@@ -222,6 +222,16 @@ fn a_run_that_ends_paused_still_leaves_its_outcome() {
 }
 
 #[test]
+fn a_run_that_ends_without_any_coordinator_gets_them_back_for_its_outcome() {
+    let drill = Drill::new(
+        "run = { seconds = 1 }
+         fault = [{ at_s = 0.5, do = 'kill', target = ['c0', 'c1', 'c2'] }]",
+    )
+    .passes();
+    assert!(drill.needed_faults_undone());
+}
+
+#[test]
 fn a_run_that_halts_on_nans_everywhere_says_so_and_keeps_its_promises() {
     let drill = Drill::new(
         "run = { seconds = 2 }
@@ -231,6 +241,7 @@ fn a_run_that_halts_on_nans_everywhere_says_so_and_keeps_its_promises() {
          expect = { skipped = 4 }",
     )
     .passes();
+    assert!(drill.has_halted());
     assert!(drill.json("report.json")["notes"].to_string().contains("exceed the budget"));
 }
 
@@ -305,7 +316,7 @@ fn nans_on_two_hosts_of_a_group_in_turn_are_not_taken_for_a_bad_batch() {
     )
     .passes();
     assert_eq!(drill.json("report.json")["skipped"], 0);
-    assert!(!drill.json("report.json")["notes"].to_string().contains("halt"));
+    assert!(!drill.has_halted());
 }
 
 #[test]
@@ -320,7 +331,7 @@ fn a_spare_that_is_known_for_nans_does_not_convict_a_batch() {
     )
     .passes();
     assert_eq!(drill.json("report.json")["skipped"], 0);
-    assert!(!drill.json("report.json")["notes"].to_string().contains("halt"));
+    assert!(!drill.has_halted());
 }
 
 #[test]
@@ -351,7 +362,7 @@ fn a_blackout_that_half_of_the_groups_do_not_survive_ends_unattended() {
          expect = { restores = 1, groups_at_end = 2 }",
     )
     .passes();
-    assert!(!drill.json("report.json")["notes"].to_string().contains("undone"));
+    assert!(!drill.needed_faults_undone());
 }
 
 #[test]
@@ -366,7 +377,7 @@ fn two_of_five_coordinators_restart_while_another_and_a_group_are_dead() {
          expect = { restores = 0, groups_at_end = 1 }",
     )
     .passes();
-    assert!(!drill.json("report.json")["notes"].to_string().contains("undone"));
+    assert!(!drill.needed_faults_undone());
 }
 
 #[test]
@@ -381,7 +392,7 @@ fn nans_everywhere_in_a_replay_are_the_machines_fault() {
     )
     .passes();
     assert_eq!(drill.json("report.json")["skipped"], 0);
-    assert!(!drill.json("report.json")["notes"].to_string().contains("halt"));
+    assert!(!drill.has_halted());
 }
 
 #[test]

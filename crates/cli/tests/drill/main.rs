@@ -87,6 +87,18 @@ impl Drill {
         self.lines("faults.jsonl").into_iter().filter(|line| line["undo"] == false).collect()
     }
 
+    /// Whether a coordinator has logged a halt at any time. This and the next method look for
+    /// words, so one test of each demands that the answer can be yes.
+    fn has_halted(&self) -> bool {
+        let mut logs = fs::read_dir(self.path("logs")).unwrap().map(|it| it.unwrap().path());
+        logs.any(|log| fs::read_to_string(log).unwrap().contains("the run halted"))
+    }
+
+    /// Whether the run could give its outcome only after the drill had ended its faults.
+    fn needed_faults_undone(&self) -> bool {
+        self.json("report.json")["notes"].to_string().contains("faults were undone")
+    }
+
     /// Every node's events of one kind.
     fn events(&self, kind: &str) -> Vec<Value> {
         let histories = fs::read_dir(self.path("history")).unwrap();
