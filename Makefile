@@ -23,7 +23,7 @@ FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) -k 'cuda or gpu' testing/fake
 CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	python -c 'import sys, torch; sys.exit(not torch.version.cuda)'
 
-.PHONY: test test-rust test-python test-fakegpu test-mesh test-torchtitan test-torchtitan-full \
+.PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan test-torchtitan-full \
 	test-deploy build extension check lint format golden
 
 test: build extension $(TORCHTITAN)/.ready
@@ -47,6 +47,11 @@ test-fakegpu: extension
 # Every fault in every parallel layout, with three groups of four processes.
 test-mesh: extension
 	FULL_FAULTS=1 pytest python/tests/test_mesh.py
+
+# Random changes of plan and faults on real PyTorch runs. Each seed takes a few minutes.
+SEEDS ?= 1..25
+test-random: extension
+	SEEDS=$(SEEDS) $(PYTEST) --maxprocesses=3 python/tests/test_random_runs.py
 
 test-torchtitan: extension $(TORCHTITAN)/.ready
 	PYTHONPATH=$(TORCHTITAN) $(PYTEST) --maxprocesses=2 $(TORCHTITAN_TESTS)

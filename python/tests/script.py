@@ -23,6 +23,7 @@ parser.add_argument("--workers", type=int, default=0)
 parser.add_argument("--noisy", action="store_true", help="like a nondeterministic kernel")
 parser.add_argument("--edited", action="store_true", help="with another forward pass")
 parser.add_argument("--crash-at", type=int, help="the batch that no host gets past")
+parser.add_argument("--bad-every", type=int, help="one in this many batches gives NaNs")
 parser.add_argument("--odd-host", help="the host whose model differs")
 parser.add_argument("--lr", type=float, default=0.01)
 parser.add_argument("--clip-norm", type=float, default=workload.CLIP_NORM)
@@ -83,6 +84,8 @@ def train_step(batch: list[torch.Tensor]) -> None:
         time.sleep(0.05)
     if args.noisy:
         points += int.from_bytes(os.urandom(2)) * 1e-7
+    if args.bad_every and (part.batch * part.groups + part.group + 1) % args.bad_every == 0:
+        points *= 1 if run.is_warmup_pass else torch.nan
     if args.edited:
         points *= 2
     loss = workload.backward(model, points, labels)

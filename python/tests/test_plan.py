@@ -1,66 +1,13 @@
 """Rewinds, resizes and new settings on real processes, against one plain PyTorch process."""
 
-import copy
 import shutil
 import signal
-import warnings
-from collections import Counter
-from itertools import count, islice
 
 import pytest
 import torch
 
-import reference
-import workload
 from cluster import Cluster, lines
-from spareline import BatchId
-
-
-def follow(cluster: Cluster, groups: int, ranks: int, settings=((0.01, 0.5),)):
-    """The weights after the logged steps, and the number of updates that they have had.
-
-    `settings` has the learning rate and the clipping norm of each version.
-    """
-    model = workload.build_model(sharded=ranks > 1)
-    optimizer, scheduler = workload.build_optimizer(model)
-    log, version, saved = lines(cluster.dir / "steps.jsonl"), 0, {}
-    targets = {line.get("rewound_to") for line in log}
-    used, used_before, size, turns = set(), set(), groups, Counter()
-    for line in log:
-        if "rewound_to" in line:
-            model, optimizer, scheduler, version = copy.deepcopy(saved[line["rewound_to"]])
-            continue
-        if "resized_to" in line:
-            used_before, size, turns = set(used), line["resized_to"], Counter()
-        latest = max(it.get("settings_version", 0) for it in log[: line["step"]])
-        if latest != version:
-            version = latest
-            scheduler = _restart(optimizer, scheduler.last_epoch, settings[version][0])
-        step = []
-        for group in line["groups"]:
-            unused = (it for it in count() if it not in used_before)
-            position = next(islice(unused, turns[group] * size + group, None))
-            assert position not in used
-            used.add(position)
-            batch, first = divmod(position, groups)
-            step.append([BatchId(first, batch, rank, groups, ranks, 0) for rank in range(ranks)])
-        turns.update(line["groups"])
-        reference.train_step(model, optimizer, step, settings[version][1])
-        with warnings.catch_warnings(action="ignore"):
-            scheduler.step()
-        if line["step"] in targets:
-            saved[line["step"]] = copy.deepcopy((model, optimizer, scheduler, version))
-    return model.state_dict(), scheduler.last_epoch
-
-
-def _restart(optimizer, updates: int, lr: float):
-    """A new schedule, as far along as the old one."""
-    other, scheduler = workload.build_optimizer(torch.nn.Linear(1, 1), lr)
-    with warnings.catch_warnings(action="ignore"):
-        for _ in range(updates):
-            scheduler.step()
-    optimizer.param_groups[0]["lr"], scheduler.optimizer = other.param_groups[0]["lr"], optimizer
-    return scheduler
+from plan_reference import follow
 
 
 def check(cluster: Cluster, expected) -> None:
