@@ -41,6 +41,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Replaying from stored sums](stored-sums.md) | A restore without deterministic kernels, and what a vote can afford to wait for. |
 | **PyTorch** | |
 | [The user's loop pulls batches](the-loop-pulls.md) | The five lines. |
+| [Revoke a communicator, and free it later](revoking-communicators.md) | How NCCL calls end when a peer is lost, on two versions of PyTorch. |
 | [Under other people's trainers](under-other-trainers.md) | Where a hook runs, and what a spare has missed. |
 | [Plain PyTorch's result, or a refusal](plain-pytorch-or-refused.md) | Scripts that trained wrongly and exited with 0. |
 | [Porting scripts that Spareline had never seen](porting-unseen-scripts.md) | Five silent differences, none of them in the exchange. |

@@ -8,6 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -21,6 +22,8 @@ from spareline import BadInputError
 from spareline._native import Peer
 from spareline.parallel import lockstep
 from spareline.parallel.communicator import Backends, Communicator, PeerLostError
+from spareline.parallel.process_group import Call, Flow, Subgroup
+from spareline.parallel.router import Router
 from spareline.parallel.setup import session_to_keep
 from spareline.parallel.setup_record import _without_padding
 from spareline.parallel.store import StoreServer
@@ -74,17 +77,14 @@ def test_an_abort_frees_a_wait_that_gloo_never_ends(connect):
 
 
 def test_an_abort_frees_a_wait_for_gloo_in_a_group_that_also_has_nccl(monkeypatch):
-    def gloo_in_its_place(store, rank, size, *_):
-        return dist.ProcessGroupGloo(store, rank, size)
-
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    monkeypatch.setattr("spareline.parallel.communicator._create_nccl", gloo_in_its_place)
-    ours = Communicator("test", None, 0, 1, Backends({"cpu": "gloo", "cuda": "nccl"}))
-    caller, never = threading.current_thread(), threading.Event()
+    router, never = Router(Mock()), threading.Event()
+    router.stop_watching()
+    subgroup = Subgroup("test", (0,), 0, Backends({"cpu": "gloo", "cuda": "nccl"}))
+    ours = router._communicator(Call(subgroup, "recv", Flow.RECEIVE, ([torch.ones(1)], 0, 0), {}))
     with pytest.raises(PeerLostError), ours.use():
-        assert ours.wait(SimpleNamespace(wait=lambda _: threading.current_thread() is caller))
         threading.Timer(0.01, ours.abort, ["a peer stopped in the middle of a message"]).start()
-        ours.wait(SimpleNamespace(wait=lambda _: never.wait()), is_on_cpu=True)
+        ours.wait(SimpleNamespace(wait=lambda _: never.wait()))
     assert ours.has_abandoned_work
     never.set()
 

@@ -1,7 +1,7 @@
 """The communicators of all process groups, among one set of processes."""
 
 import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import wait
 from functools import partial
 from hashlib import blake2b
@@ -10,7 +10,7 @@ import torch
 
 from spareline._native import Peer
 from spareline.background import in_background
-from spareline.parallel.communicator import Communicator
+from spareline.parallel.communicator import Communicator, PeerLostError
 from spareline.parallel.process_group import Subgroup
 
 
@@ -22,48 +22,69 @@ def identify(peers: Sequence[Peer]) -> str:
 class Connections:
     """They connect in the order in which the script created the groups, and they fail together.
 
+    A process group has a communicator for each of its backends.
+
     Args:
         version: The leader's number for this attempt. `None` for the connections that set-up
             uses, which a set of processes makes only once.
     """
 
-    def __init__(
-        self,
-        peers: Sequence[Peer],
-        version: int | None,
-        subgroups: Iterable[Subgroup],
-        device: torch.device | None,
-    ) -> None:
+    def __init__(self, peers: Sequence[Peer], version: int | None) -> None:
         self.members = identify(peers)
         self.version = version
         #: Why they were aborted, or `None` while they work.
         self.failure: str | None = None
-        self.meeting_point, self._device = peers[0], device
+        self.meeting_point = peers[0]
         self._lock = threading.Lock()
-        self._by_name: dict[str, Communicator] = {}
-        for subgroup in subgroups:
-            self.add(subgroup)
+        self._gloo: dict[str, Communicator] = {}
+        self._nccl: dict[str, Communicator] = {}
 
-    def __getitem__(self, subgroup: Subgroup) -> Communicator:
-        return self._by_name[subgroup.name]
+    def communicator(self, subgroup: Subgroup, *, on_nccl: bool) -> Communicator:
+        return (self._nccl if on_nccl else self._gloo)[subgroup.name]
 
-    def add(self, subgroup: Subgroup) -> None:
-        with self._lock:
-            communicator = self._by_name[subgroup.name] = Communicator(
-                f"{self.members}/{self.version}/{subgroup.name}",
-                self.meeting_point,
-                subgroup.rank,
-                len(subgroup.ranks),
-                subgroup.backends,
-                self._device,
-                after=next(reversed(self._by_name.values()), None),
-            )
-        if self.failure is not None:
-            communicator.abort(self.failure)
+    def communicators(self, subgroup: Subgroup) -> list[Communicator]:
+        return [each[subgroup.name] for each in (self._gloo, self._nccl) if subgroup.name in each]
+
+    def add(self, subgroup: Subgroup, gpu: torch.device | None) -> None:
+        """Opens what this process group still lacks. NCCL has to wait until the GPU is known."""
+        if subgroup.backends.uses_gloo:
+            self._open("gloo", self._gloo, subgroup, None)
+        if subgroup.backends.uses_nccl and gpu is not None:
+            self._open("nccl", self._nccl, subgroup, gpu)
+
+    def poll(self) -> str | None:
+        """Returns `failure`, after asking NCCL whether it has noted an error."""
+        for communicator in list(self._nccl.values()):
+            if self.failure is None and isinstance(communicator.poll(), PeerLostError):
+                self.abort(str(communicator.failure))
+        return self.failure
 
     def abort(self, reason: str) -> None:
         with self._lock:
             self.failure = self.failure or reason
-            communicators = list(self._by_name.values())
+            communicators = [*self._gloo.values(), *self._nccl.values()]
         # All at once: an NCCL abort waits for its kernels, which may be queued behind another's.
         wait([in_background("abort", partial(each.abort, reason)) for each in communicators])
+
+    def _open(
+        self,
+        backend: str,
+        opened: dict[str, Communicator],
+        subgroup: Subgroup,
+        gpu: torch.device | None,
+    ) -> None:
+        with self._lock:
+            if subgroup.name in opened:
+                return
+            communicator = opened[subgroup.name] = Communicator(
+                f"{self.members}/{self.version}/{subgroup.name}/{backend}",
+                self.meeting_point,
+                subgroup.rank,
+                len(subgroup.ranks),
+                subgroup.backends,
+                gpu,
+                after=next(reversed(opened.values()), None),
+                store_user=backend,
+            )
+        if self.failure is not None:
+            communicator.abort(self.failure)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import timedelta
 from enum import Enum, auto
+from functools import cached_property
 from types import SimpleNamespace
 from typing import Any, Protocol
 
@@ -20,7 +21,7 @@ from torch import Tensor
 from torch.distributed import distributed_c10d as c10d
 
 from spareline.errors import refusal
-from spareline.parallel.communicator import Backends
+from spareline.parallel.backends import Backends
 from spareline.tensors import storage_address
 
 _PROXY_BACKEND = "spareline"
@@ -97,11 +98,14 @@ class Call:
             return list(tensors_in(self.args[0]))
         return []
 
-    @property
-    def is_on_cpu(self) -> bool:
-        """Whether it has tensors, and they are in host memory."""
-        first = next(tensors_in(self.args), None)
-        return first is not None and first.is_cpu
+    @cached_property
+    def device(self) -> torch.device:
+        """That of its first tensor. A barrier names one in its options, and a batch directly."""
+        if (first := next(tensors_in(self.args), None)) is not None:
+            return first.device
+        given = next(iter([*self.args, *self.kwargs.values()]), None)
+        named = given if isinstance(given, torch.device) else getattr(given, "device", None)
+        return named or torch.device("cpu")
 
     @property
     def gathers_in_place(self) -> bool:
@@ -230,7 +234,13 @@ class ProxyGroup(dist.ProcessGroup):
 
 def _forwarding(method: str, flow: Flow) -> Callable[..., dist.Work | None]:
     def forward(self: ProxyGroup, *args: Any, **kwargs: Any) -> dist.Work | None:
-        return self._factory.router.call(Call(self.subgroup, method, flow, args, kwargs))
+        try:
+            return self._factory.router.call(Call(self.subgroup, method, flow, args, kwargs))
+        except BaseException:
+            # An exception leaves `batch_isend_irecv` with this group marked as coalescing. PyTorch
+            # would then collect every later all-reduce for that batch, and never run it.
+            c10d._world.pg_coalesce_state.pop(self, None)
+            raise
 
     return forward
 

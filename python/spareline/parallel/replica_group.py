@@ -20,7 +20,7 @@ from spareline.background import in_background
 from spareline.connection import Connection
 from spareline.errors import ExitReason, GroupBroken, RestartRequired, RunExit, refusal
 from spareline.parallel import lockstep
-from spareline.parallel.communicator import Backends
+from spareline.parallel.backends import Backends
 from spareline.parallel.process_group import Call, GroupFactory, ProxyGroup, Subgroup
 from spareline.parallel.router import Router
 from spareline.parallel.setup import GroupSetup, session_to_keep
@@ -59,7 +59,8 @@ def init_process_group(
     Args:
         backend: As for PyTorch. By default, NCCL for CUDA tensors and Gloo for CPU tensors.
         timeout: Only a timeout above 30 minutes has an effect: the leader decides who is late.
-        device_id: This process's GPU.
+        device_id: This process's GPU. By default it is that of the first CUDA tensor that a
+            collective gets, or else the model's.
 
     Returns:
         The size and the seed of the run, as for dividing a global batch among the groups.
@@ -121,6 +122,7 @@ class ReplicaGroup:
         self.router = Router(connection.host)
         #: Where the model is. Spareline's own collectives use that device if they can.
         self.device = device or torch.device("cpu")
+        self.router.bind(self.device)
         self._phase = _Phase.SETUP
         #: The thread that is applying a step without the other ranks, and must not call them.
         self._updating_alone: threading.Thread | None = None
@@ -129,7 +131,7 @@ class ReplicaGroup:
             tuple(range(self.size)), self.rank, backends, "spareline"
         )
         self.setup = GroupSetup(
-            connection.host, connection.store.store, self.router, self._own.subgroup, device
+            connection.host, connection.store.store, self.router, self._own.subgroup
         )
         self._setup_subgroups: list[Subgroup] = []
         #: The group of this process's last successful rendezvous.
@@ -142,6 +144,7 @@ class ReplicaGroup:
         self.router.remove(subgroup)
 
     def call(self, call: Call) -> dist.Work | None:
+        self.router.bind(call.device)
         if len(call.subgroup.ranks) == 1:
             return self.router.call(call)
         if self._phase is _Phase.SETUP:
@@ -157,6 +160,7 @@ class ReplicaGroup:
 
     def end_setup(self, device: torch.device) -> Any:
         """Returns what the predecessor's first warm-up pass showed, if set-up ran from a record."""
+        self.router.bind(device)
         findings = self.setup.recorded_findings()
         self._phase, self.device = _Phase.TRAINING, device
         self._setup_subgroups = self.router.subgroups()
@@ -164,7 +168,7 @@ class ReplicaGroup:
 
     def rendezvous(self, members: GroupMembers, *, needs_warmup: bool) -> bool:
         """Connects all process groups. Returns whether any rank needs a warm-up pass."""
-        self.router.connect(members.peers, members.version, self._gpu())
+        self.router.connect(members.peers, members.version)
         # A group that a pass created can connect only when a new rank reaches that line too.
         alive = self.router.subgroups()
         self.router.wait_until_connected([each for each in self._setup_subgroups if each in alive])
@@ -258,11 +262,9 @@ class ReplicaGroup:
         self.setup.forget_kept_records()
         self.router.close()
 
-    def _gpu(self) -> torch.device | None:
-        return self.device if self.device.type == "cuda" else None
-
     def _own_device(self) -> torch.device:
         backends = self._own.subgroup.backends
         if not backends.uses_nccl:
             return torch.device("cpu")
-        return self.device if "cpu" in backends.by_device else self._gpu() or torch.device("cuda")
+        is_usable = self.device.type in backends.by_device
+        return self.device if is_usable else torch.device("cuda")

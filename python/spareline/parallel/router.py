@@ -30,7 +30,9 @@ class Router:
         self._host = host
         self._subgroups: dict[str, Subgroup] = {}
         #: A process group of one rank needs no other process, so it never reconnects.
-        self._lone: dict[str, Communicator] = {}
+        self._lone: dict[tuple[str, bool], Communicator] = {}
+        #: The GPU that NCCL uses, once that is known.
+        self._gpu: torch.device | None = None
         self.connections: Connections | None = None
         #: Whether the collectives belong to a task of the host's, which the leader can cancel.
         self.is_in_task = False
@@ -49,30 +51,37 @@ class Router:
     @property
     def failure(self) -> str | None:
         """Why collectives cannot run at present."""
-        return "it has not met yet" if self.connections is None else self.connections.failure
+        return "it has not met yet" if self.connections is None else self.connections.poll()
+
+    def bind(self, device: torch.device) -> None:
+        """The first GPU that this is given becomes NCCL's. PyTorch would guess one by the rank."""
+        if self._gpu is None and device.type == "cuda":
+            index = torch.cuda.current_device() if device.index is None else device.index
+            self._gpu = torch.device("cuda", index)
+            self._open_all()
 
     def add(self, subgroup: Subgroup) -> None:
         if len(subgroup.ranks) == 1:
             return
         self._subgroups[subgroup.name] = subgroup
         if self.connections is not None:
-            self.connections.add(subgroup)
+            self.connections.add(subgroup, self._gpu)
 
     def remove(self, subgroup: Subgroup) -> None:
         self._subgroups.pop(subgroup.name, None)
 
-    def connect(
-        self, peers: Sequence[Peer], version: int | None, device: torch.device | None
-    ) -> None:
+    def connect(self, peers: Sequence[Peer], version: int | None) -> None:
         """Replaces the connections. The new ones are made in the background."""
         self.abort("the group has met again")
-        self.connections = Connections(peers, version, list(self._subgroups.values()), device)
+        self.connections = Connections(peers, version)
+        self._open_all()
 
     def wait_until_connected(self, subgroups: Sequence[Subgroup]) -> None:
         for subgroup in subgroups:
             self._host.count_collective()
-            with self._using(self._communicator(subgroup)):
-                pass
+            for communicator in self._working_connections().communicators(subgroup):
+                with self._using(communicator):
+                    pass
 
     def subgroups(self) -> list[Subgroup]:
         return list(self._subgroups.values())
@@ -82,13 +91,13 @@ class Router:
         self.calls += len(call.subgroup.ranks) > 1
         if self.observer is not None:
             self.observer(call)
-        communicator = self._communicator(call.subgroup)
+        communicator = self._communicator(call)
         with self._using(communicator) as group:
             work = call.on(group)
         # NCCL gives no work for a collective that it queued on the current stream.
         if work is None:
             return None
-        wait = partial(communicator.wait, work, is_on_cpu=call.is_on_cpu)
+        wait = partial(communicator.wait, work)
         return GuardedWork(work, partial(self._wait, communicator, wait))
 
     def check(self) -> None:
@@ -120,14 +129,28 @@ class Router:
             "hint: get the final weights with `spareline checkpoint export`"
         )
 
-    def _communicator(self, subgroup: Subgroup) -> Communicator:
-        if len(subgroup.ranks) > 1:
+    def _open_all(self) -> None:
+        for subgroup in self.subgroups():
+            self.add(subgroup)
+
+    def _working_connections(self) -> Connections:
+        if self.connections is None or self.connections.failure is not None:
             self.check()
-            assert self.connections is not None
-            return self.connections[subgroup]
-        if subgroup.name not in self._lone:
-            self._lone[subgroup.name] = Communicator(subgroup.name, None, 0, 1, subgroup.backends)
-        return self._lone[subgroup.name]
+        assert self.connections is not None
+        return self.connections
+
+    def _communicator(self, call: Call) -> Communicator:
+        subgroup, backends = call.subgroup, call.subgroup.backends
+        # For a CPU tensor on a group without Gloo, NCCL's process group raises PyTorch's error.
+        on_nccl = backends.uses_nccl and (call.device.type == "cuda" or not backends.uses_gloo)
+        if on_nccl and self._gpu is None:
+            self.bind(torch.device("cuda"))
+        if len(subgroup.ranks) > 1:
+            return self._working_connections().communicator(subgroup, on_nccl=on_nccl)
+        if (key := (subgroup.name, on_nccl)) not in self._lone:
+            gpu = self._gpu if on_nccl else None
+            self._lone[key] = Communicator(subgroup.name, None, 0, 1, backends, gpu)
+        return self._lone[key]
 
     def _wait(
         self, communicator: Communicator, wait: Callable[[timedelta], bool], timeout: timedelta
@@ -175,7 +198,7 @@ class Router:
 
     def _why_unwanted(self, connections: Connections) -> str | None:
         assignment = self._host.assignment()
-        if connections.failure is not None or not self._is_watching:
+        if connections.poll() is not None or not self._is_watching:
             return None
         if assignment is None:
             return "this host has lost its slot"

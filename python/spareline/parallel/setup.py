@@ -53,9 +53,8 @@ class GroupSetup:
         store: dist.Store,
         router: Router,
         whole_group: Subgroup,
-        device: torch.device | None,
     ) -> None:
-        self._host, self._store, self._router, self._device = host, store, router, device
+        self._host, self._store, self._router = host, store, router
         self._whole_group = whole_group
         self._rank, self._ranks = whole_group.rank, len(whole_group.ranks)
         #: Names the processes that ran this set-up together. `None` before the first collective.
@@ -160,7 +159,7 @@ class GroupSetup:
     def _meet_new_group(self, peers: list[Peer]) -> None:
         members = identify(peers)
         self._ask(0, lambda store: store.set(_WANTED.format(members), ""))
-        self._router.connect(peers, None, self._device)
+        self._router.connect(peers, None)
         try:
             self._router.wait_until_connected([self._whole_group])
         except GroupBroken:

@@ -14,7 +14,7 @@ from spareline import world
 from spareline._native import BuiltModel, Done, GroupMembers, SparelineError, Task
 from spareline.errors import GroupBroken, RestartRequired
 from spareline.parallel import topology
-from spareline.parallel.communicator import is_out_of_memory
+from spareline.parallel.backends import REVOKES_NCCL, is_out_of_memory
 from spareline.parallel.connections import identify
 from spareline.parallel.recovery import (
     FsdpSettings,
@@ -186,6 +186,9 @@ class Sharding:
         """Cleans up after an exception that a failed collective raised inside the script's code."""
         self._needs_warmup = True
         self.group.router.abort("a pass was discarded")
+        if self._state.device.type == "cuda" and not REVOKES_NCCL:
+            # An interrupted batch of sends leaves this thread inside ncclGroupStart for good.
+            raise RestartRequired("a pass was aborted, and this PyTorch cannot reset NCCL")
         with self.group.router.discarding():
             reset_fsdp(self._fsdp)
 

@@ -1,0 +1,219 @@
+"""Gloo and NCCL behind one interface: connect, revoke, and free.
+
+Revoking makes every operation end, also one that another thread is inside, and keeps the backend
+valid. Freeing is safe only afterwards, when no thread is inside.
+"""
+
+import ctypes
+import os
+import re
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from copy import copy
+from dataclasses import dataclass
+from datetime import timedelta
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.distributed import distributed_c10d as c10d
+
+from spareline.errors import refusal
+
+#: The leader decides which host is late, so PyTorch's own timeout is only a last resort.
+TIMEOUT_MIN = timedelta(minutes=30)
+#: Whether this PyTorch revokes NCCL communicators by itself, as 2.16 does.
+REVOKES_NCCL = hasattr(c10d, "ProcessGroupNCCL2") and hasattr(dist.ProcessGroup, "reconfigure")
+
+# PyTorch cannot interrupt the start of a communicator, but gives it up after this time. All ranks
+# have met by then, and nobody waits for a start that was aborted.
+_NCCL_START_MAX = timedelta(minutes=5)
+# By default PyTorch's NCCL watchdog ends a process whose peer has died. Spareline aborts instead.
+_NCCL_ENVIRONMENT = {
+    "TORCH_NCCL_ASYNC_ERROR_HANDLING": "0",
+    "TORCH_NCCL_ENABLE_MONITORING": "0",
+    "TORCH_NCCL_DUMP_ON_TIMEOUT": "0",
+    "TORCH_NCCL_PROPAGATE_ERROR": "0",
+}
+# Both backends raise a plain RuntimeError for most things, so only the message shows a network
+# error. NCCL's other errors are those of CUDA and of invalid use, which a new connection would
+# meet again.
+_NETWORK_ERROR = re.compile(
+    r"gloo/transport/|pair closure|connectFullMesh|Connection (closed|reset|refused)|Broken pipe"
+    r"|remote process exited|unhandled system error|internal error - please report"
+    r"|NCCL operation failed|NCCL Async Error|NCCL .* timed out|communicator was aborted"
+)
+_UNUSED_TAG = 1 << 30
+
+
+@dataclass(frozen=True)
+class Backends:
+    """The backends that a process group was asked to have."""
+
+    #: The backend for each type of device, as in `{"cpu": "gloo", "cuda": "nccl"}`.
+    by_device: Mapping[str, str]
+    timeout: timedelta = TIMEOUT_MIN
+    #: A `ProcessGroupNCCL.Options`, if the script gave one.
+    nccl_options: Any = None
+    #: The address that Gloo listens on, unless GLOO_SOCKET_IFNAME is set. By default Gloo looks up
+    #: the machine's name.
+    own_ip: str | None = None
+    #: NCCL refuses ranks that share a GPU. This lets such ranks use Gloo instead.
+    may_share_gpu: bool = False
+
+    @classmethod
+    def named(cls, name: str, timeout: timedelta | None = None, options: Any = None) -> "Backends":
+        """From a name that torch.distributed takes, such as "gloo" or "cpu:gloo,cuda:nccl"."""
+        by_device = dist.BackendConfig(dist.Backend(name)).get_device_backend_map()
+        timeout = max(timeout or TIMEOUT_MIN, TIMEOUT_MIN)
+        return cls({device: str(each) for device, each in by_device.items()}, timeout, options)
+
+    @property
+    def uses_nccl(self) -> bool:
+        return "nccl" in self.by_device.get("cuda", "")
+
+    @property
+    def uses_gloo(self) -> bool:
+        return "gloo" in self.by_device.values()
+
+
+class Backend(ABC):
+    """One of PyTorch's backends. Its constructor connects it, and cannot be interrupted."""
+
+    #: PyTorch's own object. A `Work` points to it without owning it, so it must outlive them all.
+    native: Any
+    #: A process group with only this backend.
+    group: dist.ProcessGroup
+
+    @abstractmethod
+    def revoke(self) -> None: ...
+
+    def free(self) -> None:  # noqa: B027
+        """Gives back what the connection holds. `native` stays valid."""
+
+    def has_failed(self) -> bool:
+        """Whether the backend has noted an error that no call has raised."""
+        return False
+
+    def _wrap(self, store: dist.Store, kind: Any, device_types: list[str]) -> None:
+        self.group = dist.ProcessGroup(store, self.native.rank(), self.native.size())
+        for device_type in device_types:
+            self.group._register_backend(torch.device(device_type), kind, self.native)
+        self.group._set_default_backend(kind)
+
+
+class Gloo(Backend):
+    def __init__(self, store: dist.Store, rank: int, size: int, backends: Backends) -> None:
+        gloo: Any = dist.ProcessGroupGloo
+        if backends.own_ip is None or "GLOO_SOCKET_IFNAME" in os.environ:
+            self.native = gloo(store, rank, size, backends.timeout)
+        else:
+            options = gloo._Options()
+            options._timeout = backends.timeout
+            try:
+                options._devices = [gloo.create_device(hostname=backends.own_ip)]
+            except RuntimeError:  # Behind address translation, the public address is not local.
+                options._devices = [gloo.create_default_device()]
+            self.native = gloo(store, rank, size, options)
+        self._wrap(store, dist.ProcessGroup.BackendType.GLOO, ["cpu", "cuda"])
+
+    def revoke(self) -> None:
+        """Gloo's own `abort` frees nobody. But a receive that times out closes all connections."""
+        gloo, moment = self.native, timedelta(milliseconds=1)
+        for interface in range(len(gloo.options._devices)):
+            for peer in set(range(gloo.size())) - {gloo.rank()}:
+                # A peer that is known to be dead fails at once, and closes nothing.
+                with suppress(RuntimeError):
+                    nothing = torch.empty(1, device="cpu")
+                    gloo.recv([nothing], peer, _UNUSED_TAG + interface).wait(moment)
+
+
+class Nccl(Backend):
+    """It revokes itself after a network error, and its kernels then end with garbage."""
+
+    def __init__(
+        self, store: dist.Store, rank: int, size: int, backends: Backends, device: torch.device
+    ) -> None:
+        os.environ.update(_NCCL_ENVIRONMENT)
+        torch.cuda.set_device(device)  # The backend binds the current GPU of this thread.
+        options = copy(backends.nccl_options or dist.ProcessGroupNCCL.Options())
+        options._timeout = backends.timeout
+        # NCCL's manual allows ending another thread's call only on a non-blocking communicator.
+        options.config.blocking = 0
+        self._connect(store, rank, size, options, device)
+        self._wrap(store, dist.ProcessGroup.BackendType.NCCL, ["cuda"])
+
+    def revoke(self) -> None:
+        self.native.abort()
+
+    def free(self) -> None:
+        # Without this, `shutdown` would free it too, but with a warning.
+        self.native.options.enable_reconfigure = False
+        self.native.abort()
+        self.native.shutdown()
+
+    def has_failed(self) -> bool:
+        return bool(self.native.get_error().value)
+
+    def _connect(
+        self, store: dist.Store, rank: int, size: int, options: Any, device: torch.device
+    ) -> None:
+        # This makes `abort` revoke the communicator. Otherwise it would free it.
+        options.enable_reconfigure = True
+        self.native = c10d.ProcessGroupNCCL2(store, rank, size, options, None)
+        keys = [f"handle/{each}" for each in range(size)]
+        store.set(keys[rank], self.native.get_reconfigure_handle())
+        store.wait(keys, _NCCL_START_MAX)
+        members = c10d.ReconfigureOptions()
+        members.handles = [handle.decode() for handle in store.multi_get(keys)]
+        members.timeout = _NCCL_START_MAX
+        self.native.reconfigure(members).wait()
+
+
+class OlderNccl(Nccl):
+    """PyTorch 2.11's backend has only `abort`, after which a thread inside it polls for ever."""
+
+    def revoke(self) -> None:
+        self._revoke(self._pointer, 0)
+
+    def free(self) -> None:
+        self.native.abort()
+
+    def _connect(
+        self, store: dist.Store, rank: int, size: int, options: Any, device: torch.device
+    ) -> None:
+        self._revoke = _nccl_revoke()
+        self.native = dist.ProcessGroupNCCL(store, rank, size, options)
+        try:
+            self.native.eager_connect_single_device(device)
+            # This sends nothing. It waits for the start, which `_comm_ptr` would do with the GIL.
+            self.native.allreduce([torch.empty(0, device=device)])
+            self._pointer = ctypes.c_void_p(self.native._comm_ptr())
+        except RuntimeError:
+            self.free()
+            raise
+
+
+def is_out_of_memory(error: BaseException) -> bool:
+    text = str(error).lower()
+    return isinstance(error, torch.OutOfMemoryError) or any(
+        words in text for words in ("out of memory", "can't allocate memory")
+    )
+
+
+def is_network_error(error: BaseException) -> bool:
+    kinds = dist.DistNetworkError | dist.DistStoreError
+    is_listed = isinstance(error, kinds) or _NETWORK_ERROR.search(str(error)) is not None
+    return is_listed and not is_out_of_memory(error)
+
+
+def _nccl_revoke() -> Callable[[ctypes.c_void_p, int], int]:
+    """Looks where the dynamic linker looks for PyTorch's own calls: in preloaded code first."""
+    for library in (None, "libnccl.so.2"):
+        with suppress(OSError, AttributeError):
+            return ctypes.CDLL(library).ncclCommRevoke
+    raise refusal(
+        "this NCCL has no ncclCommRevoke, so a collective with a dead peer cannot be ended safely",
+        "install a PyTorch that loads NCCL 2.28.7 or newer, as its own wheels do",
+    )
