@@ -105,10 +105,19 @@ else:
     for batch in run.batches(loader, steps=args.steps):
         train_step(batch)
 
-weights = {
-    key: (tensor.full_tensor() if hasattr(tensor, "full_tensor") else tensor).cpu()
-    for key, tensor in model.state_dict().items()
-}
+
+def gather(tensor: torch.Tensor) -> torch.Tensor:
+    if not hasattr(tensor, "full_tensor"):
+        return tensor.cpu()
+    if tensor.is_cpu:
+        return tensor.full_tensor()
+    # For `full_tensor`, Gloo would read the GPU's memory directly, and not wait for its stream.
+    shards = [None] * dist.get_world_size()
+    dist.all_gather_object(shards, tensor.to_local().cpu())
+    return torch.cat(shards)
+
+
+weights = {key: gather(tensor) for key, tensor in model.state_dict().items()}
 if not args.fsdp or dist.get_rank() == 0:
     torch.save(
         {"weights": weights, "counters": counters, "is_main": run.is_main},
