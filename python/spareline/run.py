@@ -119,7 +119,7 @@ class Run:
                 "move the model to a GPU, or leave `exchange` out",
             )
         self._health_check = health_check
-        self._stray_writes = StrayWrites()
+        self._stray_writes = StrayWrites(self._trainer.state)
         self._connection: Connection | None = None
         #: This rank could not load its batch, and runs the pass only for the other ranks' sake.
         self._has_raised = False

@@ -9,6 +9,7 @@ from torch import nn
 import spareline
 
 mistake = sys.argv[1]
+spareline.skip_checks(*sys.argv[2:])
 torch.manual_seed(0)
 model = nn.Linear(4, 2)
 model.scale = 1.0
@@ -29,7 +30,7 @@ for batch in run.batches(lambda _: torch.randn(8, 4), steps=100):
     if is_last_rank and run.current_step == 40:
         model.scale = 2.0
     commit = run.step(loss)
-    if mistake == "clamp" and commit and commit.step > 30:
+    if mistake == "clamp-on-one-group" and run.group == 1 and commit and commit.step > 30:
         model.bias.data.clamp_(max=0.1)
     if mistake == "prune-once" and commit and commit.step == 30:
         model.weight.data[0] = 0

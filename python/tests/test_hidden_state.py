@@ -1,7 +1,6 @@
 """A script with state that Spareline does not know gives plain PyTorch's result, or is refused."""
 
 import copy
-import os
 from pathlib import Path
 
 import pytest
@@ -11,6 +10,7 @@ from torch.nn.utils import clip_grad_norm_
 
 import spareline
 from cluster import PATIENCE_S, Cluster
+from conftest import NEEDS_GPU
 from spareline import SparelineError
 from test_plain_pytorch import STEPS, Script, stub_run  # noqa: F401
 
@@ -110,7 +110,7 @@ class StateCarriedFromThePreviousBatch(Stepped):
 @refused(DIFFERS)
 class GeneratorOfItsOwn(Stepped):
     def set_up(self):
-        self.generator = torch.Generator()
+        self.generator = torch.Generator(torch.get_default_device())
 
     def loss(self, batch):
         return super().loss(batch + torch.randn(5, 4, generator=self.generator))
@@ -276,6 +276,19 @@ class EvalModeAfterAStep(Stepped):
             self.model[1].eval()
 
 
+@refused(r"changed `training`, after run\.step\(\), on this host only")
+class TrainModeOnlyAfterTheFirstStep(Stepped):
+    def change_model(self, model):
+        model.eval()
+
+    def train(self, steps):
+        run = spareline.Run(self.model, self.optimizer)
+        for batch in run.batches(self.source(), steps=steps):
+            self.loss(batch).backward()
+            run.step()
+            self.model.train()
+
+
 @supported
 class EvalModeThatTheGradientDoesNotDependOn(EvalModeAfterAStep):
     def change_model(self, model):
@@ -389,13 +402,41 @@ def test_it_is_refused_by_name(script):
         script().train(script.steps)
 
 
-def test_kernels_that_are_not_deterministic_are_accepted():
+@NEEDS_GPU
+@pytest.mark.parametrize("script", [*SUPPORTED, *REFUSED])
+def test_the_verdict_is_the_same_on_a_gpu(script):
+    check = test_it_is_refused_by_name if script in REFUSED else lambda it: it().train(STEPS)
+    with torch.device("cuda"):
+        check(script)
+
+
+@pytest.mark.parametrize(("size", "share_of_passes"), [(1e-3, 1), (0.5, 1), (0.5, 0.3)])
+def test_kernels_that_are_not_deterministic_end_no_run(size, share_of_passes):
+    """Large noise, as from a flipped choice of an expert, begins only once the run is training."""
+    noise = torch.Generator().manual_seed(0)
+
     class Noisy(Stepped):
         def loss(self, batch):
-            noise = torch.tensor(list(os.urandom(20))).view(5, 4)
-            return super().loss(batch * (1 + 1e-5 * noise))
+            if (size < 0.01 or self.step > 1) and torch.rand((), generator=noise) < share_of_passes:
+                batch = batch * (1 + size * torch.randn(5, 4, generator=noise))
+            return super().loss(batch)
 
-    Noisy().train(STEPS)
+        def after_backward(self):
+            self.model[0].weight.grad.div_(self.step)
+
+        def after_step(self, commit):
+            setattr(self.model, f"note_{commit.step // 32}", 1)
+
+    Noisy().train(640)
+
+
+def test_a_run_that_was_refused_at_a_later_step_can_go_on_without_the_check(cluster: Cluster):
+    cluster.launch("--groups 2 --min-groups 2 --spares 0", SCRIPT, "prune-once")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "in the same way as on another host" in cluster.output()
+    cluster.launch("", SCRIPT, "prune-once", "stray-writes")
+    cluster.finish()
+    assert len(cluster.log()) == 100
 
 
 @pytest.mark.parametrize(
@@ -415,8 +456,8 @@ def test_a_check_can_be_skipped(check, script):
 @pytest.mark.parametrize(
     ("mistake", "options", "cause"),
     [
-        ("prune-once", "--groups 2 --min-groups 2", "in the same way on another host"),
-        ("clamp", "--groups 1", "again each time that it was repaired"),
+        ("prune-once", "--groups 1", "by more than a flipped bit"),
+        ("clamp-on-one-group", "--groups 2 --min-groups 2", "again each time that it was repaired"),
     ],
 )
 def test_a_write_through_data_is_not_blamed_on_the_machine(

@@ -119,6 +119,7 @@ def test_a_flip_in_any_tensor_shows_in_the_next_vote_and_in_a_copy(tmp_path, dev
     for tensor in host.tensors():
         workload.flip(tensor)
         assert host.compute(2).digest != sound
+        assert digest.is_one_bit(host.compute(2).digest - sound, host.state.tensors)
         assert host.state.snapshot(0, 1).digest != sound
         workload.flip(tensor)
     assert host.compute(2).digest == sound

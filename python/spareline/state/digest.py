@@ -111,6 +111,18 @@ def of_tensors(tensors: Mapping[str, Tensor]) -> int:
     return Reader().start(tensors).wait()
 
 
+def is_one_bit(change: int, tensors: Mapping[str, Tensor]) -> bool:
+    """Whether a flip of one bit in these tensors would have changed their digest by this much."""
+    # Flipping bit b of w[i] adds or subtracts 2^b * (key + 2i), and the second factor is odd.
+    bit = (change & -change).bit_length() - 1
+    for name, tensor in tensors.items():
+        key, width = key_and_word_bytes(name, tensor.dtype)
+        twice_i = min((sign * (change >> bit) - key) % (MODULUS >> bit) for sign in (1, -1))
+        if bit < 8 * width and twice_i < 2 * local(tensor).nbytes // width:
+            return True
+    return False
+
+
 def key_and_word_bytes(name: str, dtype: torch.dtype) -> tuple[int, int]:
     """The key and the word size that the native code needs to digest a tensor."""
     return _key(name), min(dtype.itemsize, 4)

@@ -189,17 +189,15 @@ class LoopChecks:
         for name, was_on, is_on in zip(
             attributes.mode_names, before, attributes.modes(), strict=True
         ):
-            if is_on == was_on:
-                continue
-            # An evaluation may switch `training`, if the next pass does not rely on that.
-            if not is_warmup:
-                self._switched[name] = was_on
-            if name.endswith("requires_grad") or (is_warmup and is_on and not self._commits):
+            if is_on != was_on and name.endswith("requires_grad"):
                 raise refusal(
                     f"the loop switched `{name}` after run.step(), which a host that joins with "
                     "the next step would miss",
                     "switch it before run.step(), or in Run(on_step=...)",
                 )
+            # An evaluation may switch `training`, if the next pass does not rely on that.
+            if is_on != was_on and not is_warmup:
+                self._switched[name] = was_on
 
     def _note_optimizer(self, optimizer: Optimizer, *_: object) -> None:
         self._other_optimizers.add(optimizer)

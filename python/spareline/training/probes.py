@@ -34,6 +34,7 @@ _STEADY_WITHIN = 0.25
 # Kernels that repeat themselves exactly may still round differently once they are compiled anew.
 _ROUNDING = 1e-4
 _NOISE_MARGIN = 10
+_REPEATS = 2
 # A suspect that has been cleared is tested again when the run is this many times as old.
 _RETEST_FACTOR = 8
 # A gradient that has kept this share of its norm has not been halved.
@@ -184,7 +185,11 @@ class Probes:
         ours = yield from self._run_with(suspects, are_altered=False)
         if (change := self.distance(ours, theirs)) <= _ROUNDING:
             return False
-        noise = self.distance(ours, (yield from self._run_with(suspects, are_altered=False)))
+        # This may end a run that has been training, so noise must not be able to explain it.
+        noise = 0.0
+        for are_altered in (True, False) * _REPEATS:
+            again = yield from self._run_with(suspects, are_altered=are_altered)
+            noise = max(noise, self.distance(again, theirs if are_altered else ours))
         return noise == 0 or change > max(TOLERANCE, _NOISE_MARGIN * noise)
 
     def _run_with(self, suspects: Sequence[Suspect], *, are_altered: bool) -> Passes[Tensor]:

@@ -2,9 +2,11 @@
 
 Autograd counts neither, and both show only in the digest. But two machines do not damage their
 memory in the very same way, and one that has been repaired is seldom damaged again at once.
+
+A group that trains alone has no witness. If its change is more than one bit, the script is refused:
+to resume then costs little, whereas to undo a write of the script's would train something else.
 """
 
-import logging
 from collections import deque
 from concurrent.futures import as_completed
 from contextlib import suppress
@@ -15,51 +17,51 @@ from spareline._native import Peer, Plan
 from spareline.background import in_background
 from spareline.heuristics import Check
 from spareline.parallel.store import store_of
+from spareline.state.digest import is_one_bit
+from spareline.state.state import State
 
 _CHANGES_MAX = 3
 _WITHIN_DIGESTS = 16
 # The hosts of a lane compare their findings in the stores of its first hosts.
 _STORES = 2
 _PATIENCE_S = 1.0
-_REMEDY = (
-    "move code such as `p.data.clamp_(...)` into Run(on_step=...), which every host calls once for "
-    "each step"
-)
-
-_log = logging.getLogger(__name__)
 
 
 class StrayWrites:
-    def __init__(self) -> None:
+    def __init__(self, state: State) -> None:
+        self._state = state
         #: That of the latest exchange, which names the hosts that have the same state.
         self.plan: Plan | None = None
-        self._have_changed: deque[bool] = deque(maxlen=_WITHIN_DIGESTS)
+        self._were_written: deque[bool] = deque(maxlen=_WITHIN_DIGESTS)
         self._name = uuid4().hex
 
     def check(self, expected: int, found: int, step: int) -> None:
         """Returns if the state is sound, or if it is to be repaired as damaged memory is."""
-        self._have_changed.append(found != expected)
-        if found == expected:
+        is_sound = found == expected
+        is_written = not (is_sound or is_one_bit(found - expected, self._state.tensors))
+        self._were_written.append(is_written)
+        if is_sound or not Check.STRAY_WRITES.is_on:
             return
-        what = f"a parameter or an optimizer's state has changed outside a commit, near step {step}"
-        if Check.STRAY_WRITES.is_on and self._has_witness(f"changed/{expected}/{found}"):
-            Check.STRAY_WRITES.refuse(
-                f"{what}, and in the same way on another host. So the loop writes to it through "
-                "`.data` or numpy, which a host that catches up would miss",
-                _REMEDY,
-            )
-        if sum(self._have_changed) >= _CHANGES_MAX:
-            Check.STRAY_WRITES.refuse(
-                f"{what}, and again each time that it was repaired. So the loop writes to it "
-                "through `.data` or numpy, unless this machine's memory is failing",
-                _REMEDY,
-            )
-        _log.warning("%s, and the change is undone. If the script made it, %s", what, _REMEDY)
-
-    def _has_witness(self, key: str) -> bool:
-        """Of the hosts that have found the same change, all but the first learn of another."""
         members = self.plan and self.plan.participants
-        peers = members[0] if members and len(members[0]) > 1 else []
+        peers = members[0] if members else []
+        if len(peers) > 1 and self._has_witness(peers, f"changed/{expected}/{found}"):
+            sign = "in the same way as on another host"
+        elif sum(self._were_written) >= _CHANGES_MAX:
+            sign = "again each time that it was repaired"
+        elif is_written and len(peers) == 1:
+            sign = "by more than a flipped bit, while no other group was there to compare with"
+        else:
+            return
+        Check.STRAY_WRITES.refuse(
+            f"near step {step}, a parameter or an optimizer's state has changed outside a commit, "
+            f"{sign}. That is the sign of a loop that writes to it through `.data` or numpy, "
+            "which a host that catches up would miss",
+            "move code such as `p.data.clamp_(...)` into Run(on_step=...), which every host calls "
+            "once for each step; if there is no such code, test this machine's memory",
+        )
+
+    def _has_witness(self, peers: list[Peer], key: str) -> bool:
+        """Of the hosts that have found the same change, all but the first learn of another."""
         asked = [in_background("witness", partial(self._ask, it, key)) for it in peers[:_STORES]]
         with suppress(TimeoutError):
             answers = as_completed(asked, _PATIENCE_S)
