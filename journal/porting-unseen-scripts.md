@@ -63,7 +63,9 @@ The first rule for context parallelism refused every unexplained process group a
 would have refused a group that is only used for barriers or counts, as in our own `setup_script.py`. The rule
 now needs floats to pass through the group in the warm-up pass.
 
-## What is still not seen
+## What was still not seen
+
+The first two were [closed later](hidden-state.md).
 
 - Clipping or noise that begins at a later step, is applied to float16 gradients, or to gradients that
   the script assigns from `torch.autograd.grad`.

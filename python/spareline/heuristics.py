@@ -1,7 +1,10 @@
 """The checks that infer a mistake in the script from what it does, and so can be wrong.
 
-Each has a name, by which a script can turn it off. A check refuses the script only until the run's
-first commit. After that it warns, because a wrong guess must not end a run that has been training.
+Each has a name, by which a script can turn it off. A wrong guess must not end a run that has been
+training, and a difference between gradients never does by itself. So after the first commit a check
+refuses only if it has seen the script make a change, and going on would give a wrong result. The
+run can then be resumed, with the script corrected or the check turned off. Any other finding is a
+warning.
 """
 
 import logging
