@@ -41,6 +41,8 @@ pub enum Purpose {
     Shards,
     /// From an operator, who reads a host's live state.
     Inspect,
+    /// From a machine's launcher to a coordinator: the status, and errors of the script.
+    Launcher,
 }
 
 /// Identifies both ends of a connection between hosts. The address alone is not enough, because
@@ -66,7 +68,7 @@ impl Purpose {
     /// The role of the node that listens.
     pub fn served_by(self) -> Role {
         match self {
-            Self::Control | Self::Raft | Self::Admin => Role::Coordinator,
+            Self::Control | Self::Raft | Self::Admin | Self::Launcher => Role::Coordinator,
             Self::Relay(_) | Self::Lane(_) | Self::Bulk(_) | Self::Shards | Self::Inspect => {
                 Role::Host
             }
@@ -79,6 +81,7 @@ impl Purpose {
             Self::Control | Self::Relay(_) | Self::Lane(_) | Self::Bulk(_) => role == Role::Host,
             Self::Raft => role == Role::Coordinator,
             Self::Admin => role != Role::Host,
+            Self::Launcher => role == Role::Host,
             Self::Inspect => role == Role::Operator,
             Self::Shards => true,
         }
@@ -86,7 +89,9 @@ impl Purpose {
 
     pub(crate) fn priority(self) -> Priority {
         match self {
-            Self::Control | Self::Raft | Self::Admin | Self::Relay(_) => Priority::Control,
+            Self::Control | Self::Raft | Self::Admin | Self::Launcher | Self::Relay(_) => {
+                Priority::Control
+            }
             Self::Lane(_) => Priority::Lane,
             Self::Bulk(_) => Priority::Resync,
             Self::Shards => Priority::Bulk,
@@ -100,6 +105,7 @@ impl Purpose {
         let (header_bytes_max, payload_bytes_max) = match self {
             Self::Control | Self::Relay(_) => (64 * MIB, 0),
             Self::Raft | Self::Admin => (1024 * MIB, GIB),
+            Self::Launcher => (64 * MIB, 0),
             // A trainer that does its own exchange returns the sum as one block, and a standby
             // fetches that block in one frame.
             Self::Lane(_) => (4 * MIB, 64 * GIB),

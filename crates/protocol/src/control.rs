@@ -167,6 +167,8 @@ pub struct Report {
     pub unsaved: Option<Step>,
     /// The host was asked to stop, and waits for the leader to replace and dismiss it.
     pub leaving: bool,
+    /// The process is about to exit, and its successor is made for the same slot.
+    pub restarting: bool,
     /// Set by a host that joined before building its model, once it has built it.
     pub built: Option<BuiltModel>,
 }
@@ -393,4 +395,6 @@ pub enum Command {
     },
     /// Change the plan of the run.
     Plan(PlanChange),
+    /// From a launcher: the training script has raised an exception.
+    ScriptFailed(crate::ScriptError),
 }

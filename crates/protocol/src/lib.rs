@@ -15,6 +15,7 @@ mod peer;
 mod plan;
 mod refusal;
 mod round;
+mod script_error;
 mod spec;
 mod stored_sums;
 mod timeouts;
@@ -30,12 +31,13 @@ pub use peer::*;
 pub use plan::*;
 pub use refusal::*;
 pub use round::*;
+pub use script_error::*;
 pub use spec::*;
 pub use stored_sums::*;
 pub use timeouts::*;
 
 /// The version of the messages. Nodes with different versions refuse to connect to each other.
-pub const PROTOCOL_VERSION: u32 = 24;
+pub const PROTOCOL_VERSION: u32 = 25;
 
 /// A reading of one node's monotonic clock: the time since that node started.
 ///

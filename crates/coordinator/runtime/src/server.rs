@@ -164,7 +164,9 @@ async fn accept(
                 tokio::spawn(links::serve(id, connection, inbox, writers.clone(), limit.clone()));
             }
             Purpose::Raft => drop(tokio::spawn(peers.clone().serve(connection, inbox))),
-            Purpose::Admin => drop(tokio::spawn(admin::serve(connection, inbox))),
+            Purpose::Admin | Purpose::Launcher => {
+                drop(tokio::spawn(admin::serve(connection, inbox)));
+            }
             // The listener has already refused the purposes that only a host serves.
             _ => {}
         }

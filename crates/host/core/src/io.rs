@@ -70,6 +70,8 @@ pub enum Event {
     Inventory(Inventory),
     /// The process was asked to stop.
     Leave,
+    /// The process is about to start over, in order to fit the slot that it has been given.
+    Restart,
     /// The trainer has these settings, and has built this rank. It must say so before its first task
     /// with the model state.
     Settings(Rank, Box<Settings>),

@@ -16,6 +16,8 @@ pub struct Reporter {
     pub inventory: Option<Inventory>,
     /// The trainer's settings, as a request, which every new leader is sent too.
     pub settings: Option<Request>,
+    /// See [`Report::restarting`].
+    pub is_restarting: bool,
 }
 
 impl Reporter {
@@ -82,7 +84,7 @@ impl Reporter {
         let last = &self.last_sent;
         let is_news = (report.holding, report.ready_for, &report.trouble, &report.passes)
             != (last.holding, last.ready_for, &last.trouble, &last.passes);
-        (is_heartbeat || is_news).then(|| {
+        (is_heartbeat || is_news || report.restarting != last.restarting).then(|| {
             self.last_sent = report.clone();
             report
         })

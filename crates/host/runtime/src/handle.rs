@@ -114,6 +114,11 @@ impl Host {
         self.tell(Local::Event(Event::Leave));
     }
 
+    /// Asks the leader to keep this host's slot while its process starts over.
+    pub fn announce_restart(&self) {
+        self.tell(Local::Event(Event::Restart));
+    }
+
     /// Tells the leader the trainer's settings, and which rank it has built.
     pub fn report_settings(&self, rank: Rank, settings: Settings) {
         self.tell(Local::Event(Event::Settings(rank, Box::new(settings))));

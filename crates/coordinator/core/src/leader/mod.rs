@@ -21,6 +21,7 @@ mod response;
 mod restores;
 mod review;
 mod scheduling;
+mod script_errors;
 mod sessions;
 mod settings;
 mod stored_sums;
@@ -46,6 +47,7 @@ use self::{
     leavers::Leavers,
     recovery::Recovery,
     response::quarantine_steps,
+    script_errors::ScriptErrors,
     sessions::{PendingJoin, Sessions},
     stored_sums::SumTracker,
     sum_holders::SumHolders,
@@ -108,6 +110,7 @@ pub struct Leader {
     sum_holders: SumHolders,
     leavers: Leavers,
     built: built::BuiltModels,
+    script_errors: ScriptErrors,
     /// What hosts have reported for ranks whose settings the log does not have yet.
     unlogged_settings: BTreeMap<HostId, (Rank, Settings)>,
     /// A host's report that is not in the log yet.
@@ -166,6 +169,7 @@ impl Leader {
             sum_holders: SumHolders::default(),
             leavers: Leavers::default(),
             built: built::BuiltModels::default(),
+            script_errors: ScriptErrors::default(),
             unlogged_settings: BTreeMap::new(),
             failed_update: None,
             votes: Votes::new(run_state),
@@ -205,6 +209,11 @@ impl Leader {
         warnings.extend(self.sum_holders.warning(run_state));
         warnings.extend(self.leavers.warnings(run_state));
         warnings
+    }
+
+    /// Describes an exception that the script keeps raising between steps, as in an evaluation.
+    pub fn recurring_script_error(&self, run_state: &RunState) -> Option<String> {
+        self.script_errors.recurring(run_state)
     }
 
     /// Whether the run should be training, and is not.
@@ -400,6 +409,7 @@ impl Leader {
                         (now, quarantine_steps(fault.cause, failures));
                     self.discard_if_outvoted(run_state, fault.host);
                 }
+                Change::Resumed => self.script_errors = ScriptErrors::default(),
                 Change::Ended(_) => {
                     self.inherited_ending = false;
                     self.unlogged_settings.clear();

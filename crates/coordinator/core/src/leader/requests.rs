@@ -2,8 +2,8 @@
 //! and decides on its next wake.
 
 use spareline_protocol::{
-    Activity, Blocker, Command, HostId, Incarnation, Now, PassOutcome, Passes, PlanChange, Refusal,
-    Report, Request, Vote,
+    Activity, Blocker, Command, Ending, HostId, Incarnation, Now, PassOutcome, Passes, PlanChange,
+    Refusal, Report, Request, Vote,
 };
 
 use super::{
@@ -153,6 +153,15 @@ impl Leader {
             Command::ForgetStore => Ok(Entry::ForgetStore),
             Command::Hold { after } => Ok(run_state.hold_entry(after, false)),
             Command::Stop => Ok(run_state.hold_entry(None, true)),
+            Command::ScriptFailed(error) => {
+                match self.script_errors.note(self.now(), run_state, error) {
+                    // A run that is being saved or has ended needs no halt.
+                    Some(why) if !run_state.is_held() && run_state.ending().is_none() => {
+                        Ok(Entry::End(Ending::Failed(why)))
+                    }
+                    _ => return self.actions.push(Action::Answer(id, Ok(()))),
+                }
+            }
             Command::Resume => Ok(Entry::Resume),
             Command::Plan(PlanChange::Rewind { to, earlier_rewinds }) => {
                 match self.on_rewind(run_state, id, to, earlier_rewinds).transpose() {

@@ -16,6 +16,9 @@ use crate::{
     run_state::{HostRecord, Membership, Phase, Role},
 };
 
+/// How long a slot is kept for a process that starts over in order to fit it.
+const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
+
 /// Fills the slots of the groups that are not participating, and chooses replacements for the hosts
 /// of those that are.
 pub(super) struct Scheduler<'a> {
@@ -227,6 +230,13 @@ impl Scheduler<'_> {
             // At the end of an outage, a connection may deliver its backlog and then close although
             // its host is alive.
             Presence::Closed | Presence::Silent if self.expects_returns => Health::Suspect,
+            // A spare would have to start over too, and the hosts would displace each other without
+            // end.
+            Presence::Closed
+                if session.report.restarting && session.silent_for(view.now) < RESTART_WAIT_MAX =>
+            {
+                Health::Suspect
+            }
             Presence::Closed => Health::Failed,
             Presence::Silent if session.silent_for(view.now) > grace => Health::Failed,
             Presence::Silent | Presence::Awaited => Health::Suspect,

@@ -56,20 +56,9 @@ impl Cluster {
             Membership { participants: spec.group_ids().collect(), ..Membership::default() };
         cluster.append(Entry::Reconfigure {
             generation: cluster.run_state.generation(),
-            membership: Membership { moves, ..membership.clone() },
+            membership: Membership { moves, ..membership },
         });
-        let (generation, digests) = (cluster.run_state.generation(), vec![Digest(0); 3]);
-        let vote_result = VoteResult {
-            generation,
-            step: Step(1),
-            digests,
-            norm_squared: 0.0,
-            loss: None,
-            batch_norms: None,
-            written_sums: Vec::new(),
-            timings: Timings { step: ms(1000), ..Timings::default() },
-        };
-        cluster.append(Entry::Commit { vote_result, membership });
+        cluster.commit();
 
         cluster.leader = Leader::new(NOW - ms(9000), 1, &cluster.run_state, false);
         let timing = &mut cluster.leader.sessions.timing;
@@ -99,6 +88,21 @@ impl Cluster {
         }
         cluster.brief_hosts();
         cluster
+    }
+
+    pub fn commit(&mut self) {
+        let (generation, digests) = (self.run_state.generation(), vec![Digest(0); 3]);
+        let vote_result = VoteResult {
+            generation,
+            step: self.run_state.committed().next(),
+            digests,
+            norm_squared: 0.0,
+            loss: None,
+            batch_norms: None,
+            written_sums: Vec::new(),
+            timings: Timings { step: ms(1000), ..Timings::default() },
+        };
+        self.append(Entry::Commit { vote_result, membership: Membership::of(&self.run_state) });
     }
 
     fn append(&mut self, entry: Entry) {

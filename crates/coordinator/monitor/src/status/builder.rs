@@ -69,6 +69,8 @@ impl StatusBuilder<'_> {
             current: self.current,
             run: spec.name.clone(),
             groups: spec.groups,
+            initial_groups: spec.initial_groups(),
+            step_retry_s: spec.timeouts.step_retry.as_secs_f64(),
             min_groups: spec.min_groups,
             hosts_per_group: spec.hosts_per_group,
             hosts_per_domain: spec.hosts_per_domain,
@@ -85,6 +87,8 @@ impl StatusBuilder<'_> {
             read_run_state(&mut status, run_state);
             count_hosts(&mut status, run_state, self.view(run_state), detail);
             status.restore = restore_progress(run_state, self.view(run_state));
+            let leader = coordinator.and_then(Coordinator::leader);
+            status.script_error = leader.and_then(|it| it.recurring_script_error(run_state));
             status.warnings = self.warnings(&status, run_state);
         }
         (status.state, status.summary, status.hint) = match run_state {
@@ -251,6 +255,7 @@ impl StatusBuilder<'_> {
         if status.checkpoints.store_lacks_rewind {
             warnings.push(Checkpoints::UNRECORDED_REWIND.into());
         }
+        warnings.extend(status.script_error.clone());
         if let Some(step) = run_state.diverged().last() {
             warnings.push(format!("a replay diverged from the logged state at step {step}"));
         }
@@ -308,6 +313,7 @@ pub fn read_run_state(status: &mut Status, run_state: &RunState) {
         latest,
         unread: run_state.unread_batches(),
     };
+    status.retries = run_state.reviews().back_offs;
     status.checks = run_state.reviews().counts;
     status.checkpoints = Checkpoints {
         every_steps: run_state.spec().checkpoint_every_steps,

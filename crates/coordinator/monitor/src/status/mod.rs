@@ -41,6 +41,8 @@ pub struct Status {
     pub restore: Option<RestoreProgress>,
     /// The number of groups in the run.
     pub groups: u32,
+    /// The number of groups that it began with.
+    pub initial_groups: u32,
     /// Below this many groups, training pauses.
     pub min_groups: u32,
     /// The number of ranks in each group.
@@ -55,6 +57,12 @@ pub struct Status {
     pub step_s: Option<f64>,
     /// The time since the last commit, or `None` if no commit is due.
     pub since_commit_s: Option<f64>,
+    /// How often the step in flight has been retried, because every group failed on it.
+    pub retries: u32,
+    /// For how long trouble that all hosts share is waited out.
+    pub step_retry_s: f64,
+    /// An exception that the script keeps raising between steps, as in an evaluation.
+    pub script_error: Option<String>,
     /// The name of the leader, if this coordinator knows one.
     pub leader: Option<String>,
     /// This coordinator's Raft term.

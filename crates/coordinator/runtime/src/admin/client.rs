@@ -42,14 +42,28 @@ pub struct Client {
 struct Endpoint {
     address: String,
     network: Network,
+    purpose: Purpose,
     connection: Mutex<Option<Connection>>,
 }
 
 impl Client {
     /// A client for the coordinators at these addresses. It connects on first use.
     pub fn new(addresses: Vec<String>, network: Network) -> Self {
-        let endpoint =
-            |address| Endpoint { address, network: network.clone(), connection: None.into() };
+        Self::for_purpose(addresses, network, Purpose::Admin)
+    }
+
+    /// A client with a host's credentials. It may only ask for the status and report errors.
+    pub fn for_launcher(addresses: Vec<String>, network: Network) -> Self {
+        Self::for_purpose(addresses, network, Purpose::Launcher)
+    }
+
+    fn for_purpose(addresses: Vec<String>, network: Network, purpose: Purpose) -> Self {
+        let endpoint = |address| Endpoint {
+            address,
+            network: network.clone(),
+            purpose,
+            connection: None.into(),
+        };
         Self {
             endpoints: addresses.into_iter().map(endpoint).map(Arc::new).collect(),
             timeout: TIMEOUT,
@@ -237,7 +251,7 @@ impl Endpoint {
             let was_kept = kept.is_some();
             let mut connection = match kept.take() {
                 Some(connection) => connection,
-                None => match self.network.dial(&self.address, Purpose::Admin).await {
+                None => match self.network.dial(&self.address, self.purpose).await {
                     Ok(connection) => connection,
                     Err(DialError::Unreachable(error)) => {
                         break Err(unavailable(error.to_string()));

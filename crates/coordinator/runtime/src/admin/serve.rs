@@ -2,18 +2,31 @@
 
 use std::io;
 
-use spareline_net::Connection;
+use spareline_net::{Connection, Purpose};
+use spareline_protocol::{Command, Refusal};
 use tokio::sync::oneshot;
 
 use super::messages::{AdminRequest, Reply};
 use crate::inbox::{Inbox, Input};
 
-/// Answers one operator's requests, one at a time.
+/// Answers the requests of one operator or launcher, one at a time.
 pub async fn serve(mut connection: Connection, inbox: Inbox) -> io::Result<()> {
-    while let Some(reply) = ask(&inbox, connection.reader.recv().await?).await {
+    loop {
+        let request = connection.reader.recv().await?;
+        let reply = if connection.purpose == Purpose::Admin || is_open_to_launchers(&request) {
+            ask(&inbox, request).await
+        } else {
+            let cause = "a host's credentials do not allow this request";
+            Some(Reply::Refused(Refusal::new(cause, "use an operator's credentials")))
+        };
+        let Some(reply) = reply else { return Ok(()) };
         connection.writer.send(&reply).await?;
     }
-    Ok(())
+}
+
+/// A launcher has only a host's credentials, with which it must not steer the run.
+fn is_open_to_launchers(request: &AdminRequest) -> bool {
+    matches!(request, AdminRequest::Status(_) | AdminRequest::Command(Command::ScriptFailed(_)))
 }
 
 /// Passes a request to the driver. Returns `None` if the driver is too busy, or has stopped.

@@ -247,6 +247,10 @@ impl Host {
         self.running().map(|host| host.report_failed_update(Step(step), why))
     }
 
+    fn announce_restart(&self) -> PyResult<()> {
+        self.running().map(|host| host.announce_restart())
+    }
+
     fn leave(&self) -> PyResult<()> {
         self.running().map(|host| host.leave())
     }

@@ -227,6 +227,7 @@ impl Host {
             Event::UpdateFailed(step, why) => {
                 self.control.send(Request::UpdateFailed(step, why), out)
             }
+            Event::Restart => self.reporter.is_restarting = true,
             Event::Settings(rank, settings) => {
                 let request = self.reporter.settings.insert(Request::Settings(rank, settings));
                 self.control.send(request.clone(), out);
@@ -846,6 +847,7 @@ impl Host {
             trouble: self.reporter.trouble().cloned(),
             unsaved: self.snapshots.failed_save(),
             leaving: self.lifecycle.wants_to_leave(),
+            restarting: self.reporter.is_restarting,
             built: self.replica.layout().and_then(|layout| layout.built),
         }
     }

@@ -81,7 +81,7 @@ impl Inbound {
                 }
             }
             // The listener refuses these, which are for coordinators.
-            Purpose::Control | Purpose::Raft | Purpose::Admin => {}
+            Purpose::Control | Purpose::Raft | Purpose::Admin | Purpose::Launcher => {}
         }
     }
 

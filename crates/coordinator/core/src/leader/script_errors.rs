@@ -1,0 +1,194 @@
+//! Decides when an exception is a bug in the training script, which no restart or spare can cure.
+//!
+//! Launchers report each exception. The run halts at one that has kept coming for `step_retry_s`,
+//! unless one faulty machine could explain it. A process that is killed, a failed health check and
+//! an error of a device are never reported, so no number of those halts a run.
+//!
+//! A new leader starts with no reports, which only delays the halt.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use spareline_protocol::{GroupId, Now, Refusal, ScriptActivity, ScriptError, Step};
+
+use crate::run_state::RunState;
+
+/// Once failing batches have been skipped, the next ones get this long to succeed.
+const NEXT_BATCHES_GRACE: Duration = Duration::from_secs(30);
+/// Bounds each of the sets below.
+const KEPT_MAX: usize = 1024;
+
+/// The exceptions that may still be going on, by their origin and whether a pass raised them.
+#[derive(Default)]
+pub(super) struct ScriptErrors(BTreeMap<(String, bool), Series>);
+
+/// The reports of one exception.
+struct Series {
+    latest: ScriptError,
+    began: Now,
+    /// The step after which it was last raised.
+    step: Step,
+    /// The most steps that have passed between two reports.
+    gap: u64,
+    hosts: BTreeSet<String>,
+    machines: BTreeSet<String>,
+    batches: BTreeSet<(GroupId, u64)>,
+}
+
+impl ScriptErrors {
+    /// Takes in a report, and returns the reason to halt the run if there is one now.
+    pub fn note(&mut self, now: Now, run_state: &RunState, error: ScriptError) -> Option<Refusal> {
+        self.0.retain(|_, series| !series.has_passed(run_state));
+        if self.0.len() == KEPT_MAX {
+            self.0.pop_first();
+        }
+        let (step, batch) = match error.during {
+            ScriptActivity::Pass { group, batch, .. } => {
+                (run_state.committed(), Some((group, batch)))
+            }
+            ScriptActivity::After(step) => (step, None),
+        };
+        let series = self.0.entry((error.origin.clone(), batch.is_some())).or_insert(Series {
+            latest: error.clone(),
+            began: now,
+            step,
+            gap: 0,
+            hosts: BTreeSet::new(),
+            machines: BTreeSet::new(),
+            batches: BTreeSet::new(),
+        });
+        series.gap = series.gap.max(step.0.saturating_sub(series.step.0));
+        series.step = series.step.max(step);
+        if series.hosts.len().max(series.batches.len()) < KEPT_MAX {
+            series.hosts.insert(error.host.clone());
+            series.machines.insert(error.machine.clone());
+            series.batches.extend(batch);
+        }
+        series.latest = error;
+        (series.has_lasted(now, run_state) && series.is_the_scripts(run_state)).then(|| {
+            let hint = "its traceback is in that host's log and in its launcher's output; fix the \
+                        script, and start the run again on the same folders";
+            Refusal::halted(series.describe(), hint)
+        })
+    }
+
+    /// Describes an exception that has followed several steps, and seems not to have passed.
+    pub fn recurring(&self, run_state: &RunState) -> Option<String> {
+        self.0.values().find(|it| it.gap > 0 && !it.has_passed(run_state)).map(Series::describe)
+    }
+}
+
+impl Series {
+    fn has_passed(&self, run_state: &RunState) -> bool {
+        let steps_since = run_state.committed().0.saturating_sub(self.step.0);
+        match self.latest.during {
+            ScriptActivity::Pass { .. } => steps_since > 0,
+            // Steps commit whether or not an evaluation works. It has worked if it was due twice
+            // and has not raised, but one report does not show when it is due.
+            ScriptActivity::After(_) => self.gap > 0 && steps_since > 2 * self.gap,
+        }
+    }
+
+    fn has_lasted(&self, now: Now, run_state: &RunState) -> bool {
+        let due = self.began + run_state.spec().timeouts.step_retry;
+        match self.latest.during {
+            ScriptActivity::Pass { is_caught: true, .. } => {
+                self.batches.len() > self.groups() && now >= due + NEXT_BATCHES_GRACE
+            }
+            _ => now > due,
+        }
+    }
+
+    fn is_the_scripts(&self, run_state: &RunState) -> bool {
+        // In a run on one machine, another host is as far away as the work can go.
+        let mut domains = run_state.assignments().hosts().map(|(_, host)| host.domain);
+        let is_one_domain = domains.next().is_none_or(|first| domains.all(|it| it == first));
+        let places = if is_one_domain { &self.hosts } else { &self.machines };
+        let is_on_every_group =
+            self.batches.is_empty() || self.groups() >= run_state.spec().min_groups as usize;
+        !self.latest.may_be_machine || places.len() > 1 && is_on_every_group
+    }
+
+    fn groups(&self) -> usize {
+        BTreeSet::from_iter(self.batches.iter().map(|&(group, _)| group)).len()
+    }
+
+    fn describe(&self) -> String {
+        let ScriptError { message, host, during, .. } = &self.latest;
+        let when = match during {
+            ScriptActivity::Pass { .. } => format!("in step {}", self.step.next()),
+            ScriptActivity::After(_) => format!("after step {}", self.step),
+        };
+        format!("the script keeps raising `{message}`, last on {host} {when}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::Cluster;
+
+    /// The second of a report, its host, and what the script was doing.
+    type Report = (u64, u32, ScriptActivity);
+
+    fn pass(group: u32, batch: u64, is_caught: bool) -> ScriptActivity {
+        ScriptActivity::Pass { group: GroupId(group), batch, is_caught }
+    }
+
+    fn after(step: u64) -> ScriptActivity {
+        ScriptActivity::After(Step(step))
+    }
+
+    /// Each group of the quorum fails on this batch of its own.
+    fn all(second: u64, batch: u64, is_caught: bool) -> Vec<Report> {
+        (0..6).map(|group| (second, group, pass(group, batch, is_caught))).collect()
+    }
+
+    fn error(host: u32, during: ScriptActivity, may_be_machine: bool) -> ScriptError {
+        let (origin, message) = ("train.py:7".into(), "Error: no".into());
+        let (host, machine) = (format!("h{host}"), format!("m{host}"));
+        ScriptError { origin, message, may_be_machine, during, host, machine }
+    }
+
+    #[test]
+    #[rustfmt::skip]
+    fn only_a_lasting_error_that_no_machine_explains_halts_the_run() {
+        let rows: &[(&str, bool, Vec<Report>, bool)] = &[
+            ("a short outage", true, [all(0, 1, false), all(59, 1, false)].concat(), false),
+            ("a bug in a for loop", true, [all(0, 1, false), all(61, 1, false)].concat(), true),
+            ("bad batches are skipped first", false, [all(0, 1, true), all(99, 1, true)].concat(), false),
+            ("the next ones get some time", false, [all(0, 1, true), all(89, 2, true)].concat(), false),
+            ("a bug in the loss", true, [all(0, 1, true), all(90, 2, true)].concat(), true),
+            ("bad machines in one slot", true, vec![(0, 0, pass(0, 1, false)), (99, 9, pass(0, 1, false))], false),
+            ("a short outage in evaluation", false, vec![(0, 0, after(20)), (59, 1, after(40))], false),
+            ("a bug in evaluation", true, vec![(0, 0, after(20)), (61, 1, after(40))], true),
+            ("one machine fails in evaluation", true, vec![(0, 0, after(20)), (61, 0, after(40))], false),
+            ("but none raises a KeyError", false, vec![(0, 0, after(20)), (61, 0, after(40))], true),
+        ];
+        for (name, may_be_machine, reports, halts) in rows {
+            let (run_state, mut errors) = (Cluster::new().run_state, ScriptErrors::default());
+            let has_halted = reports.iter().any(|&(second, host, during)| {
+                let error = error(host, during, *may_be_machine);
+                errors.note(Duration::from_secs(second), &run_state, error).is_some()
+            });
+            assert_eq!(has_halted, *halts, "{name}");
+        }
+    }
+
+    #[test]
+    fn an_error_is_forgotten_once_the_run_has_got_past_it() {
+        let (mut cluster, mut errors) = (Cluster::new(), ScriptErrors::default());
+        for during in [pass(0, 1, false), after(0), after(1)] {
+            errors.note(Now::ZERO, &cluster.run_state, error(0, during, false));
+        }
+        assert!(errors.recurring(&cluster.run_state).is_some());
+        (0..3).for_each(|_| cluster.commit());
+        assert_eq!(errors.recurring(&cluster.run_state), None);
+        for during in [pass(0, 4, false), after(4)] {
+            let error = error(1, during, false);
+            assert_eq!(errors.note(Duration::from_secs(99), &cluster.run_state, error), None);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! What a launcher tells the leader about an exception in the training script.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, Step};
+
+/// One exception on one host, which had passed its warm-up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScriptError {
+    /// The exception's class and the line that raised it. Errors with one origin count as the same.
+    pub origin: String,
+    /// The exception's class and the first line of its message.
+    pub message: String,
+    /// Whether a faulty machine can raise such an exception too, as it can a `RuntimeError`.
+    pub may_be_machine: bool,
+    /// What the script was doing.
+    pub during: ScriptActivity,
+    /// The name of the host.
+    pub host: String,
+    /// The name of its machine.
+    pub machine: String,
+}
+
+/// What a training script was doing when it raised an exception.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ScriptActivity {
+    /// It was loading or computing a batch.
+    Pass {
+        /// The group whose batch it is.
+        group: GroupId,
+        /// The batch's number among that group's.
+        batch: u64,
+        /// Whether the process went on, so that the batch can be skipped.
+        is_caught: bool,
+    },
+    /// It was running code that follows this step, such as an evaluation. The process has ended.
+    After(Step),
+}
