@@ -77,3 +77,4 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Resyncs and restores are bound by fresh memory](page-faults.md) | Page faults, not links. |
 | [Measuring against plain PyTorch](measuring-against-plain-pytorch.md) | Capped links, strong rivals, and checked weights. |
 | [Beside torchft](beside-torchft.md) | Where we win, and where we lose. |
+| [One launcher, and whose fault an exception is](one-launcher.md) | The leader judges exceptions, and a spare starts over only if it has read its rank. |

@@ -8,7 +8,7 @@ import socket
 import threading
 from pathlib import Path
 
-from spareline import _native
+from spareline import _native, launcher
 from spareline.errors import refusal
 from spareline.parallel.store import StoreServer
 
@@ -76,7 +76,9 @@ class Connection:
         self._release_sigterm()
 
     def _leave(self, *_: object) -> None:
-        self._release_sigterm()
+        # A scheduler may signal both this process and its launcher, which passes the signal on.
+        if not launcher.is_present():
+            self._release_sigterm()
         self.host.leave()
 
     def _release_sigterm(self) -> None:

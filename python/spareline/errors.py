@@ -4,6 +4,7 @@ import logging
 import os
 from enum import Enum
 
+from spareline import launcher
 from spareline._native import BadInputError
 
 
@@ -52,6 +53,7 @@ class RestartRequired(SystemExit):
     def _log(self) -> None:
         # Python prints nothing for a SystemExit.
         logging.getLogger(__name__).warning("this process must start over: %s", self.reason)
+        launcher.report({"restart": self.reason})
 
 
 class GroupBroken(RestartRequired):

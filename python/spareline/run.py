@@ -13,7 +13,7 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader, IterableDataset
 
-from spareline import world
+from spareline import launcher, world
 from spareline._native import Done, SparelineError, Task
 from spareline.connection import Connection, host_folder
 from spareline.data.batch import BatchId, seed_everything
@@ -121,6 +121,9 @@ class Run:
         self._health_check = health_check
         self._stray_writes = StrayWrites(self._trainer.state)
         self._connection: Connection | None = None
+        self._crashes = launcher.CrashReporter(self._activity)
+        #: Whether an exception now would say something about the script, and not about this host.
+        self._is_at_work = False
         #: This rank could not load its batch, and runs the pass only for the other ranks' sake.
         self._has_raised = False
         #: A batch that loaded too late for its step, and whether loading it raised.
@@ -242,6 +245,7 @@ class Run:
             if sharding is not None and not sharding.group.all_finished(task.step or 0):
                 raise RunExit(ExitReason.NO_FINAL_WEIGHTS)
             self._report_unread(task.step or 0)
+            self._is_at_work = False
         except GeneratorExit:
             self._trainer.is_main_group = False
             _log.warning(
@@ -278,13 +282,23 @@ class Run:
                     if sharding and sharding.is_caused_by_a_lost_rank(error):
                         answer: Done = Done.Failed()
                     elif self._can_survive(error):
-                        _log_failure("the step", self.batch_id)
+                        _log_failure("the step", self.batch_id, error)
                         answer = Done.Raised()
                     else:
+                        self._crashes.escaping = error
                         raise
                 else:
                     continue
                 self._discard_pass(answer)
+
+    def _activity(self) -> launcher.Activity:
+        group = self._setup.group
+        if not self._is_at_work or self.is_warmup_pass or (group and group.has_failed):
+            return None
+        if self._batch_id is not None:
+            return launcher.in_pass(self._batch_id.group, self._batch_id.batch)
+        commit = self._trainer.commit
+        return launcher.after_step(self.current_log_step if commit is None else commit.log_step)
 
     def _can_survive(self, error: BaseException) -> bool:
         """Other ranks would be left waiting in a collective, so only a lone rank can go on."""
@@ -499,8 +513,8 @@ class Run:
             self._stop_to_send = self.current_log_step
         except SparelineError:
             raise
-        except (LoaderTimeout, Exception):
-            _log_failure("loading", batch_id)
+        except (LoaderTimeout, Exception) as error:
+            _log_failure("loading", batch_id, error)
             self._has_raised = True
             if self._trainer.sharding is None:
                 return None
@@ -584,7 +598,8 @@ class Run:
             trainer.optimizer_state,
         )
         connection.host.serve_snapshots(trainer.state.view)
-        self._connection = connection
+        self._connection, self._is_at_work = connection, True
+        launcher.report("warm")
         return connection
 
     def _serve(self, connection: Connection, *, until_applied: bool = False) -> Task:
@@ -626,8 +641,10 @@ class Run:
         if isinstance(task, Task.Prepare):
             world.check_told_size(task.groups, self._warmup_id.ranks)
         if isinstance(task, Task.Rendezvous) and not task.members.peers and self._health_check:
+            self._is_at_work = False
             with self.evaluating():
                 self._health_check()
+            self._is_at_work = True
         if isinstance(task, Task.Rendezvous | Task.Digest):
             self._prepare_stream(task)
         if isinstance(task, Task.Exchange):
@@ -668,7 +685,9 @@ def _copy(batch: Any) -> Any:
         return deepcopy(batch)
 
 
-def _log_failure(what: str, batch_id: BatchId) -> None:
+def _log_failure(what: str, batch_id: BatchId, error: BaseException) -> None:
+    during = launcher.in_pass(batch_id.group, batch_id.batch, is_caught=True)
+    launcher.report_error(error, during, is_caught=True)
     _log.exception(
         "%s failed on batch %d of group %d, which is skipped if it fails on another machine too",
         *(what, batch_id.batch, batch_id.group),

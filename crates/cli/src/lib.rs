@@ -10,6 +10,7 @@ mod config;
 mod error;
 mod exit;
 mod logging;
+mod machine;
 mod options;
 mod program;
 mod runtime;

@@ -3,6 +3,7 @@
 import json
 import os
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import wait
 from contextlib import contextmanager, suppress
@@ -15,6 +16,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from spareline import launcher
 from spareline._native import GroupMembers, Task
 from spareline.background import in_background
 from spareline.connection import Connection
@@ -30,6 +32,8 @@ from spareline.parallel.store import store_of
 _SLOW_IMPORTS = ("torch._dynamo", "torch.distributed.fsdp", "torch.distributed.tensor")
 _AGREED_VALUES_MAX = 4
 _LAST_BARRIER_S = 30.0
+# For a message to leave. If it is lost, a spare takes the slot, as after any other exit.
+_ANNOUNCEMENT_S = 0.2
 
 _current: "ReplicaGroup | None" = None
 
@@ -80,6 +84,8 @@ def init_process_group(
     else:
         device = None
     backend = backend or ("cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo")
+    # The launcher's `sitecustomize` keeps track. Without it, any script may have read the rank.
+    is_rank_unread = getattr(os.environ, "spareline_rank_is_unread", False)
     for name in _SLOW_IMPORTS:
         import_module(name)
     connection = Connection(0, [], None)
@@ -88,12 +94,33 @@ def init_process_group(
         connection.close()
         is_released = getattr(slot, "step", None) is None
         raise RunExit(ExitReason.RELEASED if is_released else ExitReason.NO_FINAL_WEIGHTS)
-    os.environ.update(RANK=str(slot.rank), WORLD_SIZE=str(slot.ranks))
+    _take_rank(connection, slot, is_rank_unread)
     _current = ReplicaGroup(connection, slot, Backends.named(backend, timeout), device)
     dist.init_process_group(
         backend, store=dist.HashStore(), rank=slot.rank, world_size=slot.ranks, timeout=timeout
     )
     return RunShape(slot.groups, slot.ranks, slot.seed)
+
+
+def _take_rank(connection: Connection, slot: Task.Prepare, is_rank_unread: bool) -> None:
+    """Puts the rank in the environment, unless the script may have acted on another already."""
+    true = {"RANK": str(slot.rank), "WORLD_SIZE": str(slot.ranks)}
+    wrong = [name for name, value in true.items() if os.environ.get(name, value) != value]
+    launcher.report({"rank": slot.rank})
+    if wrong and not launcher.is_present():
+        raise refusal(
+            f"{wrong[0]} is {os.environ[wrong[0]]}, but it is {true[wrong[0]]} for this host's "
+            "place in its group, and the script may have read it already",
+            "start each machine's processes with `spareline launch`, in place of torchrun",
+        )
+    if wrong and not is_rank_unread:
+        connection.host.announce_restart()
+        time.sleep(_ANNOUNCEMENT_S)
+        raise RestartRequired(
+            f"it is now rank {slot.rank}, and has read RANK={os.environ['RANK']} before "
+            "spareline.init_process_group(); read it afterwards to keep spares warm"
+        )
+    os.environ.update(true, ROLE_RANK=true["RANK"])
 
 
 def current() -> "ReplicaGroup | None":
@@ -124,6 +151,8 @@ class ReplicaGroup:
         self.device = device or torch.device("cpu")
         self.router.bind(self.device)
         self._phase = _Phase.SETUP
+        #: Whether the loop ended while the collectives were aborted, which may explain any error.
+        self.has_failed = False
         #: The thread that is applying a step without the other ranks, and must not call them.
         self._updating_alone: threading.Thread | None = None
         # Spareline's own collectives have a process group that the script cannot reach.
@@ -259,6 +288,7 @@ class ReplicaGroup:
             timer.cancel()
 
     def close(self) -> None:
+        self.has_failed = self.router.failure is not None
         self.setup.forget_kept_records()
         self.router.close()
 

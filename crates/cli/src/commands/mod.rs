@@ -10,6 +10,7 @@ mod demo;
 mod drill;
 mod host;
 mod init;
+mod launch;
 mod log;
 mod plan;
 mod run;
@@ -22,6 +23,7 @@ use crate::exit::Exit;
 pub enum Command {
     Demo(demo::Args),
     Run(run::Args),
+    Launch(launch::Args),
     Coordinator(coordinator::Args),
     Init(init::Args),
     Host(host::Args),
@@ -54,6 +56,7 @@ impl Command {
             Self::Checkpoint(args) => checkpoint::run(args),
             Self::Credentials(args) => credentials::run(args),
             Self::Run(args) => run::run(args),
+            Self::Launch(args) => launch::run(args),
             Self::Plan(args) => plan::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Completions(args) => completions::run(args, grammar()),

@@ -4,7 +4,7 @@ use std::{ffi::OsString, path::PathBuf};
 
 use spareline_protocol::{Refusal, RunSpec, StoredSumsMode};
 
-use crate::commands::checkpoint::FromStore;
+use crate::{commands::checkpoint::FromStore, machine::HOSTS_MAX};
 
 /// Train a PyTorch script on this machine, and restart whatever dies.
 ///
@@ -77,9 +77,6 @@ pub struct Args {
     #[command(flatten)]
     pub(super) from_store: FromStore,
 }
-
-/// Far more than one machine can hold, but a typo must not start a million interpreters.
-pub(super) const HOSTS_MAX: u64 = 1024;
 
 fn parse_stored_sums(mode: &str) -> Result<StoredSumsMode, serde_json::Error> {
     serde_json::from_value(mode.into())

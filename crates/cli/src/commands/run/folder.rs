@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom},
+    io,
     path::{self, Path, PathBuf},
 };
 
@@ -14,7 +14,7 @@ use spareline_node::{
     local::{Listing, Port},
     write_atomically,
 };
-use spareline_protocol::{ConfigFile, Refusal, RunSpec, Step};
+use spareline_protocol::{ConfigFile, Refusal, RunSpec};
 
 use super::Args;
 use crate::config;
@@ -112,12 +112,12 @@ impl RunFolder {
         self.path.join("nodes")
     }
 
-    pub fn history(&self, node: &str) -> PathBuf {
-        self.path.join(format!("history/{node}.jsonl"))
+    pub fn histories(&self) -> PathBuf {
+        self.path.join("history")
     }
 
-    pub fn log(&self, node: &str) -> PathBuf {
-        self.path.join(format!("logs/{node}.log"))
+    pub fn logs(&self) -> PathBuf {
+        self.path.join("logs")
     }
 
     /// Lists these nodes, and the hosts that only earlier starts of the run had. The histories
@@ -134,24 +134,6 @@ impl RunFolder {
         write_steps(log, &mut lines)?;
         Ok(write_atomically(&self.path.join("steps.jsonl"), &lines)?)
     }
-
-    /// Whether this host has lately applied this step.
-    pub fn has_applied(&self, host: &str, step: Step) -> bool {
-        let text = tail(&self.history(host), 0);
-        let mut events = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
-        events.any(|event| event["event"] == "applied" && event["step"] == step.0)
-    }
-}
-
-/// The end of a file, but nothing before `start`. A file that cannot be read is empty.
-pub fn tail(path: &Path, start: u64) -> String {
-    const TAIL_BYTES: u64 = 16 << 10;
-    let read = || {
-        let (mut file, mut bytes) = (File::open(path)?, Vec::new());
-        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES).max(start)))?;
-        file.read_to_end(&mut bytes).map(|_| bytes)
-    };
-    String::from_utf8_lossy(&read().unwrap_or_default()).into_owned()
 }
 
 /// The hosts in the folder's `nodes.json`. Their pids are removed, since other processes may have

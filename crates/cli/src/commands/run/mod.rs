@@ -2,7 +2,7 @@
 
 mod args;
 mod folder;
-mod process;
+mod nodes;
 mod progress;
 mod supervisor;
 

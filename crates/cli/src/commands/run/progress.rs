@@ -6,13 +6,21 @@ use std::{
 };
 
 use spareline_coordinator::status::{State, Status};
-use spareline_protocol::GroupId;
+use spareline_protocol::{GroupId, Step};
+
+use crate::machine::without_numbers;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
+const STUCK_LINE_EVERY: Duration = Duration::from_secs(10);
+/// A step is stuck once it has taken this much longer than three ordinary ones.
+const STUCK_AFTER_S: f64 = 8.0;
 
 #[derive(Default)]
 pub struct Progress {
-    reported_at: Option<Instant>,
+    /// When the last progress line was printed, and its step.
+    reported: Option<(Instant, Step)>,
+    /// The warnings and the hint of the latest status, without their figures.
+    trouble: BTreeSet<String>,
     /// The number of the latest eviction seen, or `None` until the leader has been heard.
     last_eviction: Option<u64>,
     /// The groups that were reported as out, and not yet as back.
@@ -25,21 +33,36 @@ impl Progress {
     /// What to print, now that the status has changed from `before`.
     pub fn lines(&mut self, before: &Status, status: &Status, now: Instant) -> Vec<String> {
         let mut lines = Vec::new();
-        let has_changed =
-            (status.state, &status.participants) != (before.state, &before.participants);
-        let is_due = self.reported_at.is_none_or(|at| now - at > PROGRESS_EVERY);
-        if has_changed || status.step > before.step && is_due {
+        let has_changed = (status.state, &status.participants, is_stuck(status))
+            != (before.state, &before.participants, is_stuck(before));
+        let is_due = self.reported.is_none_or(|(at, step)| {
+            status.step > step && now - at > PROGRESS_EVERY
+                || is_stuck(status) && now - at > STUCK_LINE_EVERY
+        });
+        if has_changed || is_due {
             lines.push(progress_line(status));
-            self.reported_at = Some(now);
+            self.reported = Some((now, status.step));
         }
         if status.current {
             self.report_evictions(status, &mut lines);
+            self.report_trouble(status, &mut lines);
             let (total, latest) = (status.skipped.total, &status.skipped.latest);
             let new = total.saturating_sub(self.skipped.replace(total).unwrap_or(total));
             let news = &latest[latest.len().saturating_sub(new as usize)..];
             lines.extend(news.iter().map(|it| format!("skipped {it}")));
         }
         lines
+    }
+
+    fn report_trouble(&mut self, status: &Status, lines: &mut Vec<String>) {
+        let warnings = status.warnings.iter().map(|text| format!("warning: {text}"));
+        // The other hints are about hosts, which this command starts, or are in its last words.
+        let hint = status.hint.iter().filter(|_| status.state == State::Paused);
+        let hint = hint.filter(|_| status.host_counts.vacant_slots == 0);
+        let trouble: Vec<_> = warnings.chain(hint.map(|text| format!("hint: {text}"))).collect();
+        let known = trouble.iter().map(|text| without_numbers(text)).collect();
+        let known = std::mem::replace(&mut self.trouble, known);
+        lines.extend(trouble.into_iter().filter(|text| !known.contains(&without_numbers(text))));
     }
 
     fn report_evictions(&mut self, status: &Status, lines: &mut Vec<String>) {
@@ -60,11 +83,25 @@ impl Progress {
     }
 }
 
+/// Whether the run should be training, and the step in flight shows no sign of finishing.
+pub fn is_stuck(status: &Status) -> bool {
+    // A skip begins the count of retries anew.
+    let has_skipped = status.skipped.latest.last().is_some_and(|it| it.step > status.step);
+    let slack_s = if has_skipped { 1.0 } else { STUCK_AFTER_S };
+    let is_overdue = status.since_commit_s.zip(status.step_s);
+    let is_overdue = is_overdue.is_some_and(|(waited, usual)| waited > 3.0 * usual + slack_s);
+    matches!(status.state, State::Training | State::Reduced) && (status.retries > 0 || is_overdue)
+}
+
 fn progress_line(status: &Status) -> String {
     let step = match status.last_step {
         Some(last) => format!("step {}/{}", status.step.0, last.0),
         None => format!("step {}", status.step.0),
     };
+    if is_stuck(status) {
+        let waited = status.since_commit_s.map(|it| format!(" for {}", rounded(it)));
+        return format!("{step}  no step has committed{}", waited.unwrap_or_default());
+    }
     let is_training = matches!(status.state, State::Training | State::Reduced);
     let step_s = status.step_s.filter(|&seconds| is_training && seconds > 0.0);
     let steps_left = status.last_step.map(|last| last.0.saturating_sub(status.step.0));
@@ -112,6 +149,27 @@ mod tests {
             progress.report_evictions(&status, &mut lines);
         }
         assert_eq!(lines, ["g1 is out (h1: reason 2)", "g1 is back"]);
+    }
+
+    #[test]
+    fn a_stuck_run_shows_its_true_step_its_trouble_and_no_pace() {
+        let (mut progress, start) = (Progress::default(), Instant::now());
+        let (state, step_s) = (State::Training, Some(0.01));
+        let early = Status { current: true, state, step: Step(8), step_s, ..Status::default() };
+        let stuck = |retries| Status {
+            step: Step(19),
+            retries,
+            since_commit_s: Some(retries.into()),
+            warnings: vec![format!("in retry {retries}")],
+            ..early.clone()
+        };
+        progress.lines(&Status::default(), &early, start);
+        let mut at = |second: u32, before: &Status| {
+            progress.lines(before, &stuck(second), start + Duration::from_secs(second.into()))
+        };
+        assert_eq!(at(1, &early), ["step 19  no step has committed for 1s", "warning: in retry 1"]);
+        assert!(at(5, &stuck(1)).is_empty());
+        assert_eq!(at(12, &stuck(5)), ["step 19  no step has committed for 12s"]);
     }
 
     #[test]

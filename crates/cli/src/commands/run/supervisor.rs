@@ -1,13 +1,11 @@
 //! Keeps a run's processes going until it ends, or until restarting them is of no use.
 
 use std::{
-    os::unix::process::ExitStatusExt,
     process::ExitStatus,
     time::{Duration, Instant},
 };
 
 use anyhow::anyhow;
-use rustix::process::Signal;
 use spareline_coordinator::{
     admin::{Client, Init},
     status::{Condition, Detail, State, Status},
@@ -17,68 +15,72 @@ use spareline_node::{StopSignals, local::Port};
 use spareline_protocol::{Command, PlanChange, Refusal, RunSpec};
 
 use super::{
-    args::{Args, HOSTS_MAX},
+    args::Args,
     folder::RunFolder,
-    process::Node,
-    progress::Progress,
+    nodes,
+    progress::{Progress, is_stuck},
 };
-use crate::{commands::init, exit::Exit};
+use crate::{
+    commands::init,
+    exit::Exit,
+    machine::{HOSTS_MAX, Machine, Node, Script, TICK, check_script, give_up},
+};
 
-const TICK: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a host without the final weights has to exit after the run has stopped. It may be hung,
-/// so it is then killed.
-const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
 const INIT_TIMEOUT: Duration = Duration::from_secs(120);
-const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
-/// The exit status of `spareline.RestartRequired`: a healthy rank of a sharded model starts over.
-const RESTART_REQUIRED: i32 = 75;
 
 pub struct Supervisor<'a> {
     args: &'a Args,
-    nodes: Vec<Node>,
+    machine: Machine,
+    script: Script,
     folder: RunFolder,
     client: Client,
     status: Status,
     progress: Progress,
-    /// The `MASTER_PORT` of each group and of each spare.
-    master_ports: Vec<Port>,
-    /// The crashes since the last new commit. A process that someone killed does not count.
-    crashes: usize,
-    /// When the first host exited after the run had stopped.
-    ended_at: Option<Instant>,
+    /// The status pages, and the `MASTER_PORT` of each group and of each spare.
+    ports: Vec<Port>,
+    /// Whether a step has committed since this command began.
+    has_trained: bool,
+}
+
+/// How far Ctrl-C has got.
+#[derive(Clone, Copy, PartialEq)]
+enum Stop {
+    NotAsked,
+    AfterThisStep,
+    /// The step in flight was stuck, so the run stops without it.
+    WithoutThisStep,
 }
 
 impl<'a> Supervisor<'a> {
     pub fn start(args: &'a Args, folder: RunFolder) -> anyhow::Result<Self> {
-        let coordinators = folder.coordinators.keys().map(|name| Node::coordinator(&folder, name));
-        let mut nodes = coordinators.collect::<anyhow::Result<Vec<_>>>()?;
-        let (groups, spares) = (folder.spec.groups, args.spares(&folder.spec));
-        let ports = (0..groups + spares).map(|_| Port::reserve()).collect::<Result<Vec<_>, _>>()?;
-        let slots = folder.spec.slots().map(|slot| (Some(slot), &ports[slot.group.index()]));
-        let hosts = slots.chain(ports[groups as usize..].iter().map(|port| (None, port)));
-        nodes.extend(
-            hosts.enumerate().map(|(index, (slot, port))| {
-                Node::host(&folder, args, index, slot, port.address())
-            }),
-        );
+        let (groups, spares) = (folder.spec.groups as usize, args.spares(&folder.spec) as usize);
+        let ports = (0..groups + spares + folder.coordinators.len()).map(|_| Port::reserve());
+        let ports = ports.collect::<Result<Vec<_>, _>>()?;
+        let (masters, pages) = ports.split_at(groups + spares);
+        let coordinators = folder.coordinators.keys().zip(pages);
+        let coordinators = coordinators.map(|(name, page)| nodes::coordinator(&folder, name, page));
+        let script = nodes::script(&folder, args);
+        let slots = folder.spec.slots().map(|slot| (Some(slot), &masters[slot.group.index()]));
+        let hosts = slots.chain(masters[groups..].iter().map(|port| (None, port))).enumerate();
+        let hosts = hosts.map(|(index, (slot, port))| nodes::host(&script, index, slot, port));
+        let nodes = coordinators.chain(hosts).collect::<anyhow::Result<Vec<_>>>()?;
         let network = Network::new("run", Security::from_flags(None, Role::Operator, false)?);
         let client = Client::new(folder.coordinators.values().cloned().collect(), network);
         if let Some(http) = &nodes[0].listing.http {
             eprintln!("status page: {http}");
         }
-        eprintln!("logs: {}", folder.log("*").display());
-        let (status, progress) = (Status::default(), Progress::default());
+        eprintln!("logs: {}", folder.logs().join("*.log").display());
         Ok(Self {
             args,
-            nodes,
+            machine: Machine::new(nodes, client.clone(), false),
+            script,
             folder,
             client,
-            status,
-            progress,
-            master_ports: ports,
-            crashes: 0,
-            ended_at: None,
+            status: Status::default(),
+            progress: Progress::default(),
+            ports,
+            has_trained: false,
         })
     }
 
@@ -123,32 +125,28 @@ impl<'a> Supervisor<'a> {
             if let Ok(outcome) = tokio::time::timeout(TICK, &mut request).await {
                 return Ok(outcome);
             }
-            for (index, exit) in self.reap() {
+            for (index, exit) in self.machine.reap() {
                 self.on_exit(index, exit)?;
             }
         }
     }
 
-    fn reap(&mut self) -> Vec<(usize, ExitStatus)> {
-        let nodes = self.nodes.iter_mut().enumerate();
-        nodes.filter_map(|(index, node)| Some((index, node.reap()?))).collect()
-    }
-
     async fn supervise(&mut self) -> anyhow::Result<Exit> {
         let mut signals = StopSignals::listen()?;
-        let mut is_stopping = false;
-        while !self.hosts().all(Node::has_ended) {
+        let mut stop = Stop::NotAsked;
+        while !self.machine.hosts().all(Node::has_ended) {
             self.start_due(|_| true)?;
             let is_signalled = tokio::select! {
                 () = tokio::time::sleep(TICK) => false,
                 () = signals.next() => true,
             };
-            if is_signalled && (std::mem::replace(&mut is_stopping, true) || !self.stop().await) {
-                return Ok(Exit::Interrupted);
+            match self.advance_stop(stop, is_signalled).await {
+                Some(next) => stop = next,
+                None => return Ok(Exit::Interrupted),
             }
             self.poll().await?;
         }
-        if self.ended_at.is_none() {
+        if !self.machine.has_run_stopped() {
             return Err(anyhow!(
                 "every process of the script has ended, but the run has not: {}\n\n\
                  hint: loop over run.batches(loader, steps=...) to its end",
@@ -156,41 +154,45 @@ impl<'a> Supervisor<'a> {
             ));
         }
         crate::commands::steer::check_saved(&self.status)?;
-        Ok(if is_stopping { Exit::Interrupted } else { Exit::Success })
-    }
-
-    /// Asks for a clean stop, if there is any progress to be saved by one.
-    async fn stop(&self) -> bool {
-        if !matches!(self.status.state, State::Training | State::Reduced) {
-            return false;
+        if stop != Stop::NotAsked {
+            return Ok(Exit::Interrupted);
         }
-        eprintln!("finishing the step and saving; Ctrl-C again stops at once");
-        self.client.command(Command::Stop).await.is_ok()
+        check_script(&self.status).map(|()| Exit::Success)
     }
 
-    fn hosts(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.is_host())
+    /// Stops the run cleanly after Ctrl-C. Returns `None` once nothing is to be gained by waiting.
+    async fn advance_stop(&self, stop: Stop, is_signalled: bool) -> Option<Stop> {
+        let is_training = matches!(self.status.state, State::Training | State::Reduced);
+        match (stop, is_signalled) {
+            (Stop::NotAsked, true) if is_training => {
+                eprintln!("finishing the step and saving; Ctrl-C again stops at once");
+                self.client.command(Command::Stop).await.ok().map(|()| Stop::AfterThisStep)
+            }
+            (_, true) => None,
+            (Stop::AfterThisStep, _) if is_stuck(&self.status) => {
+                eprintln!("the step is stuck, so the run stops without it");
+                self.client.command(Command::Hold { after: Some(self.status.step) }).await.ok()?;
+                self.client.command(Command::Stop).await.ok().map(|()| Stop::WithoutThisStep)
+            }
+            // The hosts may be hung.
+            (Stop::WithoutThisStep, _) if self.status.state == State::Stopped => None,
+            _ => Some(stop),
+        }
     }
 
     fn start_due(&mut self, may_start: fn(&Node) -> bool) -> anyhow::Result<()> {
-        let mut has_started = false;
-        for node in self.nodes.iter_mut().filter(|node| may_start(node)) {
-            has_started |= node.start_if_due()?;
-        }
-        if has_started {
+        if self.machine.start_due(may_start)? {
             self.publish()?;
         }
         Ok(())
     }
 
     fn publish(&self) -> anyhow::Result<()> {
-        self.folder.write_nodes(self.nodes.iter().map(|node| &node.listing).collect())
+        self.folder.write_nodes(self.machine.nodes.iter().map(|node| &node.listing).collect())
     }
 
     async fn poll(&mut self) -> anyhow::Result<()> {
-        // Collect exits before fetching the status, so that the status is recent enough to explain
-        // them.
-        let exits = self.reap();
+        let exits = self.machine.reap();
         if let Ok(status) =
             self.client.clone().with_timeout(STATUS_TIMEOUT).status(Detail::Hosts).await
         {
@@ -211,39 +213,30 @@ impl<'a> Supervisor<'a> {
             self.on_exit(index, exit)?;
         }
         self.follow_resize()?;
-        let has_host_exited = self.hosts().any(|host| host.has_ended() && !host.is_surplus);
-        if self.status.state == State::Stopped && has_host_exited {
-            self.ended_at.get_or_insert_with(Instant::now);
-        }
-        if self.ended_at.is_some_and(|at| at.elapsed() > STRAGGLER_GRACE) {
-            let hosts = self.nodes.iter_mut().filter(|node| node.is_host() && !node.has_ended());
-            // Hosts that applied the last step are running the script's code after the loop, which
-            // has no time limit.
-            let stragglers = hosts.filter(|h| !self.folder.has_applied(h.name(), self.status.step));
-            stragglers.for_each(Node::kill);
-        }
+        self.machine.end_stragglers(&self.status);
         Ok(())
     }
 
     /// Starts or stops hosts until there are as many as the run's present number of groups needs.
     fn follow_resize(&mut self) -> anyhow::Result<()> {
         let Status { current, groups, state, ref checkpoints, .. } = self.status;
-        if !current || self.ended_at.is_some() {
+        if !current || self.machine.has_run_stopped() {
             return Ok(());
         }
         let spec = RunSpec { groups, ..self.folder.spec.clone() };
         let wanted = (spec.slot_count() + self.args.spares(&spec) as usize).min(HOSTS_MAX as usize);
-        let count = self.hosts().filter(|host| !host.is_surplus).count();
+        let count = self.machine.hosts().filter(|host| !host.is_leaving).count();
         // Hosts that leave together could take both copies of a shard with them.
         let is_stored = checkpoints.store.is_some_and(|store| store.step >= checkpoints.disks.step);
         if count > wanted && state == State::Training && is_stored {
             let spares = self.status.hosts.iter().filter(|it| it.condition == Condition::Spare);
             let spares: Vec<_> = spares.map(|it| it.name.as_str()).collect();
             let idle = self
+                .machine
                 .nodes
                 .iter_mut()
                 .rev()
-                .filter(|it| !it.is_surplus && spares.contains(&it.name()));
+                .filter(|it| !it.is_leaving && spares.contains(&it.name()));
             for node in idle.take(count - wanted) {
                 eprintln!("{} is no longer needed, and is stopped", node.name());
                 node.retire();
@@ -251,22 +244,16 @@ impl<'a> Supervisor<'a> {
         }
         for _ in count..wanted {
             // A host that was stopped comes back first, because its number decides its GPU.
-            match self.nodes.iter_mut().find(|node| node.is_surplus) {
+            match self.machine.nodes.iter_mut().find(|node| node.is_leaving) {
                 Some(node) if node.has_ended() => {
-                    node.is_surplus = false;
+                    node.is_leaving = false;
                     node.restart_after(Duration::ZERO);
                 }
                 Some(_) => break,
                 None => {
-                    let (index, port) = (self.hosts().count(), Port::reserve()?);
-                    self.nodes.push(Node::host(
-                        &self.folder,
-                        self.args,
-                        index,
-                        None,
-                        port.address(),
-                    ));
-                    self.master_ports.push(port);
+                    let (index, port) = (self.machine.hosts().count(), Port::reserve()?);
+                    self.machine.nodes.push(nodes::host(&self.script, index, None, &port)?);
+                    self.ports.push(port);
                 }
             }
         }
@@ -274,9 +261,7 @@ impl<'a> Supervisor<'a> {
     }
 
     fn observe(&mut self, status: Status) {
-        if status.step > self.status.step {
-            self.crashes = 0;
-        }
+        self.has_trained |= self.status.current && status.step > self.status.step;
         for line in self.progress.lines(&self.status, &status, Instant::now()) {
             eprintln!("{line}");
         }
@@ -284,45 +269,11 @@ impl<'a> Supervisor<'a> {
     }
 
     fn on_exit(&mut self, index: usize, exit: ExitStatus) -> anyhow::Result<()> {
-        let hosts = self.hosts().count();
-        let node = &mut self.nodes[index];
-        if node.is_surplus {
-            return Ok(());
-        }
-        if node.is_host() && exit.success() {
-            if matches!(self.status.state, State::Training | State::Reduced | State::Paused) {
-                eprintln!("{} has left the run before its end, and is not restarted", node.name());
-            }
-            return Ok(());
-        }
-        let kills = [Signal::KILL, Signal::TERM, Signal::HUP].map(Signal::as_raw);
-        let was_killed = exit.signal().is_some_and(|signal| kills.contains(&signal));
-        let has_crashed = !(exit.success() || was_killed || exit.code() == Some(RESTART_REQUIRED));
-        self.crashes += usize::from(has_crashed);
-        let is_refused = has_crashed && node.is_refused(exit);
-        // Allow one crash for each host, so that a transient error that hits all of them is retried
-        // once.
-        let is_fatal = self.crashes > hosts
-            || matches!(self.status.state, State::Stopped | State::Halted)
-            || is_refused && node.starts == 1;
-        if has_crashed && is_fatal {
-            eprint!("{}", node.stderr_tail());
-            let cause =
-                format!("{} has failed ({exit}), and restarting it would not help", node.name());
-            let hint = "fix the error above; the same command then resumes the run";
-            return Err(match self.status.state {
-                State::Halted => Refusal::halted(cause, hint).into(),
-                _ => anyhow!("{cause}\n\nhint: {hint}"),
-            });
-        }
-        if is_refused && node.is_host() {
-            // The script may have been edited since the start. The run continues without this host.
-            eprintln!("{}{} is not restarted", node.stderr_tail(), node.name());
-        } else if self.ended_at.is_none() || !node.is_host() {
-            let log = self.folder.log(node.name());
-            let see = if has_crashed { format!("; see {}", log.display()) } else { String::new() };
-            eprintln!("{} has ended ({exit}), and is restarted{see}", node.name());
-            node.restart_after(if has_crashed { RESTART_AFTER_CRASH } else { Duration::ZERO });
+        self.machine.on_exit(index, exit, &self.status)?;
+        // Somebody is probably waiting at the terminal, so a script that cannot even start is
+        // retried only once for each host.
+        if !self.has_trained && self.machine.failed_starts > self.machine.hosts().count() {
+            return Err(give_up(self.machine.nodes[index].name(), exit));
         }
         Ok(())
     }

@@ -1,0 +1,208 @@
+//! `spareline launch`: one machine's hosts of a run whose coordinators are elsewhere.
+
+use std::{
+    env,
+    ffi::OsString,
+    fs,
+    net::SocketAddr,
+    path::{self, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, bail};
+use spareline_coordinator::{
+    admin::{Client, Error},
+    status::{Detail, Status},
+};
+use spareline_net::{Network, Role, Security};
+use spareline_node::{StopSignals, local::Port};
+use spareline_protocol::Refusal;
+
+use crate::{
+    exit::Exit,
+    machine::{HOSTS_MAX, HostPlace, Machine, Node, Script, TICK, check_script, machine_name},
+    options::Cluster,
+    runtime::block_on,
+};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Start this machine's hosts of a run, and restart each one that ends
+///
+/// It takes the place of torchrun, and gives the script the environment of `spareline run`. On
+/// SIGTERM or Ctrl-C the hosts hand over their slots first; a second signal kills them.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  spareline launch --coordinators c0:7400,c1:7400,c2:7400 --credentials keys \\
+      --dir /var/lib/spareline --hosts 8 train.py --steps 1000")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// How many processes to start, usually one for each GPU. LOCAL_RANK counts them
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=HOSTS_MAX))]
+    hosts: u64,
+    /// This machine's name. Its hosts are NAME-0, NAME-1 and so on [default: the host name]
+    #[arg(long, env = "SPARELINE_MACHINE", value_name = "NAME")]
+    machine: Option<String>,
+    /// What fails together with this machine, such as its rack [default: the machine]
+    #[arg(long, env = "SPARELINE_DOMAIN")]
+    domain: Option<String>,
+    /// A folder on a local disk, for the hosts' checkpoint shards
+    #[arg(long, env = "SPARELINE_DIR", value_name = "DIR")]
+    dir: PathBuf,
+    /// Where the folders logs/ and history/ go [default: --dir]
+    #[arg(long, value_name = "DIR")]
+    record: Option<PathBuf>,
+    /// Where the first host listens. The others take the ports after it [default: free ports]
+    #[arg(long, env = "SPARELINE_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Show all that the hosts write to stderr, and not only each error once
+    #[arg(long)]
+    show_stderr: bool,
+    /// The interpreter for the script
+    #[arg(long, env = "SPARELINE_PYTHON", default_value = "python3", value_name = "PROGRAM")]
+    python: PathBuf,
+    /// SCRIPT is a program, which needs no interpreter
+    #[arg(long)]
+    no_python: bool,
+    /// The script, and its own arguments
+    #[arg(required = true, trailing_var_arg = true, value_name = "SCRIPT")]
+    script: Vec<OsString>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<Exit> {
+    let script = PathBuf::from(&args.script[0]);
+    if !args.no_python && !script.is_file() {
+        let cause = format!("there is no script at {}", script.display());
+        return Err(Refusal::new(cause, "put the script after spareline's own options").into());
+    }
+    let coordinators: Vec<_> = args.cluster.resolve()?.coordinators.into_values().collect();
+    let Cluster { credentials, insecure_network, .. } = &args.cluster;
+    let security = Security::from_flags(credentials.as_deref(), Role::Host, *insecure_network)?;
+    block_on(async {
+        let mut signals = StopSignals::listen()?;
+        let client = Client::for_launcher(coordinators.clone(), Network::new("launcher", security));
+        let status = tokio::select! {
+            status = first_status(&client) => status?,
+            () = signals.next() => return Ok(Exit::Success),
+        };
+        let script = args.script(coordinators, &status)?;
+        let (hosts, _master_ports) = args.hosts(&script)?;
+        eprintln!("logs: {}", script.logs.display());
+        let machine = Machine::new(hosts, client.clone(), args.show_stderr);
+        supervise(machine, &client.with_timeout(STATUS_TIMEOUT), signals).await
+    })
+}
+
+/// The hosts' environment depends on the shape of the run, which any coordinator knows.
+async fn first_status(client: &Client) -> Result<Status, Error> {
+    let mut has_said_so = false;
+    loop {
+        match client.status(Detail::Summary).await {
+            Err(Error::Unavailable(why)) if !has_said_so => eprintln!("waiting, because {why}"),
+            Err(Error::Unavailable(_)) => {}
+            outcome => return outcome,
+        }
+        has_said_so = true;
+        tokio::time::sleep(STATUS_TIMEOUT).await;
+    }
+}
+
+async fn supervise(
+    mut machine: Machine,
+    client: &Client,
+    mut signals: StopSignals,
+) -> anyhow::Result<Exit> {
+    let (mut status, mut is_draining, mut has_failed) = (Status::default(), false, false);
+    while !machine.hosts().all(Node::has_ended) {
+        machine.start_due(|_| true)?;
+        tokio::select! {
+            () = tokio::time::sleep(TICK) => {}
+            () = signals.next() => {
+                if std::mem::replace(&mut is_draining, true) {
+                    return Ok(Exit::Interrupted);
+                }
+                eprintln!("the hosts hand over their slots; a second signal kills them");
+                machine.nodes.iter_mut().for_each(Node::retire);
+            }
+        }
+        let exits = machine.reap();
+        // Thousands of launchers must not poll the leader, so each asks only when it has a reason.
+        if !exits.is_empty() && !is_draining && !machine.has_run_stopped() {
+            status = client.status(Detail::Summary).await.unwrap_or_default();
+        }
+        for (index, exit) in exits {
+            machine.on_exit(index, exit, &status)?;
+            has_failed |= machine.nodes[index].has_ended() && !exit.success();
+        }
+        machine.end_stragglers(&status);
+    }
+    if machine.has_run_stopped() {
+        check_script(&status)?;
+        super::steer::check_saved(&status)?;
+    } else if has_failed && !is_draining {
+        bail!("no host of this machine is left in the run\n\nhint: fix the error above");
+    }
+    Ok(Exit::Success)
+}
+
+impl Args {
+    fn script(&self, coordinators: Vec<String>, status: &Status) -> anyhow::Result<Script> {
+        let dir = path::absolute(&self.dir)?;
+        let record = path::absolute(self.record.as_ref().unwrap_or(&dir))?;
+        let (logs, histories) = (record.join("logs"), record.join("history"));
+        for folder in [&dir, &logs, &histories] {
+            fs::create_dir_all(folder)
+                .with_context(|| format!("cannot make the folder {}", folder.display()))?;
+        }
+        // Unlike those of `spareline run`, these hosts belong to the run that the shell names.
+        let mut more: Vec<_> = env::vars_os().collect();
+        more.retain(|(name, _)| name.to_string_lossy().starts_with("SPARELINE_"));
+        let credentials = self.cluster.credentials.as_ref().map(path::absolute).transpose()?;
+        more.extend(credentials.map(|it| ("SPARELINE_CREDENTIALS".into(), it.into())));
+        let is_insecure = self.cluster.insecure_network;
+        more.extend(is_insecure.then(|| ("SPARELINE_INSECURE_NETWORK".into(), "1".into())));
+        let python = (!self.no_python).then(|| self.python.clone().into());
+        Ok(Script {
+            command: python.into_iter().chain(self.script.iter().cloned()).collect(),
+            run_name: status.run.clone(),
+            coordinators,
+            groups: status.initial_groups,
+            hosts_per_group: status.hosts_per_group,
+            machine: self.machine.clone().unwrap_or_else(machine_name),
+            dir,
+            logs,
+            histories,
+            more,
+        })
+    }
+
+    /// The hosts, and the `MASTER_PORT` of each group's worth of them.
+    fn hosts(&self, script: &Script) -> anyhow::Result<(Vec<Node>, Vec<Port>)> {
+        let (mut hosts, mut ports) = (Vec::new(), Vec::new());
+        for index in 0..self.hosts as usize {
+            let rank = index as u32 % script.hosts_per_group;
+            if rank == 0 {
+                ports.push(Port::reserve()?);
+            }
+            let place = HostPlace {
+                name: format!("{}-{index}", script.machine),
+                domain: self.domain.clone().unwrap_or_else(|| script.machine.clone()),
+                index,
+                rank,
+                master: ports[ports.len() - 1].address(),
+            };
+            let mut host = Node::host(script, &place)?;
+            if let Some(mut listen) = self.listen {
+                if listen.port() != 0 {
+                    listen.set_port(listen.port().saturating_add(index as u16));
+                }
+                host.command.env("SPARELINE_LISTEN", listen.to_string());
+            }
+            hosts.push(host);
+        }
+        Ok((hosts, ports))
+    }
+}

@@ -1,0 +1,57 @@
+//! The coordinators and the hosts of a run on one machine.
+
+use std::{env, process::Stdio};
+
+use spareline_node::local::{Listing, Port, node_command};
+use spareline_protocol::Slot;
+
+use super::{Args, folder::RunFolder};
+use crate::machine::{HostPlace, Node, Script, machine_name};
+
+/// A coordinator whose status page is at the port `page`.
+pub fn coordinator(folder: &RunFolder, name: &str, page: &Port) -> anyhow::Result<Node> {
+    let dir = folder.nodes().join(name);
+    let mut command = node_command(crate::program()?);
+    command.args(["coordinator", "--name", name, "--http", &page.address().to_string()]);
+    command.arg("--config").arg(folder.config()).arg("--dir").arg(&dir);
+    command.stdout(Stdio::null());
+    let listing = Listing::coordinator(name, dir, format!("http://{}", page.address()));
+    Ok(Node::new(command, listing, &folder.logs(), &folder.histories()))
+}
+
+pub fn script(folder: &RunFolder, args: &Args) -> Script {
+    let interface = env::var_os("GLOO_SOCKET_IFNAME").unwrap_or("lo".into());
+    Script {
+        command: [args.python.clone().into()].into_iter().chain(args.script.clone()).collect(),
+        run_name: folder.spec.name.clone(),
+        coordinators: folder.coordinators.values().cloned().collect(),
+        groups: folder.spec.groups,
+        hosts_per_group: folder.spec.hosts_per_group,
+        machine: machine_name(),
+        dir: folder.nodes(),
+        logs: folder.logs(),
+        histories: folder.histories(),
+        more: vec![("GLOO_SOCKET_IFNAME".into(), interface)],
+    }
+}
+
+/// Each host counts as a failure domain and a machine of its own, because on one machine processes
+/// fail independently.
+pub fn host(
+    script: &Script,
+    index: usize,
+    slot: Option<Slot>,
+    master: &Port,
+) -> anyhow::Result<Node> {
+    let place = HostPlace {
+        name: format!("h{index}"),
+        domain: format!("d{index}"),
+        index,
+        rank: slot.map_or(0, |slot| slot.rank.0),
+        master: master.address(),
+    };
+    let mut host = Node::host(script, &place)?;
+    host.command.env("SPARELINE_SLOT", slot.map_or("spare".into(), |slot| slot.to_string()));
+    host.machine = place.name;
+    Ok(host)
+}

@@ -1,0 +1,103 @@
+//! The command line and the variables with which a host starts, under either launcher.
+
+use std::{
+    env,
+    ffi::OsString,
+    fs, io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use spareline_node::local::node_command;
+
+/// Python runs this before the script. See its docstring.
+const SITECUSTOMIZE: &str = include_str!("sitecustomize.py");
+
+/// What all hosts of a machine have in common.
+pub struct Script {
+    /// The program, and its arguments.
+    pub command: Vec<OsString>,
+    pub run_name: String,
+    pub coordinators: Vec<String>,
+    /// The number of groups that the run began with.
+    pub groups: u32,
+    pub hosts_per_group: u32,
+    pub machine: String,
+    /// Holds a data folder for each host, under its name.
+    pub dir: PathBuf,
+    pub logs: PathBuf,
+    pub histories: PathBuf,
+    /// Variables that only one of the launchers sets.
+    pub more: Vec<(OsString, OsString)>,
+}
+
+/// What tells one host of a machine from the others.
+pub struct HostPlace {
+    pub name: String,
+    pub domain: String,
+    /// Its number among the machine's hosts, by which scripts choose their GPU.
+    pub index: usize,
+    /// The rank that it is expected to get. A process that has relied on a wrong one starts over.
+    pub rank: u32,
+    pub master: SocketAddr,
+}
+
+pub fn machine_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+impl Script {
+    pub(super) fn command(&self, host: &HostPlace) -> io::Result<Command> {
+        let mut command = node_command(&self.command[0]);
+        command.args(&self.command[1..]).envs(self.more.iter().cloned());
+        command.env("SPARELINE_DIR", &self.dir).envs([
+            ("SPARELINE_COORDINATORS", self.coordinators.join(",")),
+            ("SPARELINE_NAME", host.name.clone()),
+            ("SPARELINE_MACHINE", self.machine.clone()),
+            ("SPARELINE_DOMAIN", host.domain.clone()),
+            ("SPARELINE_GROUPS", self.groups.to_string()),
+        ]);
+        // What torchrun would set if this host's group were the whole job.
+        let size = self.hosts_per_group.to_string();
+        command.envs([
+            ("LOCAL_RANK", host.index.to_string()),
+            ("GROUP_RANK", "0".into()),
+            ("WORLD_SIZE", size.clone()),
+            ("LOCAL_WORLD_SIZE", size.clone()),
+            ("ROLE_WORLD_SIZE", size),
+            ("GROUP_WORLD_SIZE", "1".into()),
+            ("MASTER_ADDR", host.master.ip().to_string()),
+            ("MASTER_PORT", host.master.port().to_string()),
+            ("TORCHELASTIC_RUN_ID", self.run_name.clone()),
+        ]);
+        set_rank(&mut command, host.rank);
+        // The number of threads changes the order of a sum, so it must not depend on the machine.
+        // PyTorch warns of every lost peer with pages of C++ frames, though that is routine here.
+        let defaults =
+            [("OMP_NUM_THREADS", "1"), ("PYTHONUNBUFFERED", "1"), ("TORCH_CPP_LOG_LEVEL", "ERROR")];
+        command.envs(defaults.into_iter().filter(|(name, _)| env::var_os(name).is_none()));
+        if self.hosts_per_group > 1 {
+            command.env("PYTHONPATH", with_sitecustomize(&self.dir.join(".python"))?);
+        }
+        Ok(command)
+    }
+}
+
+pub(super) fn set_rank(command: &mut Command, rank: u32) {
+    command.env("RANK", rank.to_string()).env("ROLE_RANK", rank.to_string());
+}
+
+/// Writes the module to `folder`, and returns a `PYTHONPATH` that begins with that.
+fn with_sitecustomize(folder: &Path) -> io::Result<OsString> {
+    let file = folder.join("sitecustomize.py");
+    if !fs::read_to_string(&file).is_ok_and(|text| text == SITECUSTOMIZE) {
+        fs::create_dir_all(folder)?;
+        fs::write(file, SITECUSTOMIZE)?;
+    }
+    let mut path = OsString::from(folder);
+    if let Some(rest) = env::var_os("PYTHONPATH").filter(|it| !it.is_empty()) {
+        path.extend([":".into(), rest]);
+    }
+    Ok(path)
+}

@@ -1,0 +1,218 @@
+//! The processes of one machine, as `spareline run` and `spareline launch` keep them going.
+//!
+//! A process that ends is started again, alone. Whether an exception is a bug that must end the run
+//! is for the leader to say, because only it hears from every machine.
+
+mod environment;
+mod log;
+mod process;
+mod report;
+mod terminal;
+
+use std::{
+    os::unix::process::ExitStatusExt,
+    process::ExitStatus,
+    time::{Duration, Instant},
+};
+
+use anyhow::anyhow;
+use rustix::process::Signal;
+use spareline_coordinator::{
+    admin::Client,
+    status::{State, Status},
+};
+use spareline_protocol::Refusal;
+
+pub use self::{
+    environment::{HostPlace, Script, machine_name},
+    process::Node,
+    terminal::without_numbers,
+};
+use self::{report::ToLeader, terminal::Terminal};
+
+pub const TICK: Duration = Duration::from_millis(100);
+/// Far more than one machine can hold, but a typo must not start a million interpreters.
+pub const HOSTS_MAX: u64 = 1024;
+/// How long a host without the final weights has to exit after the run has stopped. It may be hung,
+/// so it is then killed.
+const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
+const RESTART_AFTER_CRASH: Duration = Duration::from_millis(500);
+/// The exit status of `spareline.RestartRequired`: a healthy process must start over.
+const RESTART_REQUIRED: i32 = 75;
+
+pub struct Machine {
+    pub nodes: Vec<Node>,
+    /// The crashes of processes that had not finished their warm-up.
+    pub failed_starts: usize,
+    terminal: Terminal,
+    leader: ToLeader,
+    /// When the first host exited after the run had stopped.
+    ended_at: Option<Instant>,
+}
+
+impl Machine {
+    /// With `shows_stderr`, all that the hosts write to stderr reaches the terminal too.
+    pub fn new(nodes: Vec<Node>, client: Client, shows_stderr: bool) -> Self {
+        let (terminal, leader) = (Terminal::new(shows_stderr), ToLeader(client));
+        Self { nodes, failed_starts: 0, terminal, leader, ended_at: None }
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.is_host())
+    }
+
+    pub fn has_run_stopped(&self) -> bool {
+        self.ended_at.is_some()
+    }
+
+    /// Returns whether it has started a process.
+    pub fn start_due(&mut self, may_start: fn(&Node) -> bool) -> anyhow::Result<bool> {
+        let mut has_started = false;
+        for node in self.nodes.iter_mut().filter(|node| may_start(node)) {
+            has_started |= node.start_if_due()?;
+        }
+        Ok(has_started)
+    }
+
+    /// Passes on what the processes have written, and returns those that have ended. Fetch the
+    /// status for [`Self::on_exit`] after this, so that it is recent enough to explain them.
+    pub fn reap(&mut self) -> Vec<(usize, ExitStatus)> {
+        let mut exits = Vec::new();
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            exits.extend(node.reap().map(|exit| (index, exit)));
+            if !node.is_host() {
+                continue;
+            }
+            self.terminal.relay(node);
+            for error in node.read_reports() {
+                self.terminal.show_error(node, &error.origin, &error.traceback);
+                self.leader.tell(node.name(), &node.machine, error);
+            }
+        }
+        exits
+    }
+
+    /// Restarts a node whose process has ended, or fails if that is of no use.
+    pub fn on_exit(
+        &mut self,
+        index: usize,
+        exit: ExitStatus,
+        status: &Status,
+    ) -> anyhow::Result<()> {
+        let node = &mut self.nodes[index];
+        let name = node.name().to_owned();
+        let kills = [Signal::KILL, Signal::TERM, Signal::HUP].map(Signal::as_raw);
+        let was_killed = exit.signal().is_some_and(|signal| kills.contains(&signal));
+        let is_planned = exit.code() == Some(RESTART_REQUIRED);
+        if !(exit.success() || was_killed || is_planned) {
+            return self.on_crash(index, exit, status);
+        }
+        if node.is_leaving || node.is_host() && self.ended_at.is_some() {
+            return Ok(());
+        }
+        if node.is_host() && exit.success() {
+            if matches!(status.state, State::Training | State::Reduced | State::Paused) {
+                eprintln!("{name} has left the run before its end, and is not restarted");
+            }
+            return Ok(());
+        }
+        if is_planned {
+            let reason = node.life.restart_reason.as_deref();
+            eprintln!("{name} starts over: {}", reason.unwrap_or("its group has lost a rank"));
+        } else {
+            node.has_been_restarted = true;
+            eprintln!("{name} has ended ({exit}), and is restarted");
+        }
+        node.restart_after(Duration::ZERO);
+        Ok(())
+    }
+
+    fn on_crash(&mut self, index: usize, exit: ExitStatus, status: &Status) -> anyhow::Result<()> {
+        let node = &mut self.nodes[index];
+        let (name, is_refused) = (node.name().to_owned(), node.is_refused(exit));
+        if status.state == State::Halted && node.has_raised("RunHaltedError") {
+            return check_not_halted(status);
+        }
+        self.terminal.show_crash(node, exit);
+        if node.is_leaving {
+            return Ok(());
+        }
+        if let Some(error) = node.life.last_error.take() {
+            self.leader.tell(node.name(), &node.machine, error);
+        }
+        if !node.life.is_warm {
+            self.failed_starts += 1;
+            node.failing_since.get_or_insert_with(Instant::now);
+        }
+        check_not_halted(status)?;
+        let is_fatal = status.state == State::Stopped || is_refused && !node.has_been_restarted;
+        if is_fatal || self.cannot_start(status) {
+            return Err(give_up(&name, exit));
+        }
+        let node = &mut self.nodes[index];
+        if is_refused && node.is_host() {
+            // The script may have been edited since the start. The run continues without this host.
+            eprintln!("{name} is not restarted");
+        } else if self.ended_at.is_none() || !node.is_host() {
+            eprintln!("{name} has ended ({exit}), and is restarted; see {}", node.log().display());
+            node.has_been_restarted = true;
+            node.restart_after(RESTART_AFTER_CRASH);
+        }
+        Ok(())
+    }
+
+    /// Whether no host has got through its warm-up for as long as shared trouble is waited out.
+    fn cannot_start(&self, status: &Status) -> bool {
+        let has_lasted = |since: Instant| since.elapsed().as_secs_f64() > status.step_retry_s;
+        let mut hosts = self.hosts().filter(|host| !host.is_leaving);
+        status.current && hosts.all(|host| host.failing_since.is_some_and(has_lasted))
+    }
+
+    /// Once the run has stopped, kills the hosts that do not exit and have no reason to stay.
+    pub fn end_stragglers(&mut self, status: &Status) {
+        let has_host_exited = self.hosts().any(|host| host.has_ended() && !host.is_leaving);
+        if status.state == State::Stopped && has_host_exited {
+            self.ended_at.get_or_insert_with(Instant::now);
+        }
+        if self.ended_at.is_some_and(|at| at.elapsed() > STRAGGLER_GRACE) {
+            let hosts = self.nodes.iter_mut().filter(|node| node.is_host() && !node.has_ended());
+            // Hosts that applied the last step are running the script's code after the loop, which
+            // has no time limit.
+            hosts.filter(|host| !host.has_applied(status.step)).for_each(Node::kill);
+        }
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        for node in self.nodes.iter_mut().filter(|node| node.is_host()) {
+            node.kill();
+            self.terminal.relay(node);
+        }
+    }
+}
+
+/// The error with which a launcher ends after a crash that it has shown.
+pub fn give_up(node: &str, exit: ExitStatus) -> anyhow::Error {
+    anyhow!(
+        "{node} has failed ({exit}), and restarting it would not help\n\n\
+         hint: fix the error above; the same command then resumes the run"
+    )
+}
+
+fn check_not_halted(status: &Status) -> anyhow::Result<()> {
+    if status.state != State::Halted {
+        return Ok(());
+    }
+    let cause = format!("the run has halted: {}", status.summary);
+    Err(Refusal::halted(cause, status.hint.clone().unwrap_or_default()).into())
+}
+
+/// Fails if a run that has stopped was losing its evaluations, or the like, to an exception.
+pub fn check_script(status: &Status) -> anyhow::Result<()> {
+    let Some(error) = &status.script_error else { return Ok(()) };
+    Err(anyhow!(
+        "the run has stopped, but {error}\n\n\
+         hint: the steps are saved, but the code that raised never finished; fix it"
+    ))
+}

@@ -1,0 +1,46 @@
+"""Notes whether the script reads `RANK` before `spareline.init_process_group`.
+
+A process learns its rank only there, so the launcher's `RANK` is a guess. If the guess is wrong, a
+process that has read it must start over, and any other stays warm. A script may read it before its
+first import, which is why the launcher has Python load this module.
+"""
+
+import os
+import sys
+from importlib import import_module
+
+# These go through all variables when they are imported, in search of their own.
+_INDIFFERENT = ("tqdm", "fsspec")
+
+
+class _WatchedEnviron(type(os.environ)):
+    spareline_rank_is_unread = True
+
+    def __getitem__(self, name):
+        if name in ("RANK", "ROLE_RANK") and _reader() not in _INDIFFERENT:
+            self.spareline_rank_is_unread = False
+        return super().__getitem__(name)
+
+
+def _reader():
+    frame = sys._getframe(2)
+    while frame.f_back and frame.f_globals.get("__name__") in ("os", "collections.abc"):
+        frame = frame.f_back
+    return frame.f_globals.get("__name__", "").partition(".")[0]
+
+
+def _load_hidden_module():
+    """Runs the `sitecustomize` that this one hides, if there is one."""
+    sys.path.remove(os.path.dirname(__file__))
+    this = sys.modules.pop(__name__)
+    try:
+        import_module(__name__)
+    except ModuleNotFoundError as error:
+        if error.name != __name__:
+            raise
+    finally:
+        sys.modules.setdefault(__name__, this)
+
+
+os.environ.__class__ = _WatchedEnviron
+_load_hidden_module()

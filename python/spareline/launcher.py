@@ -1,0 +1,100 @@
+"""What this process tells `spareline run` or `spareline launch`, if one of them has started it.
+
+Each report is a line of JSON in a file that the launcher follows. It shows each exception once, and
+passes it on to the leader, which halts the run if the script is at fault.
+"""
+
+import atexit
+import errno
+import json
+import os
+import re
+import sys
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from spareline._native import SparelineError
+
+#: A `ScriptActivity` of the protocol, or `None` for code whose failure must not end the run.
+Activity = dict[str, Any] | None
+
+# A faulty machine shows in Python as one of these. PyTorch's errors are all RuntimeErrors.
+_MAY_BE_MACHINE = (RuntimeError, OSError, MemoryError)
+_DISK_FAULTS = (errno.EIO, errno.ENOSPC, errno.EROFS, errno.ENODEV, errno.ENXIO)
+_DEVICE_FAULTS = re.compile(
+    r"^(CUDA|HIP|cuDNN) (driver )?error(?!.*(device-side assert|out of memory))"
+    r"|\b(NCCL|ECC|Xid|NVLink)\b|killed by signal|exited unexpectedly"
+)
+_MESSAGE_CHARACTERS_MAX = 300
+
+
+def is_present() -> bool:
+    return "SPARELINE_REPORTS" in os.environ
+
+
+def report(event: object) -> None:
+    if is_present():
+        with suppress(OSError), open(os.environ["SPARELINE_REPORTS"], "a") as file:
+            file.write(json.dumps(event) + "\n")
+
+
+def in_pass(group: int, batch: int, *, is_caught: bool = False) -> Activity:
+    return {"pass": {"group": group, "batch": batch, "is_caught": is_caught}}
+
+
+def after_step(step: int) -> Activity:
+    return {"after": step}
+
+
+def report_error(error: BaseException, during: Activity, *, is_caught: bool) -> None:
+    if not is_present():
+        return
+    name, frames = type(error).__name__, traceback.extract_tb(error.__traceback__)
+    # Many mistakes raise in the same line of a library, so its callers are part of the origin.
+    origin = " ".join([name, *(f"{frame.name}:{frame.lineno}" for frame in frames[-8:])])
+    message = f"{name}: {error}".partition("\n")[0][:_MESSAGE_CHARACTERS_MAX]
+    fields = {
+        "origin": origin,
+        "message": message,
+        "traceback": "".join(traceback.format_exception(error)) if frames else "",
+        "may_be_machine": isinstance(error, _MAY_BE_MACHINE),
+        "during": None if _is_not_the_scripts(error) else during,
+        "is_caught": is_caught,
+    }
+    report({"error": fields})
+
+
+class CrashReporter:
+    """Reports the exception that ends the process. A `for` loop hides it from its iterator."""
+
+    def __init__(self, activity: Callable[[], Activity]) -> None:
+        self._activity = activity
+        #: An exception on its way up. Libraries such as Hydra catch it and call `sys.exit(1)`.
+        self.escaping: BaseException | None = None
+        if is_present():
+            atexit.register(self._report)
+
+    def _report(self) -> None:
+        error, during = getattr(sys, "last_value", None) or self.escaping, self._activity()
+        if error is None and during is not None and "pass" in during:
+            error = RuntimeError("the script exited in the middle of a step")
+        if isinstance(error, Exception):
+            report_error(error, during, is_caught=False)
+
+
+def _is_not_the_scripts(error: BaseException | None) -> bool:
+    """Whether a device, a disk, a peer or Spareline has caused it. Libraries wrap exceptions."""
+    seen = set()
+    while error is not None and id(error) not in seen:
+        seen.add(id(error))
+        is_from_a_peer = type(error).__module__ == "torch.distributed"
+        is_device_fault = isinstance(error, RuntimeError) and _DEVICE_FAULTS.search(str(error))
+        is_disk_fault = isinstance(error, OSError) and error.errno in _DISK_FAULTS
+        if is_from_a_peer or is_device_fault or is_disk_fault:
+            return True
+        if isinstance(error, SparelineError | SystemExit):
+            return True
+        error = error.__cause__ or error.__context__
+    return False
