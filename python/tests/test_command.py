@@ -71,8 +71,8 @@ def test_a_recomputed_step_that_differs_stops_the_run_unless_it_is_accepted(clus
 
 
 def test_a_script_that_crashes_everywhere_ends_with_its_traceback(cluster: Cluster):
-    cluster.start("--groups 2", "--crash-at 3")
-    cluster.finish(1)
+    cluster.start("--groups 2 --set timeouts.step_retry_s=1", "--crash-at 3")
+    cluster.finish(3)
     assert "ZeroDivisionError: this batch is cursed" in cluster.output()
 
 

@@ -198,7 +198,7 @@ def test_fsdp2_under_the_same_faults(cluster: Cluster, device: str):
     hang.unlink()
     cluster.train(groups=2)
     cluster.stop()
-    assert f"{peer} has ended (exit status: 75)" in cluster.output()
+    assert f"{peer} starts over: " in cluster.output()
     assert cluster.events("restore")
     check(cluster, groups=2, ranks=2, device=device)
 
