@@ -60,7 +60,7 @@ test-torchtitan: extension $(TORCHTITAN)/.ready
 test-torchtitan-full: extension $(TORCHTITAN)/.ready
 	PYTHONPATH=$(TORCHTITAN) FULL_FAULTS=1 pytest -rP --show-capture=stdout $(TORCHTITAN_TESTS)
 
-test-deploy: build $(VENV)/.ready
+test-deploy: build extension
 	$(PYTEST) deploy/tests
 
 # `cargo build` would choose other features than the tests do, and so compile much of it again.

@@ -22,8 +22,8 @@ metadata:
 spec:
   # Hosts reach each other by IP address, so this service need not exist.
   serviceName: spareline-host
-  # The run's eight slots, and two spares.
-  replicas: 10
+  # The run's four slots, and two spares.
+  replicas: 6
   podManagementPolicy: Parallel
   selector:
     matchLabels: *labels
@@ -46,14 +46,14 @@ spec:
         fsGroup: 65532
         seccompProfile: {type: RuntimeDefault}
       containers:
-        # A simulated host. A PyTorch script reads the same variables: change the image and args.
+        # For GPUs, ask for all of a node's under `resources`, and give their number as --hosts.
         - name: host
           image: spareline:0.1.0
-          args: [host, --parameters=1000000, --compute-ms=200]
+          args: [launch, --hosts=1, --show-stderr, /opt/spareline/examples/gpt.py, --steps=100000]
           env:
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
-            - name: SPARELINE_NAME
+            - name: SPARELINE_MACHINE
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: SPARELINE_DOMAIN
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
@@ -66,15 +66,14 @@ spec:
             - {name: SPARELINE_LISTEN, value: "$(POD_IP):7401"}
             - {name: SPARELINE_CREDENTIALS, value: /etc/spareline/credentials}
             - {name: SPARELINE_DIR, value: /var/lib/spareline/data}
-            - {name: SPARELINE_LOG_FORMAT, value: json}
           ports:
             - {name: peers, containerPort: 7401}
           # No liveness probe: the leader notices a hang far sooner, and works around it.
           readinessProbe:
             tcpSocket: {port: peers}
           resources:
-            requests: {cpu: 500m, memory: 256Mi}
-            limits: {memory: 1Gi}
+            requests: {cpu: "1", memory: 1Gi}
+            limits: {memory: 4Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -82,7 +81,12 @@ spec:
           volumeMounts:
             - {name: credentials, mountPath: /etc/spareline/credentials, readOnly: true}
             - {name: data, mountPath: /var/lib/spareline}
+            - {name: scratch, mountPath: /tmp}
+            # A DataLoader's workers pass their batches through shared memory.
+            - {name: shared-memory, mountPath: /dev/shm}
       volumes:
+        - {name: scratch, emptyDir: {}}
+        - {name: shared-memory, emptyDir: {medium: Memory}}
         - name: credentials
           secret:
             secretName: spareline-credentials

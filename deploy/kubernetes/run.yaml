@@ -9,10 +9,7 @@ data:
     [run]
     name = "example"
     groups = 4
-    hosts_per_group = 2
-    hosts_per_domain = 1
     min_groups = 3
-    parameters = 1_000_000
     checkpoint_every_steps = 50
     # store = "s3://bucket/example"
 

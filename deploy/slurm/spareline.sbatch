@@ -1,10 +1,12 @@
 #!/bin/bash
-# Runs Spareline as one Slurm job: a host for each task, and coordinators on the first nodes.
+# Runs Spareline as one Slurm job: `spareline launch` on each node, and coordinators on the first.
 #
-#   sbatch --nodes 20 spareline.sbatch RUN_DIR python train.py
-#   sbatch --nodes 20 spareline.sbatch RUN_DIR spareline host
+#   sbatch --nodes 20 spareline.sbatch RUN_DIR --hosts 8 train.py --steps 1000
 #
-# RUN_DIR is on a file system that all nodes share, and holds run.toml with its [run] table. Tasks
+# What follows RUN_DIR goes to `spareline launch`. Without it, the job trains examples/gpt.py of the
+# folder that it was submitted from, on one host for each node.
+#
+# RUN_DIR is on a file system that all nodes share, and holds run.toml with its [run] table. Hosts
 # beyond the run's slots are its spares. To resume a run, submit it again with the same RUN_DIR.
 # Only the first job begins a run. It leaves the file RUN_DIR/initialized, and no later job does.
 #
@@ -23,26 +25,25 @@ set -euo pipefail
 # On each node's own disk, for its checkpoint shards.
 : "${SPARELINE_LOCAL_DIR:=/var/tmp/spareline-$USER}"
 
-if (($# < 2)) || [[ ! -f $1/run.toml ]]; then
-    printf 'error: %s\n\nhint: %s\n' "a folder with run.toml and a command are needed" \
-        "sbatch --nodes N spareline.sbatch RUN_DIR python train.py" >&2
+if (($# < 1)) || [[ ! -f $1/run.toml ]]; then
+    printf 'error: %s\n\nhint: %s\n' "a folder with run.toml is needed" \
+        "sbatch --nodes N spareline.sbatch RUN_DIR train.py" >&2
     exit 2
 fi
 run_dir=$(realpath "$1")
 shift
+(($# > 0)) || set -- examples/gpt.py
 # Runs that share a node must not share a folder on it.
 local_dir=$SPARELINE_LOCAL_DIR/$(sha256sum <<<"$run_dir" | cut -c1-12)
 
-# Restarts a node that dies. It gives up on bad input (2), on a halted run (3), and on five short
-# lives in a row.
+# Restarts a coordinator that dies. It gives up on bad input (2), and on five short lives in a row.
 supervise() {
     local short_lives=0 status
     while true; do
         SECONDS=0 status=0
         "$@" || status=$?
-        # Status 75 is a healthy rank that must start over, because its group lost another.
-        short_lives=$((SECONDS < 60 && status != 75 ? short_lives + 1 : 0))
-        if ((status == 0 || status == 2 || status == 3 || short_lives == 5)); then
+        short_lives=$((SECONDS < 60 ? short_lives + 1 : 0))
+        if ((status == 0 || status == 2 || short_lives == 5)); then
             return "$status"
         fi
         echo "exited with status $status; restarting" >&2
@@ -59,15 +60,12 @@ coordinator() {
         --history "$run_dir/history/$name.jsonl" --http "$ip:$SPARELINE_HTTP_PORT"
 }
 
-host() {
+machine() {
     # With topology.conf this reads spine.leaf.node, and the leaf switch is the failure domain.
     local path=${SLURM_TOPOLOGY_ADDR:-$SLURMD_NODENAME}
     local switches=${path%."$SLURMD_NODENAME"}
-    export SPARELINE_DOMAIN=${switches##*.}
-    export SPARELINE_NAME=$SLURMD_NODENAME-$SLURM_LOCALID LOCAL_RANK=$SLURM_LOCALID
-    export SPARELINE_DIR=$local_dir/$SPARELINE_NAME
-    export SPARELINE_HISTORY=$run_dir/history/$SPARELINE_NAME.jsonl
-    supervise "$@"
+    exec spareline launch --machine "$SLURMD_NODENAME" --domain "${switches##*.}" \
+        --dir "$local_dir/$SLURMD_NODENAME" --record "$run_dir" "$@"
 }
 
 mkdir -p "$run_dir"/{history,logs}
@@ -91,7 +89,7 @@ for node in "${nodes[@]}"; do
 done
 SPARELINE_COORDINATORS=$(IFS=, && echo "${addresses[*]}")
 export SPARELINE_COORDINATORS SPARELINE_HTTP_PORT run_dir local_dir
-export -f supervise coordinator host
+export -f supervise coordinator machine
 # For operators: `source RUN_DIR/env`, then `spareline status`.
 printf 'export SPARELINE_%s=%q\n' COORDINATORS "$SPARELINE_COORDINATORS" \
     CREDENTIALS "$SPARELINE_CREDENTIALS" >"$run_dir/env"
@@ -118,8 +116,8 @@ if [[ ! -e $run_dir/initialized ]]; then
     sync "$run_dir"
 fi
 
-srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N-task%t.log" \
-    bash -c 'host "$@"' host "$@" &
+srun "${survive[@]}" --job-name hosts --output "$run_dir/logs/%N.log" \
+    bash -c 'machine "$@"' machine "$@" &
 hosts=$!
 
 trap 'spareline stop || true' USR1
@@ -130,7 +128,8 @@ while [[ -z ${ended:-} ]]; do
 done
 
 # The run's state is the verdict. The tasks' exit codes would count every node that it survived.
-if [[ $ended == "$coordinators" ]] || ! spareline status --json | grep '"state": *"stopped"' >/dev/null; then
+verdict=$([[ $ended == "$coordinators" ]] || spareline status --json) || true
+if [[ $verdict != *'"state":"stopped"'* || $verdict != *'"script_error":null'* ]]; then
     echo "the run has not stopped cleanly; see $run_dir/logs" >&2
     exit 1
 fi

@@ -38,7 +38,7 @@ class Pod:
         self.container = spec["containers"][0]
         self.mount(spec["volumes"], keys)
         fields = {"metadata.name": self.name, "status.podIP": ip, "spec.nodeName": f"node{nth}"}
-        self.env: dict[str, str] = {}
+        self.env = {"SPARELINE_PYTHON": sys.executable}
         for variable in self.container["env"]:
             value = variable.get("value") or fields[variable["valueFrom"]["fieldRef"]["fieldPath"]]
             self.env[variable["name"]] = self.expand(value)
@@ -66,6 +66,7 @@ class Pod:
                     (folder / file).write_text(without_dns(text))
 
     def expand(self, text: str) -> str:
+        text = text.replace("/opt/spareline", str(MANIFESTS.parents[1]))
         text = re.sub(r"/(etc|var/lib)/spareline", lambda match: f"{self.root}{match[0]}", text)
         text = re.sub(r"\$\((\w+)\)", lambda match: self.env[match[1]], text)
         return without_dns(text).replace("0.0.0.0", self.ip)
@@ -115,7 +116,8 @@ def test_the_pods_train_pass_their_probes_and_leave_on_sigterm(
         assert pod.passes("livenessProbe")
 
     before = status()
-    for name in [next(host["name"] for host in before["hosts"] if host["slot"]), before["leader"]]:
+    holder = next(host["name"] for host in before["hosts"] if host["slot"])
+    for name in [holder.removesuffix("-0"), before["leader"]]:
         pods[name].process.terminate()
         assert pods[name].process.wait(timeout=120) == 0
     step = status().get("step", before["step"])

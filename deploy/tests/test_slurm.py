@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -56,6 +57,7 @@ class Slurm:
         self.env = os.environ | {
             "SLURM_CONF": f"{folder}/slurm.conf",
             "SPARELINE_LOCAL_DIR": f"{folder}/local",
+            "SPARELINE_PYTHON": sys.executable,
             "PATH": f"{spareline.parent}:{os.environ['PATH']}",
         }
         nodes = [f"NodeName=n{n} NodeAddr=127.0.1.{n + 1} Port={7000 + n} CPUs=2\n" for n in NODES]
@@ -86,7 +88,8 @@ class Slurm:
         return done.stdout.strip()
 
     def submit(self) -> str:
-        return self.shell(f"sbatch --parsable -N 7 {SCRIPT} run spareline host --compute-ms 100")
+        host = "exec spareline host --dir $SPARELINE_DIR/$SPARELINE_NAME --compute-ms 100"
+        return self.shell(f"sbatch --parsable -N 7 {SCRIPT} run --no-python sh -c '{host}'")
 
     def has_ended(self, job: str, state: str) -> bool:
         return self.shell(f"squeue --noheader --states all --jobs {job} --format %T") == state
@@ -161,6 +164,15 @@ def test_a_job_survives_faults_stops_in_time_and_resumes(slurm, wait_until):
     wait_until("it waits", lambda: slurm.status().get("has_no_log"))
     wait_until("it names the cause", lambda: slurm.status()["state"] == "paused")
     slurm.shell(f"scancel {job}")
+
+
+def test_a_job_trains_the_pytorch_example_by_default(slurm, wait_until):
+    (slurm.folder / "run/run.toml").write_text("[run]\ngroups = 2\n")
+    (slurm.folder / "examples").symlink_to(SCRIPT.parents[2] / "examples")
+    job = slurm.shell(f"sbatch --parsable -N 3 {SCRIPT} run")
+    wait_until("the job ends", lambda: slurm.has_ended(job, "COMPLETED"))
+    logs = "".join(log.read_text() for log in slurm.folder.glob("run/logs/*.log"))
+    assert "-0] The " in logs
 
 
 def test_a_job_with_an_impossible_run_fails_at_once(slurm, wait_until):
