@@ -231,3 +231,42 @@ fn a_batch_is_not_skipped_on_the_word_of_a_machine_that_has_since_been_replaced(
         assert_eq!(skips(&commit(&mut world, 5)), []);
     }
 }
+
+/// The hang comes at any time in the step, and strikes a group that checks or one that has yet to
+/// finish its own batch. It may add 30 s to the step.
+#[test]
+fn a_hang_and_a_bad_batch_in_one_long_step_cost_no_more_than_one_failure_may() {
+    let pass = Duration::from_secs(18);
+    for (groups, min_groups, hung, delay_s) in
+        [(4, 1, "g0r0", 1), (3, 1, "g0r1", 1), (4, 1, "g0r0", 19), (4, 1, "g2r1", 19)]
+    {
+        // After eight steps the leader has learnt a shorter margin, and evicts during the check.
+        for (warm_steps, own_exchange) in [(0, false), (5, true)] {
+            let mut shape = Shape { compute_time: pass, own_exchange, ..shape() };
+            (shape.spec.groups, shape.spec.min_groups) = (groups, min_groups);
+            let mut world = start(shape);
+            commit(&mut world, warm_steps);
+            world.inflict(Fault::BadBatch(GroupId(1), Flaw::NotFinite), Duration::ZERO);
+            commit(&mut world, 1);
+            assert_eq!(world.run_for(Duration::from_secs(delay_s)), Ok(()));
+            world.inflict(Fault::Hang { node: holder(&world, hung), is_deaf: false }, FOR_GOOD);
+            let step = world.committed();
+            let verdict =
+                world.run_until(pass + Duration::from_secs(30), |it| it.committed() > step);
+            assert_eq!(verdict, Ok(true), "{groups} groups, {hung}, {delay_s} s, {warm_steps}");
+        }
+    }
+}
+
+#[test]
+fn two_groups_that_both_give_nans_try_a_spare_before_a_batch_is_skipped() {
+    for min_groups in [1, 2] {
+        let mut shape = Shape::plain(2, 2);
+        shape.spec.min_groups = min_groups;
+        let mut world = start(shape);
+        let bad = ["g0r1", "g1r0"].map(|slot| holder(&world, slot));
+        bad.iter().for_each(|&node| world.inflict(Fault::Nan(node), FOR_GOOD));
+        assert_eq!(skips(&commit(&mut world, 6)), []);
+        assert!(["g0r1", "g1r0"].iter().all(|slot| !bad.contains(&holder(&world, slot))));
+    }
+}

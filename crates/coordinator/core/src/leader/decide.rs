@@ -55,8 +55,9 @@ impl Leader {
         }
         self.recovery.observe(self.sessions.view(now, run_state));
         let mut suspicions = detect(self.sessions.view(now, run_state), &self.stragglers);
-        suspicions.extend(review::suspect_lone_group(self.sessions.view(now, run_state)));
+        suspicions.extend(review::suspect_failing_hosts(self.sessions.view(now, run_state)));
         self.fence(now, run_state, &mut suspicions)
+            .or_else(|| review::check_early(self.sessions.view(now, run_state)))
             .or_else(|| self.admit(now, run_state))
             .or_else(|| self.review_sums(now, run_state))
             .or_else(|| self.finish_hold(now, run_state))

@@ -239,7 +239,7 @@ impl RunState {
 
     fn apply_review(&mut self, review: Review, membership: Membership, out: &mut Vec<Change>) {
         let step = self.position.next();
-        // The leader reviews a round only when all of its passes are over, so none is interrupted.
+        // The leader reviews a round only when all of its checks are over, so none is interrupted.
         self.reviews.checks.clear();
         out.push(Change::Reviewed { step, review: review.clone() });
         match &review {
@@ -404,8 +404,13 @@ impl RunState {
         // A group that leaves proves nothing, and one that returns tries its batch again.
         let is_open = |Check { of, by }| participants.contains(by) && !participants.contains(of);
         self.reviews.deferred.retain(|it| is_open(it.check));
-        // The checks end with their round. Some ranks of a group may have begun one and others not.
-        for check in std::mem::take(&mut self.reviews.checks) {
+        // A check goes on while both of its groups do, except in a replay, which deals the batches
+        // anew. Some ranks may have begun a check that ends here and others not, so its group restarts.
+        let is_replay = self.position < self.committed();
+        let ends = |check: &mut Check| {
+            is_replay || !participants.contains(check.of) || !participants.contains(check.by)
+        };
+        for check in self.reviews.checks.extract_if(.., ends) {
             self.assignments.bump_group_version(check.by, self.log_id.index);
         }
         // Groups keep their gradients through a pause. Once the run goes on without a group, that

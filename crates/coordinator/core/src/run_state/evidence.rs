@@ -30,7 +30,7 @@ pub enum Cause {
     Miscomputed,
     /// Its pass failed in a way that may be no fault of the machine, and worked elsewhere.
     PassFailed,
-    /// Its pass failed repeatedly, and there was no other group to compare it with.
+    /// Its pass failed repeatedly, and no other group had a sound result to compare it with.
     FailedAlone,
     /// The host's trainer reported that it could not finish its task.
     TrainerFailed,
@@ -70,7 +70,7 @@ impl fmt::Display for Cause {
             Self::NonFinite => "its gradient was not finite",
             Self::Miscomputed => "its gradient was wrong",
             Self::PassFailed => "its pass failed",
-            Self::FailedAlone => "its pass kept failing while its group trained alone",
+            Self::FailedAlone => "its pass kept failing, and no other group could check it",
             Self::TrainerFailed => "its trainer gave up",
             Self::FellBehind => "it fell behind",
         })

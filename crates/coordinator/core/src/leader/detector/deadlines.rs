@@ -7,7 +7,7 @@
 use std::{cell::LazyCell, cmp::Reverse, time::Duration};
 
 use spareline_protocol::{
-    Activity, Blocker, GroupId, GroupSet, HostId, HostPhase, NeedsGroup, Passes,
+    Activity, Blocker, Check, GroupId, GroupSet, HostId, HostPhase, NeedsGroup, Passes,
 };
 
 use super::{Severity, Suspicion};
@@ -51,7 +51,7 @@ impl Deadline {
             HostPhase::UserCode => (None, timeouts.user_code),
             // The groups that have finished go on without this one. It keeps the batch once that has
             // loaded, and comes back. A batch of another group is waited for, as the step needs it.
-            HostPhase::LoadBatch if compute.is_some() && loads_own_batches(view) => {
+            HostPhase::LoadBatch if compute.is_some() && loads_own_batch(view, host) => {
                 (None, timeouts.late_max)
             }
             // The trainer gives a batch up after `load_batch`, unless its loader cannot be interrupted.
@@ -104,10 +104,12 @@ impl Deadline {
     }
 }
 
-/// Whether each group works on its own next batch, which it does not in a replay or a check.
-fn loads_own_batches(view: View) -> bool {
+/// Whether the host works on its group's next batch, which it does not in a replay or a check.
+fn loads_own_batch(view: View, host: HostId) -> bool {
     let run_state = view.run_state;
-    run_state.position() == run_state.committed() && run_state.round().checks.is_empty()
+    let is_checker = |check: &Check| Some(check.by) == view.group(host);
+    run_state.position() == run_state.committed()
+        && !run_state.reviews().checks.iter().any(is_checker)
 }
 
 /// Finds the participants that keep the step from finishing.

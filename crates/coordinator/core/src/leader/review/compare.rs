@@ -7,7 +7,7 @@ use spareline_protocol::{GroupId, PassOutcome, Summary};
 use crate::run_state::SkipReason;
 
 /// No batch is computed by more groups than this.
-const RESULTS_MAX: usize = 3;
+pub const RESULTS_MAX: usize = 3;
 /// A result is called wrong only if it is this many times further off than two others are apart.
 /// Otherwise, noise that is close to the tolerance would convict a healthy machine.
 const MARGIN: f64 = 10.0;

@@ -1,42 +1,45 @@
 //! Decides whether the gradients of the step in flight may commit.
 //!
-//! There is one rule: **a doubtful batch is computed again by another group.** A batch is doubtful
-//! if its pass has failed, if its gradient is an outlier, if its host has been caught before, or if
-//! its step is sampled. The same result elsewhere means that it is the batch: it commits if it is
-//! finite, and is skipped if not. Another result means that it is a machine, which is evicted.
+//! **A doubtful batch is computed again by other groups.** A batch is doubtful if its pass has
+//! failed, if its gradient is an outlier, if its host has been caught before, or if its step is
+//! sampled. The same result elsewhere means that it is the batch: it commits if it is finite, and is
+//! skipped if not. Another result means that it is a machine, which is evicted.
 //!
 //! If no group is fit to give that second opinion, the step is retried with back-off, and at last
 //! skipped. Everything here follows from the log and from the hosts' reports, so a new leader picks
 //! up where the last one stopped.
+//!
+//! `results` collects the reports, `verdict` says where each batch stands, and [`review`] chooses
+//! the one thing that the step needs next.
 
 mod compare;
 mod results;
+mod verdict;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use spareline_protocol::{
-    Check, Ending, GroupId, GroupSet, PassOutcome, Refusal, RefusalKind, TroubleKind,
+    Check, Ending, GroupId, GroupSet, HostId, Refusal, RefusalKind, TroubleKind,
 };
 
 pub(super) use self::results::StepResults;
-use self::{
-    compare::{Finding, GroupResult, compare},
-    results::Batch,
-};
+use self::{compare::RESULTS_MAX, results::Batch, verdict::Verdict};
 use super::{
     View,
     detector::{Severity, Suspicion},
-    response::evict,
+    response::{evict, ready_replacements},
 };
 use crate::run_state::{
-    Baseline, Cause, DeferredSkip, Entry, Evidence, Fault, Membership, Review, Role,
-    SKIP_WINDOW_STEPS, SkipReason,
+    Baseline, Cause, DeferredSkip, Entry, Fault, Membership, Review, Role, SKIP_WINDOW_STEPS,
+    SkipReason,
 };
 
 const BACK_OFF_MIN: Duration = Duration::from_millis(250);
 const BACK_OFF_MAX: Duration = Duration::from_secs(4);
-/// The only group of a run is handed to spares after this many retries, to try it elsewhere.
-const LONE_RETRIES: u32 = 3;
+/// After this many retries, a step that has failed on few groups is tried on spares.
+const RETRIES_BEFORE_SPARES: u32 = 3;
+/// If more groups than this fail together, the cause is surely not in their machines.
+const GROUPS_FAILING_BY_CHANCE_MAX: usize = 2;
 
 /// What the step needs before it can commit.
 pub(super) enum Need {
@@ -46,140 +49,157 @@ pub(super) enum Need {
     Entry(Box<Entry>),
 }
 
-/// Applies the rule to each batch of the step.
+/// Chooses what a step needs once all of its passes are over, the most conclusive action first.
 pub(super) fn review(view: View, step: &StepResults) -> Need {
-    let (mut checks, mut faults, mut skips) = (Vec::<Check>::new(), Vec::new(), Vec::new());
-    let (mut confirmed, mut inconclusive, mut must_retry) = Default::default();
-    let mut deferrable = Vec::new();
-    for batch in &step.batches {
-        let (of, own) = (batch.part.group, batch.own());
-        // A failed check counts only once that group has shown that it can still compute at all.
-        let failed = batch.results[1..].iter().filter(|it| it.norm().is_none());
-        if let Some(unproven) =
-            failed.map(|it| it.by).find(|by| step.controls.get(by) != Some(&true))
-        {
-            let control = step.batches.iter().find(|it| it.own().by == unproven);
-            match control.filter(|_| !step.controls.contains_key(&unproven)) {
-                Some(control) => checks.push(Check { of: control.part.group, by: unproven }),
-                None => must_retry = true,
-            }
-            if let Finding::BadBatch(reason) = compare(&batch.results, step.limits) {
-                let (step, check) = (view.run_state.position().next(), Check { of, by: unproven });
-                deferrable.push(DeferredSkip { step, check, reason });
-            }
-            continue;
+    let verdicts = Verdicts::of(view, step);
+    let entry = verdicts
+        .evict_bad_machines()
+        .or_else(|| verdicts.skip_bad_batches())
+        .or_else(|| verdicts.defer_skips())
+        .or_else(|| verdicts.check());
+    let entry = match entry {
+        None if verdicts.must_retry() => return retry(view, step),
+        entry => entry.or_else(|| verdicts.close()).or_else(|| skip_overflow(view)),
+    };
+    entry.map_or(Need::Nothing, |entry| Need::Entry(Box::new(entry)))
+}
+
+/// Starts the checks of a step without the groups that are late with their own batches. A group
+/// that hangs then uses up its deadline during the check, and not before it.
+pub(super) fn check_early(view: View) -> Option<Entry> {
+    let wait =
+        (view.timing().step.get().min(view.timeouts().late_max) / 8).max(view.heartbeat_timeout);
+    let is_quiet = |(_, host)| view.now > view.session(host).finished_at + wait;
+    if view.is_paused()
+        || !view.run_state.reviews().checks.is_empty()
+        || !view.workers().all(is_quiet)
+    {
+        return None;
+    }
+    Verdicts::of(view, &StepResults::so_far(view)).check()
+}
+
+/// The verdict on each batch of the step.
+struct Verdicts<'a> {
+    view: View<'a>,
+    step: &'a StepResults,
+    batches: Vec<(&'a Batch, Verdict)>,
+}
+
+impl<'a> Verdicts<'a> {
+    fn of(view: View<'a>, step: &'a StepResults) -> Self {
+        let batches = step.batches.iter().map(|batch| (batch, Verdict::of(view, step, batch)));
+        Self { view, step, batches: batches.collect() }
+    }
+
+    fn evict_bad_machines(&self) -> Option<Entry> {
+        let faults = self.batches.iter().flat_map(|(_, verdict)| match verdict {
+            Verdict::BadMachine(faults) => &faults[..],
+            _ => &[],
+        });
+        let faults = Vec::from_iter(faults.copied());
+        (!faults.is_empty()).then(|| entry(self.view, self.summary(), &faults))
+    }
+
+    fn skip_bad_batches(&self) -> Option<Entry> {
+        let skips = self.batches.iter().filter_map(|(batch, verdict)| match *verdict {
+            Verdict::BadBatch(reason) => Some((batch.part.group, reason)),
+            _ => None,
+        });
+        let skips = Vec::from_iter(skips);
+        (!skips.is_empty() && !is_replay(self.view)).then(|| skip(self.view, skips))
+    }
+
+    /// Lets the step go on without the groups whose batches seem bad, if it can do without them.
+    fn defer_skips(&self) -> Option<Entry> {
+        let (view, run_state) = (self.view, self.view.run_state);
+        let skips = self.batches.iter().filter_map(|(batch, verdict)| {
+            let Verdict::Unproven { checkers, bad } = verdict else { return None };
+            let check = Check { of: batch.part.group, by: checkers[0] };
+            Some(DeferredSkip { step: run_state.position().next(), check, reason: (*bad)? })
+        });
+        let skips = Vec::from_iter(skips);
+        let mut membership = Membership::of(run_state);
+        skips.iter().for_each(|skip| membership.participants.remove(skip.check.of));
+        let (spent, budget) = run_state.skip_budget();
+        let is_affordable =
+            spent + (run_state.reviews().deferred.len() + skips.len()) as u64 <= budget;
+        let is_possible = membership.participants.len() >= view.quorum() && !is_replay(view);
+        (!skips.is_empty() && is_affordable && is_possible && !self.must_retry()).then(|| {
+            let review = Review::Defer(skips);
+            Entry::Review { generation: run_state.generation(), review, membership }
+        })
+    }
+
+    /// Gives each group at most one batch to compute in the next round.
+    fn check(&self) -> Option<Entry> {
+        let mut work = BTreeMap::new();
+        // A group shows that it can compute by doing a batch of its own again.
+        for by in self.unproven().filter(|by| !self.step.controls.contains_key(by)) {
+            let own = self.step.batches.iter().find(|batch| batch.own().by == by);
+            work.extend(own.map(|batch| (by, batch.part.group)));
         }
-        let finding = match compare(&batch.results, step.limits) {
-            Finding::Unchecked if is_on_probation(view, own.by) => Finding::Doubtful,
-            finding => finding,
+        // Each doubtful batch gets one checker, and then a second if groups are left. They would be
+        // idle, and one that hangs then does not make the check start over.
+        for opinions in 1..RESULTS_MAX {
+            for (batch, verdict) in &self.batches {
+                if let Verdict::Doubtful { checkers } = verdict
+                    && batch.results.len() + opinions <= RESULTS_MAX
+                    && let Some(&by) = checkers.iter().find(|by| !work.contains_key(by))
+                {
+                    work.insert(by, batch.part.group);
+                }
+            }
+        }
+        let checks = Vec::from_iter(work.into_iter().map(|(by, of)| Check { of, by }));
+        (!checks.is_empty()).then(|| entry(self.view, Review::Check(checks), &[]))
+    }
+
+    /// Whether the step cannot commit with these passes, however much more is checked. A replay must
+    /// use even a batch that is bad.
+    fn must_retry(&self) -> bool {
+        let is_unusable =
+            |(_, verdict): &_| matches!(verdict, Verdict::Unusable | Verdict::BadBatch(_));
+        self.batches.iter().any(is_unusable)
+            || self.unproven().any(|by| self.step.controls.get(&by) == Some(&false))
+    }
+
+    /// Ends a round of checks that has found nothing, so that the groups exchange their gradients.
+    fn close(&self) -> Option<Entry> {
+        let has_checks = !self.view.run_state.reviews().checks.is_empty();
+        has_checks.then(|| entry(self.view, self.summary(), &[]))
+    }
+
+    fn summary(&self) -> Review {
+        let groups = |has: fn(&Verdict) -> bool| {
+            let batches = self.batches.iter().filter(|(_, verdict)| has(verdict));
+            batches.map(|(batch, _)| batch.own().by).collect()
         };
-        match (finding, checkers(view, step, batch)) {
-            (Finding::Unchecked, _) => {}
-            (Finding::Confirmed, _) => GroupSet::insert(&mut confirmed, own.by),
-            (Finding::BadBatch(reason), _) => skips.push((of, reason)),
-            (Finding::BadMachine { wrong, right }, _) => {
-                faults.extend(blame(view, batch, &batch.results[wrong], &batch.results[right]));
-            }
-            // A group checks one batch in a round. The others get their turn in the next.
-            (Finding::Doubtful, mut checkers) if checkers.clone().next().is_some() => {
-                let idle = checkers.find(|&by| checks.iter().all(|check| check.by != by));
-                checks.extend(idle.map(|by| Check { of, by }));
-            }
-            (Finding::Doubtful | Finding::Inconclusive, _) => {
-                let is_alone = view.run_state.participants().len() == 1;
-                must_retry |= own.norm().is_none_or(|it| it > step.limits.norm_max && !is_alone);
-                GroupSet::insert(&mut inconclusive, own.by);
-            }
+        Review::Close {
+            confirmed: groups(|verdict| matches!(verdict, Verdict::Confirmed)),
+            inconclusive: groups(|verdict| {
+                matches!(verdict, Verdict::Inconclusive | Verdict::Unusable)
+            }),
         }
     }
 
-    let has_overflowed =
-        || view.workers().any(|(_, host)| view.trouble(host) == Some(&TroubleKind::Overflow));
-    let close = Review::Close { confirmed, inconclusive };
-    let entry = if !faults.is_empty() {
-        entry(view, close, &faults)
-    } else if !skips.is_empty() && !is_replay(view) {
-        skip(view, skips)
-    } else if let Some(entry) = defer(view, deferrable).filter(|_| !must_retry) {
-        entry
-    } else if !checks.is_empty() {
-        entry(view, Review::Check(checks), &[])
-    } else if must_retry || !skips.is_empty() {
-        return retry(view, step);
-    } else if !view.run_state.reviews().checks.is_empty() {
-        entry(view, close, &[])
-    } else if has_overflowed() {
-        skip_step(view, SkipReason::Overflow)
-    } else {
-        return Need::Nothing;
-    };
-    Need::Entry(Box::new(entry))
+    /// The groups that have failed a check, and must show that they can compute at all.
+    fn unproven(&self) -> impl Iterator<Item = GroupId> {
+        let groups = self.batches.iter().flat_map(|(_, verdict)| match verdict {
+            Verdict::Unproven { checkers, .. } => &checkers[..],
+            _ => &[],
+        });
+        groups.copied()
+    }
 }
 
-/// Lets the step go on without the groups whose batches seem bad, if it can do without them.
-fn defer(view: View, skips: Vec<DeferredSkip>) -> Option<Entry> {
-    let (run_state, (spent, budget)) = (view.run_state, view.run_state.skip_budget());
-    let mut membership = Membership::of(run_state);
-    skips.iter().for_each(|it| membership.participants.remove(it.check.of));
-    let is_affordable = spent + (run_state.reviews().deferred.len() + skips.len()) as u64 <= budget;
-    let is_possible = membership.participants.len() >= view.quorum() && !is_replay(view);
-    (!skips.is_empty() && is_affordable && is_possible).then(|| Entry::Review {
-        generation: run_state.generation(),
-        review: Review::Defer(skips),
-        membership,
-    })
-}
-
-/// The groups that could compute this batch once more, the least suspect first.
-fn checkers<'a>(
-    view: View<'a>,
-    step: &'a StepResults,
-    batch: &'a Batch,
-) -> impl Iterator<Item = GroupId> + Clone + 'a {
-    let owns = step.batches.iter().map(Batch::own);
-    let fit = owns.filter(|it| it.norm().is_some() && batch.results.iter().all(|r| r.by != it.by));
-    let is_sound = move |it: &&_| step.limits.is_plausible(it) && !is_on_probation(view, it.by);
-    fit.clone().filter(is_sound).chain(fit.filter(move |it| !is_sound(it))).map(|it| it.by)
-}
-
-/// Whether a host of the group has been caught, and has not passed as many checks since.
-fn is_on_probation(view: View, group: GroupId) -> bool {
-    view.members(group).any(|host| view.run_state.assignments().host(host).trust.caught > 0)
+fn skip_overflow(view: View) -> Option<Entry> {
+    let has_overflowed = |(_, host)| view.trouble(host) == Some(&TroubleKind::Overflow);
+    view.workers().any(has_overflowed).then(|| skip_step(view, SkipReason::Overflow))
 }
 
 fn is_replay(view: View) -> bool {
     view.run_state.position() < view.run_state.committed()
-}
-
-/// Blames the ranks whose outcome differs from the right one.
-fn blame(view: View, batch: &Batch, wrong: &GroupResult, right: &GroupResult) -> Vec<Fault> {
-    let run_state = view.run_state;
-    // One rank's exception leaves the other ranks of its group with a gradient of no meaning.
-    let worst = wrong.errors(right).fold(0.0, f64::max);
-    let ranks = view.members(wrong.by).zip(&wrong.ranks).zip(wrong.errors(right));
-    let guilty = ranks.filter(|&((_, &outcome), error)| match wrong.has_raised() {
-        true => outcome == PassOutcome::Raised,
-        false => error >= worst / 10.0,
-    });
-    let fault = |((host, &outcome), error): ((_, &_), f64)| {
-        let cause = match outcome {
-            PassOutcome::Finite(_) => Cause::Miscomputed,
-            // Trouble that all groups had does not end on all of them at the same instant.
-            PassOutcome::NotFinite if run_state.reviews().back_offs == 0 => Cause::NonFinite,
-            PassOutcome::NotFinite | PassOutcome::Raised => Cause::PassFailed,
-        };
-        let since = run_state.assignments().host(host).trust.unchecked_since;
-        let since = since.filter(|&it| cause.is_wrong_result() && it <= run_state.committed());
-        let evidence = Evidence::Recomputed {
-            group: batch.part.group,
-            batch: batch.part.batch,
-            by: right.by,
-            error_permille: outcome.summary().map(|_| (error * 1e3).round() as u64),
-            unchecked: since.map(|first| (first, run_state.committed())),
-        };
-        Fault { host, cause, evidence }
-    };
-    guilty.map(fault).collect()
 }
 
 /// Has every participant compute the step again, until the time for that is up.
@@ -199,27 +219,39 @@ fn retry(view: View, step: &StepResults) -> Need {
     }
     let mut membership = Membership::of(view.run_state);
     membership.participants.extend(view.able_standbys());
+    for replacement in ready_replacements(view) {
+        let holder = view.run_state.assignments().holder(replacement.slot);
+        if let Some(host) = hosts_to_try_elsewhere(view).find(|&host| Some(host) == holder) {
+            membership.moves.push(replacement);
+            membership.faults.push(Fault::new(host, Cause::FailedAlone));
+        }
+    }
     let generation = view.run_state.generation();
     Need::Entry(Box::new(Entry::Review { generation, review: Review::Retry, membership }))
 }
 
-/// The only group of a run can try its batch elsewhere only by handing the failing ranks to
-/// spares. A host that has taken over since the retries began keeps its slot.
-pub(super) fn suspect_lone_group(view: View) -> impl Iterator<Item = Suspicion> {
-    let (run_state, retries) = (view.run_state, view.run_state.reviews().back_offs);
-    let is_due = run_state.spec().groups == 1 && retries >= LONE_RETRIES;
-    let has_failed_throughout = move |&host: &_| {
-        let Role::Assigned { since, .. } = run_state.assignments().host(host).role else {
-            return false;
-        };
-        since <= run_state.reviews().failing_since
-            && view.passes(host).is_some_and(|it| it.has_failed())
-    };
-    let hosts = view.workers().take_while(move |_| is_due).map(|(_, host)| host);
-    hosts.filter(has_failed_throughout).map(|host| Suspicion {
+/// Has spares get ready for the hosts that the next retry is to replace.
+pub(super) fn suspect_failing_hosts(view: View) -> impl Iterator<Item = Suspicion> {
+    hosts_to_try_elsewhere(view).map(|host| Suspicion {
         fault: Fault::new(host, Cause::FailedAlone),
-        severity: Severity::Blocking,
+        severity: Severity::Slow,
     })
+}
+
+/// If the only one or two participants keep failing, all of their machines may be bad. The failing
+/// ranks of one group then go to spares, whose result shows it. A host that has taken over since the
+/// retries began keeps its slot.
+fn hosts_to_try_elsewhere(view: View) -> impl Iterator<Item = HostId> {
+    let (run_state, reviews) = (view.run_state, view.run_state.reviews());
+    let is_due = reviews.back_offs >= RETRIES_BEFORE_SPARES
+        && run_state.participants().len() <= GROUPS_FAILING_BY_CHANCE_MAX;
+    let has_failed_throughout = move |&host: &_| {
+        let role = run_state.assignments().host(host).role;
+        matches!(role, Role::Assigned { since, .. } if since <= reviews.failing_since)
+            && view.passes(host).is_some_and(|passes| passes.has_failed())
+    };
+    let group = run_state.participants().iter().next().filter(|_| is_due);
+    group.into_iter().flat_map(move |group| view.members(group)).filter(has_failed_throughout)
 }
 
 /// Skips every batch of the step if its loss or its gradient norm is beyond the run's policy.

@@ -30,25 +30,26 @@ pub struct StepResults {
 impl StepResults {
     /// Returns `None` until every pass that the round asks for has been reported.
     pub fn gather(view: View) -> Option<Self> {
-        let result = |by, outcome: &dyn Fn(&Passes) -> Option<PassOutcome>| {
-            let ranks = view.members(by).map(|host| outcome(view.passes(host)?));
-            Some(GroupResult { by, ranks: ranks.collect::<Option<_>>()? })
-        };
-        let checked = |Check { of, by }| result(by, &|passes| passes.check_outcome(of));
         let round = view.run_state.round();
-        let own = |(part, by): (Part, _)| {
-            Some(Batch { part, results: vec![result(by, &|it| it.own_outcome(part.group))?] })
-        };
-        let mut batches: Vec<_> = round.parts().map(own).collect::<Option<_>>()?;
-        round.checks.iter().try_for_each(|&check| checked(check).map(drop))?;
+        let batches = round.parts().map(|part| own_pass(view, part)).collect::<Option<_>>()?;
+        let is_checked = round.checks.iter().all(|&check| checked(view, check).is_some());
+        is_checked.then(|| Self::with_checks(view, batches))
+    }
 
+    /// Leaves out the batches that their groups have not finished.
+    pub fn so_far(view: View) -> Self {
+        let round = view.run_state.round();
+        Self::with_checks(view, round.parts().filter_map(|part| own_pass(view, part)).collect())
+    }
+
+    fn with_checks(view: View, mut batches: Vec<Batch>) -> Self {
         // Hosts keep the outcomes of earlier rounds, so a new leader needs no memory of its own.
         let mut controls = BTreeMap::new();
-        for by in round.participants.iter() {
+        for by in view.run_state.participants().iter() {
             let passes = view.members(by).next().and_then(|host| view.passes(host));
             for &(of, _) in passes.iter().flat_map(|it| &it.checks) {
                 let index = batches.binary_search_by_key(&of, |batch| batch.part.group);
-                match (index.map(|index| &mut batches[index]), checked(Check { of, by })) {
+                match (index.map(|index| &mut batches[index]), checked(view, Check { of, by })) {
                     (Ok(batch), Some(again)) if batch.own().by == by => {
                         controls.insert(by, again.norm().is_some());
                     }
@@ -57,7 +58,7 @@ impl StepResults {
                 }
             }
         }
-        Some(Self { limits: limits(view, &batches), batches, controls })
+        Self { limits: limits(view, &batches), batches, controls }
     }
 
     /// The smallest and the largest norm among the gradients that go into the sum.
@@ -65,6 +66,24 @@ impl StepResults {
         let norms = self.batches.iter().filter_map(|batch| batch.own().norm());
         norms.clone().reduce(f64::min).zip(norms.reduce(f64::max))
     }
+}
+
+fn own_pass(view: View, (part, by): (Part, GroupId)) -> Option<Batch> {
+    Some(Batch { part, results: vec![result(view, by, |passes| passes.own_outcome(part.group))?] })
+}
+
+fn checked(view: View, Check { of, by }: Check) -> Option<GroupResult> {
+    result(view, by, |passes| passes.check_outcome(of))
+}
+
+/// What a group has made of a pass, once each of its ranks has reported it.
+fn result(
+    view: View,
+    by: GroupId,
+    outcome: impl Fn(&Passes) -> Option<PassOutcome>,
+) -> Option<GroupResult> {
+    let ranks = view.members(by).map(|host| outcome(view.passes(host)?));
+    Some(GroupResult { by, ranks: ranks.collect::<Option<_>>()? })
 }
 
 /// Outliers are measured against earlier steps, so that they show even if most groups have them.

@@ -1,0 +1,116 @@
+//! What the results so far say about one batch of the step.
+
+use spareline_protocol::{GroupId, PassOutcome};
+
+use super::{
+    compare::{Finding, GroupResult, compare},
+    results::{Batch, StepResults},
+};
+use crate::{
+    leader::View,
+    run_state::{Cause, Evidence, Fault, SkipReason},
+};
+
+/// Where the review of one batch stands.
+pub enum Verdict {
+    /// Nothing is unusual about its gradient.
+    Unchecked,
+    /// Another group got the same gradient.
+    Confirmed,
+    /// These groups could give the further opinion that it needs, the least suspect first.
+    Doubtful { checkers: Vec<GroupId> },
+    /// These groups have failed on it, and have not shown since that they can compute at all. If
+    /// they can, the batch may turn out `bad`.
+    Unproven { checkers: Vec<GroupId>, bad: Option<SkipReason> },
+    /// No further opinion is to be had, and its gradient may go into the sum.
+    Inconclusive,
+    /// No further opinion is to be had, and its gradient must not go into the sum.
+    Unusable,
+    /// It has failed on another group too, which can compute other batches.
+    BadBatch(SkipReason),
+    /// Other groups have shown that these hosts got it wrong.
+    BadMachine(Vec<Fault>),
+}
+
+impl Verdict {
+    pub fn of(view: View, step: &StepResults, batch: &Batch) -> Self {
+        let own = batch.own();
+        // A failed check counts only once its group has computed a batch of its own again.
+        let counts = |it: &GroupResult| {
+            it.by == own.by || it.norm().is_some() || step.controls.get(&it.by) == Some(&true)
+        };
+        let (counted, unproven): (Vec<_>, Vec<_>) = batch.results.iter().cloned().partition(counts);
+        match compare(&counted, step.limits) {
+            Finding::Confirmed => Self::Confirmed,
+            Finding::BadBatch(reason) => Self::BadBatch(reason),
+            Finding::BadMachine { wrong, right } => {
+                Self::BadMachine(blame(view, batch, &counted[wrong], &counted[right]))
+            }
+            _ if !unproven.is_empty() => Self::Unproven {
+                checkers: unproven.iter().map(|it| it.by).collect(),
+                bad: match compare(&batch.results, step.limits) {
+                    Finding::BadBatch(reason) => Some(reason),
+                    _ => None,
+                },
+            },
+            Finding::Unchecked if !is_on_probation(view, own.by) => Self::Unchecked,
+            Finding::Unchecked | Finding::Doubtful => match checkers(view, step, batch) {
+                checkers if checkers.is_empty() => Self::without_opinion(view, step, own),
+                checkers => Self::Doubtful { checkers },
+            },
+            Finding::Inconclusive => Self::without_opinion(view, step, own),
+        }
+    }
+
+    /// A group that trains alone has nobody to be compared with, so its outliers commit.
+    fn without_opinion(view: View, step: &StepResults, own: &GroupResult) -> Self {
+        let is_alone = view.run_state.participants().len() == 1;
+        let is_usable = own.norm().is_some_and(|norm| norm <= step.limits.norm_max || is_alone);
+        if is_usable { Self::Inconclusive } else { Self::Unusable }
+    }
+}
+
+/// The groups that have a finite gradient of their own, and have not computed this batch.
+fn checkers(view: View, step: &StepResults, batch: &Batch) -> Vec<GroupId> {
+    let owns = step.batches.iter().map(Batch::own);
+    let is_new = |group| batch.results.iter().all(|result| result.by != group);
+    let mut fit = Vec::from_iter(owns.filter(|own| own.norm().is_some() && is_new(own.by)));
+    fit.sort_by_key(|own| !step.limits.is_plausible(own) || is_on_probation(view, own.by));
+    fit.into_iter().map(|own| own.by).collect()
+}
+
+/// Whether a host of the group has been caught, and has not passed as many checks since.
+fn is_on_probation(view: View, group: GroupId) -> bool {
+    view.members(group).any(|host| view.run_state.assignments().host(host).trust.caught > 0)
+}
+
+/// Blames the ranks whose outcome differs from the right one.
+fn blame(view: View, batch: &Batch, wrong: &GroupResult, right: &GroupResult) -> Vec<Fault> {
+    let run_state = view.run_state;
+    // One rank's exception leaves the other ranks of its group with a gradient of no meaning.
+    let worst = wrong.errors(right).fold(0.0, f64::max);
+    let ranks = view.members(wrong.by).zip(&wrong.ranks).zip(wrong.errors(right));
+    let guilty = ranks.filter(|&((_, &outcome), error)| match wrong.has_raised() {
+        true => outcome == PassOutcome::Raised,
+        false => error >= worst / 10.0,
+    });
+    let fault = |((host, &outcome), error): ((_, &_), f64)| {
+        let cause = match outcome {
+            PassOutcome::Finite(_) => Cause::Miscomputed,
+            // Trouble that all groups had does not end on all of them at the same instant.
+            PassOutcome::NotFinite if run_state.reviews().back_offs == 0 => Cause::NonFinite,
+            PassOutcome::NotFinite | PassOutcome::Raised => Cause::PassFailed,
+        };
+        let since = run_state.assignments().host(host).trust.unchecked_since;
+        let since = since.filter(|&it| cause.is_wrong_result() && it <= run_state.committed());
+        let evidence = Evidence::Recomputed {
+            group: batch.part.group,
+            batch: batch.part.batch,
+            by: right.by,
+            error_permille: outcome.summary().map(|_| (error * 1e3).round() as u64),
+            unchecked: since.map(|first| (first, run_state.committed())),
+        };
+        Fault { host, cause, evidence }
+    };
+    guilty.map(fault).collect()
+}
