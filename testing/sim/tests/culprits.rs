@@ -188,3 +188,22 @@ fn ranks_whose_update_needs_each_other_resync_together() {
         assert_comes(&mut world, is_whole);
     }
 }
+
+/// The host that is cut off may finish its pass just before the other end complains, and has then
+/// had no time to find that its other links are broken too.
+#[test]
+fn a_broken_link_is_judged_only_once_both_ends_have_tried_their_other_links() {
+    for seed in 0..60 {
+        let mut shape = Shape { compute_time: Duration::from_secs(16), ..Shape::plain(3, 2) };
+        (shape.jitter, shape.spec.min_groups) = (0.05, 1);
+        let mut world = at_step(shape, seed, 2);
+        let culprit = holder(&world, "g1r1");
+        cut_from_all_hosts(&mut world, culprit, false);
+        assert_commits(&mut world, 1);
+        for change in world.take_changes() {
+            if let Change::Fault { slot, .. } = change {
+                assert_eq!(slot.unwrap().to_string(), "g1r1", "seed {seed}");
+            }
+        }
+    }
+}

@@ -78,12 +78,18 @@ fn broken_links(view: View) -> (HostPairs, HostPairs) {
                 && silence > view.start_up_allowance().max(view.heartbeat_timeout * 2);
             if is_needed { &mut needed } else { &mut known }.extend([(host, peer), (peer, host)]);
         }
-        // A complaint counts once the host has waited long enough for the pings to show more.
+        // A complaint counts once both ends have waited long enough for their pings to show more.
+        // An end that is still computing sends none, and is not waited for.
+        let is_about_to_ping = |peer| {
+            let Activity { waits_for, elapsed, .. } = view.activity(peer);
+            waits_for == Some(Blocker::Peers) && elapsed < view.heartbeat_timeout
+        };
         if let Some(TroubleKind::Unreachable { peers }) = view.trouble(host)
             && view.participates(host)
             && activity.elapsed >= view.start_up_allowance().max(view.heartbeat_timeout)
         {
-            let peers = peers.iter().filter_map(find).filter(|&peer| view.participates(peer));
+            let peers = peers.iter().filter_map(find);
+            let peers = peers.filter(|&peer| view.participates(peer) && !is_about_to_ping(peer));
             needed.extend(peers.flat_map(|peer| [(host, peer), (peer, host)]));
         }
     }
