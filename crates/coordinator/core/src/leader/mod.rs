@@ -411,7 +411,7 @@ impl Leader {
                 }
                 Change::Resumed => self.script_errors = ScriptErrors::default(),
                 Change::Ended(_) => {
-                    self.inherited_ending = false;
+                    (self.recovery, self.inherited_ending) = (Recovery::new(now, run_state), false);
                     self.unlogged_settings.clear();
                 }
                 _ => {}

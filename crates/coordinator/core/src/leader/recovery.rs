@@ -15,7 +15,7 @@ use crate::run_state::{Cause, RunState};
 pub(super) struct Recovery {
     /// When a host last joined, or the number of ready groups last grew.
     arrival_at: Now,
-    /// How long the first host took to come.
+    /// How long the first host took to come, since the election or since the run last ended.
     start_up: Option<Duration>,
     ready_count: usize,
     /// Since when some rank has had no live copy of its state.

@@ -465,6 +465,14 @@ impl Host {
             (Job::Rendezvous(version), _) if view.group_version() == Some(version) => {
                 self.reporter.raise(view, TroubleKind::Failed);
             }
+            // All ranks start again together. That holds even if this one has given up its state
+            // during the wait, because what it has fetched since is as old as the wait was long.
+            (Job::Apply(_), Done::OutOfStep) => {
+                let me = self.config.identity.peer;
+                let others = view.group_peers().iter().filter(|&&peer| peer != me);
+                out.extend(others.map(|&peer| Effect::message(peer, PeerMessage::OutOfStep)));
+                return Err(Discard::OutOfStep);
+            }
             _ if task.status != Status::Wanted => {}
 
             (Job::Seed, Done::Changed) => self.replica.on_seeded(view),
@@ -478,12 +486,6 @@ impl Host {
                 if self.replica.verified().is_some() {
                     self.snapshots.on_state_verified();
                 }
-            }
-            (Job::Apply(_), Done::OutOfStep) => {
-                let me = self.config.identity.peer;
-                let others = view.group_peers().iter().filter(|&&peer| peer != me);
-                out.extend(others.map(|&peer| Effect::message(peer, PeerMessage::OutOfStep)));
-                return Err(Discard::OutOfStep);
             }
             (Job::Seed | Job::Install | Job::Verify | Job::Apply(_), _) => {
                 return Err(Discard::TrainerFailed);

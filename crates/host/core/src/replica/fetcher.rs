@@ -4,7 +4,10 @@
 //! of a checkpoint. Each of them decides what to ask for, and leaves this bookkeeping to a
 //! [`Fetcher`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use spareline_protocol::{Incarnation, Now, Peer};
 
@@ -82,6 +85,10 @@ impl<Key: Ord, Request> Fetcher<Key, Request> {
 
     pub fn wait_until(&mut self, at: Now) {
         self.ready_at = self.ready_at.max(at);
+    }
+
+    pub fn wait_less(&mut self, time: Duration) {
+        self.ready_at = self.ready_at.saturating_sub(time);
     }
 }
 

@@ -71,7 +71,10 @@ impl Plan {
         let chunks = layout.state_bytes.div_ceil(bytes.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX));
         let chunks = chunks.clamp(1, layout.chunks_max.max(1).into());
         let bytes = layout.state_bytes.div_ceil(chunks).max(1);
-        let pace = Duration::from_nanos((bytes * 8_000).checked_div(spec.resync_mbit).unwrap_or(0));
+        // Ranks that update together must fetch the same step, so none may be kept from asking. Their
+        // state comes as one chunk, which a delay would not make any slower.
+        let mbit = if layout.update_needs_group() { 0 } else { spec.resync_mbit };
+        let pace = Duration::from_nanos((bytes * 8_000).checked_div(mbit).unwrap_or(0));
         Self {
             chunks: chunks as u32,
             window_max: (WINDOW_BYTES / bytes).clamp(2, WINDOW_CHUNKS_MAX) as usize,
@@ -123,9 +126,7 @@ impl Resync {
     /// Hosts of one lane pass different values as `turn`, so that they start at different sources.
     pub fn new(now: Now, step: Step, layout: &Layout, spec: &RunSpec, turn: usize) -> Self {
         let (plan, mut requests) = (Plan::new(layout, spec), Fetcher::new());
-        // Ranks that update together must fetch the same step, so they must all ask at once. Their
-        // state comes as one chunk, which a delay would not make any slower.
-        requests.wait_until(if layout.update_needs_group() { now } else { now + plan.pace });
+        requests.wait_until(now + plan.pace);
         Self {
             step,
             wanted: (0..plan.chunks).collect(),
@@ -272,7 +273,10 @@ impl Resync {
 
     /// The source has refused a request, or the connection to it has broken.
     pub fn on_source_failed(&mut self, source: Incarnation) {
+        let in_flight = self.requests.in_flight();
         self.give_up(|request| request.source == source);
+        // No bytes will come for those requests, so they do not count against the bandwidth limit.
+        self.requests.wait_less(self.plan.pace * (in_flight - self.requests.in_flight()) as u32);
     }
 
     /// A source with one overdue request loses all of its requests. Otherwise the rest would fill
@@ -411,6 +415,19 @@ mod tests {
         assert_eq!((resync.take_installable().len(), resync.next_update()), (1, Some(Step(8))));
         resync.on_applied(Step(8));
         assert_eq!(resync.take_installable().len(), 1);
+    }
+
+    /// With seven such peers, the leader used to take the host for hung.
+    #[test]
+    fn a_peer_that_lacks_the_state_does_not_count_against_the_bandwidth_limit() {
+        let layout = Layout { state_bytes: 25_000_000, chunks_max: 1, ..Layout::default() };
+        let spec = RunSpec { resync_mbit: 100, ..RunSpec::default() };
+        let mut resync = Resync::new(ms(0), Step(7), &layout, &spec, 0);
+        let sources = [peer(1), peer(2), peer(3)];
+        for _ in sources {
+            let [(source, _)] = request(&mut resync, ms(2000), 7, &sources)[..] else { panic!() };
+            resync.on_source_failed(source.incarnation);
+        }
     }
 
     #[test]

@@ -1,0 +1,70 @@
+//! Hosts and groups that come back. Each of these stalls was found by one random seed in a million.
+
+mod staging;
+
+use std::time::Duration;
+
+use spareline_protocol::{Command, NeedsGroup};
+use spareline_sim::{Disk, Fault, Node, Shape, World};
+use staging::{FOR_GOOD, at_step, holder};
+
+const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn crash(world: &mut World, node: Node, lasting: Duration) {
+    world.inflict(Fault::Crash { node, disk: Disk::Kept, loses_power: false }, lasting);
+}
+
+fn is_whole(world: &World) -> bool {
+    world.run_state().is_some_and(|it| it.participants().len() == it.spec().groups as usize)
+}
+
+/// A rank falls three steps behind long before its update has given up waiting for the others.
+#[test]
+fn ranks_that_update_together_meet_again_although_steps_are_short() {
+    for seed in 0..10 {
+        let mut shape = Shape { chunks_max: 24, ballast_bytes: 3_200_000, ..Shape::plain(3, 2) };
+        (shape.has_collectives, shape.needs_group) = (true, Some(NeedsGroup::ToUpdate));
+        (shape.compute_time, shape.sync_time) =
+            (Duration::from_millis(5), Duration::from_millis(15));
+        (shape.chunk_time, shape.warm_time) =
+            (Duration::from_millis(96), Duration::from_millis(160));
+        (shape.spec.min_groups, shape.spec.resync_mbit) = (2, 100);
+        let mut world = at_step(shape, seed, 4);
+        let bad = holder(&world, "g2r1");
+        crash(&mut world, bad, FOR_GOOD);
+        // The ranks miss each other if one is late with its first attempt.
+        let late = holder(&world, "g2r0");
+        world.inflict(Fault::Lag(late, Duration::from_millis(60)), secs(1));
+        let is_back = |world: &World| is_whole(world) && holder(world, "g2r1") != bad;
+        assert_eq!(world.run_until(secs(10), is_back), Ok(true), "seed {seed}");
+    }
+}
+
+/// The wait for missing hosts follows from how long the first host took to start. A leader used to
+/// count from its election to the first host that joined, even in the middle of the run.
+#[test]
+fn the_wait_for_missing_hosts_after_a_resume_does_not_depend_on_the_leaders_age() {
+    let mut shape = Shape { spares_per_domain: 0, ..Shape::plain(3, 1) };
+    shape.spec.min_groups = 2;
+    let mut world = at_step(shape, 0, 2);
+    let (leader, missing) = (world.leader().unwrap(), holder(&world, "g2r0"));
+    crash(&mut world, leader, secs(1));
+    assert_eq!(world.run_for(secs(30)), Ok(()));
+    crash(&mut world, missing, secs(1));
+    assert_eq!(world.run_for(secs(5)), Ok(()));
+    world.command(Command::Stop);
+    let has_ended = |world: &World| world.run_state().is_some_and(|it| it.ending().is_some());
+    assert_eq!(world.run_until(secs(10), has_ended), Ok(true));
+    assert_eq!(world.run_for(Duration::from_millis(400)), Ok(()));
+    for node in world.host_nodes() {
+        crash(
+            &mut world,
+            node,
+            if node == missing { FOR_GOOD } else { Duration::from_millis(100) },
+        );
+    }
+    let stopped_at = world.committed();
+    assert_eq!(world.run_until(secs(15), |world| world.committed() > stopped_at), Ok(true));
+}
