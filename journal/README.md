@@ -59,6 +59,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [The simulator, and what it found](simulation.md) | Some fifty bugs, each with its seed. |
 | [Random faults that reach the lost commits](random-faults.md) | A judge without excuses, shown on the old rule. |
 | [A million seeds](a-million-seeds.md) | What the rarest failures were, and which of them were the checker's. |
+| [The last step, a hang during a check, and eight seeds](the-last-step-and-eight-seeds.md) | A vote without a next step, two checkers, and observers that cannot end a coordinator. |
 | [A checker that shares nothing](independent-checker.md) | Judging a run's record. |
 | [Striking at a moment](striking-at-a-moment.md) | Faults that land mid-commit. |
 | [The independent audit](independent-audit.md) | Two thousand drills from outside. |

@@ -2,7 +2,9 @@
 //!
 //! - **Outages.** A symptom that many hosts share is more likely the network's or the leader's.
 //! - **Quorum.** A host that may yet finish its work is not evicted if the run would have to pause.
-//! - **Back-off.** A host that fails repeatedly is quarantined, for longer each time.
+//!
+//! A host that fails repeatedly is quarantined once the log has its fault. [`quarantine_steps`] says
+//! for how long.
 
 use std::time::Duration;
 
