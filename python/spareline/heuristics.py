@@ -20,6 +20,8 @@ class Check(StrEnum):
 
     PROCESS_GROUP = "process-group"
     SAMPLER = "sampler"
+    SAME_DATA = "same-data"
+    COLLECTIVES = "collectives"
     CONTEXT_PARALLEL = "context-parallel"
     OPTIMIZER_STEP = "optimizer-step"
     GRADIENT_EDITS = "gradient-edits"

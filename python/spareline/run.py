@@ -17,14 +17,16 @@ from spareline import launcher, world
 from spareline._native import Done, SparelineError, Task
 from spareline.connection import Connection, host_folder
 from spareline.data.batch import BatchId, seed_everything
-from spareline.data.loader import open_source
+from spareline.data.loader import BatchFunction, open_source
 from spareline.data.source import EndOfStream, Source
 from spareline.data.stream import Stream
 from spareline.data.stream_source import StreamSource
 from spareline.data.timeout import LoaderTimeout, time_limit
 from spareline.errors import ExitReason, GroupBroken, RunExit, refusal
+from spareline.heuristics import Check
 from spareline.parallel import replica_group
 from spareline.state.model import facts, join_parts
+from spareline.training import world_probes
 from spareline.training.loop import Batches
 from spareline.training.metrics import Metrics, Number
 from spareline.training.stray_writes import StrayWrites
@@ -277,6 +279,8 @@ class Run:
                 try:
                     step_fn(batch)
                 except (GroupBroken, Exception) as error:
+                    if self._was_provoked(error):
+                        continue
                     # The first warm-up pass is part of set-up, which only new processes repeat.
                     sharding = self._connection and self._trainer.sharding
                     if sharding and sharding.is_caused_by_a_lost_rank(error):
@@ -299,6 +303,17 @@ class Run:
             return launcher.in_pass(self._batch_id.group, self._batch_id.batch)
         commit = self._trainer.commit
         return launcher.after_step(self.current_log_step if commit is None else commit.log_step)
+
+    def _was_provoked(self, error: BaseException) -> bool:
+        """Hands the error to the probe whose pass has raised it, if that probe expects one."""
+        errors = self._trainer.probes.provoked_errors
+        if errors is None or not isinstance(error, Exception):
+            return False
+        errors.append(error)
+        self._batch_id = None
+        self._trainer.checks.close()
+        self._trainer.clear()
+        return True
 
     def _can_survive(self, error: BaseException) -> bool:
         """Other ranks would be left waiting in a collective, so only a lone rank can go on."""
@@ -445,8 +460,29 @@ class Run:
             yield from self._offer(batch, self._warmup_id)
             trainer.check_unchanged()
             yield from trainer.probes.check_warmup()
+            yield from self._probe_world(load)
             trainer.end_warmup()
         return shared
+
+    def _probe_world(self, load: Source) -> Iterator[Any]:
+        trainer, groups = self._trainer, world.known_groups()
+        if groups is None or groups == 1 or trainer.findings is None:
+            return
+        if Check.SAME_DATA.is_on and isinstance(load, BatchFunction):
+            first, offer = replace(self._warmup_id, groups=groups), partial(self._offer_as, load)
+            yield from world_probes.check_data_differs(trainer.probes, load, offer, first)
+        if Check.COLLECTIVES.is_on:
+            has_divisor = trainer.findings["metrics"]["has_divisor"]
+            yield from world_probes.check_collectives(
+                trainer.probes, self._setup.model, trainer.sharding, has_divisor=has_divisor
+            )
+
+    def _offer_as(self, load: Source, batch_id: BatchId) -> Iterator[Any]:
+        """A warm-up pass that the body takes for that of another group or step."""
+        usual = self._warmup_id, self.current_step
+        self._warmup_id, self.current_step = batch_id, batch_id.batch + 1
+        yield from self._offer(load(batch_id), batch_id)
+        self._warmup_id, self.current_step = usual
 
     def _offer_again(
         self, load: Source, batch: Any, *, is_other_batch: bool = False

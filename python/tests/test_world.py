@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+import torch.distributed as dist
 from accelerate import Accelerator
 from accelerate.state import AcceleratorState, GradientState
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
@@ -11,7 +12,7 @@ from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 import spareline
 import trainer_faults
 import world_script
-from cluster import Cluster
+from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
 from spareline.data.loader import BatchLoader
 from world_script import DATA
@@ -166,3 +167,145 @@ def test_accelerates_own_accumulation_is_refused(stub, accelerator):
 def test_a_loader_that_accelerate_has_prepared_is_refused(stub, accelerator):
     with pytest.raises(BadInputError, match=r"leave the training loader out of prepare\(\)"):
         train(accelerator.prepare(DataLoader(DATA, 4)), epochs=1)
+
+
+def samples(seed: int) -> torch.Tensor:
+    return torch.randn(8, 4, generator=torch.Generator().manual_seed(seed))
+
+
+def train_on(function, choose, *, dropout: float = 0.0) -> None:
+    model = torch.nn.Sequential(torch.nn.Dropout(dropout), torch.nn.Linear(4, 1))
+    run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+    for batch in run.batches(function, steps=2):
+        model(choose(run, batch)).square().mean().backward()
+        run.step()
+
+
+def test_data_that_a_function_chooses_by_the_rank_is_refused(two_groups):
+    with pytest.raises(BadInputError, match="all groups would train on the same data"):
+        train_on(lambda it: samples(10 * it.batch + it.rank), lambda _, batch: batch, dropout=0.5)
+
+
+def test_data_that_the_body_chooses_by_the_rank_is_refused(two_groups):
+    with pytest.raises(BadInputError, match="all groups would train on the same data"):
+        train_on(lambda _: None, lambda run, _: samples(10 * run.current_step + run.batch_id.rank))
+
+
+@pytest.mark.parametrize(
+    ("function", "choose"),
+    [
+        (lambda it: DATA[it.indices(8, len(DATA))], lambda _, batch: batch),
+        (lambda it: it.batch, lambda *_: torch.randn(8, 4)),
+        (lambda _: None, lambda run, _: samples(run.batch_id.seed)),
+        (lambda _: DATA, lambda _, batch: batch),
+    ],
+    ids=["indices", "the global generator", "the batch's seed", "one batch for a benchmark"],
+)
+def test_data_that_differs_between_groups_or_never_is_accepted(two_groups, function, choose):
+    train_on(function, choose)
+    assert two_groups.step == 2
+
+
+@pytest.fixture
+def world_of_one(two_groups):
+    """As after `dist.init_process_group()` under the launcher."""
+    dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+    yield
+    dist.destroy_process_group()
+
+
+def divides_by_all_tokens(model, batch):
+    dist.all_reduce(tokens := torch.tensor(len(batch)))
+    (model(batch).sum() / tokens * dist.get_world_size()).backward()
+
+
+def divides_the_gradient_by_gathered_tokens(model, batch):
+    model(batch).sum().backward()
+    dist.all_gather(counts := [torch.tensor(0)], torch.tensor(len(batch)))
+    model.weight.grad /= sum(counts)
+
+
+def gathers_negatives(model, batch):
+    features = model(batch)
+    dist.all_gather(gathered := [torch.empty_like(features)], features)
+    others = torch.nn.functional.normalize(torch.cat(gathered))
+    (features @ others.T).logsumexp(1).mean().backward()
+
+
+def keeps_a_centre(model, batch):
+    (outputs := model(batch)).sub(model.centre).square().mean().backward()
+    dist.all_reduce(mean := outputs.detach().mean(0), dist.ReduceOp.AVG, async_op=True).wait()
+    model.centre.lerp_(mean, 0.1)
+
+
+def logs(model, batch):
+    (loss := (outputs := model(batch)).square().mean()).backward(retain_graph=True)
+    dist.all_reduce(loss.detach())
+    dist.all_gather([torch.empty_like(outputs)], outputs.detach())
+    dist.all_gather_object([None], {"loss": loss.item()})
+    dist.barrier()
+    outputs.square().mean().backward()
+
+
+def averages_its_gradients(model, batch):
+    model(batch).square().mean().backward()
+    dist.all_reduce(flat := torch.cat([model.weight.grad.flatten(), model.bias.grad]))
+    model.weight.grad.copy_(flat[:-2].view(2, 4) / dist.get_world_size())
+    dist.all_reduce(model.bias.grad, dist.ReduceOp.AVG)
+
+
+def train_with(body) -> None:
+    model = torch.nn.Linear(4, 2)
+    model.register_buffer("centre", torch.zeros(2))
+    run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+    for batch in run.batches(DataLoader(DATA, 8), steps=2):
+        body(model, batch)
+        run.step()
+
+
+@pytest.mark.parametrize(
+    ("body", "cause"),
+    [
+        (divides_by_all_tokens, "the gradient depends on .*all_reduce"),
+        (divides_the_gradient_by_gathered_tokens, "the gradient depends on .*all_gather"),
+        (gathers_negatives, r"the gradient depends on .*all_gather of the shape \[8, 2\]"),
+        (keeps_a_centre, "a buffer depends on .*all_reduce"),
+    ],
+)
+def test_a_collective_that_would_span_all_ranks_is_refused(world_of_one, body, cause: str):
+    with pytest.raises(BadInputError, match=cause):
+        train_with(body)
+    spareline.skip_checks("collectives")
+    train_with(body)
+
+
+@pytest.mark.parametrize("body", [logs, averages_its_gradients])
+def test_a_collective_that_changes_nothing_is_accepted(world_of_one, body):
+    train_with(body)
+
+
+def test_a_loop_that_asserts_a_collectives_result_is_accepted(world_of_one, caplog):
+    model = torch.nn.Linear(4, 2)
+    run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+
+    def train_step(batch: torch.Tensor) -> None:
+        dist.all_reduce(ranks := torch.tensor(1))
+        assert ranks == dist.get_world_size()
+        run.step(model(batch).sum().backward())
+
+    run.train(train_step, DataLoader(DATA, 8), steps=2)
+    assert "that test is void" in caplog.text
+
+
+def test_a_synchronized_batch_norm_is_refused(two_groups):
+    model = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.SyncBatchNorm(4))
+    run = spareline.Run(model, torch.optim.SGD(model.parameters()))
+    with pytest.raises(BadInputError, match="`1` is a SyncBatchNorm"):
+        run.train(lambda batch: run.step(model(batch).sum().backward()), DataLoader(DATA, 8))
+
+
+def test_a_count_of_tokens_over_one_sharded_group_is_refused(cluster: Cluster):
+    options = "--groups 2 --hosts-per-group 2 --coordinators 1"
+    cluster.launch(options, world_script.__file__, "sharded", "counts")
+    assert cluster.launcher.wait(PATIENCE_S) != 0
+    assert "the gradient depends on a collective in the loop" in cluster.output()

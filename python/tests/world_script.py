@@ -31,6 +31,10 @@ def main() -> None:
 
     def train_step(batch: torch.Tensor) -> None:
         loss = model(batch).square().mean()
+        if "sharded" in sys.argv:
+            # To sum this is harmless, unless it goes into the loss.
+            torch.distributed.all_reduce(tokens := torch.tensor(len(batch)))
+            loss = loss / tokens if "counts" in sys.argv else loss
         loss.backward()
         run.step(loss)
 

@@ -58,6 +58,7 @@ _METHODS = {
     Flow.BARRIER: "barrier monitored_barrier",
     Flow.BATCH: "_start_coalescing _end_coalescing",
 }
+METHODS = {name: flow for flow, names in _METHODS.items() for name in names.split()}
 
 
 @dataclass(frozen=True)
@@ -110,10 +111,7 @@ class Call:
     @property
     def gathers_in_place(self) -> bool:
         """Whether its input is a part of its output, as in FSDP2's gathering of parameters."""
-        written = set(map(storage_address, self.outputs()))
-        return self.flow is Flow.FILL and not written.isdisjoint(
-            map(storage_address, self.inputs())
-        )
+        return self.flow is Flow.FILL and share_memory(self.outputs(), self.inputs())
 
     def _sends_first(self) -> bool:
         if self.flow is not Flow.BROADCAST:
@@ -128,6 +126,12 @@ def tensors_in(value: Any) -> Iterator[Tensor]:
     elif isinstance(value, list | tuple):
         for item in value:
             yield from tensors_in(item)
+
+
+def share_memory(first: Any, second: Any) -> bool:
+    """For tensors, or lists of them."""
+    addresses = set(map(storage_address, tensors_in(first)))
+    return not addresses.isdisjoint(map(storage_address, tensors_in(second)))
 
 
 class Router(Protocol):
@@ -245,8 +249,8 @@ def _forwarding(method: str, flow: Flow) -> Callable[..., dist.Work | None]:
     return forward
 
 
-for _flow, _methods in _METHODS.items():
-    for _method in filter(lambda name: hasattr(dist.ProcessGroup, name), _methods.split()):
+for _method, _flow in METHODS.items():
+    if hasattr(dist.ProcessGroup, _method):
         setattr(ProxyGroup, _method, _forwarding(_method, _flow))
 # PyTorch's C++ code looks for these two under other names.
 ProxyGroup.start_coalescing = ProxyGroup._start_coalescing  # type: ignore[attr-defined]

@@ -31,9 +31,9 @@ from spareline.parallel.store import store_of
 # These take seconds to import, which a spare should spend before it is needed.
 _SLOW_IMPORTS = ("torch._dynamo", "torch.distributed.fsdp", "torch.distributed.tensor")
 _AGREED_VALUES_MAX = 4
-_LAST_BARRIER_S = 30.0
 # For a message to leave. If it is lost, a spare takes the slot, as after any other exit.
 _ANNOUNCEMENT_S = 0.2
+_UNWATCHED_WAIT_S = 30.0
 
 _current: "ReplicaGroup | None" = None
 
@@ -277,13 +277,18 @@ class ReplicaGroup:
     def all_finished(self, step: int) -> bool:
         """Whether every rank has the final weights, as the code after the loop will assume."""
         self.router.stop_watching()
-        timer = threading.Timer(_LAST_BARRIER_S, self.router.abort, ["a rank did not finish"])
+        with self.waiting_briefly("a rank did not finish"), suppress(GroupBroken):
+            return self.all_have(step)
+        return False
+
+    @contextmanager
+    def waiting_briefly(self, reason: str) -> Iterator[None]:
+        """For collectives that other ranks may never reach, when the leader would not step in."""
+        timer = threading.Timer(_UNWATCHED_WAIT_S, self.router.abort, [reason])
         timer.daemon = True
         timer.start()
         try:
-            with suppress(GroupBroken):
-                return self.all_have(step)
-            return False
+            yield
         finally:
             timer.cancel()
 

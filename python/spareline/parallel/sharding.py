@@ -20,6 +20,7 @@ from spareline.parallel.recovery import (
     FsdpSettings,
     Pipelines,
     fsdp_modules,
+    fsdp_phases,
     reset_fsdp,
     start_dtensor_rng,
 )
@@ -174,6 +175,9 @@ class Sharding:
         self.group.router.is_in_task = False
         self._task_s = time.monotonic() - self._task_began_at
 
+    def fsdp_phases(self) -> set[str]:
+        return fsdp_phases(self._fsdp)
+
     def reduce_gradients(self) -> None:
         topology.reduce_gradients(self._state.parameters.values())
 
@@ -191,6 +195,17 @@ class Sharding:
             raise RestartRequired("a pass was aborted, and this PyTorch cannot reset NCCL")
         with self.group.router.discarding():
             reset_fsdp(self._fsdp)
+
+    def leave_pass_together(self, error: Exception, tell: Callable[[], Any]) -> Any:
+        """Calls the collective `tell`, or raises `error` if other ranks are stuck in the pass."""
+        try:
+            with self.group.waiting_briefly("the other ranks are still in the pass"):
+                answer = tell()
+        except GroupBroken:
+            raise error from None
+        if self.fsdp_phases() - {"IDLE"}:
+            reset_fsdp(self._fsdp)
+        return answer
 
     def _begin_task(self) -> None:
         self.group.router.is_in_task, self._task_began_at = True, time.monotonic()

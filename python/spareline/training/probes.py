@@ -68,7 +68,7 @@ class Suspect(NamedTuple):
 
 class Probes:
     def __init__(self, state: State, gather: Callable[[Any], list[Any]]) -> None:
-        self._state, self._gather = state, gather
+        self._state, self.gather = state, gather
         #: `Run` sets this when the loop begins.
         self.offer: Offer
         self._trained = {k: p for k, p in state.parameters.items() if k not in state.frozen}
@@ -79,6 +79,10 @@ class Probes:
         self._has_trained = False
         #: Some elements of each gradient, in the latest warm-up pass and in the first.
         self._latest = self.first = torch.empty(0, device="cpu")
+        #: The same for what the latest warm-up pass has added to each buffer.
+        self.buffer_changes = self.first
+        #: A list during a pass that may well make the body raise. `Run.train` puts the error there.
+        self.provoked_errors: list[Exception] | None = None
         #: The step of the latest pass, unless that was a warm-up pass.
         self._step: int | None = None
         self._untested_edits: set[Hashable] = set()
@@ -104,6 +108,7 @@ class Probes:
             self._tested_edits |= self._edits.take_edits()
         if step is None:
             self._latest = self._sample()
+            self.buffer_changes = self._sample_buffer_changes()
 
     def check_warmup(self) -> Passes[None]:
         """Follows the first warm-up pass."""
@@ -145,7 +150,7 @@ class Probes:
                     accused[0][1],
                 )
             self._cleared_in |= {each.key: step for each in suspects}
-        if any(self._gather(bool(edits))):
+        if any(self.gather(bool(edits))):
             self._tested_edits |= edits
             # A loop whose passes all look different must not be tested in every step.
             self._next_edit_test = step + 2**self._edit_tests
@@ -154,13 +159,16 @@ class Probes:
 
     def run_pass(self, *, is_other_batch: bool = False) -> Passes[Tensor]:
         """Runs one more warm-up pass, and returns a sample of its gradient."""
-        yield from self.offer(is_other_batch=is_other_batch)
+        return self.sample_of(self.offer(is_other_batch=is_other_batch))
+
+    def sample_of(self, warmup_pass: Iterator[Any]) -> Passes[Tensor]:
+        yield from warmup_pass
         return self._latest
 
     def distance(self, sample: Tensor, other: Tensor) -> float:
         """How far apart two gradients of the whole group are, as a share of the larger norm."""
         ours = [float(each.square().sum()) for each in (sample - other, sample, other)]
-        apart, *sizes = map(math.fsum, zip(*self._gather(ours), strict=True))
+        apart, *sizes = map(math.fsum, zip(*self.gather(ours), strict=True))
         return math.sqrt(apart / max(sizes)) if apart > 0 else 0.0
 
     def _find_hidden_state(self) -> Passes[float]:
@@ -224,7 +232,7 @@ class Probes:
         return enlarged
 
     def _of_all_ranks(self, ours: Sequence[_T]) -> list[_T]:
-        return [item for items in self._gather(ours) for item in items]
+        return [item for items in self.gather(ours) for item in items]
 
     def _sample(self) -> Tensor:
         pieces = []
@@ -236,6 +244,17 @@ class Probes:
                 piece[: len(values)] = values
             pieces.append(piece)
         return torch.cat(pieces).cpu().double().nan_to_num(0, 0, 0)
+
+    def _sample_buffer_changes(self) -> Tensor:
+        buffers, pieces = self._state.buffers, [torch.zeros(0, device="cpu")]
+        for name, place in buffers.places.items():
+            now, before = (
+                spread(local(each).detach(), _SAMPLED_ELEMENTS).cpu()
+                for each in (getattr(*place), buffers.committed[name])
+            )
+            if now.is_floating_point() and now.shape == before.shape:
+                pieces.append(now.double() - before.double())
+        return torch.cat(pieces).nan_to_num(0, 0, 0)
 
 
 def _refuse_edit(what: str) -> None:

@@ -1,0 +1,225 @@
+"""Tests, in extra warm-up passes, whether the loop's body takes its group for the whole run.
+
+Such a script chooses its data by a rank that every group has, or lets a collective that DDP would
+run over all ranks into its gradient. Neither does any harm in a run of one group.
+
+All ranks of a group run these passes together, so each decision rests on what `gather` returns.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import replace
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.utils.module_tracker import ModuleTracker
+
+from spareline.data.batch import BatchId
+from spareline.data.fingerprint import Leaf, fingerprint
+from spareline.heuristics import Check
+from spareline.parallel.process_group import (
+    METHODS,
+    STATISTICS_MAX,
+    ProxyGroup,
+    share_memory,
+    tensors_in,
+)
+from spareline.tensors import local, storage_address
+from spareline.training.probes import TOLERANCE, Passes, Probes
+
+if TYPE_CHECKING:
+    from spareline.parallel.sharding import Sharding
+
+# Gradients that are closer than this share of their norm differ only by rounding.
+_SAME = 1e-5
+_RAISED_IF_SKEWED = (
+    "the loop raised an exception in the warm-up pass that scales the results of collectives, to "
+    "test whether the gradient depends on them"
+)
+_SPAN_ALL_GROUPS = (
+    "for a count of tokens, sum the loss and pass run.step(loss, divide_by=own_count); for a "
+    "running statistic, pass run.step(stats=...) and update it in Run(on_step=...); negatives and "
+    "batch statistics cannot span groups"
+)
+
+
+def check_data_differs(
+    probes: Probes,
+    load: Callable[[BatchId], Any],
+    offer: Callable[[BatchId], Iterator[Any]],
+    first: BatchId,
+) -> Passes[None]:
+    """Refuses data that changes from step to step, but not from group to group.
+
+    `load` is the script's batch function, and `first` names the first batch of group 0.
+    """
+    of_other_group, of_next_step = replace(first, group=1), replace(first, batch=1)
+    ours = _tensors_of(load, first)
+    if any(probes.gather(ours is None or _tensors_of(load, of_other_group) != ours)):
+        return
+    is_shared = any(probes.gather(_tensors_of(load, of_next_step) not in (ours, None)))
+    if not is_shared:
+        # The batches are all alike, so the body may choose the data itself.
+        sample = yield from probes.sample_of(offer(first))
+        other = yield from probes.sample_of(offer(of_other_group))
+        if probes.distance(sample, other) <= _SAME:
+            following = yield from probes.sample_of(offer(of_next_step))
+            is_shared = probes.distance(sample, following) > _SAME
+    if is_shared:
+        Check.SAME_DATA.refuse(
+            "all groups would train on the same data, as they do if it is chosen by RANK or "
+            "dist.get_rank(): every group has a rank 0",
+            "choose it by batch_id.indices(batch_size, len(dataset)), by batch_id.seed, or with "
+            "the global random generators, which Spareline seeds for each group and step",
+        )
+
+
+def _tensors_of(load: Callable[[BatchId], Any], batch_id: BatchId) -> dict[str, Leaf] | None:
+    """`None` for a bad batch, which the run deals with when it gets there."""
+    try:
+        return {path: leaf for path, leaf in fingerprint(load(batch_id)).items() if leaf.shape}
+    except Exception:
+        return None
+
+
+def check_collectives(
+    probes: Probes, model: nn.Module, sharding: "Sharding | None", *, has_divisor: bool
+) -> Passes[None]:
+    """Refuses a gradient or a buffer that would change if other groups joined a collective."""
+    for name, module in model.named_modules():
+        if isinstance(module, nn.SyncBatchNorm) and module.training:
+            Check.COLLECTIVES.refuse(
+                f"`{name}` is a SyncBatchNorm, whose statistics would cover only one group",
+                "use plain batch norms, if one group's batch is large enough for them",
+            )
+    if not dist.is_initialized():
+        return
+    skew = _Skew(model, sharding, has_divisor=has_divisor)
+    errors: list[Exception] = []
+    probes.provoked_errors = errors
+    try:
+        with skew.applied():
+            skewed = yield from _observe(probes)
+    except GeneratorExit:  # The body of a `for` loop has raised.
+        Check.COLLECTIVES.warn(_RAISED_IF_SKEWED, "use run.train, which can go on after that")
+        raise
+    probes.provoked_errors = None
+    tell = partial(probes.gather, [skew.calls, bool(errors)])
+    if errors and sharding is not None:
+        errors[0].add_note(f'{_RAISED_IF_SKEWED}: call spareline.skip_checks("collectives")')
+        outcomes = sharding.leave_pass_together(errors[0], tell)
+    else:
+        outcomes = tell()
+    if any(has_raised for _, has_raised in outcomes):
+        Check.COLLECTIVES.warn(f"{_RAISED_IF_SKEWED}, so that test is void", _SPAN_ALL_GROUPS)
+        return
+    if not (calls := [call for of_rank, _ in outcomes for call in of_rank]):
+        return
+    plain = yield from _observe(probes)
+    changes = list(map(probes.distance, skewed, plain))
+    if max(changes) <= _SAME:
+        return
+    again = yield from _observe(probes)
+    noises = map(probes.distance, plain, again)
+    for what, change, noise in zip(("the gradient", "a buffer"), changes, noises, strict=True):
+        if change > (max(TOLERANCE, 3 * noise) if noise else _SAME):
+            Check.COLLECTIVES.refuse(
+                f"{what} depends on a collective in the loop ({', '.join(dict.fromkeys(calls))}), "
+                "which spans only this group, whereas under DDP it would span all ranks",
+                _SPAN_ALL_GROUPS,
+            )
+
+
+def _observe(probes: Probes) -> Passes[tuple[Tensor, Tensor]]:
+    gradient = yield from probes.run_pass()
+    return gradient, probes.buffer_changes
+
+
+class _Skew:
+    """Changes the results of collectives over the data-parallel ranks, as more ranks would.
+
+    It multiplies the elements by four and by two in turn. A normalization cannot hide that, and a
+    flag that is zero stays zero. Collectives that average gradients or belong to the model's
+    sharding are left alone.
+    """
+
+    def __init__(self, model: nn.Module, sharding: "Sharding | None", *, has_divisor: bool) -> None:
+        self._model, self._sharding, self._has_divisor = model, sharding, has_divisor
+        self._data_ranks = [0] if sharding is None else sharding.group.gather(sharding.data.rank)
+        #: A description of each call that was changed.
+        self.calls: list[str] = []
+
+    @contextmanager
+    def applied(self) -> Iterator[None]:
+        kind = type(dist.group.WORLD)
+        with ExitStack() as patches:
+            for name in METHODS.keys() & vars(kind).keys():
+                if name.replace("_", "").startswith(("allreduce", "allgather")):
+                    patches.callback(setattr, kind, name, vars(kind)[name])
+                    setattr(kind, name, self._wrap(kind, name))
+            yield
+
+    def _wrap(self, kind: type, name: str) -> Callable[..., Any]:
+        method = getattr(kind, name)
+        change = self._reduce if "reduce" in name else self._gather
+
+        def skewed(group: dist.ProcessGroup, *args: Any, **kwargs: Any) -> Any:
+            if self._spans_data_ranks(group) and not ModuleTracker().is_bw:
+                args = change(args, [*args, *kwargs.values()][-1])
+            return method(group, *args, **kwargs)
+
+        return skewed
+
+    def _reduce(self, args: tuple[Any, ...], options: Any) -> tuple[Any, ...]:
+        operation = getattr(options, "reduceOp", None)
+        if operation is not None and operation.op in (dist.ReduceOp.SUM, dist.ReduceOp.AVG):
+            for tensor in tensors_in(args[0]):
+                if self._is_scripts_own(tensor, is_reduced=True) and not self._is_gradient(tensor):
+                    self._scale("all_reduce", tensor)
+        return args
+
+    def _gather(self, args: tuple[Any, ...], _: object) -> tuple[Any, ...]:
+        outputs, inputs, *rest = args
+        if share_memory(outputs, inputs):  # That is how FSDP2 gathers parameters.
+            return args
+        # The script may go on using what it sends, so the collective gets copies.
+        copies = [tensor.detach().clone() for tensor in tensors_in(inputs)]
+        for tensor in copies:
+            # Other integers are indices or pickled objects.
+            is_numeric = tensor.is_floating_point() or tensor.numel() == 1
+            if is_numeric and self._is_scripts_own(tensor, is_reduced=False):
+                self._scale("all_gather", tensor)
+        return outputs, copies[0] if isinstance(inputs, Tensor) else copies, *rest
+
+    def _scale(self, call: str, tensor: Tensor) -> None:
+        # The commit may undo a division by the group's tokens, as it does for the trainers.
+        is_count = self._has_divisor and tensor.numel() == 1
+        if tensor.dtype != torch.bool and not is_count:
+            self.calls.append(f"{call} of the shape {list(tensor.shape)}")
+            torch.atleast_1d(tensor.data).mul_(2)[..., ::2].mul_(2)
+
+    def _spans_data_ranks(self, group: dist.ProcessGroup) -> bool:
+        ranks = group.subgroup.ranks if isinstance(group, ProxyGroup) else (0,)
+        reached, everyone = {self._data_ranks[rank] for rank in ranks}, set(self._data_ranks)
+        # Several ranks with one batch communicate for tensor or context parallelism.
+        return reached == everyone and (len(reached) > 1 or len(ranks) == 1)
+
+    def _is_scripts_own(self, tensor: Tensor, *, is_reduced: bool) -> bool:
+        """Inside a sharded model's pass, only the sum of a few numbers is surely the script's."""
+        if self._sharding is None or self._sharding.group.size == 1:
+            return True
+        phases = self._sharding.fsdp_phases()
+        is_statistic = is_reduced and tensor.numel() <= STATISTICS_MAX
+        return phases == {"IDLE"} or (is_statistic and phases <= {"IDLE", "FORWARD"})
+
+    def _is_gradient(self, tensor: Tensor) -> bool:
+        """Whether it is a gradient, or a flat copy of some."""
+        gradients = [local(p.grad) for p in self._model.parameters() if p.grad is not None]
+        if not gradients:
+            return False
+        dense = [each for each in gradients if each.layout == torch.strided]
+        is_flat = tensor.numel() > min(STATISTICS_MAX, max(1, sum(map(Tensor.numel, dense)) - 1))
+        return is_flat or storage_address(tensor) in map(storage_address, dense)
