@@ -40,11 +40,16 @@ run = spareline.Run(
     clip_norm=1.0,
     wire_dtype=torch.bfloat16 if args.bfloat16_wire else torch.float32,
 )
-for inputs, targets in run.batches(loader, steps=args.steps):
-    logits = model(inputs.to(args.device))
-    loss = cross_entropy(logits.flatten(0, 1), targets.to(args.device).flatten())
+
+
+def train_step(batch: list[torch.Tensor]) -> None:
+    inputs, targets = (tensor.to(args.device) for tensor in batch)
+    loss = cross_entropy(model(inputs).flatten(0, 1), targets.flatten())
     loss.backward()
     run.step(loss)
 
-if run.group == 0:
+
+run.train(train_step, loader, steps=args.steps)
+
+if run.is_main:
     print(model.eval().write("The ", 200))

@@ -42,8 +42,13 @@ optimizer = torch.optim.AdamW(model.parameters(), lr=5e-3)
 scheduler = torch.optim.lr_scheduler.LinearLR(optimizer, start_factor=0.1, total_iters=20)
 
 run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, clip_norm=1.0)
-for inputs, targets in run.batches(loader, steps=args.steps):
-    logits = model(inputs.to(args.device))
-    loss = cross_entropy(logits.flatten(0, 1), targets.to(args.device).flatten())
+
+
+def train_step(batch: list[torch.Tensor]) -> None:
+    inputs, targets = (tensor.to(args.device) for tensor in batch)
+    loss = cross_entropy(model(inputs).flatten(0, 1), targets.flatten())
     loss.backward()
     run.step(loss)
+
+
+run.train(train_step, loader, steps=args.steps)

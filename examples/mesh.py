@@ -47,5 +47,4 @@ def train_step(batch: list[torch.Tensor]) -> None:
     run.step(part.forward_backward(inputs, targets))
 
 
-# Unlike a `for` loop, this can leave a step whose collectives have failed, and keep the process.
 run.train(train_step, loader, steps=args.steps)

@@ -42,11 +42,15 @@ torch.manual_seed(0)  # Every host builds the same initial model.
 model = GPT(width=64, layers=2, context=64)
 run = spareline.Run(model, torch.optim.AdamW(model.parameters(), lr=5e-3), clip_norm=1.0)
 
-for batch in run.batches(spareline.Stream(build_loader, epochs=args.epochs)):
+
+def train_step(batch: dict[str, torch.Tensor]) -> None:
     loss = cross_entropy(model(batch["inputs"]).flatten(0, 1), batch["targets"].flatten())
     loss.backward()
     if (commit := run.step(loss)) and commit.loss < args.target_loss:
         run.stop()
+
+
+run.train(train_step, spareline.Stream(build_loader), epochs=args.epochs)
 
 if run.is_main:
     print(model.eval().write("The ", 200))

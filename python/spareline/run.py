@@ -49,13 +49,16 @@ class Run:
     """Trains a model as one host of a Spareline run.
 
         run = spareline.Run(model, optimizer, state={"scheduler": scheduler}, clip_norm=1.0)
-        for inputs, targets in run.batches(loader, steps=1000):
-            loss = criterion(model(inputs), targets)
+
+        def train_step(batch):
+            loss = model(batch)
             loss.backward()
             run.step(loss)
 
-    The loop's body only computes a gradient, and may run any number of times for one step. Waiting
-    as a spare, resyncs, restores and updates all happen inside `batches` and `step`.
+        run.train(train_step, loader, steps=1000)
+
+    The step function only computes a gradient, and may run any number of times for one step.
+    Waiting as a spare, resyncs, restores and updates all happen inside `train` and `step`.
 
     Args:
         model: The same in every group, initial weights included. A rank with several pipeline
@@ -152,8 +155,7 @@ class Run:
         self._assigned_group: int | None = None
         #: The group that this host last computed in. It can change after a fault.
         self.group: int | None = None
-        #: The `Commit.step` that the latest batch is for, counted from 1 over the whole run. It is
-        #: 1 in the warm-up pass.
+        #: The `Commit.step` that is being computed or applied, counted from 1 over the whole run.
         self.current_step = 1
         #: The `Commit.log_step` that the latest batch is for.
         self.current_log_step = 1
@@ -186,7 +188,7 @@ class Run:
         if self._batch_id is None:
             raise refusal(
                 "no batch is being computed",
-                "call run.step() once for each batch of run.batches(), after all backward passes",
+                "call run.step() once for each batch, after all backward passes",
             )
         return self._batch_id
 
@@ -204,8 +206,8 @@ class Run:
         host, and on all of them if the run is stopped before `steps`, it raises `RunExit`. To
         end training early, call `stop`. Leaving the loop by `break` raises an error.
 
-        If a rank of a sharded model is lost during a pass, this loop restarts the other processes
-        of its group. `train` keeps them.
+        Prefer `train`. An exception in this loop's body ends the process, and so does the loss of
+        another rank of a sharded model.
 
         Args:
             source: A `DataLoader`, a `Stream`, or a function that gives the same batch whenever it
@@ -220,7 +222,7 @@ class Run:
         self, source: Data, steps: int | None, epochs: int | None
     ) -> Generator[Any, None, None]:
         if self._started:
-            raise refusal("batches() was called twice", "use one loop: it runs through all epochs")
+            raise refusal("the run has one loop, but a second was begun", "pass epochs= to one")
         for name, number in ("steps", steps), ("epochs", epochs):
             if number is not None and number < 1:
                 raise refusal(f"{name} is {number}", "ask for one or more, or leave it out")
@@ -669,7 +671,10 @@ class Run:
         if isinstance(task, Task.Apply):
             outer, self._script_step = self._script_step, task.step if task.whole else None
             self._unused_steps = task.unused_steps
+            # An optimizer's hook may read this, also on a host that did not compute the step.
+            computing, self.current_step = self.current_step, task.step - task.unused_steps
             done = self._trainer.serve(task)
+            self.current_step = computing
             self._script_step = self._script_step or outer
             if self._stream is not None:
                 self._stream.end_step(self._assigned_group)

@@ -1,5 +1,8 @@
 """A script that believes in DDP's world trains what it would there, or is refused."""
 
+import subprocess
+import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -16,6 +19,8 @@ from cluster import PATIENCE_S, Cluster
 from spareline import BadInputError
 from spareline.data.loader import BatchLoader
 from world_script import DATA
+
+PORTING = Path(__file__).parents[2] / "examples/porting"
 
 
 @pytest.fixture
@@ -60,6 +65,25 @@ def test_the_batch_the_rate_and_the_epochs_are_ddps(cluster: Cluster, groups: in
         f"{len(loaders[0])} steps in an epoch, {2 * len(loaders[0])} steps in all (2.00 epochs)"
     )
     assert cluster.output().count(first_line) == 1
+
+
+def test_the_guides_port_trains_what_ddp_does_through_a_blackout(cluster: Cluster):
+    """The replay runs the optimizer's hook, which reads the step, without the step function."""
+    common = ["--epochs=8", "--batch-size=4", "--no-shuffle", "--output"]
+    torchrun = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
+    torchrun += ["--standalone", "--local-addr=127.0.0.1"]
+    plain = [*torchrun, PORTING / "before.py", *common, cluster.out / "ddp.pt"]
+    subprocess.run(plain, check=True, timeout=PATIENCE_S)
+
+    options = "--groups 2 --min-groups 2 --coordinators 1 --checkpoint-every 0 --stored-sums sync"
+    ported = PORTING / "after.py", *common, cluster.out / "ours.pt"
+    cluster.launch(options, *ported)
+    cluster.train(groups=2)
+    cluster.black_out()
+    cluster.launch(options, *ported)
+    cluster.finish()
+    assert cluster.events("restore")
+    torch.testing.assert_close(*(torch.load(cluster.out / f"{it}.pt") for it in ("ours", "ddp")))
 
 
 @pytest.mark.parametrize("samples", [22, 23, 24, 25])

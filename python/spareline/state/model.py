@@ -44,8 +44,8 @@ def parameters(model: nn.Module) -> dict[str, nn.Parameter]:
     if any(isinstance(each, nn.parallel.DistributedDataParallel) for each in model.modules()):
         raise refusal(
             "the model is wrapped in DistributedDataParallel",
-            "pass the plain model, and leave it out of accelerator.prepare(), which wraps it: "
-            "Spareline averages the gradients between groups itself",
+            "pass the plain model, since Spareline averages the gradients between groups itself; "
+            "with accelerate, use accelerator.prepare_model(model, evaluation_mode=True)",
         )
     found = {_plain(name): parameter for name, parameter in model.named_parameters()}
     for name, parameter in found.items():
