@@ -46,6 +46,7 @@ since replaced; [this entry](names-and-layout.md) has the table.
 | [Plain PyTorch's result, or a refusal](plain-pytorch-or-refused.md) | Scripts that trained wrongly and exited with 0. |
 | [Porting scripts that Spareline had never seen](porting-unseen-scripts.md) | Five silent differences, none of them in the exchange. |
 | [Finding hidden state by its effect](hidden-state.md) | The same batch twice, suspects that a pass can clear, and a write that is no flipped bit. |
+| [A script that believes in DDP's world](the-scripts-world.md) | The true size before the loop, and two mistakes that show in extra warm-up passes. |
 | [Stopping early](stopping-early.md) | A finish in place of a commit, and why `break` is refused. |
 | [Seeking in a stream](streams.md) | Loader states as a checked cache that travels in the gradient. |
 | [A broken crew finishes its pass on zeros](fsdp-on-zeros.md) | The first design for FSDP2, which gave wrong answers. |
