@@ -170,6 +170,29 @@ def test_a_new_host_carries_on_like_the_plain_trainer(
     assert saved[0] == saved[1]
 
 
+def test_a_loss_that_was_logged_just_before_a_kill_is_not_counted_again(
+    stub, monkeypatch, tmp_path
+):
+    left_on_disk = {}
+
+    class Killed(transformers.TrainerCallback):
+        def on_log(self, args, state, control, **_):
+            if state.global_step == 12:
+                left_on_disk.update({it: it.read_bytes() for it in tmp_path.glob("ours/*.records")})
+
+    def train(library, name: str, *callbacks) -> dict:
+        changes = {"max_steps": 14, "train_sampling_strategy": "sequential"}
+        trainer = script.build(library, tmp_path / name, callbacks, **changes)
+        trainer.train()
+        return curves(trainer.state.log_history)
+
+    with trainer_faults.stopping_after(monkeypatch, stub, 12):
+        train(huggingface, "ours", Killed())
+    for file, content in left_on_disk.items():
+        file.write_bytes(content)
+    assert train(huggingface, "ours") == pytest.approx(train(transformers, "plain"), 1e-4)
+
+
 def test_the_last_checkpoint_is_ignored_only_if_the_run_wrote_it(stub, monkeypatch, tmp_path):
     def train(library, name: str):
         trainer = script.build(library, tmp_path / name, max_steps=30)

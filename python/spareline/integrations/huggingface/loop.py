@@ -227,7 +227,16 @@ class Loop:
         if not (self.run.is_main_group and (is_slow or control.should_log)):
             return False
         self._sync_loss()
-        with self.run.evaluating():
+        on_log = self._handler.on_log
+
+        def record_and_log(args: Any, state: Any, control: Any, logs: Any, **options: Any) -> Any:
+            # If this process died after the loggers had seen a loss, its successor would
+            # otherwise count those steps again in the next one.
+            if "loss" in logs:
+                self.records.write()
+            return on_log(args, state, control, logs, **options)
+
+        with self.run.evaluating(), replaced(self._handler, "on_log", record_and_log):
             trainer._maybe_log_save_evaluate(
                 trainer._tr_loss,
                 commit.grad_norm,
