@@ -60,7 +60,8 @@ fn rewind(world: &mut World, to: u64) {
 #[test]
 fn a_second_outage_brings_back_the_holders_and_no_step_before_their_checkpoint_is_replayed() {
     for seed in 0..5 {
-        let mut world = start(seed, 12, |shape| shape.warm_time = 3 * SECOND);
+        // Hosts have loaded step 0 long before the holders have verified their shards.
+        let mut world = start(seed, 32, |shape| shape.chunk_time = 3 * SECOND);
         let (holders, newest) = (assigned(&world), listed(&world).pop().unwrap());
         crash(&mut world, holders, Disk::Kept, FOR_GOOD);
         until(&mut world, |run| run.restore().0 == 1);
@@ -69,7 +70,7 @@ fn a_second_outage_brings_back_the_holders_and_no_step_before_their_checkpoint_i
         world.run_for(SECOND).unwrap();
         world.heal();
         train(&mut world, 1);
-        assert_eq!(recovery(&mut world), (vec![0, newest], 12 - newest as usize));
+        assert_eq!(recovery(&mut world), (vec![0, newest], 32 - newest as usize));
     }
 }
 

@@ -113,6 +113,9 @@ fn a_rewind_to_a_checkpoint_that_cannot_be_read_is_refused_and_deletes_nothing()
     let rewind = format!("rewind --to {step}");
     assert!(cluster.refusal(&rewind).contains("so the run stays as it is"));
     assert_eq!(cluster.until_whole().plan_events, []);
+    eventually("the checkpoint is labelled", || {
+        cluster.run("checkpoint list").contains("(pinned) (a read from the store").then_some(())
+    });
     cluster.run("stop --wait");
     assert!(cluster.refusal(&rewind).contains("has the wrong checksum"));
 

@@ -43,6 +43,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             let label = match found {
                 Found { is_diverged: true, .. } => " (from before a replay diverged)",
                 Found { is_abandoned: true, .. } => " (abandoned by a rewind)",
+                Found { has_failed_read: true, .. } => " (a read from the store has failed)",
                 _ => "",
             };
             writeln!(out, "{step:>10}  {size:>12}  {shards:>6}  {tiers}{pinned}{label}")?;
@@ -69,5 +70,6 @@ fn to_json(found: &Found) -> Value {
         "pinned": found.is_pinned,
         "abandoned": found.is_abandoned,
         "diverged": found.is_diverged,
+        "failed_read": found.has_failed_read,
     })
 }

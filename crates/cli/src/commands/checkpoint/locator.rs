@@ -50,6 +50,8 @@ pub struct Found {
     pub is_abandoned: bool,
     /// Whether a replay has gone on from other weights. Only a live run knows.
     pub is_diverged: bool,
+    /// Whether a host has failed to read a shard from the store. Only a live run knows.
+    pub has_failed_read: bool,
     pub shards: Vec<(Shard, Vec<Holder>)>,
 }
 
@@ -128,6 +130,7 @@ impl Locator {
                         is_pinned: false,
                         is_abandoned: rewinds.is_abandoned(step),
                         is_diverged: false,
+                        has_failed_read: false,
                         shards: manifest.shards.into_iter().map(|shard| (shard, vec![])).collect(),
                     }),
                     Err(error) if store.is_published(run, step).await.with_context(context)? => {
@@ -165,6 +168,7 @@ impl Locator {
             is_pinned: checkpoint.is_pinned,
             is_abandoned: checkpoint.is_abandoned,
             is_diverged: checkpoint.is_diverged,
+            has_failed_read: checkpoint.in_store && checkpoint.is_incomplete_in_store,
             shards: (checkpoint.shards.iter())
                 .map(|placed| {
                     let holders = placed.holders.iter().filter(|_| checkpoint.on_disks);

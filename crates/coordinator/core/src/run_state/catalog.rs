@@ -249,7 +249,7 @@ impl Catalog {
     }
 
     /// Labels the checkpoints from `step` on, because a replay has reached another state there.
-    pub(super) fn note_divergence(&mut self, step: Step) {
+    pub(crate) fn note_divergence(&mut self, step: Step) {
         self.checkpoints.range_mut(step..).for_each(|(_, it)| it.is_diverged = true);
     }
 

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use proptest::prelude::*;
 use spareline_protocol::{Origin, RunId, Step};
 
@@ -476,4 +478,89 @@ fn a_holder_that_never_reports_its_disk_does_not_keep_a_restore_from_the_store()
     rig.store.is_absent = false;
     rig.mute = holders_of_first_shard(&rig, 20);
     assert_eq!(rig.choose(600).map(|(step, _)| step), Some(20));
+}
+
+#[test]
+fn diverged_checkpoints_replace_nothing_and_expire_unless_they_are_pinned() {
+    let mut rig = Rig::new(3, 2);
+    rig.spec.keep_last_checkpoints = 3;
+    rig.run_to(49);
+    rig.catalog.set_pinned(Step(30), true);
+    let pinned = rig.first_shard(30).shard;
+    rig.position = Step(20);
+    rig.catalog.note_divergence(Step(21));
+    rig.checkpoint_manager.request_save();
+    rig.run_to(22);
+    rig.checkpoint_manager.request_save();
+    rig.run_to(29);
+    for tier in [Tier::Disks, Tier::Store] {
+        assert!(rig.catalog.get(Step(21)).is_some_and(|it| it.is_in(tier)), "{tier:?}");
+    }
+    rig.run_to(79);
+    assert_eq!(rig.complete[4..], [21, 23, 31, 41, 50, 60, 70]);
+    assert_eq!(rig.catalog.steps_in(Tier::Store), [30, 50, 60, 70].map(Step));
+    assert!(rig.store.shards.contains(&pinned));
+}
+
+/// Checks a rewind's target while the run trains, for up to `steps`.
+fn check_target(rig: &mut Rig, target: u64, steps: u64) -> Choice {
+    rig.checkpoint_manager.begin_check(Step(target));
+    for _ in 0..steps {
+        match rig.ask(|manager, now, cluster| manager.check_target(now, cluster, Step(target))) {
+            Choice::Undecided => rig.run_to(rig.position.0 + 1),
+            choice => return choice,
+        }
+    }
+    Choice::Undecided
+}
+
+#[test]
+fn the_target_of_a_rewind_is_kept_while_it_is_read_however_long_that_takes() {
+    // The first target is only in the store, and the second only on the disks.
+    for (store, target) in [(Some("store".into()), 10), (None, 20)] {
+        let mut rig = Rig::new(4, 3);
+        rig.spec.keep_last_checkpoints = if store.is_some() { 3 } else { 2 };
+        rig.spec.store = store;
+        rig.run_to(39);
+        rig.slow_reads = Duration::from_secs(10);
+        assert_eq!(check_target(&mut rig, target, 400), Choice::Usable(Step(target)));
+        assert!(rig.position > Step(80));
+        assert_eq!(rig.downloads.len(), if target == 10 { 12 } else { 0 });
+    }
+}
+
+#[test]
+fn each_check_of_a_target_reads_it_anew() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(29);
+    rig.spec.checkpoint_every_steps = 0;
+    assert_eq!(check_target(&mut rig, 20, 9), Choice::Usable(Step(20)));
+    let shard = rig.first_shard(20).shard;
+    rig.shard_stores.iter_mut().for_each(|shard_store| _ = shard_store.rotten.insert(shard));
+    rig.store.damaged.insert(shard);
+    assert_eq!(check_target(&mut rig, 20, 9), Choice::Nothing);
+    rig.store.damaged.clear();
+    assert_eq!(check_target(&mut rig, 20, 9), Choice::Usable(Step(20)));
+}
+
+#[test]
+fn an_upload_of_the_former_files_does_not_make_those_that_replace_them_durable() {
+    let mut rig = Rig::new(4, 3);
+    rig.run_to(19);
+    // Every shard of 20 is uploaded, and the job that writes its manifest is held up.
+    rig.holds_manifests = true;
+    rig.run_to(25);
+    let writers = holders_of_first_shard(&rig, 20);
+    rig.restart(writers.into_iter().filter(|&host| host != 0), false);
+    rig.shard_stores[0].shards.clear();
+    rig.kill(9..12);
+    assert_eq!(rig.choose(60).map(|(step, _)| step), Some(10));
+    rig.load(10);
+    rig.run_to(25);
+    assert_eq!(rig.catalog.get(Step(20)).unwrap().shards.len(), 9);
+    rig.holds_manifests = false;
+    rig.wait(10);
+    let saved = rig.catalog.get(Step(20)).unwrap();
+    assert!(saved.is_durable());
+    assert!(saved.shards.iter().all(|placed| rig.store.shards.contains(&placed.shard)));
 }

@@ -36,6 +36,9 @@ pub struct Rig {
     /// Hosts whose snapshots hold a flipped bit.
     pub flipped: Vec<usize>,
     pub loses_proposals: bool,
+    /// The extra time for a download or a verification.
+    pub slow_reads: Duration,
+    pub holds_manifests: bool,
     pub complete: Vec<u64>,
     pub durable: Vec<u64>,
     pub downloads: Vec<ShardId>,
@@ -91,6 +94,8 @@ impl Rig {
             mute: Vec::new(),
             flipped: Vec::new(),
             loses_proposals: false,
+            slow_reads: Duration::ZERO,
+            holds_manifests: false,
             complete: Vec::new(),
             durable: Vec::new(),
             downloads: Vec::new(),
@@ -189,7 +194,10 @@ impl Rig {
         for (job_id, job) in jobs.map(|(job_id, job)| (job_id, job.clone())).collect::<Vec<_>>() {
             let rate = rate_of(&job).filter(|&rate| rate > 0 && !self.store.is_down);
             let takes = Duration::from_millis(rate.map_or(0, |rate| SHARD_BYTES * 1000 / rate));
-            if self.now < *self.due.entry(job_id).or_insert(self.now + takes) {
+            let is_read = matches!(job, Job::Download { .. } | Job::Verify(_));
+            let takes = takes + self.slow_reads * u32::from(is_read);
+            let is_held = self.holds_manifests && matches!(job, Job::Publish { .. });
+            if is_held || self.now < *self.due.entry(job_id).or_insert(self.now + takes) {
                 continue;
             }
             let can_fetch = matches!(&job, Job::Copy(source) if self.can_fetch(source));
