@@ -56,7 +56,11 @@ We had guessed that the first two were the ceiling again. Neither was.
 ## Found on the way
 
 - Removing the ceiling is not enough for a run with an origin. Hosts exit when they cannot load step 0, so they may be gone before the
-  better checkpoint is verified. That run now waits for absent holders without limit.
+  better checkpoint is verified. Our first answer was to wait without limit for absent holders and for the store, unless the store's copy
+  was damaged. It was wrong both ways. A run with a sound origin needed an operator, and the simulator's new checker found a seed in which
+  one wrong read chose an origin that was gone. Now step 0 is treated like any checkpoint: a host looks for it before it is chosen.
+- The same checker showed that one wrong read of the store, though it no longer deleted anything, still sent a noisy run back to
+  step 0 and into a halt. Damage now counts only when a second download agrees, as a bad batch does.
 - By reading: two checkpoints that both need a failing store would cancel each other's downloads at every call, so a search that lasts for a
   whole replay would never see one finish. A checkpoint that has been given up is now only probed, and a probe displaces nothing.
 - A live holder whose disk was stuck, so that it never sent an inventory, kept a restore from downloading its shards for ever.

@@ -166,6 +166,8 @@ pub enum Job {
         /// Whether it may go to a store that shows nothing of the run.
         is_new_store: bool,
     },
+    /// Find out whether the checkpoint that this run began from still exists.
+    FindOrigin(Origin),
 }
 
 /// How a [`Job`] ended.

@@ -270,17 +270,23 @@ impl Store {
         if self.has_unknown(run, step, is_known).await? {
             return Err(StoreError::Occupied(step));
         }
-        let folder = folder(run, step);
+        self.check_shards(manifest).await?;
+        let (path, document) = (folder(run, step).join(MANIFEST), manifest::encode(manifest));
+        self.client()?.put(&path, document.into()).await.map_err(unavailable)?;
+        Ok(())
+    }
+
+    /// Checks that the store has an object of the right size for every shard of a manifest.
+    pub async fn check_shards(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        let folder = folder(manifest.run, manifest.step);
         let listing = self.client()?.list(Some(&folder)).map_ok(|meta| (meta.location, meta.size));
         let sizes: BTreeMap<_, _> = listing.try_collect().await.map_err(unavailable)?;
         for shard in &manifest.shards {
-            let path = object(run, shard);
+            let path = object(manifest.run, shard);
             if sizes.get(&path) != Some(&shard.size_bytes) {
                 return Err(StoreError::Missing(format!("the store lacks {path}")));
             }
         }
-        let document = manifest::encode(manifest).into();
-        self.client()?.put(&folder.join(MANIFEST), document).await.map_err(unavailable)?;
         Ok(())
     }
 

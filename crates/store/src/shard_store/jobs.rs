@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::TryFutureExt;
-use spareline_protocol::{Job, JobId, Outcome, Shard, Source, Step};
+use spareline_protocol::{Job, JobId, Origin, Outcome, Shard, Source, Step};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -74,6 +74,11 @@ impl ShardStore {
                     self.reported_store().await?
                 };
                 Ok(store.write_record(&record).await?)
+            }
+            Job::FindOrigin(Origin { store, run, step }) => {
+                let store = blocking(move || Store::open(&store)).await;
+                let store = store.map_err(|refusal| Outcome::StoreFailed(refusal.cause))?;
+                Ok(store.check_shards(&store.manifest(run, step).await?).await?)
             }
             Job::Sweep { keep, retired } => {
                 Ok(self.reported_store().await?.sweep(run, &keep, &retired).await?)

@@ -9,7 +9,8 @@ use spareline_host_core::SaveBudget;
 use spareline_net::{Network, Role, Security};
 use spareline_node::{History, Hooks};
 use spareline_protocol::{
-    Digest, Incarnation, Inventory, Job, JobId, Outcome, Peer, Shard, Source, Step, StorageTask,
+    Digest, Incarnation, Inventory, Job, JobId, Origin, Outcome, Peer, Shard, Source, Step,
+    StorageTask,
 };
 use spareline_store::{
     ShardStore, ShardStoreEvent, Store,
@@ -406,4 +407,17 @@ async fn a_shard_that_is_set_aside_outlives_a_new_save_of_its_step() {
     host.shard_store.storage_task(StorageTask::SetAside(vec![shard]));
     host.save(5, 2000).await;
     assert_eq!(fs::read(aside).unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn a_host_finds_an_origin_only_while_it_is_whole() {
+    let [first, second, store] = [(); 3].map(|()| tempdir().unwrap());
+    make_durable(&mut Host::start(first.path(), Some(store.path())), 5).await;
+    let mut host = Host::start(second.path(), None);
+    let origin = Origin { store: store.path().display().to_string(), run: RUN, step: Step(5) };
+    assert_eq!(host.run(Job::FindOrigin(origin.clone())).await, Outcome::Done);
+    let folder = store.path().join(format!("{RUN}/step-000000000005"));
+    let object = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
+    fs::remove_file(object).unwrap();
+    assert!(matches!(host.run(Job::FindOrigin(origin)).await, Outcome::Missing(_)));
 }

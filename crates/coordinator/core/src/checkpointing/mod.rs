@@ -278,6 +278,8 @@ impl CheckpointManager {
             self.saves.clear();
             self.load_plan = LoadPlan::default();
             self.search.iter_mut().for_each(|search| search.candidate = None);
+            // An operator who has rewound a halted run may have repaired the store first.
+            self.bad_in_store.retain(|id, _| Some(id.step) != cluster.loading);
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. } | Job::Copy(_)));
         }
         self.last_loaded = cluster.loading.or(self.last_loaded);
@@ -338,7 +340,7 @@ impl CheckpointManager {
         if matches!(outcome, Outcome::Failed(_)) {
             self.inventories.quarantine(now, host);
         }
-        if !matches!(job, Job::Copy(_) | Job::Verify(_)) {
+        if !matches!(job, Job::Copy(_) | Job::Verify(_) | Job::FindOrigin(_)) {
             self.store.note(now, host, &outcome);
         }
         match (&job, &outcome) {
@@ -348,6 +350,7 @@ impl CheckpointManager {
             (Job::Record { record, .. }, Outcome::Done) => {
                 self.proposals.add(CatalogEntry::Recorded { rewinds: record.rewinds.0.len() });
             }
+            (Job::FindOrigin(_), _) => self.on_origin_sought(now, &outcome),
             (Job::Download { shard, .. }, _) => self.on_downloaded(now, shard.id, &outcome),
             _ => {}
         }

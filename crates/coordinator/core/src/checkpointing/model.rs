@@ -24,6 +24,8 @@ pub struct ModelStore {
     pub is_down: bool,
     /// Whether the store answers but appears empty, as a mount point does before the mount.
     pub is_absent: bool,
+    /// Whether the checkpoint that the run began from, in a store of its own, has been removed.
+    pub is_origin_gone: bool,
 }
 
 impl ModelStore {
@@ -151,6 +153,8 @@ impl ModelShardStore {
             Job::Copy(source) if can_fetch(source) => self.store(source.shard),
             Job::Copy(_) => Outcome::Failed("no holder gave it".into()),
             Job::Verify(step) => self.verify(|id| id.step == *step),
+            Job::FindOrigin(_) if store.is_origin_gone => Outcome::Missing("it is gone".into()),
+            Job::FindOrigin(_) => Outcome::Done,
             _ if store.is_down => Outcome::StoreFailed("it refuses requests".into()),
             Job::Record { is_new_store: true, .. } if !store.is_absent => Outcome::Done,
             _ if !store.shows_any(&self.in_store) => Outcome::StoreFailed("it is absent".into()),

@@ -75,6 +75,10 @@ pub struct Search {
     /// The checkpoint that has been found, or that will be if it proves readable.
     pub candidate: Option<Step>,
     pub wait: Option<ShardWait>,
+    /// The shards that one download has found damaged. That counts only if a second one agrees.
+    pub doubted: BTreeSet<ShardId>,
+    /// When a host last looked for the run's origin, and why it cannot be loaded, if it cannot.
+    pub origin: Option<(Now, Result<(), String>)>,
 }
 
 /// The store was there, and a shard was not or had the wrong bytes.
@@ -86,13 +90,11 @@ pub struct BadRead {
     pub is_damaged: bool,
 }
 
-/// A restore is waiting for shards that no live host has.
+/// A restore is waiting for shards from a store that is absent or failing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ShardWait {
     /// The checkpoint that the shards belong to.
     pub step: Step,
-    /// An absent host that has one, or `None` if the store is absent or failing.
-    pub holder: Option<HostId>,
     /// The older checkpoint that is restored instead if the wait runs out.
     pub fallback: Step,
     /// How long the wait may still last, or `None` if it has no limit.

@@ -22,6 +22,7 @@ use crate::run_state::{CatalogEntry, Checkpoint, PlacedShard, Tier};
 const REPORT_TIMEOUT_FACTOR: u32 = 6;
 /// A search is abandoned if the leader has not asked for it in this long.
 const SEARCH_LAPSES_AFTER: Duration = Duration::from_secs(3);
+const ORIGIN_SOUGHT_EVERY: Duration = Duration::from_secs(1);
 
 impl CheckpointManager {
     /// For a run that cannot go on without a restore: returns the newest checkpoint that can be
@@ -37,11 +38,7 @@ impl CheckpointManager {
         match self.first_usable(now, cluster, cluster.catalog.restorable().rev()) {
             Choice::Usable(step) => Some(step),
             Choice::Undecided => None,
-            Choice::Nothing => {
-                let wait = self.wait_instead_of_origin(cluster);
-                self.search.iter_mut().for_each(|search| search.wait = wait);
-                wait.is_none().then_some(Step(0))
-            }
+            Choice::Nothing => self.is_step_zero_usable(now, cluster).then_some(Step(0)),
         }
     }
 
@@ -54,7 +51,10 @@ impl CheckpointManager {
 
     /// Forgets what earlier reads have shown, so that [`Self::check_target`] reads every shard anew.
     pub fn begin_check(&mut self, step: Step) {
-        self.search.iter_mut().for_each(|search| _ = search.verified.remove(&step));
+        if let Some(search) = &mut self.search {
+            search.verified.remove(&step);
+            search.doubted.retain(|id| id.step != step);
+        }
         self.bad_in_store.retain(|id, _| id.step != step);
         self.store_down_since = None;
     }
@@ -65,7 +65,13 @@ impl CheckpointManager {
         self.first_usable(now, cluster, cluster.catalog.get(step).into_iter())
     }
 
-    /// What a restore is waiting for, if an operator could help.
+    /// Why the run's origin cannot be loaded, if a restore has found nothing else to load.
+    pub fn origin_trouble(&self) -> Option<&str> {
+        let search = self.search.as_ref().filter(|it| it.blocks_run && it.candidate.is_none())?;
+        search.origin.as_ref()?.1.as_ref().err().map(String::as_str)
+    }
+
+    /// What a restore is waiting for, if that is the store.
     pub fn shard_wait(&self) -> Option<ShardWait> {
         self.search.as_ref()?.wait
     }
@@ -94,14 +100,15 @@ impl CheckpointManager {
 
     pub(super) fn drop_lapsed_search(&mut self, now: Now, cluster: &ClusterView) {
         if cluster.loading.is_none() {
-            self.search.take_if(|search| now > search.last_asked + SEARCH_LAPSES_AFTER);
+            self.search.take_if(|search| has_lapsed(now, search));
         }
     }
 
     fn continue_search(&mut self, now: Now, cluster: &ClusterView, blocks_run: bool) {
         self.sync_with_log(now, cluster);
-        // An earlier look ahead has waited for nothing, and what it verified may be old.
-        if blocks_run && !self.is_restoring(cluster) {
+        // What an earlier search has read may be out of date, and a look ahead has waited for nothing.
+        let has_lapsed = self.search.as_ref().is_some_and(|search| has_lapsed(now, search));
+        if has_lapsed || blocks_run && !self.is_restoring(cluster) {
             (self.search, self.store_down_since) = (None, None);
             self.bad_in_store.clear();
         }
@@ -222,8 +229,7 @@ impl CheckpointManager {
             return false;
         }
         self.download(now, cluster, missing);
-        let time_left = time_left.filter(|_| fallback > Step(0) || cluster.spec.origin.is_none());
-        let wait = ShardWait { step: missing[0].shard.id.step, holder: None, fallback, time_left };
+        let wait = ShardWait { step: missing[0].shard.id.step, fallback, time_left };
         self.search.iter_mut().for_each(|search| search.wait = Some(wait));
         true
     }
@@ -280,28 +286,29 @@ impl CheckpointManager {
         now.saturating_sub(since.unwrap_or(now))
     }
 
-    /// Step 0 of a run that began from another's checkpoint may have been cleared away since, and
-    /// hosts that cannot load it exit. So it is not chosen while the return of a host or of the store
-    /// could make one of the run's own checkpoints usable.
-    fn wait_instead_of_origin(&self, cluster: &ClusterView) -> Option<ShardWait> {
+    /// Step 0 of a run that began from another's checkpoint may have been cleared away since. Hosts
+    /// that cannot load it exit, and take with them the disks that a better choice would need.
+    fn is_step_zero_usable(&mut self, now: Now, cluster: &ClusterView) -> bool {
+        // If each lane has a host that has loaded the checkpoint, the leader goes on from those.
         let loaded = cluster.ranks_where(|view| cluster.loading.is_some() && !view.needs_state);
-        if cluster.spec.origin.is_none() || loaded.len() == cluster.spec.hosts_per_group as usize {
-            return None;
+        let is_needed = loaded.len() < cluster.spec.hosts_per_group as usize;
+        let Some(origin) = cluster.spec.origin.as_ref().filter(|_| is_needed) else { return true };
+        match self.search.as_ref().and_then(|search| search.origin.as_ref()) {
+            Some((at, found)) if now < *at + ORIGIN_SOUGHT_EVERY => return found.is_ok(),
+            _ if self.jobs.iter().any(|(_, job)| matches!(job, Job::FindOrigin(_))) => {}
+            _ => self.assign_store_job(now, cluster, Job::FindOrigin(origin.clone())),
         }
-        cluster.catalog.restorable().rev().find_map(|checkpoint| {
-            // `None` stands for the store.
-            let source = |placed: &PlacedShard| {
-                let bad = self.bad_in_store.get(&placed.shard.id);
-                if checkpoint.in_store && bad.is_none_or(|read| !read.is_damaged) {
-                    return Some(None);
-                }
-                self.inventories.silent(cluster, placed).find(|_| checkpoint.on_disks).map(Some)
-            };
-            let missing = self.missing(cluster, checkpoint, false);
-            let sources: Vec<_> = missing.into_iter().map(source).collect::<Option<_>>()?;
-            let holder = sources.into_iter().max()?;
-            Some(ShardWait { step: checkpoint.step, holder, fallback: Step(0), time_left: None })
-        })
+        false
+    }
+
+    pub(super) fn on_origin_sought(&mut self, now: Now, outcome: &Outcome) {
+        use Outcome::{Damaged, Failed, Missing, StoreFailed};
+        let found = match outcome {
+            Damaged(why) | Missing(why) | StoreFailed(why) | Failed(why) => Err(why.clone()),
+            Outcome::Done | Outcome::Occupied => Ok(()),
+        };
+        self.store.failure_count += usize::from(found.is_err());
+        self.search.iter_mut().for_each(|search| search.origin = Some((now, found.clone())));
     }
 
     /// Has the holders verify their shards. Damage that the periodic scrub has not reached yet
@@ -329,8 +336,16 @@ impl CheckpointManager {
     }
 
     pub(super) fn on_downloaded(&mut self, now: Now, id: ShardId, outcome: &Outcome) {
+        let is_first_doubt = |search: &mut Search| search.doubted.insert(id);
         match outcome {
-            Outcome::Done => _ = self.bad_in_store.remove(&id),
+            Outcome::Done => {
+                self.bad_in_store.remove(&id);
+                self.search.iter_mut().for_each(|search| _ = search.doubted.remove(&id));
+            }
+            Outcome::Damaged(_) if self.search.as_mut().is_some_and(is_first_doubt) => {
+                self.store_down_since = None;
+                return;
+            }
             Outcome::Missing(_) | Outcome::Damaged(_) => {
                 let since = self.bad_in_store.get(&id).map_or(now, |read| read.since);
                 let is_damaged = matches!(outcome, Outcome::Damaged(_));
@@ -374,6 +389,10 @@ impl CheckpointManager {
             self.jobs.cancel(|_, job| matches!(job, Job::Download { .. }));
         }
     }
+}
+
+fn has_lapsed(now: Now, search: &Search) -> bool {
+    now > search.last_asked + SEARCH_LAPSES_AFTER
 }
 
 fn replay_time(cluster: &ClusterView, from: Step, to: Step) -> Duration {

@@ -25,7 +25,9 @@ impl StoreHealth {
     pub fn note(&mut self, now: Now, host: HostId, outcome: &Outcome) {
         match outcome {
             Outcome::Done => self.trouble = None,
-            Outcome::Damaged(_) | Outcome::Occupied => {}
+            Outcome::Occupied => {}
+            // The fault may be the host's, so another one reads the object next.
+            Outcome::Damaged(_) => _ = self.failed_at.insert(host, now),
             Outcome::Missing(why) | Outcome::StoreFailed(why) | Outcome::Failed(why) => {
                 self.trouble = Some(why.clone());
                 self.retry_at = now + RETRY_AFTER;

@@ -193,7 +193,7 @@ impl CheckpointManager {
     }
 
     /// Gives a job that needs only the store to some live host.
-    fn assign_store_job(&mut self, now: Now, cluster: &ClusterView, job: Job) {
+    pub(super) fn assign_store_job(&mut self, now: Now, cluster: &ClusterView, job: Job) {
         let able = cluster.living().map(|(host, _)| host);
         let able: Vec<_> = able.filter(|&host| self.inventories.has_reported(host)).collect();
         if let Some(turn) = self.store.failure_count.checked_rem(able.len()) {

@@ -100,22 +100,21 @@ impl StatusBuilder<'_> {
         status
     }
 
-    /// The diagnosis of a run whose restore is waiting for the store or for a host.
+    /// The diagnosis of a run whose restore is waiting for the store, or for the run's origin.
     fn shard_wait(&self, run_state: &RunState) -> Option<Diagnosis> {
         let checkpoint_manager = self.coordinator.ok()?.0.leader()?.checkpoint_manager();
         let is_paused =
             matches!(run_state.phase(), Phase::Starting | Phase::BelowQuorum | Phase::Loading(_));
-        let ShardWait { step, holder, fallback, time_left } =
-            checkpoint_manager.shard_wait().filter(|_| is_paused)?;
-        if let Some(holder) = holder {
-            let name = &run_state.assignments().host(holder).name;
-            let summary = format!("waiting for {name}, to restore the checkpoint of step {step}");
-            let hint = format!(
-                "start {name} with its folder; if that is gone for good, start a host of that name \
-                 with an empty one, and the run replays from the checkpoint that it began with"
+        if let Some(why) = checkpoint_manager.origin_trouble().filter(|_| is_paused) {
+            let summary = format!(
+                "no checkpoint of this run can be read, and neither can the one that it began from: {why}"
             );
-            return Some((State::Paused, summary, Some(hint)));
+            let hint = "bring back the missing hosts with their folders, the store, or that \
+                        checkpoint, and the run goes on by itself";
+            return Some((State::Paused, summary, Some(hint.into())));
         }
+        let ShardWait { step, fallback, time_left } =
+            checkpoint_manager.shard_wait().filter(|_| is_paused)?;
         let limit = time_left.map_or(String::new(), |left| {
             format!("; in {} s the run replays from step {fallback} instead", left.as_secs())
         });

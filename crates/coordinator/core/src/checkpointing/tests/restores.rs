@@ -315,15 +315,17 @@ fn an_absent_store_is_waited_for_as_long_as_the_replay_would_take_and_nothing_is
 }
 
 #[test]
-fn a_run_that_began_from_another_saves_at_once_and_never_gives_up_on_its_store() {
+fn a_run_that_began_from_another_saves_at_once_and_waits_for_its_store_if_the_origin_is_gone() {
     let mut rig = Rig::new(4, 3);
     rig.spec.origin = Some(Origin { store: "other".into(), run: RunId(2), step: Step(7) });
     rig.run_to(9);
     assert_eq!(rig.durable, [1]);
-    rig.store.is_absent = true;
+    (rig.store.is_absent, rig.store.is_origin_gone) = (true, true);
     rig.restart(0..12, false);
     assert_eq!(rig.choose(600), None);
-    assert_eq!(rig.checkpoint_manager.shard_wait().unwrap().time_left, None);
+    assert_eq!(rig.checkpoint_manager.origin_trouble(), Some("it is gone"));
+    rig.store.is_absent = false;
+    assert_eq!(rig.choose(5).map(|(step, _)| step), Some(1));
 }
 
 #[test]
@@ -457,19 +459,52 @@ fn a_replay_reads_a_bad_shard_again_now_and_then_and_gets_its_checkpoint_once_it
 }
 
 #[test]
-fn a_run_that_began_from_another_goes_back_to_it_only_when_its_own_checkpoints_are_gone() {
-    for (keeps_disk, chosen) in [(true, 10), (false, 0)] {
+fn a_run_that_began_from_another_goes_back_to_it_only_if_it_is_still_there() {
+    for is_origin_put_back in [false, true] {
         let mut rig = Rig::new(4, 3);
         rig.spec.store = None;
         rig.spec.origin = Some(Origin { store: "other".into(), run: RunId(2), step: Step(7) });
         rig.run_to(15);
+        rig.store.is_origin_gone = true;
         let late = [1, 10].map(|step| holders_of_first_shard(&rig, step)).concat();
         rig.kill(late.clone());
         assert_eq!(rig.choose(600), None);
-        assert!(rig.checkpoint_manager.shard_wait().unwrap().holder.is_some());
-        rig.restart(late, keeps_disk);
-        assert_eq!(rig.choose(5), Some((chosen, 0)));
+        if is_origin_put_back {
+            rig.store.is_origin_gone = false;
+        } else {
+            rig.restart(late, true);
+        }
+        assert_eq!(
+            rig.choose(5).map(|(step, _)| step),
+            Some(if is_origin_put_back { 0 } else { 10 })
+        );
     }
+}
+
+#[test]
+fn damage_in_the_store_counts_only_if_a_second_download_agrees() {
+    let mut rig = with_absent_store();
+    rig.store.is_absent = false;
+    let shard = rig.first_shard(20).shard;
+    rig.store.damaged.insert(shard);
+    while !rig.downloads.contains(&shard.id) {
+        assert_eq!(rig.ask(CheckpointManager::choose_restore), None);
+        rig.tick();
+    }
+    rig.store.damaged.clear();
+    assert_eq!(rig.choose(5), Some((20, 0)));
+}
+
+#[test]
+fn a_restore_after_a_halt_reads_again_what_was_damaged_before() {
+    let mut rig = with_absent_store();
+    rig.store.is_absent = false;
+    rig.store.damaged.insert(rig.first_shard(20).shard);
+    assert_eq!(rig.choose(5), Some((10, 0)));
+    rig.loading = Some(Step(10));
+    rig.wait(4);
+    rig.store.damaged.clear();
+    assert_eq!(rig.choose(5), Some((20, 0)));
 }
 
 #[test]
