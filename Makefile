@@ -23,8 +23,9 @@ FAKEGPU_TESTS := testing/fakegpu/run env $(PYTEST) -k 'cuda or gpu' testing/fake
 CAN_FAKE_A_GPU := command -v $(CXX) > /dev/null && \
 	python -c 'import sys, torch; sys.exit(not torch.version.cuda)'
 
-.PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan test-torchtitan-full \
-	test-deploy build extension check lint format golden
+.PHONY: test test-rust test-python test-fakegpu test-mesh test-random test-torchtitan \
+	test-torchtitan-full test-deploy test-outside test-seeds test-model fuzz build extension wheel \
+	check lint licenses advisories format golden
 
 test: build extension $(TORCHTITAN)/.ready
 	$(CARGO_TEST) --no-fail-fast
@@ -63,12 +64,44 @@ test-torchtitan-full: extension $(TORCHTITAN)/.ready
 test-deploy: build extension
 	$(PYTEST) deploy/tests
 
+# A second checker, which sees the command only from outside. Stalls that depend on the machine's
+# load are printed, and only a broken promise fails.
+test-outside: $(VENV)/.ready
+	cargo build --release --locked
+	python testing/outside/audit.py --jobs $$(nproc) --only-breaches \
+		--program $(TARGET)/release/spareline
+
+# The simulator, on 100,000 seeds that depend on the day.
+test-seeds:
+	first=$$(date +%y%j00000) && cargo run --release --locked -p spareline-sim -- \
+		--seeds $$first..$$((first + 100000))
+
+# The model check of the rejoin gate, with larger bounds.
+test-model:
+	cargo test --release --locked -p spareline-consensus model -- --ignored
+
+FUZZ_S ?= 600
+fuzz:
+	command -v cargo-fuzz > /dev/null || cargo install --locked cargo-fuzz
+	cp Cargo.lock testing/fuzz/
+	mkdir -p testing/fuzz/corpus && cp -r testing/fuzz/seeds/. testing/fuzz/corpus
+	for target in $$(cargo fuzz list --fuzz-dir testing/fuzz); do \
+		cargo fuzz run --fuzz-dir testing/fuzz --sanitizer none $$target -- \
+			-max_total_time=$(FUZZ_S) || exit; done
+
 # `cargo build` would choose other features than the tests do, and so compile much of it again.
 build:
 	$(CARGO_TEST) --no-run
 
 extension: $(VENV)/.ready
 	maturin develop --uv --locked
+
+# One wheel for Python 3.11 and later, on any Linux with glibc 2.28 or later. Zig links it.
+wheel:
+	$(PYTHON) -m venv $(TARGET)/wheel-tools
+	$(TARGET)/wheel-tools/bin/pip install --quiet 'maturin[zig]'
+	PATH=$(abspath $(TARGET))/wheel-tools/bin:$$PATH maturin build --release --locked --strip \
+		--zig --compatibility manylinux_2_28 --out dist
 
 check: lint
 	$(MAKE) test
@@ -80,6 +113,14 @@ lint: $(VENV)/.ready
 	ruff check
 	mypy
 	clang-format --dry-run --Werror testing/fakegpu/src/*
+
+licenses:
+	cargo deny --locked check bans licenses sources
+
+# This fetches the RustSec database.
+advisories:
+	command -v cargo-deny > /dev/null || cargo install --locked cargo-deny
+	cargo deny --locked check advisories
 
 format: $(VENV)/.ready
 	cargo fmt --all

@@ -7,6 +7,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
+import service
 from cases import CASES, case_from_file
 from checker import check_case
 from generate import random_case
@@ -36,7 +37,13 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=4, help="drills side by side [default: 4]")
     parser.add_argument("--program", type=Path, default=REPOSITORY / "target/release/spareline")
     parser.add_argument("--dir", type=Path, default=REPOSITORY / "runs/outside")
+    parser.add_argument(
+        "--only-breaches",
+        action="store_true",
+        help="print unexplained stalls and evictions, but do not fail for them",
+    )
     args = parser.parse_args()
+    leads = tuple(f"{check.__name__}:" for check in service.CHECKS if args.only_breaches)
 
     check_own_replay()
     patterns = args.names or ([] if args.random or args.files else ["*"])
@@ -56,10 +63,11 @@ def main() -> int:
         }
         for done in as_completed(names):
             findings = [f"the audit failed: {e!r}"] if (e := done.exception()) else done.result()
-            failed += bool(findings)
-            verdict = f"{'FAIL' if findings else 'ok':4} {names[done]}"
+            has_failed = any(not finding.startswith(leads) for finding in findings)
+            failed += has_failed
+            verdict = f"{'FAIL' if has_failed else 'lead' if findings else 'ok':4} {names[done]}"
             print(verdict, *findings, sep="\n     ", flush=True)
-    print(f"{len(cases) - failed} of {len(cases)} drills had no finding; the others are in {root}")
+    print(f"{len(cases) - failed} of {len(cases)} drills passed; those with findings are in {root}")
     return 1 if failed else 0
 
 

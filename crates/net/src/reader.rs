@@ -77,6 +77,12 @@ impl FrameReader {
         Self { source, buffer: BytesMut::new(), partial: None, ended: None, limits, filter }
     }
 
+    /// Reads these bytes in place of a connection.
+    #[cfg(fuzzing)]
+    pub fn of_bytes(bytes: Vec<u8>, purpose: crate::Purpose) -> Self {
+        Self::new(io::Cursor::new(bytes), purpose.limits(), PartitionFilter::default())
+    }
+
     /// The next frame's header. A closed connection is an error of kind `UnexpectedEof`.
     ///
     /// Cancel-safe. After any error the connection is of no further use.

@@ -22,6 +22,8 @@ pub mod snapshot;
 pub mod sum_store;
 mod transfer;
 
+#[cfg(fuzzing)]
+pub use crate::durable::manifest;
 pub use crate::{
     durable::{RateLimit, RunIndex, Store, StoreError, StoredRun},
     export::{Contents, Export},

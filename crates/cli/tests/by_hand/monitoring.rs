@@ -19,6 +19,7 @@ const ALERT_TESTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tes
 fn run_if_installed(command: &mut Command) -> Option<Output> {
     match command.output() {
         Err(error) if error.kind() == ErrorKind::NotFound => {
+            assert!(std::env::var_os("CI").is_none(), "{command:?} is not installed");
             // Past the test harness, which would swallow it.
             let _ = writeln!(stderr(), "\nSKIPPED: {:?} is not installed", command.get_program());
             None

@@ -26,5 +26,7 @@ mod recorder;
 mod server;
 mod store_watch;
 
+#[cfg(fuzzing)]
+pub use disk::Disk;
 pub use server::{Config, Error, Server};
 pub use spareline_monitor::status;

@@ -6,7 +6,7 @@
 //! RUN/step-000000000015/manifest.json        written last, removed first
 //! ```
 
-mod manifest;
+pub mod manifest;
 mod open;
 mod rate_limit;
 mod runs;

@@ -149,6 +149,7 @@ impl Drop for Moto {
 #[tokio::test]
 async fn a_bucket_is_a_store() {
     let Some(moto) = Moto::start() else {
+        assert!(std::env::var_os("CI").is_none(), "moto_server is not on PATH");
         // Past the test harness, which would swallow it.
         let message =
             "\nSKIPPED: S3 is NOT tested. Put moto_server on PATH (pip install 'moto[server]').";

@@ -40,6 +40,7 @@ async fn visit(name: &str, router: Router) -> Option<String> {
     }
     match chromium.arg(url).kill_on_drop(true).output().await {
         Err(error) if error.kind() == ErrorKind::NotFound => {
+            assert!(std::env::var_os("CI").is_none(), "chromium is not on PATH");
             // Past the test harness, which would swallow it.
             let _ = writeln!(stderr(), "\nSKIPPED: the page is NOT tested. Put chromium on PATH.");
             None

@@ -1,0 +1,34 @@
+name: Nightly
+
+on:
+  schedule:
+    - cron: "17 2 * * *"
+  workflow_dispatch:
+
+permissions:
+  contents: read
+
+jobs:
+  suite:
+    runs-on: ubuntu-latest
+    container:
+      image: rust:1.95-bookworm
+      options: --shm-size=4g
+    timeout-minutes: 330
+    strategy:
+      fail-fast: false
+      matrix:
+        target:
+          - test-seeds
+          - test-model
+          - test-mesh
+          - test-random
+          - test-torchtitan-full
+          - fuzz
+          - advisories
+    env:
+      CI: "true"
+    steps:
+      - uses: actions/checkout@v4
+      - uses: ./.github/actions/set-up
+      - run: make ${{ matrix.target }}
