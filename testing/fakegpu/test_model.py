@@ -88,6 +88,15 @@ def test_a_stream_that_does_not_wait_reads_stale_memory():
         assert value.item() == 1
 
 
+def test_dropout_follows_the_seed_of_the_gpu_alone():
+    def mask(cpu_seed: int) -> list[float]:
+        torch.default_generator.manual_seed(cpu_seed)
+        torch.cuda.manual_seed(0)
+        return torch.nn.functional.dropout(torch.ones(100, device="cuda"), 0.5).tolist()
+
+    assert mask(1) == mask(2) and set(mask(1)) == {0, 2}
+
+
 def test_ranks_agree_on_a_sum_but_communicators_do_not():
     parts = torch.randn(5, 100, generator=torch.Generator().manual_seed(0))
 

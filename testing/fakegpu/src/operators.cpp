@@ -76,6 +76,14 @@ at::Generator generator_on_cpu(const IValue& given, c10::Device device) {
   return at::detail::createCPUGenerator(gpu.current_seed() * 1000003 + gpu.get_offset());
 }
 
+// A GPU's `native_dropout` draws from that GPU's generator (ATen/native/cuda/Dropout.cu), but has
+// no argument for one. The CPU's would draw from the CPU's own, whenever the stream got there.
+void drop_out(const Stack& inputs, const Stack& results, const at::Generator& generator) {
+  const double kept = 1 - inputs[1].toDouble();
+  const at::Tensor mask = results[1].toTensor().bernoulli_(kept, generator);
+  results[0].toTensor().copy_(inputs[0].toTensor().mul(mask).mul_(kept ? 1 / kept : 0));
+}
+
 void run_on_cpu(const c10::OperatorHandle& op, Stack stack, const Stack& results) {
   try {
     op.callBoxed(stack);
@@ -115,7 +123,12 @@ class Queued : public c10::OperatorKernel {
       const bool is_an_argument = schema.returns()[i].alias_info();
       results.push_back(is_an_argument ? IValue() : on_cpu(returned[i], true));
     }
-    fakegpu::enqueue(me.stream, [op, inputs, results] { run_on_cpu(op, inputs, results); });
+    if (schema.name() == "aten::native_dropout" && inputs[2].toOptional<bool>().value_or(true)) {
+      const at::Generator generator = generator_on_cpu(IValue(), arguments[0].toTensor().device());
+      fakegpu::enqueue(me.stream, [=] { drop_out(inputs, results, generator); });
+    } else {
+      fakegpu::enqueue(me.stream, [op, inputs, results] { run_on_cpu(op, inputs, results); });
+    }
     if (me.synchronizations != synchronizations) fakegpu::synchronize(me.stream);
   }
 
