@@ -2,10 +2,11 @@
 
 Spareline only names the samples and the seeds. Run it with torchrun:
 
-    torchrun --standalone --nproc-per-node 4 mesh_reference.py DIR OUTPUT GROUPS LAYOUT OPTIMIZER
+    torchrun --nproc-per-node 4 mesh_reference.py DIR OUT GROUPS LAYOUT OPTIMIZER DEVICE
 """
 
 import json
+import os
 import sys
 from collections import Counter
 from functools import reduce
@@ -23,11 +24,13 @@ from model import Text
 
 BATCH_SIZE, CLIP_NORM = 4, 1.0
 
-run_dir, output, groups, layout, optimizer_kind = sys.argv[1:]
+run_dir, output, groups, layout, optimizer_kind, device = sys.argv[1:]
 torch.use_deterministic_algorithms(True)
-dist.init_process_group("gloo")
+if device == "cuda":
+    torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
+dist.init_process_group("nccl" if device == "cuda" else "gloo")
 torch.manual_seed(0)
-part = parallelize(layout, "cpu")
+part = parallelize(layout, device)
 optimizers = build_optimizers(part.model, optimizer_kind, lr=5e-3)
 parameters, dataset = dict(part.model.named_parameters()), Text(CONTEXT)
 sharing_a_batch = 1 if layout in ("fsdp", "fsdp+ep") else 2
@@ -39,7 +42,7 @@ def gradients_of(group: int, batch: int) -> list[torch.Tensor]:
     samples = default_collate([dataset[i] for i in batch_id.indices(BATCH_SIZE, len(dataset))])
     part.model.zero_grad()
     torch.manual_seed(batch_id.seed)
-    part.forward_backward(*samples)
+    part.forward_backward(*(each.to(device) for each in samples))
     return [parameter.grad for parameter in parameters.values()]
 
 
@@ -53,18 +56,21 @@ gradients_of(0, 0)  # A pipeline draws random numbers while it infers its shapes
 earlier = Counter()
 for line in Path(run_dir, "steps.jsonl").read_text().splitlines():
     listed = json.loads(line)["groups"]
-    parts = zip(*(gradients_of(group, earlier[group]) for group in listed), strict=True)
+    batches = json.loads(line).get("batches") or [earlier[group] for group in listed]
+    parts = zip(*map(gradients_of, listed, batches), strict=True)
     earlier.update(listed)
     for parameter, gradients in zip(parameters.values(), parts, strict=True):
-        parameter.grad = reduce(torch.add, gradients) / len(listed)
-    squares = {name: p.grad.full_tensor().double().square().sum() for name, p in parameters.items()}
+        parameter.grad = total = reduce(torch.add, gradients)
+        # Given a number, CUDA would multiply by its inverse.
+        total.to_local().div_(torch.full((), len(listed), device=device))
+    squares = {k: p.grad.full_tensor().double().square().sum().cpu() for k, p in parameters.items()}
     norm = sum(of_whole_model(squares).values()).sqrt().float()
     for parameter in parameters.values():
         parameter.grad.mul_(float((CLIP_NORM / (norm + 1e-6)).clamp(max=1.0)))
     for optimizer in optimizers:
         optimizer.step()
 
-weights = of_whole_model({name: p.detach().full_tensor() for name, p in parameters.items()})
+weights = of_whole_model({name: p.detach().full_tensor().cpu() for name, p in parameters.items()})
 if dist.get_rank() == 0:
     torch.save(weights, output)
 dist.barrier()

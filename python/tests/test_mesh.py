@@ -79,10 +79,24 @@ def drain(cluster: Cluster, group: int, rank: int) -> None:
     cluster.train(groups=GROUPS)
 
 
-def follow_log(cluster: Cluster, layout: str, optimizer: str) -> dict[str, torch.Tensor]:
+def follow_log(
+    cluster: Cluster, layout: str, optimizer: str, groups=GROUPS, ranks=4, device="cpu"
+) -> dict[str, torch.Tensor]:
     output = cluster.out / "reference.pt"
-    torchrun = [Path(sys.executable).with_name("torchrun"), "--standalone", "--nproc-per-node=4"]
-    reference = [HERE / "mesh_reference.py", cluster.dir, output, str(GROUPS), layout, optimizer]
+    torchrun = [
+        Path(sys.executable).with_name("torchrun"),
+        "--standalone",
+        f"--nproc-per-node={ranks}",
+    ]
+    reference = [
+        HERE / "mesh_reference.py",
+        cluster.dir,
+        output,
+        str(groups),
+        layout,
+        optimizer,
+        device,
+    ]
     subprocess.run(
         [*torchrun, "--local-addr=127.0.0.1", *reference],
         env=os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"},
