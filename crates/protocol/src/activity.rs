@@ -87,6 +87,7 @@ pub enum Blocker {
     /// The trainer is blocked in a collective with other ranks of its group.
     Collective,
     /// The host waits for gradients or state from hosts of other groups, or from storage.
+    /// During a pass, it means that the device waits for them, and may be unable to go on.
     Peers,
     /// The host has voted, and waits for the leader to commit the step.
     Leader,

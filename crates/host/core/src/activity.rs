@@ -24,6 +24,8 @@ pub struct ActivityTracker {
     began_at: Now,
     /// When the phase began, or when data last came that the host was waiting for.
     progressed_at: Now,
+    /// How much of its time the task had spent in the script by then.
+    script_time_before: Duration,
     /// How long a resync had waited for data before the latest update. A rank without parameters
     /// can apply every step although it reaches no peer, so an update does not end that wait.
     starved_for: Duration,
@@ -40,6 +42,7 @@ impl ActivityTracker {
             doing: Doing::Waiting((HostPhase::Idle, None)),
             began_at: Now::ZERO,
             progressed_at: Now::ZERO,
+            script_time_before: Duration::ZERO,
             starved_for: Duration::ZERO,
             progress: TaskProgress::default(),
             collectives: (0, Duration::ZERO),
@@ -74,15 +77,21 @@ impl ActivityTracker {
         {
             self.times.record(phase, now.saturating_sub(self.began_at));
         }
-        (self.began_at, self.progressed_at) = (now, now);
+        (self.began_at, self.progressed_at, self.script_time_before) = (now, now, Duration::ZERO);
     }
 
     pub fn on_task_progress(&mut self, now: Now, progress: TaskProgress) {
-        // On a slow link an exchange may take long. It is stalled only when no collective ends.
-        if matches!(self.doing, Doing::Task(Job::Exchange(..)))
-            && progress.collectives > self.progress.collectives
-        {
-            self.progressed_at = now;
+        let restarts_clock = match self.doing {
+            // On a slow link an exchange may take long. It is stalled only when no collective ends.
+            Doing::Task(Job::Exchange(..)) => progress.collectives > self.progress.collectives,
+            // A pass that another group has held up must get the time to finish.
+            Doing::Task(Job::Compute(..)) => {
+                progress.waits_for_lane != self.progress.waits_for_lane
+            }
+            _ => false,
+        };
+        if restarts_clock {
+            (self.progressed_at, self.script_time_before) = (now, progress.script_time());
         }
         self.progress = progress;
         if let Doing::Task(Job::Rendezvous(_) | Job::Compute(..)) = self.doing {
@@ -94,6 +103,10 @@ impl ActivityTracker {
     /// how long its phase takes.
     pub fn on_task_finished(&mut self, now: Now, has_succeeded: bool) -> TaskProgress {
         if let (Doing::Task(job), true) = (self.doing, has_succeeded) {
+            // The time of a pass is the limit for its peers, who may have been held up as well.
+            if let Job::Compute(..) = job {
+                (self.progressed_at, self.script_time_before) = (self.began_at, Duration::ZERO);
+            }
             self.times.record(phase_of(job), self.elapsed(now));
             let TaskProgress { user_code, load_batch, .. } = self.progress;
             for (phase, took) in
@@ -134,7 +147,9 @@ impl ActivityTracker {
     fn elapsed(&self, now: Now) -> Duration {
         let elapsed = now.saturating_sub(self.progressed_at);
         match self.doing {
-            Doing::Task(_) => elapsed.saturating_sub(self.progress.script_time()),
+            Doing::Task(_) => {
+                (elapsed + self.script_time_before).saturating_sub(self.progress.script_time())
+            }
             Doing::Waiting(_) => elapsed + self.starved_for,
         }
     }
@@ -147,6 +162,9 @@ impl ActivityTracker {
             (None, Doing::Waiting((phase, blocker))) => (phase, own_time, blocker),
             (None, Doing::Task(Job::Exchange(..))) => {
                 (HostPhase::Reduce, own_time, Some(Blocker::Peers))
+            }
+            (None, Doing::Task(Job::Compute(..))) if self.progress.waits_for_lane => {
+                (HostPhase::Compute, own_time, Some(Blocker::Peers))
             }
             (None, Doing::Task(job)) => {
                 (phase_of(job), own_time, self.progress.is_blocked.then_some(Blocker::Collective))
@@ -185,10 +203,10 @@ fn phase_of(job: Job) -> HostPhase {
 
 #[cfg(test)]
 mod tests {
-    use spareline_protocol::{Generation, Step};
+    use spareline_protocol::{Generation, GroupId, PassId, Step};
 
     use super::*;
-    use crate::testing::ms;
+    use crate::{task::Purpose, testing::ms};
 
     fn seen(tracker: &ActivityTracker, now: u64) -> (HostPhase, Duration, Option<Blocker>) {
         let activity = tracker.report(ms(now), None, 0);
@@ -251,6 +269,19 @@ mod tests {
         let activity = tracker.report(ms(30), None, 0);
         assert_eq!((activity.collectives, activity.waits_for), (3, None));
         assert_eq!(activity.times.get(HostPhase::Rendezvous), None);
+    }
+
+    #[test]
+    fn a_pass_that_waited_for_its_lane_is_timed_anew_but_recorded_whole() {
+        let mut tracker = ActivityTracker::new();
+        tracker.on_task_started(ms(0), Job::Compute(PassId::default(), GroupId(0), Purpose::Train));
+        let loaded = TaskProgress { load_batch: ms(9000), ..TaskProgress::default() };
+        tracker.on_task_progress(ms(9500), TaskProgress { waits_for_lane: true, ..loaded });
+        assert_eq!(seen(&tracker, 13_500), (HostPhase::Compute, ms(4000), Some(Blocker::Peers)));
+        tracker.on_task_progress(ms(14_000), loaded);
+        assert_eq!(seen(&tracker, 14_100), (HostPhase::Compute, ms(100), None));
+        tracker.on_task_finished(ms(14_200), true);
+        assert_eq!(tracker.times.get(HostPhase::Compute), Some(ms(5200)));
     }
 
     #[test]

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use spareline_protocol::{
-    BuiltModel, Digest, GroupId, NeedsGroup, Part, Peer, Round, RunId, RunSpec, Settings, Slot,
-    Step, Summary,
+    BuiltModel, Digest, GroupId, Incarnation, NeedsGroup, Part, Peer, Round, RunId, RunSpec,
+    Settings, Slot, Step, Summary,
 };
 
 /// Work for a trainer. Each variant names the [`Done`] that answers it.
@@ -35,7 +35,7 @@ pub enum Task {
     /// After a rewind, the state has fewer updates than steps. `unused_steps` is the difference.
     Compute { step: Step, unused_steps: u64, part: Part, purpose: Purpose, members: GroupMembers },
     /// Only with [`Layout::own_exchange`]: finish the all-reduce of this round, adding in ascending
-    /// order of group. Gives `Exchanged`, `Overflowed` or `Failed`.
+    /// order of group. Gives `Exchanged`, `Overflowed`, `Unreachable` or `Failed`.
     ///
     /// The trainer may have sent buckets already. But it must not let any peer complete the sum
     /// before this task has confirmed that its latest gradients for `parts` are the ones to use.
@@ -106,6 +106,8 @@ pub enum Done {
     Exchanged(Reduced),
     /// The gradients add up to something that is not finite.
     Overflowed,
+    /// The exchange has failed, and a probe of the trainer's own network did not reach these peers.
+    Unreachable(Vec<Incarnation>),
     /// The state's checksums before and after the update. They are ignored during a resync. Without
     /// `before`, corruption between the vote and the update would look like part of the update.
     Applied {
@@ -148,6 +150,9 @@ pub struct TaskProgress {
     pub blocked: Duration,
     /// Whether it is waiting for a collective at this moment.
     pub is_blocked: bool,
+    /// Whether the device is waiting for another group, in a collective that the pass has launched.
+    /// The rest of the pass may be queued behind that.
+    pub waits_for_lane: bool,
     /// What the script is doing instead of the task at this moment, and for how long it has been.
     pub script: Option<(ScriptPhase, Duration)>,
     /// The time spent in [`ScriptPhase::UserCode`].

@@ -35,6 +35,11 @@ impl Progress {
         self.0.lock().end_wait(Instant::now());
     }
 
+    /// Sets [`TaskProgress::waits_for_lane`].
+    pub fn set_waiting_for_lane(&self, is_waiting: bool) {
+        self.0.lock().waits_for_lane = is_waiting;
+    }
+
     /// Says that the script is busy with work of its own, or with `None` that it no longer is.
     /// That time does not count against the task in flight.
     pub fn set_script_phase(&self, phase: Option<ScriptPhase>) {
@@ -56,6 +61,7 @@ struct Counters {
     /// The number of waits in progress.
     waits: u32,
     blocked: Stopwatch,
+    waits_for_lane: bool,
     /// The script's phase, and when it began. It can outlast a task.
     script: Option<(ScriptPhase, Instant)>,
     user_code: Stopwatch,
@@ -91,6 +97,7 @@ impl Counters {
             collectives: self.collectives,
             blocked: self.blocked.read(now),
             is_blocked: self.waits > 0,
+            waits_for_lane: self.waits_for_lane,
             script: self.script.map(|(phase, since)| (phase, now - since)),
             user_code: self.user_code.read(now),
             load_batch: self.load_batch.read(now),

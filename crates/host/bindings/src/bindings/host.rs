@@ -204,7 +204,7 @@ impl Host {
 
     /// Call this once for each collective, send or receive, when it is issued.
     ///
-    /// This method and the next three are cheap, and any thread may call them at any time.
+    /// This method and the next four are cheap, and any thread may call them at any time.
     fn count_collective(&self) {
         self.progress.count_collective();
     }
@@ -217,6 +217,11 @@ impl Host {
     /// Call this once for each `begin_wait`, also if the collective has failed.
     fn end_wait(&self) {
         self.progress.end_wait();
+    }
+
+    /// Says whether the device is waiting for another group, which may hold up the pass.
+    fn set_waiting_for_lane(&self, is_waiting: bool) {
+        self.progress.set_waiting_for_lane(is_waiting);
     }
 
     /// Says that the script is in `"user_code"` or in `"load_batch"`, or with `None` in neither.

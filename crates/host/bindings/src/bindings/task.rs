@@ -96,6 +96,9 @@ pub enum Done {
         norm_squared: f64,
     },
     Overflowed {},
+    Unreachable {
+        incarnations: Vec<u64>,
+    },
     Applied {
         before: u64,
         after: u64,
@@ -286,6 +289,9 @@ impl From<Done> for host::Done {
                 Self::Exchanged(host::Reduced { sum: total.0, norm_squared })
             }
             Done::Overflowed {} => Self::Overflowed,
+            Done::Unreachable { incarnations } => {
+                Self::Unreachable(incarnations.into_iter().map(protocol::Incarnation).collect())
+            }
             Done::Applied { before, after } => {
                 Self::Applied { before: Digest(before), after: Digest(after) }
             }

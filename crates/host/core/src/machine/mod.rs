@@ -509,12 +509,13 @@ impl Host {
             (Job::Compute(_, group, purpose), Done::Raised) => {
                 self.step.on_outcome(group, purpose, PassOutcome::Raised)
             }
-            (Job::Exchange(..), Done::Exchanged(reduced)) => self.step.on_exchanged(Some(reduced)),
+            (Job::Exchange(..), Done::Exchanged(reduced)) => self.step.on_exchanged(Ok(reduced)),
             (Job::Exchange(..), Done::Overflowed) => {
                 self.reporter.raise(view, TroubleKind::Overflow)
             }
+            (Job::Exchange(..), Done::Unreachable(peers)) => self.step.on_exchanged(Err(peers)),
             // A peer or a link has failed. The next heartbeat finds out which, and reports it.
-            (Job::Exchange(..), _) => self.step.on_exchanged(None),
+            (Job::Exchange(..), _) => self.step.on_exchanged(Err(Vec::new())),
             _ => self.reporter.raise(view, TroubleKind::Failed),
         }
         Ok(())

@@ -35,7 +35,10 @@ enum TrainerExchange {
         since: Now,
     },
     /// The collective broke. It is not tried again in this round.
-    Failed,
+    Failed {
+        /// The peers that the trainer has probed in vain. Its network may not be the host's.
+        unreachable: Vec<Incarnation>,
+    },
     Done(Reduced),
 }
 
@@ -201,10 +204,14 @@ impl Attempt {
         true
     }
 
-    /// The trainer has finished its exchange, and has a sum unless the collective broke.
-    pub fn on_exchanged(&mut self, reduced: Option<Reduced>) {
+    /// The trainer has finished its exchange, and has a sum unless the collective broke. The error
+    /// lists the peers that it knows to be unreachable.
+    pub fn on_exchanged(&mut self, outcome: Result<Reduced, Vec<Incarnation>>) {
         if let Exchange::ByTrainer(_, state) = &mut self.exchange {
-            *state = reduced.map_or(TrainerExchange::Failed, TrainerExchange::Done);
+            *state = match outcome {
+                Ok(reduced) => TrainerExchange::Done(reduced),
+                Err(unreachable) => TrainerExchange::Failed { unreachable },
+            };
         }
     }
 
@@ -272,10 +279,15 @@ impl Attempt {
                 links.probe(now, hosts, others, timeout, out)
             }
             Exchange::ByTrainer(_, TrainerExchange::NotStarted) => None,
+            Exchange::ByTrainer(_, TrainerExchange::Failed { unreachable })
+                if !unreachable.is_empty() =>
+            {
+                Some(TroubleKind::Unreachable { peers: unreachable.clone() })
+            }
             // A collective cannot say which link is broken, so the host pings every participant.
             // Its pings most likely cross the same link.
             Exchange::ByTrainer(_, state) => {
-                let has_failed = matches!(state, TrainerExchange::Failed);
+                let has_failed = matches!(state, TrainerExchange::Failed { .. });
                 let is_late =
                     matches!(*state, TrainerExchange::Running { since } if now > since + timeout);
                 let others =
@@ -290,7 +302,7 @@ impl Attempt {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{TIMEOUT, layout, ms, view};
+    use crate::testing::{TIMEOUT, layout, ms, peer, view};
 
     fn by_trainer() -> Attempt {
         Attempt::new(&view(&[0, 1], 5), &Layout { own_exchange: true, ..layout() }).unwrap()
@@ -308,15 +320,25 @@ mod tests {
         assert!(attempt.hand_to_trainer(ms(0)));
         assert_eq!(attempt.stage(), Stage::Reducing);
         let sum = Bytes::from_static(&[0; 4]);
-        attempt.on_exchanged(Some(Reduced { sum, ..Reduced::default() }));
+        attempt.on_exchanged(Ok(Reduced { sum, ..Reduced::default() }));
         assert_eq!((attempt.stage(), attempt.sum().unwrap().count), (Stage::Reduced, 2));
+    }
+
+    #[test]
+    fn the_peers_that_a_trainer_cannot_reach_are_named_although_they_answer_pings() {
+        let (mut attempt, peers) = (by_trainer(), vec![peer(1).incarnation]);
+        assert!(attempt.hand_to_trainer(ms(0)));
+        attempt.on_exchanged(Err(peers.clone()));
+        attempt.on_heard(ms(0), peers[0], TIMEOUT, &mut Vec::new());
+        let trouble = attempt.check_links(ms(0), TIMEOUT, &mut Vec::new());
+        assert_eq!(trouble, Some(TroubleKind::Unreachable { peers }));
     }
 
     #[test]
     fn a_broken_collective_is_reported_and_not_tried_again() {
         let mut attempt = by_trainer();
         assert!(attempt.hand_to_trainer(ms(0)));
-        attempt.on_exchanged(None);
+        attempt.on_exchanged(Err(Vec::new()));
         assert!(!attempt.hand_to_trainer(ms(0)));
         let trouble = attempt.check_links(ms(0), TIMEOUT, &mut Vec::new());
         assert!(

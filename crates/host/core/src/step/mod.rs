@@ -256,9 +256,9 @@ impl CurrentStep {
         })
     }
 
-    pub fn on_exchanged(&mut self, reduced: Option<Reduced>) {
+    pub fn on_exchanged(&mut self, outcome: Result<Reduced, Vec<Incarnation>>) {
         if let Some(attempt) = &mut self.attempt {
-            attempt.on_exchanged(reduced);
+            attempt.on_exchanged(outcome);
         }
     }
 

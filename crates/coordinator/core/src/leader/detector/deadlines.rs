@@ -56,6 +56,10 @@ impl Deadline {
             }
             // The trainer gives a batch up after `load_batch`, unless its loader cannot be interrupted.
             HostPhase::LoadBatch => (None, timeouts.load_batch + timeouts.stall * 2),
+            // Another group may be holding this pass up. A redo of the round frees it.
+            HostPhase::Compute if activity.waits_for == Some(Blocker::Peers) => {
+                (None, timeouts.user_code)
+            }
             HostPhase::Compute => {
                 // A slow update and a slow pass together must also stay within the longest margin.
                 let updated_in = activity.times.get(HostPhase::Update).unwrap_or_default();

@@ -100,9 +100,30 @@ fn has_given_up(view: View, host: HostId) -> bool {
     matches!(view.trouble(host), Some(TroubleKind::Unreachable { peers }) if peers.is_empty())
 }
 
-/// Whether every participant has its gradient and none makes progress. The round is then redone,
-/// which also exposes a trainer that hangs in the reduction, because that one does not abort.
+/// Whether the round must be redone with the same groups.
 pub fn is_reduction_stalled(view: View) -> bool {
+    !view.is_paused()
+        && view.run_state.reviews().checks.is_empty()
+        && (is_pass_held_up(view) || is_everyone_stalled(view))
+}
+
+/// Whether a pass is overdue while its device waits for another group.
+///
+/// On a GPU, a pass can be queued behind a collective of the reduction. One stuck host then stops
+/// every group, and none finishes to be compared with. A redo aborts those collectives and keeps the
+/// passes, and the new round reduces only after them. So only the group at fault stays unfinished.
+fn is_pass_held_up(view: View) -> bool {
+    let (timing, limit) = (view.timing(), view.timeouts().reduce);
+    view.now > timing.round_began_at + limit.max(timing.step.get())
+        && view.workers().map(|(_, host)| view.activity(host)).any(|it| {
+            (it.phase, it.waits_for) == (HostPhase::Compute, Some(Blocker::Peers))
+                && it.elapsed > limit
+        })
+}
+
+/// Whether every participant has its gradient and none makes progress. A redo also exposes a
+/// trainer that hangs in the reduction, because that one does not abort.
+fn is_everyone_stalled(view: View) -> bool {
     let timing = view.timing();
     // A reduction that has failed can be redone soon. One that may just be slow gets longer.
     let passes =
@@ -118,8 +139,5 @@ pub fn is_reduction_stalled(view: View) -> bool {
         let is_holding_back = (phase, waits_for) == (HostPhase::Idle, Some(Blocker::Peers));
         view.has_gradient(host) && elapsed > limit && !is_holding_back
     };
-    !view.is_paused()
-        && view.run_state.reviews().checks.is_empty()
-        && view.now > timing.round_began_at + limit
-        && view.workers().all(|(_, host)| is_stalled(host))
+    view.now > timing.round_began_at + limit && view.workers().all(|(_, host)| is_stalled(host))
 }

@@ -307,6 +307,20 @@ fn a_reduction_is_redone_later_each_time() {
 }
 
 #[test]
+fn a_pass_that_waits_for_another_group_is_not_late_but_has_the_round_redone() {
+    for (waited_ms, round_ms, is_redone) in
+        [(3900, 9000, false), (4100, 9000, true), (9000, 500, false)]
+    {
+        let mut cluster = Cluster::new();
+        cluster.timing().round_began_at = NOW - ms(round_ms);
+        cluster.doing("g1r0", Compute, 9000);
+        cluster.doing("g1r1", Compute, waited_ms).waits_for = Some(Blocker::Peers);
+        assert!(cluster.suspicions().is_empty());
+        assert_eq!(is_reduction_stalled(cluster.leader.view(NOW, &cluster.run_state)), is_redone);
+    }
+}
+
+#[test]
 fn a_vote_that_is_held_back_for_a_standby_is_no_stalled_reduction() {
     let mut cluster = Cluster::new();
     cluster.timing().round_began_at = NOW - ms(60_000);
